@@ -167,3 +167,32 @@ fn publishing_never_involves_a_source_or_the_table_itself() {
     }
     assert_eq!(catalog.rows("swaps"), [(0, 5)]);
 }
+
+#[test]
+fn tables_dropped_before_their_run_is_closed_keep_all_that_its_scheduler_may_ask_for() {
+    let mut catalog = Harness::new();
+    catalog.import("logs", &[0]).unwrap();
+    let open = catalog.submit("fix", "swaps", 0..1, columns(), &["logs"]);
+    let opened = catalog.try_open(&open).unwrap();
+    let source = read::table(&catalog.state, &id("logs")).unwrap();
+    let commit = catalog.stage("fix.0.0", 5);
+    assert_eq!(catalog.commit(&commit), committed(5));
+    for name in ["logs", "swaps"] {
+        catalog.command(Command::Drop(id(name))).unwrap();
+    }
+    catalog.write("again", "swaps", 0..1, 6);
+    catalog.wait(RETENTION);
+    catalog.collect();
+    catalog.restart();
+
+    // A scheduler that heard none of the answers says everything again.
+    assert_eq!(catalog.try_open(&open).unwrap(), opened);
+    read::listing(&catalog.state, source.id, source.version, "data").unwrap();
+    assert_eq!((catalog.ask("fix.0.0"), catalog.commit(&commit)), (committed(5), committed(5)));
+    assert_eq!((catalog.rows("swaps"), catalog.bucket.len()), (vec![(0, 6)], 2));
+
+    catalog.close("fix");
+    catalog.collect();
+    assert_eq!((catalog.rows("swaps"), catalog.bucket.len()), (vec![(0, 6)], 1));
+    assert_eq!(catalog.commit(&commit), committed(5));
+}
