@@ -78,13 +78,8 @@ def drive(cluster: Cluster, run: str, function_run: Json) -> Json:
     path = f"runs/{urllib.parse.quote(run, safe='')}"
     status = cluster.request("PUT", path, {"function": function_run})
     if status["state"] == "failed" and status["resumable"]:
-        try:
-            status = cluster.request("POST", f"{path}/resume")
-        except Refused:
-            # If only the reply was lost, the repeat was refused because the run is going again.
-            status = cluster.request("GET", path)
-            if status["state"] == "failed":
-                raise
+        # With the revision, the run is resumed once however often the request is repeated.
+        status = cluster.request("POST", f"{path}/resume?revision={status['revision']}")
     while status["state"] in ("queued", "running"):
         counts = status["counts"]
         print(f"{run}: {counts['committed']} of {counts['total']} committed", file=sys.stderr)

@@ -104,13 +104,19 @@ impl Client {
     }
 
     pub async fn cancel(&self, run: &RunId) -> Result<RunStatus> {
-        let path = format!("runs/{run}/cancel");
-        self.scheduler(Request::new(Method::POST, path, Effect::Idempotent)).await
+        self.order(run, "cancel", Effect::Idempotent).await
     }
 
-    /// Sent once: a second one would be refused, or would resume a run that has failed again.
+    /// Sent once, so that a refusal always means that the run was not resumed.
     pub async fn resume(&self, run: &RunId) -> Result<RunStatus> {
-        self.scheduler(Request::new(Method::POST, format!("runs/{run}/resume"), Effect::Once)).await
+        self.order(run, "resume", Effect::Once).await
+    }
+
+    /// Names the run's present revision, so that a copy that arrives late undoes no later order.
+    async fn order(&self, run: &RunId, order: &str, effect: Effect) -> Result<RunStatus> {
+        let revision = self.status(run, StatusQuery::default()).await?.revision;
+        let path = format!("runs/{run}/{order}?revision={revision}");
+        self.scheduler(Request::new(Method::POST, path, effect)).await
     }
 
     pub async fn workers(&self) -> Result<Vec<NodeStatus>> {

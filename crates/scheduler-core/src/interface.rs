@@ -9,6 +9,7 @@ use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::{Listing, TablePin, TableVersion};
 use rebundle_model::worker_link::{ToScheduler, ToWorker};
 use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, Tick, UnixMillis, UserName};
+use serde::{Deserialize, Serialize};
 
 /// Pairs a [`Command`] with its answer. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -95,19 +96,21 @@ pub enum Lookup {
 #[derive(Clone, Debug)]
 pub enum Command {
     /// The status of the run with this ID and body, or `NotFound` if the ID is free.
-    Attach {
-        run: RunId,
-        submit: Submit,
-    },
+    Attach { run: RunId, submit: Submit },
     /// Asks the catalog for these tables' current versions.
-    Describe {
-        sources: Vec<TableName>,
-        target: TableName,
-    },
+    Describe { sources: Vec<TableName>, target: TableName },
     /// Answered once the run is accepted, or once nothing is left of it.
     Submit(Box<Submission>),
-    Cancel(RunId),
-    Resume(RunId),
+    /// With a `revision`, it does nothing if another order has been recorded since that one.
+    Order { run: RunId, order: Order, revision: Option<u64> },
+}
+
+/// What its owner can tell a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Order {
+    Cancel,
+    Resume,
 }
 
 #[derive(Clone, Debug)]

@@ -33,7 +33,7 @@ pub use config::Config;
 #[cfg(feature = "sabotage")]
 pub use config::Sabotage;
 pub use interface::{
-    Action, Answer, CallId, CheckedRun, Command, Described, Event, LinkId, Lookup, ReadId,
+    Action, Answer, CallId, CheckedRun, Command, Described, Event, LinkId, Lookup, Order, ReadId,
     Submission, Submitted,
 };
 pub use rare::Rare;

@@ -17,6 +17,7 @@ pub enum Rare {
     GaveWayToSmallRun,
     Cancelled,
     Resumed,
+    StaleOrder,
     Expired,
     CloseRecovered,
     StoppedEarly,

@@ -32,6 +32,7 @@ use rebundle_model::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::Order;
 use crate::job::Job;
 use crate::meter::Histogram;
 
@@ -66,6 +67,11 @@ pub(crate) struct Header {
     /// It has been admitted before, so it goes ahead of runs that have not.
     pub started: bool,
     pub stop: Option<Stop>,
+    /// How many orders it has been given, and the last. One that changed nothing counts too, or a
+    /// resume that was on its way could undo a later cancel of a run that had already stopped.
+    #[serde(default)]
+    pub revision: u64,
+    pub last_order: Option<Order>,
     /// Bundles that newer runs, since ended, committed in the same table.
     pub overtaken: BundleSet,
     pub cost: Cost,
@@ -133,6 +139,13 @@ impl Header {
         Change::put(live_key(&self.run), self)
     }
 
+    #[must_use]
+    pub fn record(&mut self, order: Order) -> Change {
+        self.revision += 1;
+        self.last_order = Some(order);
+        self.save()
+    }
+
     /// The status as far as the header tells it, which is all of it once the run has ended.
     pub fn status(&self) -> Option<RunStatus> {
         let summary = self.summary.as_ref();
@@ -151,6 +164,7 @@ impl Header {
             submitted_at: self.submitted_at,
             ended_at: summary.map(|summary| summary.ended_at),
             resumable: summary.is_some() && !self.closing,
+            revision: self.revision,
             queue_position: None,
             waiting_for: None,
             bundles_per_second: None,

@@ -9,8 +9,8 @@ export class Problem extends Error {
   }
 }
 
-async function request(method, path, authorization) {
-  const url = `/api/v1/${path.map(encodeURIComponent).join("/")}`;
+async function request(method, path, authorization, query = "") {
+  const url = `/api/v1/${path.map(encodeURIComponent).join("/")}${query}`;
   const signal = AbortSignal.timeout(15_000);
   let response;
   try {
@@ -27,7 +27,9 @@ const session = () => `Session ${localStorage.getItem(SESSION)}`;
 
 export const get = (...path) => request("GET", path, session());
 
-export const post = (...path) => request("POST", path, session());
+// The revision keeps a request that arrives late from undoing a later one.
+export const order = ({ run, revision }, verb) =>
+  request("POST", ["runs", run, verb], session(), `?revision=${revision}`);
 
 export const keepSession = (id) => localStorage.setItem(SESSION, id);
 

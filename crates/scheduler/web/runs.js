@@ -1,6 +1,6 @@
 // The list of runs, one run, and one of its bundles.
 
-import { get, post } from "./api.js";
+import { get, order } from "./api.js";
 import { badge, facts, faint, h, link, table } from "./dom.js";
 import { blocks, duration, number, size, time } from "./format.js";
 import { bundleMap } from "./map.js";
@@ -78,10 +78,10 @@ function bundlePanel(bundle) {
 
 function control(run, act) {
   if (run.resumable) {
-    return h("button", { onclick: () => act(post("runs", run.run, "resume")) }, "Resume");
+    return h("button", { onclick: () => act(order(run, "resume")) }, "Resume");
   }
   const question = `Cancel ${run.run}? What it has committed stays, and it can be resumed.`;
-  const onclick = () => confirm(question) && act(post("runs", run.run, "cancel"));
+  const onclick = () => confirm(question) && act(order(run, "cancel"));
   return !hasEnded(run) && h("button", { onclick }, "Cancel");
 }
 

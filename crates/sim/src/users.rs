@@ -1,5 +1,7 @@
 //! What users do. Like the real client, they repeat a request until it has a definite answer.
 
+use std::collections::BTreeMap;
+
 use rebundle_catalog_core::Command;
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
@@ -18,11 +20,17 @@ pub struct Users {
     /// Each deed, until it is answered.
     deeds: Vec<Option<Deed>>,
     tried: Vec<bool>,
+    /// The revision that each cancel and resume names.
+    revisions: BTreeMap<usize, Option<u64>>,
 }
 
 impl Users {
     pub fn are_waiting(&self) -> bool {
         self.deeds.iter().any(Option::is_some)
+    }
+
+    pub fn first_revision(&mut self, deed: usize, seen: Option<u64>) -> Option<u64> {
+        *self.revisions.entry(deed).or_insert(seen)
     }
 
     pub fn waiting(&self) -> Vec<&Deed> {

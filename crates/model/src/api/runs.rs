@@ -10,7 +10,7 @@
 //! | `GET /api/v1/runs/{run}/map` | | a list of [`Stretch`] |
 //! | `GET /api/v1/runs/{run}/function` | | a [`FunctionRun`] that would run it again |
 //! | `GET /api/v1/runs/{run}/logs` | | [`RunLogs`] |
-//! | `POST /api/v1/runs/{run}/cancel`, `/resume` | | [`RunStatus`], once recorded |
+//! | `POST /api/v1/runs/{run}/cancel`, `/resume` | [`OrderQuery`] | [`RunStatus`], once recorded |
 
 use std::time::Duration;
 
@@ -91,6 +91,14 @@ pub struct StatusQuery {
     pub wait_ms: u64,
 }
 
+/// The condition on a `cancel` or a `resume`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+pub struct OrderQuery {
+    /// Act only if the run still has this `revision`, so that a late copy can undo nothing.
+    pub revision: Option<u64>,
+}
+
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -160,6 +168,8 @@ pub struct RunStatus {
     pub ended_at: Option<UnixMillis>,
     /// Whether `resume` would be accepted.
     pub resumable: bool,
+    /// How many cancels and resumes it has been given.
+    pub revision: u64,
     /// 1 is next.
     pub queue_position: Option<u64>,
     pub waiting_for: Option<WaitingFor>,

@@ -55,3 +55,19 @@ fn a_late_copy_of_an_import_does_not_undo_a_newer_one() {
     cluster.ok("run f.sql --into t");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
 }
+
+#[test]
+fn a_cancel_whose_first_try_arrives_after_a_resume_stops_nothing() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..2);
+    cluster.node("worker-1").pause();
+    cluster.ok("run f.sql --into t --id r --detach");
+    let link = link_to(&cluster, Role::Scheduler);
+    link.set(Condition::Strands("POST /api/v1/runs/r/cancel", u64::MAX));
+    cluster.ok("cancel r");
+    cluster.ok("resume r");
+    deliver_the_first_try(link);
+
+    cluster.node("worker-1").wake();
+    cluster.ok("wait r");
+}

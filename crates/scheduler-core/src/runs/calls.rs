@@ -12,7 +12,7 @@ use sha2::{Digest, Sha256};
 
 use crate::stored::{self, Corrupt, Header};
 use crate::{
-    Action, Answer, CallId, Command, Lookup, Rare, ReadId, Scheduler, Submission, Submitted,
+    Action, Answer, CallId, Command, Lookup, Order, Rare, ReadId, Scheduler, Submission, Submitted,
 };
 
 /// Commands that may wait on one run ID. Beyond that, the oldest is told to try again.
@@ -40,8 +40,10 @@ enum Wish {
         submission: Box<Submission>,
         undone: Option<Box<Header>>,
     },
-    Cancel,
-    Resume,
+    Order {
+        order: Order,
+        revision: Option<u64>,
+    },
 }
 
 pub(super) enum Reading {
@@ -88,8 +90,7 @@ impl Scheduler {
                 });
                 (submission.run.clone(), Wish::Submit { fingerprint, submission, undone: None })
             }
-            Command::Cancel(run) => (run, Wish::Cancel),
-            Command::Resume(run) => (run, Wish::Resume),
+            Command::Order { run, order, revision } => (run, Wish::Order { order, revision }),
         };
         self.serve(Call { id, run, wish }, Archive::Unread);
     }
@@ -128,8 +129,7 @@ impl Scheduler {
                     self.out.answer(id, Err(taken(&run)));
                 }
             }
-            Wish::Cancel => self.cancel(id, &run),
-            Wish::Resume => self.resume(id, &run),
+            Wish::Order { order, revision } => self.obey(id, &run, order, revision),
         }
     }
 
@@ -139,8 +139,8 @@ impl Scheduler {
                 self.out.count(Rare::AttachedToClosedRun);
                 if header.fingerprint == *fingerprint { Ok(()) } else { Err(taken(&call.run)) }
             }
-            Wish::Cancel => Ok(()),
-            Wish::Resume => header.resume_after_close(),
+            Wish::Order { order: Order::Cancel, .. } => Ok(()),
+            Wish::Order { order: Order::Resume, .. } => header.resume_after_close(),
         };
         let status = allowed.and_then(|()| header.status().ok_or_else(|| unknown(&call.run)));
         self.out.answer(call.id, status.map(|status| Answer::Run(Box::new(status))));

@@ -18,17 +18,42 @@ use crate::job::{Job, Stage, Verdict};
 use crate::outbox::Then;
 use crate::run::{Phase, Run, count_of};
 use crate::stored::{self, Header, Purpose, Spec, Stop, Summary};
-use crate::{Action, CallId, Lookup, Rare, Scheduler};
+use crate::{Action, CallId, Lookup, Order, Rare, Scheduler};
 
 /// Failed and cancelled runs that can be resumed. Beyond that, the oldest expires early.
 const MAX_RESUMABLE: usize = 10_000;
 
 impl Scheduler {
-    pub(super) fn cancel(&mut self, call: CallId, id: &RunId) {
-        let Some(run) = self.runs.get(id) else { return self.answer_with_status(call, id) };
-        if run.is_working() {
-            self.out.count(Rare::Cancelled);
-            self.stop(id, Stop::Cancelled);
+    pub(super) fn obey(&mut self, call: CallId, id: &RunId, order: Order, revision: Option<u64>) {
+        let header = self.header(id).expect("only a run in memory takes orders");
+        if header.closing || revision.is_none_or(|seen| seen == header.revision) {
+            return match order {
+                Order::Cancel => self.cancel(call, id),
+                Order::Resume => self.resume(call, id),
+            };
+        }
+        if header.last_order == Some(order) {
+            // Probably an earlier copy of this very request. Either way, its sender has their wish.
+            self.out.when_durable(Then::Answer(call, id.clone()));
+        } else {
+            let message = format!("run `{id}` was cancelled or resumed since you last looked");
+            let hint = format!("see `rebundle status {id}`, and ask again if you still want this");
+            self.out.answer(call, Err(Problem::conflict(message).hint(hint)));
+        }
+        self.out.count(Rare::StaleOrder);
+    }
+
+    fn cancel(&mut self, call: CallId, id: &RunId) {
+        if let Some(run) = self.runs.get_mut(id) {
+            self.out.write(run.header.record(Order::Cancel));
+            if run.is_working() {
+                self.out.count(Rare::Cancelled);
+                self.stop(id, Stop::Cancelled);
+            }
+        } else if let Some(header) = self.ended.get_mut(id).filter(|header| !header.closing) {
+            self.out.write(header.record(Order::Cancel));
+        } else {
+            return self.answer_with_status(call, id);
         }
         self.out.when_durable(Then::Answer(call, id.clone()));
     }
@@ -107,12 +132,13 @@ impl Scheduler {
         self.release(id);
     }
 
-    pub(super) fn resume(&mut self, call: CallId, id: &RunId) {
+    fn resume(&mut self, call: CallId, id: &RunId) {
         if let Some(run) = self.runs.get_mut(id) {
             // It is still settling what it sealed, so it has lost nothing yet.
-            if run.header.stop.take().is_some() {
+            let was_stopped = run.header.stop.take().is_some();
+            self.out.write(run.header.record(Order::Resume));
+            if was_stopped {
                 self.out.count(Rare::Resumed);
-                self.out.write(run.header.save());
                 run.record.forget_failures();
                 self.queue_changed = true;
                 self.start(id);
@@ -155,7 +181,7 @@ impl Scheduler {
         assert!(!header.closing, "{id} began closing while it was being resumed");
         (header.summary, header.stop, header.started) = (None, None, false);
         self.out.count(Rare::Resumed);
-        self.out.write(header.save());
+        self.out.write(header.record(Order::Resume));
         for (bundle, job) in &mut jobs {
             match &mut job.stage {
                 Stage::Settled(Verdict::GaveUp(_)) => job.stage = Stage::default(),

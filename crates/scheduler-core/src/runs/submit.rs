@@ -72,6 +72,8 @@ impl Scheduler {
             opened: None,
             started: false,
             stop: None,
+            revision: 0,
+            last_order: None,
             overtaken: BundleSet::default(),
             cost: Cost::default(),
             summary: None,

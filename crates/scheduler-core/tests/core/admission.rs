@@ -1,9 +1,9 @@
 use rebundle_model::ProblemKind;
 use rebundle_model::api::runs::{RunState, WaitingFor};
-use rebundle_scheduler_core::{Command, Config, Rare};
+use rebundle_scheduler_core::{Config, Rare};
 
 use crate::harness::scenes::dozen_names;
-use crate::harness::{Ask, World, id};
+use crate::harness::{Ask, World};
 
 fn positions<const N: usize>(world: &World, runs: [&str; N]) -> [Option<u64>; N] {
     runs.map(|run| world.status(run).queue_position)
@@ -43,7 +43,7 @@ fn a_queued_run_can_be_cancelled_without_ever_working() {
     let config = Config { max_active: 1, ..Config::default() };
     let mut world = World::new(config, 1, 1, vec![100_000; 5]);
     ["a", "b", "c"].into_iter().for_each(|run| _ = world.submit(Ask::new(run)));
-    let status = world.command(Command::Cancel(id("b"))).unwrap();
+    let status = world.cancel("b").unwrap();
     assert_eq!((status.state, status.counts.pending), (RunState::Cancelled, 5));
     assert_eq!(positions(&world, ["c"]), [Some(1)]);
 }

@@ -4,9 +4,9 @@ use rebundle_model::ProblemKind;
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::{BundleState, RunState};
 use rebundle_model::catalog_link::RequestBody;
-use rebundle_scheduler_core::{Command, Config, Rare, stored};
+use rebundle_scheduler_core::{Config, Order, Rare, stored};
 
-use crate::harness::{Ask, World, id};
+use crate::harness::{Ask, World, failure, id};
 
 fn world() -> World {
     let config = Config { resume_window: Duration::from_secs(60), ..Config::default() };
@@ -19,7 +19,7 @@ fn a_cancelled_run_ends_only_when_what_it_sealed_is_settled() {
     world.set_faults(Faults { drop_reply: 1.0, ..Faults::NONE });
     world.submit(Ask::new("fix"));
     world.until(|world| world.status("fix").counts.unresolved > 0);
-    world.command(Command::Cancel(id("fix"))).unwrap();
+    world.cancel("fix").unwrap();
     let leases = world.leases.len();
     world.take_over(0);
     world.pass(20_000);
@@ -38,14 +38,14 @@ fn a_resumed_run_keeps_its_place_and_redoes_no_committed_bundle() {
     let mut world = world();
     let seq = world.submit(Ask::new("fix")).seq;
     world.until(|world| world.status("fix").counts.committed >= 10);
-    world.command(Command::Cancel(id("fix"))).unwrap();
+    world.cancel("fix").unwrap();
     let left = world.wait("fix").counts.pending;
     world.take_over(0);
     world.leases.clear();
-    assert_eq!(world.command(Command::Resume(id("fix"))).unwrap().seq, seq);
+    assert_eq!(world.resume("fix").unwrap().seq, seq);
     world.finish("fix");
     assert_eq!((world.leases.len() as u64, world.status("fix").rows), (left, 40 * 20_000));
-    assert_eq!(world.command(Command::Resume(id("fix"))).unwrap().state, RunState::Done);
+    assert_eq!(world.resume("fix").unwrap().state, RunState::Done);
 }
 
 #[test]
@@ -54,8 +54,8 @@ fn a_run_resumed_while_it_settles_just_goes_on() {
     world.submit(Ask::new("fix"));
     world.lose_replies = 1;
     world.until(|world| world.status("fix").counts.committing > 0);
-    assert_eq!(world.command(Command::Cancel(id("fix"))).unwrap().state, RunState::Running);
-    world.command(Command::Resume(id("fix"))).unwrap();
+    assert_eq!(world.cancel("fix").unwrap().state, RunState::Running);
+    world.resume("fix").unwrap();
     world.finish("fix");
 }
 
@@ -63,12 +63,12 @@ fn a_run_resumed_while_it_settles_just_goes_on() {
 fn an_expired_run_cannot_be_resumed_even_if_its_close_was_never_answered() {
     let mut world = world();
     world.submit(Ask::new("fix"));
-    world.command(Command::Cancel(id("fix"))).unwrap();
+    world.cancel("fix").unwrap();
     world.lose_replies = u32::MAX;
     world.pass(61_000);
     world.take_over(0);
     assert_eq!(world.count(Rare::CloseRecovered), 1);
-    assert_eq!(world.command(Command::Resume(id("fix"))).unwrap_err().kind, ProblemKind::Conflict);
+    assert_eq!(world.resume("fix").unwrap_err().kind, ProblemKind::Conflict);
 
     world.lose_replies = 0;
     world.until(|world| world.scheduler.runs(world.clock()).is_empty());
@@ -106,4 +106,46 @@ fn no_takeover_takes_back_a_committed_bundle_or_an_end() {
         world.finish("fix");
         assert_eq!(world.status("fix").rows, 40 * 20_000);
     }
+}
+
+#[test]
+fn a_late_copy_of_a_cancel_does_not_stop_a_run_that_was_resumed() {
+    let mut world = world();
+    let seen = Some(world.submit(Ask::new("fix")).revision);
+    let cancelled = world.order("fix", Order::Cancel, seen).unwrap();
+    assert_eq!(world.order("fix", Order::Cancel, seen).unwrap(), cancelled);
+    world.order("fix", Order::Resume, Some(cancelled.revision)).unwrap();
+    world.take_over(0);
+    assert_eq!(world.order("fix", Order::Cancel, seen).unwrap_err().kind, ProblemKind::Conflict);
+    world.finish("fix");
+    assert_eq!(world.order("fix", Order::Cancel, seen).unwrap().state, RunState::Done);
+}
+
+#[test]
+fn a_late_resume_does_not_undo_a_cancel_even_of_a_run_that_had_stopped() {
+    for had_stopped in [false, true] {
+        let mut world = world();
+        world.submit(Ask::new("fix"));
+        if had_stopped {
+            world.cancel("fix").unwrap();
+        }
+        let seen = Some(world.status("fix").revision);
+        world.order("fix", Order::Cancel, seen).unwrap();
+        world.take_over(0);
+        let late = world.order("fix", Order::Resume, seen);
+        assert_eq!(late.unwrap_err().kind, ProblemKind::Conflict);
+        assert_eq!(world.wait("fix").state, RunState::Cancelled);
+    }
+}
+
+#[test]
+fn a_repeated_resume_does_not_restart_a_run_that_has_failed_again() {
+    let mut world = world();
+    world.functions.fate = Box::new(|job, _| failure("bad").filter(|_| job.bundle.0 == 3));
+    world.submit(Ask::new("fix"));
+    let seen = Some(world.wait("fix").revision);
+    world.order("fix", Order::Resume, seen).unwrap();
+    let failed = world.wait("fix");
+    assert_eq!(world.order("fix", Order::Resume, seen).unwrap(), failed);
+    assert_eq!(world.count(Rare::Resumed), 1);
 }

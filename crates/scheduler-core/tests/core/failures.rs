@@ -1,7 +1,7 @@
 use rebundle_model::BundleId;
 use rebundle_model::api::runs::{RunState, WaitingFor};
 use rebundle_model::worker_link::{Ending, Report, ToScheduler};
-use rebundle_scheduler_core::{Command, Config, Rare, stored};
+use rebundle_scheduler_core::{Config, Rare, stored};
 
 use crate::harness::{Ask, World, failure, id};
 
@@ -20,7 +20,7 @@ fn a_bundle_fails_after_its_retries_while_the_others_land_and_a_resume_tries_it_
     assert_eq!(world.bundles("fix")[7].attempts, 3);
 
     world.functions.fate = Box::new(|_, _| None);
-    world.command(Command::Resume(id("fix"))).unwrap();
+    world.resume("fix").unwrap();
     world.finish("fix");
     assert_eq!((world.leases.len(), world.status("fix").errors.len()), (23, 0));
 }

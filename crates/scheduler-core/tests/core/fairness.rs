@@ -1,8 +1,8 @@
 use rebundle_model::plan::Splitting;
-use rebundle_scheduler_core::{Command, Config, Rare};
+use rebundle_scheduler_core::{Config, Rare};
 
 use crate::harness::scenes::{dozen_names, small_run};
-use crate::harness::{Ask, World, id};
+use crate::harness::{Ask, World};
 
 #[test]
 fn users_get_equal_slot_time_whatever_their_runs_and_tasks() {
@@ -53,9 +53,7 @@ fn a_small_run_gets_a_slot_from_tasks_that_some_of_their_sharers_have_left() {
         dozen_names().for_each(|run| _ = world.submit(Ask::new(&run).by(&run).only(20..1120)));
         // The first run's lone tasks end, and all twelve share the next.
         world.until(|world| dozen_names().all(|run| world.status(&run).counts.running == 8));
-        dozen_names()
-            .take(cancelled)
-            .for_each(|run| _ = world.command(Command::Cancel(id(&run))).unwrap());
+        dozen_names().take(cancelled).for_each(|run| _ = world.cancel(&run).unwrap());
         world.submit(Ask::new("small").by("bo").only(0..20));
         let took = world.finish("small");
         assert!(took < 8000, "{took} ms, with {cancelled} cancelled");

@@ -2,7 +2,7 @@ use rebundle_model::BundleId;
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::{BundleState, RunState, WaitingFor};
 use rebundle_model::job::MAX_GENERATIONS;
-use rebundle_scheduler_core::{Command, Config, Event, Rare};
+use rebundle_scheduler_core::{Config, Event, Rare};
 
 use crate::harness::{Ask, World, id};
 
@@ -89,7 +89,7 @@ fn only_a_recorded_failure_starts_a_generation_and_generations_are_capped() {
     assert_eq!(generations, [1, MAX_GENERATIONS - 1, 0]);
     let pressure = world.scheduler.pressure(world.clock());
     assert!(pressure.requests_sent < world.now / 200, "it spun: {pressure:?}");
-    world.command(Command::Resume(id("fix"))).unwrap();
+    world.resume("fix").unwrap();
     assert_eq!((world.wait("fix").state, world.alarms.len()), (RunState::Failed, 0));
 }
 
@@ -121,13 +121,13 @@ fn an_older_run_skips_what_a_newer_one_has_committed() {
 fn a_resumed_run_skips_what_a_newer_one_committed_meanwhile() {
     let mut world = world(100);
     world.submit(Ask::new("old").table("swaps"));
-    world.command(Command::Cancel(id("old"))).unwrap();
+    world.cancel("old").unwrap();
     world.submit(Ask::new("new").table("swaps").only(0..90));
     world.finish("new");
     world.pass(1000);
     world.take_over(0);
     world.leases.clear();
-    world.command(Command::Resume(id("old"))).unwrap();
+    world.resume("old").unwrap();
     world.finish("old");
     assert_eq!((world.status("old").counts.superseded, world.leases.len()), (90, 10));
 }

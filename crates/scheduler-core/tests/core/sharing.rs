@@ -1,10 +1,10 @@
 use rebundle_model::api::runs::RunState;
 use rebundle_model::plan::Splitting;
 use rebundle_model::worker_link::Ending;
-use rebundle_scheduler_core::{Command, Config, Rare};
+use rebundle_scheduler_core::{Config, Rare};
 
 use crate::harness::scenes::dozen;
-use crate::harness::{Ask, World, failure, id};
+use crate::harness::{Ask, World, failure};
 
 fn three_runs() -> World {
     let mut world = World::new(Config::default(), 0, 0, vec![10_000; 100]);
@@ -62,7 +62,7 @@ fn a_run_that_kills_its_slot_fails_no_other() {
 fn cancelling_one_run_leaves_the_others_tasks_alone() {
     let mut world = three_runs();
     world.pass(1000);
-    world.command(Command::Cancel(id("odd"))).unwrap();
+    world.cancel("odd").unwrap();
     ["a", "b"].into_iter().for_each(|run| _ = world.finish(run));
     assert_eq!((world.wait("odd").state, world.leases.len()), (RunState::Cancelled, 100));
 }

@@ -172,9 +172,9 @@ fn a_cancelled_run_that_was_rolled_back_cannot_be_resumed() {
     let mut world = world();
     world.submit(Ask::new("bad"));
     world.until(|world| world.status("bad").counts.committed > 0);
-    world.command(Command::Cancel(id("bad"))).unwrap();
+    world.cancel("bad").unwrap();
     let committed = world.wait("bad").counts.committed;
     assert_eq!(world.roll_back("undo", "bad").unwrap().counts.total, committed);
     world.finish("undo");
-    assert_eq!(world.command(Command::Resume(id("bad"))).unwrap_err().kind, ProblemKind::Conflict);
+    assert_eq!(world.resume("bad").unwrap_err().kind, ProblemKind::Conflict);
 }

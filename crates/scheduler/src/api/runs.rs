@@ -6,13 +6,13 @@ use std::time::Duration;
 use axum::extract::DefaultBodyLimit;
 use axum::http::HeaderMap;
 use rebundle_model::api::runs::{
-    BundleDetail, BundleState, BundleStatus, DryRun, FunctionRun, MAX_FUNCTION_BYTES, RunLogs,
-    RunStatus, StatusQuery, Stretch, Submit,
+    BundleDetail, BundleState, BundleStatus, DryRun, FunctionRun, MAX_FUNCTION_BYTES, OrderQuery,
+    RunLogs, RunStatus, StatusQuery, Stretch, Submit,
 };
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId};
 use rebundle_node::Caller;
 use rebundle_node::http::{ApiResult, Json, Path, Query};
-use rebundle_scheduler_core::Command;
+use rebundle_scheduler_core::{Command, Order};
 use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -160,21 +160,33 @@ async fn logs(app: Shared, Path(run): Path<RunId>) -> ApiResult<RunLogs> {
 }
 
 /// Stop new work on a run, and settle what it has sealed
-#[utoipa::path(post, path = "/api/v1/runs/{run}/cancel", tag = "runs", params(("run" = RunId, Path)),
+#[utoipa::path(post, path = "/api/v1/runs/{run}/cancel", tag = "runs",
+    params(("run" = RunId, Path), OrderQuery),
     responses((status = OK, body = RunStatus), (status = "default", body = Problem)))]
-async fn cancel(app: Shared, caller: Caller, Path(run): Path<RunId>) -> ApiResult<RunStatus> {
+async fn cancel(
+    app: Shared,
+    caller: Caller,
+    Path(run): Path<RunId>,
+    Query(OrderQuery { revision }): Query<OrderQuery>,
+) -> ApiResult<RunStatus> {
     owned(&app, &caller, &run, "cancel it").await?;
     tracing::info!(%run, user = %caller.name(), "asked to cancel");
-    Ok(Json(app.core.call_on_run(Command::Cancel(run)).await?))
+    Ok(Json(app.core.call_on_run(Command::Order { run, order: Order::Cancel, revision }).await?))
 }
 
 /// Go on with a failed or cancelled run
-#[utoipa::path(post, path = "/api/v1/runs/{run}/resume", tag = "runs", params(("run" = RunId, Path)),
+#[utoipa::path(post, path = "/api/v1/runs/{run}/resume", tag = "runs",
+    params(("run" = RunId, Path), OrderQuery),
     responses((status = OK, body = RunStatus), (status = "default", body = Problem)))]
-async fn resume(app: Shared, caller: Caller, Path(run): Path<RunId>) -> ApiResult<RunStatus> {
+async fn resume(
+    app: Shared,
+    caller: Caller,
+    Path(run): Path<RunId>,
+    Query(OrderQuery { revision }): Query<OrderQuery>,
+) -> ApiResult<RunStatus> {
     caller.require_write(&owned(&app, &caller, &run, "resume it").await?.table)?;
     tracing::info!(%run, user = %caller.name(), "asked to resume");
-    Ok(Json(app.core.call_on_run(Command::Resume(run)).await?))
+    Ok(Json(app.core.call_on_run(Command::Order { run, order: Order::Resume, revision }).await?))
 }
 
 async fn owned(app: &App, caller: &Caller, run: &RunId, deed: &str) -> Result<RunStatus, Problem> {

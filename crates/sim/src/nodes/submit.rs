@@ -9,7 +9,7 @@ use rebundle_model::api::runs::{BlockBounds, FunctionRun, RunStatus, Submit};
 use rebundle_model::slot_link::Checked;
 use rebundle_model::{BundleId, BundleSet, Problem, ProblemKind, RunId, TableId, UserName};
 use rebundle_scheduler_core::{
-    Answer, CallId, CheckedRun, Command, Described, Event, Submission, Submitted,
+    Answer, CallId, CheckedRun, Command, Described, Event, Order, Submission, Submitted,
 };
 
 use super::scheduler::{Input, Server};
@@ -52,14 +52,24 @@ impl Server {
             }
             Deed::Cancel(run) => {
                 let resumes = env.oracle.cancelling(&run);
-                self.call(env, Command::Cancel(run), Call::Cancel(deed, resumes));
+                let cancel = self.order(env, deed, run, Order::Cancel);
+                self.call(env, cancel, Call::Cancel(deed, resumes));
             }
             Deed::Resume(run) => {
                 env.oracle.resuming(&run);
-                self.call(env, Command::Resume(run), Call::Resume(deed));
+                let resume = self.order(env, deed, run, Order::Resume);
+                self.call(env, resume, Call::Resume(deed));
             }
             other => unreachable!("{other:?} is for the catalog"),
         }
+    }
+
+    /// Half the users name the revision that they first saw, in every try.
+    fn order(&self, env: &mut Env, deed: usize, run: RunId, order: Order) -> Command {
+        let status = self.core.status(env.clock(self.pid), &run);
+        let seen = status.filter(|_| deed.is_multiple_of(2) && env.holds_term(self.pid));
+        let revision = env.users.first_revision(deed, seen.map(|status| status.revision));
+        Command::Order { run, order, revision }
     }
 
     fn call(&mut self, env: &mut Env, command: Command, purpose: Call) {

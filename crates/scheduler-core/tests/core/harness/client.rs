@@ -12,7 +12,7 @@ use rebundle_model::slot_link::Checked;
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{BundleId, Problem, TableId, UnixMillis};
 use rebundle_scheduler_core::{
-    Answer, CallId, CheckedRun, Command, Event, Submission, Submitted, stored,
+    Answer, CallId, CheckedRun, Command, Event, Order, Submission, Submitted, stored,
 };
 use uuid::Uuid;
 
@@ -120,6 +120,23 @@ impl World {
     pub fn command(&mut self, command: Command) -> Result<RunStatus, Problem> {
         let call = self.call(command);
         self.status_answer(call)
+    }
+
+    pub fn order(
+        &mut self,
+        run: &str,
+        order: Order,
+        revision: Option<u64>,
+    ) -> Result<RunStatus, Problem> {
+        self.command(Command::Order { run: id(run), order, revision })
+    }
+
+    pub fn cancel(&mut self, run: &str) -> Result<RunStatus, Problem> {
+        self.order(run, Order::Cancel, None)
+    }
+
+    pub fn resume(&mut self, run: &str) -> Result<RunStatus, Problem> {
+        self.order(run, Order::Resume, None)
     }
 
     pub fn describe(&mut self, ask: &Ask) -> CallId {
