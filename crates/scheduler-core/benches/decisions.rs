@@ -1,6 +1,6 @@
 //! Prints how good the scheduler's decisions are in virtual time, and what they cost in real time.
 //!
-//! `cargo bench -p rebundle-scheduler-core [-- hot|sharing|small|pacing|scale]`
+//! `cargo bench -p rebundle-scheduler-core [-- hot|straggler|sharing|small|pacing|lookups|scale]`
 
 #[allow(dead_code, unused_imports, reason = "the tests use the rest")]
 #[path = "../tests/core/harness/mod.rs"]
@@ -10,18 +10,20 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use harness::scenes::{self, Hot, dozen_names};
+use harness::scenes::{self, Hot, SlowLookups, Straggler, dozen_names};
 use harness::{Ask, World};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::plan::Splitting;
 use rebundle_scheduler_core::{Config, Rare};
 
 fn main() {
-    let parts: [(&str, fn()); 5] = [
+    let parts: [(&str, fn()); 7] = [
         ("hot", hot_bundles),
+        ("straggler", stragglers),
         ("sharing", sharing),
         ("small", small_runs),
         ("pacing", pacing),
+        ("lookups", slow_lookups),
         ("scale", scale),
     ];
     let chosen: Vec<_> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
@@ -36,6 +38,13 @@ fn hot_bundles() {
     for (hot, first) in [(Hot::Size, 0), (Hot::Size, 594), (Hot::Cpu, 0), (Hot::Cpu, 594)] {
         let ratios = (10..15).map(|seed| scenes::hot_bundles(hot, first, Splitting::Rows, seed).0);
         println!("hot by {hot:?} from {first}: {:.2?} of the ideal", ratios.collect::<Vec<_>>());
+    }
+}
+
+fn stragglers() {
+    for cause in [Straggler::SlowStore, Straggler::Costly] {
+        let runs: Vec<_> = (10..15).map(|seed| scenes::straggler(cause, seed)).collect();
+        println!("one bundle late on 400 slots, {cause:?}: (ms, its attempts) {runs:?}");
     }
 }
 
@@ -82,6 +91,24 @@ fn pacing() {
             work().map(|work| work.ever_unresolved).sum::<u64>(),
             work().map(|work| work.longest_unresolved_ms).max(),
         );
+    }
+}
+
+fn slow_lookups() {
+    for cause in [SlowLookups::Tail, SlowLookups::Throughput] {
+        for limit in [None, Some(350), Some(60)] {
+            let faults = Faults { requests_per_minute: limit, seed: 10, ..Faults::STANDARD };
+            let (per_second, world) = scenes::slow_lookups(cause, faults);
+            let pressure = world.scheduler.pressure(world.clock());
+            let unresolved = dozen_names().map(|run| world.status(&run).work.ever_unresolved);
+            println!(
+                "lookups slow by {cause:?}, limit {limit:?}/min: {per_second}/s settled, {} of {} \
+                 requests refused, {} unresolved",
+                pressure.requests_refused,
+                pressure.requests_sent,
+                unresolved.sum::<u64>(),
+            );
+        }
     }
 }
 

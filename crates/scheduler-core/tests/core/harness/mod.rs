@@ -60,6 +60,8 @@ pub struct World {
     /// Decides whether a request is lost on its way, and whether a reply is.
     pub lose_request: Box<dyn FnMut(&Request) -> bool>,
     pub lose_replies: u32,
+    /// How long the catalog takes to look up some files, given the time and their number.
+    pub lookup_ms: Box<dyn FnMut(u64, u64) -> u64>,
     pub is_missing: Box<dyn Fn(&str) -> bool>,
     pub leases: Vec<(u64, Task)>,
     pub alarms: Vec<String>,
@@ -88,10 +90,11 @@ impl World {
             store: Store::new(),
             catalog_store: Store::new(),
             workers: Vec::new(),
-            functions: Functions { cpu: Box::new(|_| 1.0), fate: Box::new(|_, _| None) },
+            functions: Functions::default(),
             write_ms: WRITE_MS,
             lose_request: Box::new(|_| false),
             lose_replies: 0,
+            lookup_ms: Box::new(|_, files| 2 + files / 8),
             is_missing: Box::new(|_| false),
             leases: Vec::new(),
             alarms: Vec::new(),
@@ -358,7 +361,8 @@ impl World {
                     };
                     let checked =
                         catalog::Event::FilesChecked(check, keys.iter().map(sight).collect());
-                    self.after(2 + keys.len() as u64 / 8, Due::Catalog(checked));
+                    let ms = (self.lookup_ms)(self.now, keys.len() as u64);
+                    self.after(ms, Due::Catalog(checked));
                 }
                 catalog::Action::Reply(..) if self.lose_replies > 0 => self.lose_replies -= 1,
                 catalog::Action::Reply(Peer(epoch), reply) => {

@@ -100,3 +100,53 @@ pub fn last_commit(seed: u64) -> u64 {
     world.until(|world| dozen_names().all(|run| unsealed(world, run) == 0));
     world.until(|world| dozen_names().all(|run| world.status(&run).state.has_ended()))
 }
+
+/// What makes one ordinary bundle late, at the end of a run on many slots.
+#[derive(Clone, Copy, Debug)]
+pub enum Straggler {
+    /// Each of its tasks waits 3 s for the store.
+    SlowStore,
+    /// It costs 20 times the usual, and each of its tasks waits 600 ms.
+    Costly,
+}
+
+/// The dozen on 400 slots, with one straggler. Returns its time, and the straggler's attempts.
+pub fn straggler(cause: Straggler, seed: u64) -> (u64, u32) {
+    const LATE: u64 = 200;
+    let mut world = World::new(Config::default(), 50, 8, uneven(500, 6000, seed));
+    let (cpu, lead_in) = match cause {
+        Straggler::SlowStore => (1.0, 3000),
+        Straggler::Costly => (20.0, 600),
+    };
+    world.functions.cpu = Box::new(move |bundle| if bundle == LATE { cpu } else { 1.0 });
+    world.functions.lead_in_ms = Box::new(move |bundle| if bundle == LATE { lead_in } else { 50 });
+    let asks: Vec<_> = dozen_names().map(|run| world.prepare(&Ask::new(&run))).collect();
+    asks.into_iter().for_each(|submit| _ = world.call(submit));
+    world.until(|world| dozen_names().all(|run| world.find(&run).is_some()));
+    let ms = dozen_names().map(|run| world.finish(&run)).max().unwrap();
+    (ms, dozen_names().map(|run| world.bundles(&run)[LATE as usize].attempts).max().unwrap())
+}
+
+/// Why the catalog's lookups of staged files are slow.
+#[derive(Clone, Copy, Debug)]
+pub enum SlowLookups {
+    /// Each request waits a second for its slowest file.
+    Tail,
+    /// The store answers 1,000 a second, in turn.
+    Throughput,
+}
+
+/// The dozen under these faults and a saturated store. Returns the bundles settled a second.
+pub fn slow_lookups(cause: SlowLookups, faults: Faults) -> (u64, World) {
+    let mut world = many_commits(faults, 6000, 8000);
+    let mut busy_until = 0;
+    world.lookup_ms = Box::new(move |now, files| match cause {
+        SlowLookups::Tail => 1000,
+        SlowLookups::Throughput => {
+            busy_until = now.max(busy_until) + files;
+            busy_until - now
+        }
+    });
+    dozen_names().for_each(|run| _ = world.finish(&run));
+    (12 * 6000 * 1000 / world.now, world)
+}

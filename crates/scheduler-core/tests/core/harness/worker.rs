@@ -24,11 +24,19 @@ const READING: f64 = 0.7;
 pub struct Functions {
     /// How many times the usual cost a bundle's rows have.
     pub cpu: Box<dyn Fn(u64) -> f64>,
+    /// How long a task on a bundle waits for its first input, however few its rows.
+    pub lead_in_ms: Box<dyn Fn(u64) -> u64>,
     /// How an attempt ends in place of reporting, given whether its task is shared.
     pub fate: Box<Fate>,
 }
 
 type Fate = dyn Fn(&JobId, bool) -> Option<Ending>;
+
+impl Default for Functions {
+    fn default() -> Self {
+        Self { cpu: Box::new(|_| 1.0), lead_in_ms: Box::new(|_| 0), fate: Box::new(|_, _| None) }
+    }
+}
 
 pub fn failure(cause: &str) -> Option<Ending> {
     Some(Ending::Failed(Failure { cause: cause.into(), detail: None }))
@@ -39,6 +47,7 @@ struct Held {
     rows_per_position: f64,
     splitting: Splitting,
     started: Option<u64>,
+    lead_in_left: f64,
     position: f64,
     /// When the span that is not reported yet was begun.
     checkpoint: u64,
@@ -107,6 +116,7 @@ impl Worker {
                     position: task.span.start as f64,
                     splitting,
                     started: None,
+                    lead_in_left: 0.0,
                     checkpoint: 0,
                     task,
                 });
@@ -150,7 +160,9 @@ impl Worker {
         }
         for mut held in std::mem::take(&mut self.held) {
             if held.started.is_some() {
-                held.position += elapsed / self.ms_per_position(&held, functions);
+                let waited = held.lead_in_left.min(elapsed);
+                held.lead_in_left -= waited;
+                held.position += (elapsed - waited) / self.ms_per_position(&held, functions);
                 let reached = (held.position as u64).min(held.task.span.end);
                 let is_due =
                     held.splitting != Splitting::Never && now >= held.checkpoint + CHECKPOINT_MS;
@@ -162,6 +174,7 @@ impl Worker {
         }
         for held in self.held.iter_mut().take(self.slots).filter(|held| held.started.is_none()) {
             (held.started, held.checkpoint) = (Some(now), now);
+            held.lead_in_left = (functions.lead_in_ms)(held.task.bundle.0) as f64;
         }
         if now >= self.heartbeat {
             self.heartbeat = now + HEARTBEAT_MS;
@@ -176,7 +189,7 @@ impl Worker {
         let finishes = self.held.iter().take(self.slots).map(|held| {
             let left =
                 (held.task.span.end as f64 - held.position) * self.ms_per_position(held, functions);
-            now + (left.ceil() as u64).max(1)
+            now + ((held.lead_in_left + left).ceil() as u64).max(1)
         });
         finishes.fold(self.heartbeat, u64::min)
     }
