@@ -109,6 +109,6 @@ impl Scheduler {
     fn is_short(&self, piece: &Piece) -> bool {
         let runs = piece.jobs.iter().map(|job| &self.runs[&job.run]);
         self.predict(runs, piece.bundle, piece.span)
-            .is_some_and(|(ms, _)| ms <= LONGEST_PREFETCHED_MS)
+            .is_some_and(|predicted| predicted.with_heat <= LONGEST_PREFETCHED_MS)
     }
 }

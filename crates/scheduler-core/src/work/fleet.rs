@@ -70,7 +70,7 @@ pub(super) struct Task {
     pub started: Tick,
     /// When it started, advanced or reported.
     pub moved: Tick,
-    /// The first and the latest news of it. An adopted task has none to begin with.
+    /// The last news of it from before it moved, and the latest. An adopted task begins with none.
     pub first: Option<Sample>,
     pub latest: Option<Sample>,
     /// Splits to go, of which one has been asked for.

@@ -20,6 +20,8 @@ const LEAST_HOT_MS: u64 = 100;
 const HOT_NEIGHBOURS: u64 = 4;
 /// The weight of earlier results against each new one. Sharing changes what a byte costs.
 const COST_MEMORY: f64 = 0.99;
+/// A smaller part of a bundle costs mostly what any task does, which says nothing about its rows.
+const LEAST_TELLING_PART: u64 = 16;
 const STRIKES_TO_GO_ALONE: f64 = 3.0;
 const STRIKES_FORGIVEN_PER_RESULT: f64 = 0.1;
 
@@ -100,25 +102,54 @@ impl Record {
     }
 }
 
-/// In milliseconds. The last two are unknown until every run in the task has some results.
+/// In milliseconds.
+#[derive(Clone, Copy)]
+pub(super) struct Prediction {
+    /// By its bytes alone, and with what is remembered of its bundle.
+    pub by_size: f64,
+    pub with_heat: f64,
+    /// What the same runs would take over an ordinary bundle.
+    pub ordinary: f64,
+}
+
+/// In milliseconds.
 pub(super) struct Outlook {
     pub elapsed: f64,
     pub left: f64,
     /// Whether `left` comes from the task's own progress.
     pub measured: bool,
-    pub expected: Option<f64>,
-    /// What the same runs would take over an ordinary bundle.
-    pub ordinary: Option<f64>,
+    /// How long it was seen to wait for its first input. Any other part of it would wait as long.
+    pub lead_in: f64,
+    /// None until every run in the task has some results.
+    pub predicted: Option<Prediction>,
+}
+
+impl Outlook {
+    /// Whether `left` is more than a guess from the task's age.
+    pub fn is_known(&self) -> bool {
+        self.measured || self.predicted.is_some()
+    }
 }
 
 impl Scheduler {
-    pub(super) fn learn_cost(&mut self, job: &JobId, span: Span, cost_ms: u64) {
+    pub(super) fn learn_cost(
+        &mut self,
+        job: &JobId,
+        span: Span,
+        cost_ms: u64,
+        is_checkpoint: bool,
+    ) {
         let run = self.runs.get_mut(&job.run).expect("it has just had a result");
         let (Some(inputs), record) = (&run.inputs, &mut run.record) else { return };
         let (weight, cost) = (inputs.weight_of(job.bundle, span), cost_ms as f64);
         record.computing.add(self.now.tick, weight);
         record.slot_time.add(self.now.tick, cost);
 
+        let is_crumb = span.len() < inputs.extent(job.bundle) / LEAST_TELLING_PART
+            && weight < record.ordinary_weight;
+        if is_crumb && !is_checkpoint {
+            return;
+        }
         if let Some((rate, table)) = record.ms_per_weight().zip(inputs.main_table()) {
             let factor = cost / (rate * weight).max(1.0);
             let is_long = cost_ms >= LEAST_HOT_MS && cost >= rate * record.ordinary_weight;
@@ -153,25 +184,28 @@ impl Scheduler {
         })
     }
 
-    /// How long these runs would take together over a span, and over an ordinary bundle.
+    /// How long these runs would take together over a span.
     pub(super) fn predict<'a>(
         &self,
         mut runs: impl Iterator<Item = &'a Run> + Clone,
         bundle: BundleId,
         span: Span,
-    ) -> Option<(f64, f64)> {
+    ) -> Option<Prediction> {
         let rate: f64 = runs.clone().map(|run| run.record.ms_per_weight()).sum::<Option<_>>()?;
         let lead = runs.next()?;
         let inputs = lead.inputs.as_ref()?;
         let heat = self.heat.factor(inputs.main_table(), bundle) as f64;
-        Some((rate * inputs.weight_of(bundle, span) * heat, rate * lead.record.ordinary_weight))
+        let (by_size, ordinary) =
+            (rate * inputs.weight_of(bundle, span), rate * lead.record.ordinary_weight);
+        Some(Prediction { by_size, with_heat: by_size * heat, ordinary })
     }
 
     pub(super) fn outlook(&self, id: TaskId, task: &Task) -> Outlook {
         let now = self.now.tick;
         let elapsed = if task.waiting { 0.0 } else { millis(now - task.started) as f64 };
-        let (expected, ordinary) =
-            self.predict(self.leased_runs(id, task), task.bundle, task.span).unzip();
+        let predicted = self.predict(self.leased_runs(id, task), task.bundle, task.span);
+        let before_any_input = task.first.filter(|first| first.position == task.span.start);
+        let lead_in = before_any_input.map_or(0.0, |first| first.running_ms as f64);
         let measured = task.first.zip(task.latest).and_then(|(first, latest)| {
             let read = latest.position.checked_sub(first.position).filter(|read| *read > 0)?;
             let pace = latest.running_ms.saturating_sub(first.running_ms) as f64 / read as f64;
@@ -179,7 +213,7 @@ impl Scheduler {
             Some((unread * pace - millis(now - latest.at) as f64).max(0.0))
         });
         // The longer a task is overdue, the longer it probably has to go.
-        let left = measured.unwrap_or((expected.unwrap_or(0.0) - elapsed).abs());
-        Outlook { elapsed, left, measured: measured.is_some(), expected, ordinary }
+        let left = measured.unwrap_or((predicted.map_or(0.0, |it| it.with_heat) - elapsed).abs());
+        Outlook { elapsed, left, measured: measured.is_some(), lead_in, predicted }
     }
 }

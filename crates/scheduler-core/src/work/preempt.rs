@@ -71,8 +71,7 @@ impl Scheduler {
                 continue;
             }
             let outlook = self.outlook(id, task);
-            let is_known = outlook.measured || outlook.expected.is_some();
-            let ends_soon = is_known && outlook.left <= SOON_MS;
+            let ends_soon = outlook.is_known() && outlook.left <= SOON_MS;
             let is_unwanted = self.leased_runs(id, task).next().is_none();
             if is_unwanted || self.is_splitting(task) || ends_soon {
                 // The oldest tasks come first, so on a large cluster this is soon reached.

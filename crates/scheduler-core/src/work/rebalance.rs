@@ -26,7 +26,7 @@ const ALWAYS_WORTH_SPLITTING_MS: f64 = 10_000.0;
 /// Stands in for the above while nothing is known of the run's cost.
 const UNKNOWN_WORTH_SPLITTING_MS: f64 = 2000.0;
 /// Once a bundle has had this many attempts, a piece of about a row group or less is left whole.
-/// Each half would fetch the same bytes, slow the rest down, and make them look worth splitting too.
+/// Otherwise a very costly bundle would become a small file for every idle slot.
 const MANY_ATTEMPTS: u32 = 48;
 const SMALL_PIECE_WEIGHT: f64 = 8e6;
 const AFTER_DECLINED_SPLIT: Duration = Duration::from_millis(500);
@@ -128,13 +128,18 @@ impl Scheduler {
     fn is_worth_splitting(&self, id: TaskId, task: &Task, outlook: &Outlook) -> bool {
         let inputs = self.leased_runs(id, task).next().and_then(|run| run.inputs.as_ref());
         let is_whole = inputs.is_some_and(|inputs| inputs.extent(task.bundle) == task.span.len());
-        let long = outlook.ordinary.map_or(UNKNOWN_WORTH_SPLITTING_MS, |ordinary| {
-            (ordinary * ORDINARY_FACTOR).min(ALWAYS_WORTH_SPLITTING_MS)
+        let long = outlook.predicted.map_or(UNKNOWN_WORTH_SPLITTING_MS, |predicted| {
+            (predicted.ordinary * ORDINARY_FACTOR).min(ALWAYS_WORTH_SPLITTING_MS)
         });
-        // A task that is merely late, with no progress to go by, may be on a busy machine.
-        let is_guess = !outlook.measured && outlook.expected.is_none_or(|ms| ms < outlook.elapsed);
-        outlook.left >= if is_guess { UNKNOWN_WORTH_SPLITTING_MS } else { LEAST_SPLIT_MS }
-            && (!is_whole || outlook.elapsed + outlook.left >= long)
+        // Only progress and bytes show work that halves. Being late, or of a bundle that was slow
+        // before, may come of a cost that each half would have again.
+        let divisible = match outlook.predicted {
+            _ if outlook.measured => outlook.left,
+            Some(predicted) => predicted.by_size - outlook.elapsed,
+            None => 0.0,
+        };
+        divisible >= LEAST_SPLIT_MS.max(2.0 * outlook.lead_in)
+            && (!is_whole || outlook.elapsed - outlook.lead_in + divisible >= long)
     }
 
     /// Whether this is a small piece of a bundle that has been split many times.
@@ -203,11 +208,8 @@ impl Scheduler {
         for (id, task) in self.live_tasks().filter(is_missed) {
             let (weight, outlook) =
                 (inputs.weight_of(task.bundle, task.span), self.outlook(id, task));
-            let left = if outlook.measured || outlook.expected.is_some() {
-                outlook.left
-            } else {
-                weight * GUESSED_MS_PER_WEIGHT
-            };
+            let left =
+                if outlook.is_known() { outlook.left } else { weight * GUESSED_MS_PER_WEIGHT };
             let is_hot = weight > late.record.ordinary_weight * ORDINARY_FACTOR;
             if task.waiting {
                 waiting.push(id);
@@ -225,7 +227,9 @@ impl Scheduler {
     fn has_stalled(&self, task: &Task, outlook: &Outlook) -> bool {
         let still = millis(self.now.tick - task.moved) as f64;
         self.fleet.workers[&task.worker].silent
-            || outlook.expected.is_some_and(|ms| still >= (ms * STALL_FACTOR).max(LEAST_STALL_MS))
+            || outlook
+                .predicted
+                .is_some_and(|it| still >= (it.with_heat * STALL_FACTOR).max(LEAST_STALL_MS))
     }
 
     /// Starts a second attempt on another worker. Whichever reports first has the other revoked.

@@ -93,7 +93,7 @@ impl Scheduler {
                 self.wait_for_sharers(&id);
             }
         }
-        self.learn_cost(&id, span, cost_ms);
+        self.learn_cost(&id, span, cost_ms, reported_all == Some(false));
         self.note_success(&id);
         let run = self.runs.get_mut(&id.run).expect("a result ends no run");
         if is_tiled {

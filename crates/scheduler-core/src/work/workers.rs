@@ -151,6 +151,10 @@ impl Scheduler {
         if position > before.position {
             task.moved = now;
         }
+        // The wait for its first input is no part of its pace.
+        if task.first.is_some_and(|first| first.position == position) {
+            task.first = Some(sample);
+        }
         let ran = running_ms.saturating_sub(before.running_ms);
         if store_wait_ms.saturating_sub(before.store_wait_ms) > ran / 2 {
             for job in &task.jobs {

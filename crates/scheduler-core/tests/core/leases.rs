@@ -2,7 +2,7 @@ use rebundle_model::plan::Splitting;
 use rebundle_model::worker_link::ToScheduler;
 use rebundle_scheduler_core::{Config, Event, Rare};
 
-use crate::harness::scenes::{Hot, hot_bundles};
+use crate::harness::scenes::{Hot, Straggler, hot_bundles, straggler};
 use crate::harness::{Ask, World};
 
 /// Rows that take a slot a minute.
@@ -196,4 +196,23 @@ fn a_slow_bundle_is_not_split_into_a_file_for_every_idle_slot() {
     world.finish("fix");
     let files = world.partitions("fix")[7].files.len();
     assert!((32..=128).contains(&files), "{files}");
+}
+
+#[test]
+fn a_cost_that_every_piece_would_have_is_no_reason_to_split() {
+    let (ms, attempts) = straggler(Straggler::SlowStore, 1);
+    assert!(ms < 4000 && attempts <= 2, "{ms} ms, {attempts} attempts");
+    let (ms, attempts) = straggler(Straggler::Costly, 1);
+    assert!(ms < 4500 && (3..=12).contains(&attempts), "{ms} ms, {attempts} attempts");
+}
+
+#[test]
+fn a_bundle_that_was_once_slow_to_fetch_is_not_split_by_later_runs() {
+    let mut world = World::new(Config::default(), 50, 8, vec![10_000; 20]);
+    world.functions.lead_in_ms = Box::new(|bundle| if bundle == 7 { 2000 } else { 0 });
+    for run in ["first", "second"] {
+        world.submit(Ask::new(run));
+        world.finish(run);
+    }
+    assert_eq!(world.count(Rare::Split), 0);
 }
