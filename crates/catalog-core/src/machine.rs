@@ -14,7 +14,7 @@ use rebundle_model::catalog_link::{
 };
 use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::state::{Change, Ticket};
-use rebundle_model::time::Now;
+use rebundle_model::time::{Now, millis};
 use rebundle_model::{JobId, Problem, Tick};
 
 use crate::commit::Ledger;
@@ -49,7 +49,8 @@ pub struct Catalog {
     in_flight: VecDeque<(Ticket, Batch)>,
     /// What happens once a batch is durable, oldest first.
     held: VecDeque<(Ticket, Vec<Action>)>,
-    checking: BTreeMap<CheckId, JobsRequest>,
+    /// Each with the time at which its lookups began.
+    checking: BTreeMap<CheckId, (Tick, JobsRequest)>,
     timers: BTreeMap<(Tick, u64), Later>,
     /// Numbers checks, and orders timers that are due together.
     serial: u64,
@@ -103,8 +104,8 @@ impl Catalog {
             Event::Request(peer, request) => self.receive(now.tick, peer, request),
             Event::Command(peer, command) => self.obey(at, peer, command),
             Event::FilesChecked(check, sightings) => {
-                if let Some(request) = self.checking.remove(&check) {
-                    self.decide(at, request, sightings);
+                if let Some((began, request)) = self.checking.remove(&check) {
+                    self.decide(at, request, sightings, millis(now.tick - began));
                 }
             }
             Event::Durable(ticket) => {
@@ -145,7 +146,7 @@ impl Catalog {
         };
         match fate {
             Fate::Overloaded => {
-                let reply = Reply { id: request.id, body: ReplyBody::Overloaded };
+                let reply = Reply { id: request.id, body: ReplyBody::Overloaded, lookup_ms: 0 };
                 self.actions.push(Action::Reply(peer, reply));
             }
             Fate::After(waits) => {
@@ -173,11 +174,11 @@ impl Catalog {
                 return self.admit(at, JobsRequest { peer, id, commits, asks, admitted: vec![] });
             }
         };
-        self.actions.push(Action::Reply(peer, Reply { id, body: refusal }));
+        self.actions.push(Action::Reply(peer, Reply { id, body: refusal, lookup_ms: 0 }));
     }
 
     fn control(&mut self, at: Moment, peer: Peer, id: RequestId, calls: &[Call]) {
-        self.reply_after(at, peer, id, |txn| {
+        self.reply_after(at, peer, id, 0, |txn| {
             let answers = calls.iter().map(|call| runs::call(txn, call));
             answers.collect::<Result<_>>().map(ReplyBody::Control)
         });
@@ -202,14 +203,20 @@ impl Catalog {
         let files = request.admitted.iter().flat_map(|index| staged(&request.commits[*index]));
         let keys: Vec<String> = files.map(|file| file.key.clone()).collect();
         if keys.is_empty() {
-            return self.decide(at, request, Vec::new());
+            return self.decide(at, request, Vec::new(), 0);
         }
         self.serial += 1;
-        self.checking.insert(CheckId(self.serial), request);
+        self.checking.insert(CheckId(self.serial), (at.now.tick, request));
         self.actions.push(Action::CheckFiles(CheckId(self.serial), keys));
     }
 
-    fn decide(&mut self, at: Moment, request: JobsRequest, sightings: Vec<Sighting>) {
+    fn decide(
+        &mut self,
+        at: Moment,
+        request: JobsRequest,
+        sightings: Vec<Sighting>,
+        lookup_ms: u64,
+    ) {
         let JobsRequest { peer, id, commits, asks, admitted } = request;
         let mut sightings = sightings.into_iter().chain(std::iter::repeat(Sighting::StoreError));
         let mut verdicts = vec![Verdict::Unchecked; commits.len()];
@@ -219,7 +226,7 @@ impl Catalog {
             verdicts[index] = self.suspects.judge(at.now.tick, files, &mut sightings);
         }
         let sabotaged = self.config.sabotaged;
-        self.reply_after(at, peer, id, |txn| {
+        self.reply_after(at, peer, id, lookup_ms, |txn| {
             let mut ledger = Ledger::load(txn, sabotaged, &commits, &asks)?;
             let mut answers = Vec::new();
             for (commit, verdict) in commits.iter().zip(&verdicts) {
@@ -268,9 +275,11 @@ impl Catalog {
         at: Moment,
         peer: Peer,
         id: RequestId,
+        lookup_ms: u64,
         decide: impl FnOnce(&mut Txn) -> Result<ReplyBody>,
     ) {
-        let reply = |txn: &mut Txn| Ok(Action::Reply(peer, Reply { id, body: decide(txn)? }));
+        let reply =
+            |txn: &mut Txn| Ok(Action::Reply(peer, Reply { id, body: decide(txn)?, lookup_ms }));
         if self.transact(at, reply).is_err() {
             self.rare(Rare::RecordsUnreadable);
         }

@@ -86,6 +86,9 @@ pub enum OpenKind {
 pub struct Reply {
     pub id: RequestId,
     pub body: ReplyBody,
+    /// How long the store took over the request's files. That wait is no sign of a busy catalog.
+    #[serde(default)]
+    pub lookup_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,8 @@ mod control;
 mod pace;
 mod settle;
 
+use std::time::Duration;
+
 use rebundle_model::Tick;
 use rebundle_model::catalog_link::{Reply, ReplyBody, Request, RequestBody, RequestId};
 
@@ -77,15 +79,20 @@ impl Scheduler {
         }
     }
 
-    pub(crate) fn on_reply(&mut self, Reply { id, body }: Reply) {
-        let now = self.now.tick;
+    pub(crate) fn on_reply(&mut self, Reply { id, body, lookup_ms }: Reply) {
+        let (now, lookups) = (self.now.tick, Duration::from_millis(lookup_ms));
         match body {
             ReplyBody::Jobs(answers) => {
                 self.on_job_answers(id, answers);
-                self.catalog.pace.answered(now, id, self.catalog.jobs.swaps_are_limited(now));
+                self.catalog.pace.answered(
+                    now,
+                    id,
+                    lookups,
+                    self.catalog.jobs.swaps_are_limited(now),
+                );
             }
             ReplyBody::Control(answers) => {
-                self.catalog.pace.answered(now, id, false);
+                self.catalog.pace.answered(now, id, lookups, false);
                 self.on_control_answers(id, answers);
             }
             ReplyBody::Overloaded => {

@@ -3,6 +3,9 @@
 //! Late answers lengthen the time for which part-filled batches gather. Refusals also set a least
 //! gap between any two requests. Prompt answers shorten both again. A lost reply, or a single late
 //! one, is a fault of the link and changes neither.
+//!
+//! The time for which the catalog waited on the store makes no answer late. It limits only how many
+//! requests are in flight, so that a queue of lookups never outlasts the wait for a reply.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -32,6 +35,8 @@ const LEAST_TIMEOUT: Duration = Duration::from_millis(1200);
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(2500);
 const AT_ONCE: usize = 8;
 const AT_ONCE_UNDER_PRESSURE: usize = 2;
+/// Lookups that take longer than this are probably queueing behind those of other requests.
+const SLOW_LOOKUPS: Duration = Duration::from_millis(1500);
 const REMEMBERED_ANSWERS: usize = 7;
 const REMEMBERED_REQUESTS: usize = 64;
 
@@ -49,6 +54,8 @@ pub(crate) struct Pace {
     answered_at: VecDeque<Tick>,
     waits: VecDeque<Duration>,
     quickest: Option<Duration>,
+    /// How many more requests may be in flight than under pressure, going by the lookups.
+    extra: usize,
     late_in_a_row: u32,
     timeouts_in_a_row: u32,
 }
@@ -65,7 +72,7 @@ impl Pace {
     }
 
     pub(super) fn full_batches_at_once(&self) -> usize {
-        if self.gap.or(self.linger).is_some() { AT_ONCE_UNDER_PRESSURE } else { AT_ONCE }
+        AT_ONCE_UNDER_PRESSURE + if self.gap.or(self.linger).is_some() { 0 } else { self.extra }
     }
 
     pub fn requests_per_minute(&self) -> Option<f64> {
@@ -87,7 +94,7 @@ impl Pace {
     pub(super) fn sent(&mut self, now: Tick, id: RequestId, commits: Option<usize>) {
         let stale_after = FORGET_AFTER + self.gap.unwrap_or_default() * 2;
         if self.last_sent.replace(now).is_some_and(|sent| now - sent > stale_after) {
-            (self.gap, self.linger, self.late_in_a_row) = (None, None, 0);
+            (self.gap, self.linger, self.late_in_a_row, self.extra) = (None, None, 0, 0);
             self.answered_at.clear();
             self.waits.clear();
         }
@@ -102,16 +109,28 @@ impl Pace {
     }
 
     /// While swaps are limited, answers are late however seldom they are asked for.
-    pub(super) fn answered(&mut self, now: Tick, id: RequestId, swaps_are_limited: bool) {
+    pub(super) fn answered(
+        &mut self,
+        now: Tick,
+        id: RequestId,
+        lookups: Duration,
+        swaps_are_limited: bool,
+    ) {
         let Some((sent, commits)) = self.unanswered.remove(&id) else { return };
         let wait = now - sent;
-        let quickest = self.quickest.map_or(wait, |quickest| quickest.min(wait));
-        self.quickest = Some(quickest);
         self.timeouts_in_a_row = 0;
         remember(&mut self.answered_at, now);
         if commits.is_some() {
             remember(&mut self.waits, wait);
+            if lookups > SLOW_LOOKUPS {
+                self.extra /= 2;
+            } else if lookups < SLOW_LOOKUPS * 3 / 4 {
+                self.extra = (self.extra + 1).min(AT_ONCE - AT_ONCE_UNDER_PRESSURE);
+            }
         }
+        let wait = wait.saturating_sub(lookups);
+        let quickest = self.quickest.map_or(wait, |quickest| quickest.min(wait));
+        self.quickest = Some(quickest);
         if swaps_are_limited {
             self.linger = None;
         } else if wait <= quickest + LATE_BY + PER_COMMIT * commits.unwrap_or(0) as u32 {

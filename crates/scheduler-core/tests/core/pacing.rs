@@ -2,7 +2,7 @@ use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::WaitingFor;
 use rebundle_scheduler_core::Config;
 
-use crate::harness::scenes::{dozen_names, last_commit, many_commits};
+use crate::harness::scenes::{SlowLookups, dozen_names, last_commit, many_commits, slow_lookups};
 use crate::harness::{Ask, World};
 
 fn committed(world: &World) -> u64 {
@@ -135,4 +135,25 @@ fn a_limit_that_appears_between_runs_leaves_few_jobs_unresolved() {
     world.submit(Ask::new("limited").only(0..400));
     world.finish("limited");
     assert!(world.status("limited").work.longest_unresolved_ms < 15_000);
+}
+
+#[test]
+fn a_catalog_that_waits_for_the_store_is_not_taken_for_a_limited_one() {
+    let faults = Faults { requests_per_minute: None, seed: 1, ..Faults::STANDARD };
+    let (per_second, world) = slow_lookups(SlowLookups::Tail, faults);
+    assert!(per_second > 2500, "{per_second}");
+    assert_eq!(world.scheduler.pressure(world.clock()).requests_per_minute, None);
+}
+
+#[test]
+fn neither_a_saturated_store_nor_a_limit_behind_it_is_overloaded() {
+    let (per_second, world) = slow_lookups(SlowLookups::Throughput, Faults::NONE);
+    let unresolved: u64 = dozen_names().map(|run| world.status(&run).work.ever_unresolved).sum();
+    // Only the eight requests that are in flight when the store first saturates may be overdue.
+    assert!(per_second > 950 && unresolved <= 8 * 500, "{per_second}, {unresolved}");
+
+    let faults = Faults { requests_per_minute: Some(60), seed: 1, ..Faults::STANDARD };
+    let (_, world) = slow_lookups(SlowLookups::Tail, faults);
+    let pressure = world.scheduler.pressure(world.clock());
+    assert!(pressure.requests_refused * 20 < pressure.requests_sent, "{pressure:?}");
 }
