@@ -6,7 +6,8 @@
 //!
 //! One pass of the collector:
 //! 1. [`crate::Command::Expire`] each of [`expiring_tables`], until there is no more;
-//! 2. for each of [`due_sweeps`], list its area, delete what [`garbage`] names, and report
+//! 2. [`crate::Command::WithdrawOffers`] for the [`lapsed_offers`];
+//! 3. for each of [`due_sweeps`], list its area, delete what [`garbage`] names, and report
 //!    [`crate::Command::Swept`].
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +22,8 @@ use crate::probes::Sabotage;
 use crate::records::{Area, Standing, Sweep};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Records, Result, Sabotaged, keys, runs};
+pub use crate::uploads::{OFFER_LIFE, lapsed_offers};
+use crate::{Records, Result, Sabotaged, keys, runs, uploads};
 
 /// A paused worker may upload long after its job ended, so an area is looked at again after this
 /// time, then after twice that, and so on.
@@ -101,8 +103,10 @@ pub fn garbage(
             }
         }
     };
+    let unheld_uploads = uploads::garbage(records, object_keys)?;
     let judged = object_keys.iter().zip(&places).map(|(key, place)| {
-        place.as_ref().is_some_and(|(table, place)| is_garbage(key, table, place))
+        unheld_uploads.contains(key)
+            || place.as_ref().is_some_and(|(table, place)| is_garbage(key, table, place))
     });
     Ok(judged.collect())
 }

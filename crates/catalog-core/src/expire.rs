@@ -8,10 +8,10 @@ use std::time::Duration;
 use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
 
-use crate::records::{Area, Content, Step, StepKind, Table};
+use crate::records::{Area, Content, Step, StepKind, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Answer, Rare, Result, collect, keys};
+use crate::{Answer, Rare, Result, collect, keys, uploads};
 
 /// Keeps one transaction short, since commits wait behind it.
 const RECORDS_AT_ONCE: usize = 1000;
@@ -27,7 +27,9 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
         return purge(txn, table);
     }
 
-    let mut steps = txn.first(keys::steps_after(id, table.oldest), RECORDS_AT_ONCE)?;
+    // One version of a source can hold a record for each of its files.
+    let at_once = if matches!(table.kind, TableKind::Imported(_)) { 1 } else { RECORDS_AT_ONCE };
+    let mut steps = txn.first(keys::steps_after(id, table.oldest), at_once)?;
     steps.truncate(steps.iter().take_while(|step| step.at + retention <= txn.now).count());
     if let Some(pinned) = uses.iter().filter_map(|using| using.pins).min()
         && steps.last().is_some_and(|step| step.version > pinned)
@@ -42,13 +44,13 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
     let staged = steps.iter().filter_map(replaced).map(|content| &content.staged_by);
     txn.preload(staged.map(|job| keys::jobs(&job.run, job.bundle)))?;
     for step in &steps {
-        forget(txn, id, step)?;
+        forget(txn, &table, step)?;
     }
     txn.delete_first(keys::finished_runs(id, table.oldest..oldest), usize::MAX)?;
     table.oldest = oldest;
     txn.put(keys::table(id), &table);
     collect::schedule(txn, Area::Listings(id));
-    Ok(Answer::Expired { versions: steps.len() as u64, more: steps.len() == RECORDS_AT_ONCE })
+    Ok(Answer::Expired { versions: steps.len() as u64, more: steps.len() == at_once })
 }
 
 fn replaced(step: &Step) -> Option<&Content> {
@@ -59,12 +61,15 @@ fn replaced(step: &Step) -> Option<&Content> {
 }
 
 /// Makes the version before `step` unreadable.
-fn forget(txn: &mut Txn, table: TableId, step: &Step) -> Result<()> {
-    txn.delete(keys::step(table, step.version));
+fn forget(txn: &mut Txn, table: &Table, step: &Step) -> Result<()> {
+    txn.delete(keys::step(table.id, step.version));
     if step.kind == StepKind::Import {
         let before = TableVersion(step.version.0 - 1);
-        txn.delete(keys::imported_bundles(table, before));
-        txn.delete_first(keys::imported_pages(table, before), usize::MAX)?;
+        txn.delete(keys::imported_bundles(table.id, before));
+        txn.delete_first(keys::imported_pages(table.id, before), usize::MAX)?;
+        if let Some(held) = txn.find(&keys::held_uploads(table.id, before))? {
+            uploads::release_version(txn, table, held)?;
+        }
     }
     if let Some(Content { staged_by, .. }) = replaced(step) {
         let key = keys::jobs(&staged_by.run, staged_by.bundle);
@@ -72,7 +77,7 @@ fn forget(txn: &mut Txn, table: TableId, step: &Step) -> Result<()> {
         jobs.references = jobs.references.checked_sub(1).expect("a step holds a reference");
         txn.put(key, &jobs);
         if jobs.references == 0 {
-            collect::schedule(txn, Area::Run(table, staged_by.run.clone()));
+            collect::schedule(txn, Area::Run(table.id, staged_by.run.clone()));
         }
     }
     Ok(())
@@ -86,7 +91,10 @@ fn purge(txn: &mut Txn, mut table: Table) -> Result<Answer> {
     let end = TableVersion(table.version.0 + 1);
     let versions = end.0 - table.oldest.0;
     table.oldest = end;
-    let more = txn.delete_first(keys::contents(table.id), RECORDS_AT_ONCE)? == RECORDS_AT_ONCE;
+    let more = match txn.first(keys::all_held_uploads(table.id), 1)?.pop() {
+        Some(held) => uploads::release_version(txn, &table, held).map(|()| true)?,
+        None => txn.delete_first(keys::contents(table.id), RECORDS_AT_ONCE)? == RECORDS_AT_ONCE,
+    };
     if more {
         txn.put(keys::table(table.id), &table);
     } else {

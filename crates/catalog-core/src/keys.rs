@@ -6,10 +6,14 @@ use std::ops::Range;
 
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::RequestId;
+use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName, UnixMillis};
 
-use crate::records::{Area, FinishedRun, Held, Jobs, Progress, Run, Step, Sweep, Table, Use};
+use crate::records::{
+    Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Run, Step, Sweep, Table, Upload,
+    Use,
+};
 
 pub struct Key<T>(String, PhantomData<T>);
 
@@ -126,6 +130,14 @@ pub fn imported_pages(table: TableId, version: TableVersion) -> Keys<Vec<SourceF
     under(&format!("in/{table}/files/{:020}", version.0))
 }
 
+pub fn held_uploads(table: TableId, version: TableVersion) -> Key<HeldUploads> {
+    key(format!("in/{table}/uploads/{:020}", version.0))
+}
+
+pub fn all_held_uploads(table: TableId) -> Keys<HeldUploads> {
+    under(&format!("in/{table}/uploads"))
+}
+
 pub fn table_use(table: TableId, run: &RunId) -> Key<Use> {
     key(format!("in/{table}/use/{run}"))
 }
@@ -153,6 +165,26 @@ pub fn jobs(run: &RunId, bundle: BundleId) -> Key<Jobs> {
 
 pub fn jobs_of(run: &RunId) -> Keys<Jobs> {
     under(&format!("jobs/{run}"))
+}
+
+pub fn last_upload() -> Key<u64> {
+    key("last-upload".into())
+}
+
+pub fn upload(table: &TableName, digest: Digest) -> Key<Upload> {
+    key(format!("upload/{table}/{digest}"))
+}
+
+pub fn offer(table: &TableName, digest: Digest) -> Key<Offer> {
+    key(format!("offer/{table}/{digest}"))
+}
+
+pub fn offers_for(table: &TableName) -> Keys<Offer> {
+    under(&format!("offer/{table}"))
+}
+
+pub fn offers() -> Keys<Offer> {
+    under("offer")
 }
 
 pub fn sweep(area: &Area) -> Key<Sweep> {

@@ -22,6 +22,7 @@ mod staged;
 mod store;
 mod tables;
 mod txn;
+mod uploads;
 
 use rebundle_model::{Problem, ProblemKind};
 

@@ -24,7 +24,7 @@ use crate::staged::{Suspects, Verdict};
 use crate::txn::{Batch, Txn};
 use crate::{
     Action, Answer, CheckId, Command, Event, Note, Peer, Rare, Records, Result, Sabotaged,
-    Sighting, collect, expire, keys, read, runs, tables,
+    Sighting, collect, expire, keys, read, runs, tables, uploads,
 };
 
 /// With this many requests delayed, being checked or not yet durable, more are refused.
@@ -246,12 +246,18 @@ impl Catalog {
         let changed = |table| Answer::Table(read::summary(&table));
         let outcome = self.transact(at, |txn| {
             let answer = match command {
-                Command::Import { name, import, new_table } => {
-                    tables::import(txn, name, import, new_table).map(changed)
+                Command::OfferUploads(table, digests) => {
+                    uploads::offer(txn, &table, &digests).map(Answer::Uploads)
+                }
+                Command::Import { name, import, new_table, data_bucket } => {
+                    tables::import(txn, name, import, new_table, &data_bucket).map(changed)
                 }
                 Command::Publish { table, name } => tables::publish(txn, &table, name).map(changed),
                 Command::Drop(name) => tables::drop(txn, &name).map(changed),
                 Command::Expire(table) => expire::expire(txn, table, config.retention),
+                Command::WithdrawOffers(offers) => {
+                    uploads::withdraw(txn, &offers).map(|()| Answer::Done)
+                }
                 Command::Swept(sweep) => collect::swept(txn, sweep).map(|()| Answer::Done),
                 Command::SetFaults(faults) => faults::check(&faults, config.testing).map(|()| {
                     txn.put(keys::faults(), &faults);

@@ -4,10 +4,11 @@ use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::tables::{Import, TableSummary};
 use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::job::Outcome;
+use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName};
 
-use crate::records::Sweep;
+use crate::records::{Offer, Sweep};
 use crate::{Rare, Result, Sighting};
 
 /// Where a reply or an answer goes. The driver chooses the numbers.
@@ -33,11 +34,15 @@ pub enum Event {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Command {
+    /// Asks where to upload local files to, for an import.
+    OfferUploads(TableName, Vec<Digest>),
     Import {
         name: TableName,
         import: Import,
         /// The table's identity, if this import creates it.
         new_table: TableId,
+        /// The bucket that uploads go to.
+        data_bucket: String,
     },
     Publish {
         table: TableName,
@@ -47,6 +52,8 @@ pub enum Command {
     SetFaults(Faults),
     /// Gives up some of what the table need no longer retain. Files may be deleted only afterwards.
     Expire(TableId),
+    /// Gives up on the imports that these were made for.
+    WithdrawOffers(Vec<Offer>),
     /// The collector has been through this area.
     Swept(Sweep),
 }
@@ -54,6 +61,8 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     Table(TableSummary),
+    /// One for each digest, in order.
+    Uploads(Vec<UploadKey>),
     Expired {
         versions: u64,
         /// The same command may expire more.

@@ -2,6 +2,7 @@
 
 use rebundle_model::catalog_link::{Opened, RequestId};
 use rebundle_model::job::{DataFile, Manifest, Outcome};
+use rebundle_model::layout::Digest;
 use rebundle_model::schema::{Column, Columns, SourceColumn};
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{
@@ -226,6 +227,30 @@ impl Run {
     }
 }
 
+/// A local file that `import` has uploaded, or may be uploading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upload {
+    /// Part of its key.
+    pub serial: u64,
+    /// One for its [`Offer`], and one for each version that holds it. At zero the record goes.
+    pub references: u64,
+}
+
+/// Holds an [`Upload`] until the import that asked where to put it has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub table: TableName,
+    pub digest: Digest,
+    pub at: UnixMillis,
+}
+
+/// The uploads that a version of a source lets go of when it expires.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldUploads {
+    pub version: TableVersion,
+    pub digests: Vec<Digest>,
+}
+
 /// A part of the data bucket that may hold garbage.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -233,6 +258,7 @@ pub enum Area {
     Run(TableId, RunId),
     Listings(TableId),
     Table(TableId),
+    Uploads(TableName),
 }
 
 impl Area {
@@ -242,6 +268,7 @@ impl Area {
             Self::Run(table, run) => format!("{}/{run}.", layout::data(*table)),
             Self::Listings(table) => format!("{}/", layout::listings(*table)),
             Self::Table(table) => format!("{}/", layout::table(*table)),
+            Self::Uploads(table) => format!("{}/", layout::uploads(table)),
         }
     }
 }

@@ -9,12 +9,19 @@ use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName};
 use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
 use crate::txn::Txn;
+use crate::uploads::{self, Listed};
 use crate::{Result, keys, read, runs};
 
 const FILES_PER_RECORD: usize = 500;
 
 /// The listing is kept in the records, not in an object that a deposed process could overwrite.
-pub fn import(txn: &mut Txn, name: TableName, import: Import, new_table: TableId) -> Result<Table> {
+pub fn import(
+    txn: &mut Txn,
+    name: TableName,
+    import: Import,
+    new_table: TableId,
+    data_bucket: &str,
+) -> Result<Table> {
     let Import { columns, block_column, listing, replaces } = import;
     if !columns.iter().any(|column| column.name == block_column) {
         return Err(Problem::invalid(format!("the files have no block column `{block_column}`"))
@@ -28,7 +35,8 @@ pub fn import(txn: &mut Txn, name: TableName, import: Import, new_table: TableId
         rows: listing.files.iter().fold(0, |sum, file| file.rows.saturating_add(sum)),
         bytes: listing.files.iter().fold(0, |sum, file| file.bytes.saturating_add(sum)),
     };
-    let table = match read::find_table(txn, &name)? {
+    let old = read::find_table(txn, &name)?;
+    let uploads = match &old {
         Some(Table { kind: TableKind::Target(_), .. }) => {
             return Err(Problem::conflict(format!("`{name}` is a target, which runs write"))
                 .hint("import under another name"));
@@ -37,12 +45,16 @@ pub fn import(txn: &mut Txn, name: TableName, import: Import, new_table: TableId
             if (&old.kind, &old.block_column, old.totals) == (&kind, &block_column, totals)
                 && read::imported(txn, old.id, old.version)? == listing =>
         {
-            return Ok(old);
+            uploads::withdraw_listed(txn, &name, &listing.files)?;
+            return Ok(old.clone());
         }
         Some(old) if replaces.is_some_and(|version| version != old.version) => {
             return Err(Problem::conflict(format!("`{name}` was imported again in the meantime"))
                 .hint("repeat this import to replace that version"));
         }
+        _ => Listed::check(txn, &listing.files, data_bucket)?,
+    };
+    let table = match old {
         Some(old) => {
             let mut table = Table { kind, block_column, totals, ..old };
             txn.advance(&mut table, StepKind::Import);
@@ -68,6 +80,7 @@ pub fn import(txn: &mut Txn, name: TableName, import: Import, new_table: TableId
     for (page, files) in listing.files.chunks(FILES_PER_RECORD).enumerate() {
         txn.put(keys::imported_page(table.id, table.version, page), &files.to_vec());
     }
+    uploads.hold(txn, &table)?;
     txn.put(keys::table(table.id), &table);
     Ok(table)
 }

@@ -144,8 +144,8 @@ async fn import(
         let problem = Problem::invalid(format!("{} belongs to a table that runs write", file.key));
         return Err(problem.hint("a run can read that table by its name, with no import").into());
     }
-    let new_table = TableId(Uuid::new_v4());
-    let table = change(&shared, Command::Import { name, import, new_table }).await?;
+    let (new_table, data_bucket) = (TableId(Uuid::new_v4()), shared.bucket.name.clone());
+    let table = change(&shared, Command::Import { name, import, new_table, data_bucket }).await?;
     // Now, so that a run that is refused leaves no file. After a failure, the first run stores it.
     if let Err(problem) = store_listing(&shared, &table.0.pin).await {
         tracing::warn!(%problem, "cannot store the import's listing yet");
@@ -190,13 +190,13 @@ async fn uploads(
     Json(UploadRequest { table, digests }): Json<UploadRequest>,
 ) -> ApiResult<Vec<Upload>> {
     caller.require_write(&table)?;
-    let mut uploads = Vec::with_capacity(digests.len());
-    for digest in digests {
-        if digest.len() != 32 || !digest.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-            return Err(Problem::invalid("each digest must be 32 hex digits").into());
-        }
-        let key =
-            format!("{}/{}/{}/{digest}.parquet", layout::UPLOADS, table.namespace(), table.name());
+    let digests = digests.iter().map(|digest| digest.parse()).collect::<Result<_>>()?;
+    let places = match shared.inbox.command(Command::OfferUploads(table, digests)).await? {
+        Answer::Uploads(places) => places,
+        other => unreachable!("a request for places was answered with {other:?}"),
+    };
+    let mut uploads = Vec::with_capacity(places.len());
+    for key in places.iter().map(ToString::to_string) {
         uploads.push(Upload { url: shared.bucket.upload_url(&key).await?, key });
         tokio::task::consume_budget().await;
     }

@@ -14,6 +14,9 @@ use tokio::sync::Mutex;
 use crate::bucket::unless_gone;
 use crate::{Shared, multipart, stored};
 
+/// Keeps one transaction short, since commits wait behind it.
+const OFFERS_AT_ONCE: usize = 1000;
+
 #[derive(Clone, Copy)]
 pub enum Reach {
     /// The areas whose turn has come, so that the cost does not grow with history.
@@ -53,11 +56,13 @@ impl Collector {
 
     async fn collect(&self, reach: Reach, collected: &mut Collected) -> Result<()> {
         self.expire(collected).await?;
+        self.withdraw_offers().await?;
         self.shared.warehouse.tidy().await?;
         let now = rebundle_node::now().wall;
         let sweeps = self.shared.read(move |records| collect::due_sweeps(records, now)).await?;
         if matches!(reach, Reach::Everything) {
             self.sweep(layout::TABLES, collected).await?;
+            self.sweep(layout::UPLOADS, collected).await?;
         }
         for sweep in sweeps {
             if matches!(reach, Reach::Due) {
@@ -81,6 +86,15 @@ impl Collector {
                     break;
                 }
             }
+        }
+        Ok(())
+    }
+
+    async fn withdraw_offers(&self) -> Result<()> {
+        let now = rebundle_node::now().wall;
+        let lapsed = self.shared.read(move |records| collect::lapsed_offers(records, now)).await?;
+        for offers in lapsed.chunks(OFFERS_AT_ONCE) {
+            self.shared.inbox.command(Command::WithdrawOffers(offers.to_vec())).await?;
         }
         Ok(())
     }

@@ -1,7 +1,12 @@
 //! Where things live in the data bucket.
 
+use std::str::FromStr;
+
+use derive_more::Display;
+use serde_with::{DeserializeFromStr, SerializeDisplay};
+
 use crate::table::TableVersion;
-use crate::{AttemptId, JobId, TableId};
+use crate::{AttemptId, JobId, Problem, TableId, TableName};
 
 /// What the keys of every table start with.
 pub const TABLES: &str = "tables/";
@@ -73,5 +78,56 @@ pub fn listing(table_id: TableId, version: TableVersion) -> String {
     format!("{}/{}.json", listings(table_id), version.0)
 }
 
-/// Local files that `import` uploaded.
-pub const UPLOADS: &str = "uploads";
+/// What the keys of the local files that `import` uploaded start with.
+pub const UPLOADS: &str = "uploads/";
+
+pub fn uploads(table: &TableName) -> String {
+    format!("{UPLOADS}{}/{}", table.namespace(), table.name())
+}
+
+/// The XXH3-128 of a local file.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Display,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    SerializeDisplay,
+    DeserializeFromStr,
+)]
+#[display("{_0:032x}")]
+pub struct Digest(pub u128);
+
+impl FromStr for Digest {
+    type Err = Problem;
+
+    fn from_str(text: &str) -> Result<Self, Problem> {
+        let digest = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32);
+        digest.map(Self).ok_or_else(|| Problem::invalid("each digest must be 32 hex digits"))
+    }
+}
+
+/// Where a local file is uploaded to.
+#[derive(Clone, Debug, Display, PartialEq, Eq)]
+#[display("{}/{digest}.{serial}.parquet", uploads(table))]
+pub struct UploadKey {
+    pub table: TableName,
+    pub digest: Digest,
+    /// Higher each time that the same content is uploaded after having been collected.
+    pub serial: u64,
+}
+
+impl UploadKey {
+    /// None for any key that the catalog would not have spelled just so.
+    pub fn parse(key: &str) -> Option<Self> {
+        let (namespace, rest) = key.strip_prefix(UPLOADS)?.split_once('/')?;
+        let (name, file) = rest.split_once('/')?;
+        let (digest, serial) = file.strip_suffix(".parquet")?.split_once('.')?;
+        let table = TableName::new(namespace, name).ok()?;
+        let parsed = Self { table, digest: digest.parse().ok()?, serial: serial.parse().ok()? };
+        (parsed.to_string() == key).then_some(parsed)
+    }
+}

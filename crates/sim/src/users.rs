@@ -65,6 +65,7 @@ impl Env<'_> {
                 name: name(SOURCE),
                 import: source(self.scenario, edition),
                 new_table: TableId(self.dice.uuid()),
+                data_bucket: "data".into(),
             },
             Deed::Publish { table, name } => Command::Publish { table, name },
             Deed::Drop(table) => Command::Drop(table),

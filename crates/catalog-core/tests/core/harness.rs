@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
 
-use rebundle_catalog_core::records::Table;
+use rebundle_catalog_core::records::{Offer, Table};
 use rebundle_catalog_core::{
     Action, Answer, Catalog, CheckId, Command, Config, Event, Peer, Records, Result, Sighting,
     collect, read,
@@ -24,6 +24,7 @@ use rebundle_model::time::Now;
 use rebundle_model::{BundleId, BundleSet, Epoch, JobId, Problem, TableId, layout};
 use uuid::Uuid;
 
+pub const DATA_BUCKET: &str = "data";
 pub const RETENTION: Duration = Duration::from_secs(3600);
 
 pub fn id<T: FromStr<Err = Problem>>(text: &str) -> T {
@@ -289,7 +290,10 @@ impl Harness {
             etag: "etag".into(),
             blocks: BundleId(*bundle).blocks(),
         };
-        let files: Vec<_> = bundles.iter().map(file).collect();
+        self.import_files(name, bundles.iter().map(file).collect())
+    }
+
+    pub fn import_files(&mut self, name: &str, files: Vec<SourceFile>) -> Result<Answer> {
         let import = Import {
             replaces: None,
             columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
@@ -300,7 +304,12 @@ impl Harness {
             },
         };
         let (_, new_table) = self.fresh();
-        self.command(Command::Import { name: id(name), import, new_table })
+        self.command(Command::Import {
+            name: id(name),
+            import,
+            new_table,
+            data_bucket: DATA_BUCKET.into(),
+        })
     }
 
     pub fn table(&self, name: &str) -> Table {
@@ -329,9 +338,15 @@ impl Harness {
         }
     }
 
+    pub fn lapsed_offers(&self) -> Vec<Offer> {
+        collect::lapsed_offers(&self.state, self.now.wall).unwrap()
+    }
+
     /// One background pass. Returns how many objects it looked at.
     pub fn collect(&mut self) -> usize {
         self.expire();
+        let lapsed = self.lapsed_offers();
+        self.command(Command::WithdrawOffers(lapsed)).unwrap();
         let mut looked_at = 0;
         for sweep in collect::due_sweeps(&self.state, self.now.wall).unwrap() {
             let prefix = sweep.area.prefix();

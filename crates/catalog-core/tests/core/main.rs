@@ -10,3 +10,4 @@ mod rollback;
 #[cfg(feature = "sabotage")]
 mod sabotage;
 mod tables;
+mod uploads;

@@ -127,7 +127,7 @@ pub struct UploadRequest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Upload {
-    /// `uploads/<namespace>/<table>/<digest>.parquet`, in the data bucket.
+    /// `uploads/<namespace>/<table>/<digest>.<serial>.parquet`, in the data bucket.
     pub key: String,
     /// Signed for a `PUT` of that key.
     pub url: String,

@@ -172,3 +172,26 @@ fn a_wrong_place_or_column_is_refused_with_a_hint() {
     cluster.run("import logs s3://missing/logs").exits(2).says("no bucket `missing`");
     assert_eq!(cluster.json::<Vec<TableSummary>>("tables"), []);
 }
+
+#[test]
+fn gc_takes_the_uploads_of_replaced_and_dropped_sources_but_none_imported_in_place() {
+    let cluster = Cluster::start("--retention 0s");
+    let uploads = |source: &str| {
+        cluster.ok("gc");
+        cluster.objects(&format!("uploads/default/{source}")).len()
+    };
+    cluster.import_numbers("numbers", 0..3);
+    write_parquet(&cluster.path("numbers/1000_to_1999.parquet"), &blocks([Some(1001)]));
+    cluster.ok("import numbers numbers");
+    assert_eq!(uploads("numbers"), 3);
+    let rows = [numbers([0], |n| n), vec![(1001, 1001)], numbers([2], |n| n)].concat();
+    assert_eq!(cluster.numbers("numbers"), rows);
+    cluster.ok("drop numbers");
+    assert_eq!(uploads("numbers"), 0);
+
+    cluster.ok("import numbers numbers");
+    cluster.ok("import copy s3://rebundle/uploads/default/numbers");
+    cluster.ok("drop numbers");
+    assert_eq!(uploads("numbers"), 3);
+    assert_eq!(cluster.numbers("copy"), rows);
+}

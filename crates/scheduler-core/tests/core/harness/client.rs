@@ -90,7 +90,12 @@ impl World {
             listing: self.listing(),
         };
         let new_table = TableId(Uuid::from_u128(u128::MAX));
-        let command = catalog::Command::Import { name: id("logs"), import, new_table };
+        let command = catalog::Command::Import {
+            name: id("logs"),
+            import,
+            new_table,
+            data_bucket: "data".into(),
+        };
         self.step_catalog(catalog::Event::Command(Peer(0), command));
     }
 
