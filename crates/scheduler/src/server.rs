@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use rebundle_model::api::nodes::Role;
 use rebundle_node::http::Catalogs;
-use rebundle_node::{Node, NodeArgs, Settings, State, logs, now};
+use rebundle_node::{Halt, Node, NodeArgs, Settings, State, logs, now};
 use rebundle_scheduler_core::{Config, Scheduler, stored};
 use rebundle_slot::Launcher;
 
@@ -59,7 +59,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 async fn recover(settings: &Settings, state: &State) -> anyhow::Result<Scheduler> {
     let mut records = state.scan(stored::LIVE).await?;
-    let prefixes = stored::unfinished_prefixes(&records)?;
+    let prefixes = stored::unfinished_prefixes(&records).map_err(halt)?;
     let scans = prefixes.iter().map(|prefix| state.scan(prefix));
     records.extend(futures::future::try_join_all(scans).await?.into_iter().flatten());
     tracing::info!(epoch = %state.epoch(), records = records.len(), "recovering");
@@ -74,6 +74,10 @@ async fn recover(settings: &Settings, state: &State) -> anyhow::Result<Scheduler
         share_scans: limits.share_scans,
         ..Config::default()
     };
-    Scheduler::recover(config, state.epoch(), now(), records)
-        .context("cannot read the scheduler's stored state")
+    Ok(Scheduler::recover(config, state.epoch(), now(), records).map_err(halt)?)
+}
+
+/// A restart would only read the same record again.
+fn halt(corrupt: stored::Corrupt) -> Halt {
+    Halt::new(corrupt.to_string(), "run the release that wrote it, or restore the state's bucket")
 }

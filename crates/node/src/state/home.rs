@@ -14,13 +14,14 @@ use slatedb::config::{
     GarbageCollectorOptions,
 };
 use slatedb::db_cache::foyer::{FoyerCache, FoyerCacheOptions};
-use slatedb::{Db, DbBuilder, ErrorKind};
+use slatedb::{Db, DbBuilder};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
 use super::audit::Audit;
 use super::clock::Clock;
+use super::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
 use super::lease::{Lease, Sighting};
 use super::writer::{self, Progress};
 use super::{Ended, State, Term, VERSION_KEY};
@@ -31,9 +32,6 @@ const CACHE_BYTES: u64 = 256 << 20;
 const MEMTABLE_BYTES: usize = 16 << 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
-/// SlateDB reports a passing 404 or a lost race as bad data too, so once proves nothing.
-const TRIES_BEFORE_DAMAGED: u32 = 10;
-const DAMAGE_PAUSE: Duration = Duration::from_secs(1);
 
 /// Why one try at a takeover came to nothing.
 enum Setback {
@@ -77,10 +75,13 @@ impl Home {
                 Ok(state) => return Ok(state),
                 Err(Setback::Ended(Ended::Halted(halt))) => return Err(halt),
                 Err(Setback::Ended(Ended::Deposed(why))) => why,
-                Err(Setback::Unreadable(error)) if error.kind() == ErrorKind::Data => {
+                // A passing 404 or a lost race is reported as bad data too, so once proves nothing.
+                Err(Setback::Unreadable(ref error))
+                    if let Some(cause) = damage::bad_data(error) =>
+                {
                     damaged += 1;
                     if damaged == TRIES_BEFORE_DAMAGED {
-                        return Err(self.damaged(&error));
+                        return Err(damage::halt(self.role, &self.db_path(), cause));
                     }
                     tokio::time::sleep(DAMAGE_PAUSE).await;
                     error.to_string()
@@ -118,13 +119,6 @@ impl Home {
         }
     }
 
-    fn damaged(&self, error: &slatedb::Error) -> Halt {
-        Halt::new(
-            format!("the {}'s state is damaged: {error}", self.role),
-            format!("restore that object under `{}` in the state's bucket", self.db_path()),
-        )
-    }
-
     async fn open(&self, last_epoch: u64, term: &Term) -> Result<State, Setback> {
         // Compaction starts as the state opens, so the clock must be set for it by then.
         let (clock, admin) = (Arc::new(Clock::default()), self.admin());
@@ -157,8 +151,16 @@ impl Home {
         let audit = Audit::begin(self.store.clone(), self.db_path(), db.clone()).await;
         tokio::spawn(audit.keep(self.role, term.clone(), progress.version.subscribe(), inherited));
         tokio::spawn(writer::run(db.clone(), term.clone(), progress.clone(), batches));
+        let guard = Arc::new(Guard {
+            role: self.role,
+            store: self.store.clone(),
+            db_path: self.db_path(),
+            db: db.clone(),
+            term: term.clone(),
+        });
+        tokio::spawn(guard.clone().patrol(admin));
         let epoch = Epoch(db.manifest().writer_epoch());
-        Ok(State { db, epoch, term: term.clone(), inherited, queue, progress })
+        Ok(State { db, epoch, term: term.clone(), guard, inherited, queue, progress })
     }
 
     fn admin(&self) -> Admin {

@@ -4,10 +4,11 @@
 //! - Nothing is reported or read back before it is durable.
 //! - Once a successor has opened the state, nothing more becomes durable here, however long this
 //!   process was paused. That rests on conditional PUT alone. The lease only picks the successor.
-//! - A store that is down delays every call, and does not end the term.
+//! - A store that is down delays every call, and does not end the term. A damaged state halts.
 
 mod audit;
 mod clock;
+mod damage;
 mod home;
 mod lease;
 mod read;
@@ -22,6 +23,7 @@ use rebundle_model::state::{Change, Record, StateVersion, Ticket};
 use slatedb::Db;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use self::damage::Guard;
 pub use self::home::Home;
 pub use self::read::Snapshot;
 pub use self::term::Ended;
@@ -42,6 +44,7 @@ pub struct State {
     db: Arc<Db>,
     epoch: Epoch,
     term: Term,
+    guard: Arc<Guard>,
     /// The version that earlier terms left.
     inherited: StateVersion,
     /// Unbounded here because the state machines bound what they have in flight.
@@ -81,12 +84,12 @@ impl State {
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, Ended> {
-        self.term.during(read::get(&*self.db, key)).await
+        self.guard.read(|| read::get(&*self.db, key)).await
     }
 
     /// Every record whose key starts with `prefix`, in key order.
     pub async fn scan(&self, prefix: &str) -> Result<Vec<Record>, Ended> {
-        self.term.during(read::scan(&*self.db, prefix)).await
+        self.guard.read(|| read::scan(&*self.db, prefix)).await
     }
 
     /// The first `limit` records in `keys`.
@@ -95,12 +98,12 @@ impl State {
         keys: Range<String>,
         limit: usize,
     ) -> Result<Vec<Record>, Ended> {
-        self.term.during(read::scan_range(&*self.db, keys, limit)).await
+        self.guard.read(|| read::scan_range(&*self.db, &keys, limit)).await
     }
 
     /// One durable moment, no older than the call, for several reads that must agree.
     pub async fn snapshot(&self) -> Result<Snapshot, Ended> {
-        Snapshot::of(&self.db, &self.term).await
+        Snapshot::of(&self.guard).await
     }
 
     /// How far the durable state has come.

@@ -7,31 +7,33 @@ use rebundle_model::state::Record;
 use slatedb::config::{DurabilityLevel, ReadOptions, ScanOptions};
 use slatedb::{Db, DbIterator, DbReadOps, DbSnapshot, Error};
 
-use super::{Ended, RECORDS, Term, stored_key};
+use super::damage::Guard;
+use super::{Ended, RECORDS, stored_key};
 
 /// The state at one durable moment.
 #[derive(Clone)]
 pub struct Snapshot {
     view: Arc<DbSnapshot>,
-    term: Term,
+    guard: Arc<Guard>,
 }
 
 impl Snapshot {
-    pub(super) async fn of(db: &Db, term: &Term) -> Result<Self, Ended> {
+    pub(super) async fn of(guard: &Arc<Guard>) -> Result<Self, Ended> {
+        let Guard { db, term, .. } = &**guard;
         let view = term.during(async { db.snapshot() }).await?;
         // A snapshot can include the write in flight, which would appear between two reads.
         let mut status = db.subscribe();
         let durable = status.wait_for(|status| status.durable_seq >= view.seq());
         term.during(async { durable.await.map(drop) }).await?;
-        Ok(Self { view, term: term.clone() })
+        Ok(Self { view, guard: guard.clone() })
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, Ended> {
-        self.term.during(get(&*self.view, key)).await
+        self.guard.read(|| get(&*self.view, key)).await
     }
 
     pub async fn scan(&self, prefix: &str) -> Result<Vec<Record>, Ended> {
-        self.term.during(scan(&*self.view, prefix)).await
+        self.guard.read(|| scan(&*self.view, prefix)).await
     }
 
     pub async fn scan_range(
@@ -39,7 +41,7 @@ impl Snapshot {
         keys: Range<String>,
         limit: usize,
     ) -> Result<Vec<Record>, Ended> {
-        self.term.during(scan_range(&*self.view, keys, limit)).await
+        self.guard.read(|| scan_range(&*self.view, &keys, limit)).await
     }
 }
 
@@ -55,7 +57,7 @@ pub(super) async fn scan(db: &(impl DbReadOps + Sync), prefix: &str) -> Result<V
 
 pub(super) async fn scan_range(
     db: &(impl DbReadOps + Sync),
-    keys: Range<String>,
+    keys: &Range<String>,
     limit: usize,
 ) -> Result<Vec<Record>, Error> {
     if keys.is_empty() {
@@ -63,6 +65,13 @@ pub(super) async fn scan_range(
     }
     let keys = stored_key(&keys.start)..stored_key(&keys.end);
     collect(db.scan_with_options(keys, &scan_options()).await?, limit).await
+}
+
+/// Reads every table to its end, and keeps nothing.
+pub(super) async fn everything(db: &Db) -> Result<(), Error> {
+    let mut entries = db.scan_with_options(.., &scan_options()).await?;
+    while entries.next().await?.is_some() {}
+    Ok(())
 }
 
 /// By default a scan makes one request for every 4 KiB.

@@ -9,8 +9,9 @@ use futures::stream::BoxStream;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
-    Attributes, CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    Attributes, CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult,
+    MultipartUpload, ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload,
+    PutResult, Result,
 };
 use tokio::sync::watch;
 
@@ -29,6 +30,10 @@ pub enum Fault {
     Resend,
     /// The next PUT is answered 409 and stores nothing.
     ConflictOnce,
+    /// Reading a table of the state gets a 404, though the table is there.
+    HideTables,
+    /// A table of the state arrives with wrong bytes.
+    GarbleTables,
     IgnoreIfAbsent,
     IgnoreIfMatch,
     DropMetadata,
@@ -134,8 +139,19 @@ impl ObjectStore for Faulty {
     }
 
     async fn get_opts(&self, path: &Path, opts: GetOptions) -> Result<GetResult> {
-        self.admit(Some(path)).await?;
-        self.inner.get_opts(path, opts).await
+        let is_table = path.as_ref().contains("/compacted/");
+        match self.admit(Some(path)).await? {
+            Fault::HideTables if is_table => {
+                Err(Error::NotFound { path: path.to_string(), source: "404".into() })
+            }
+            Fault::GarbleTables if is_table => {
+                let found = self.inner.get_opts(path, opts).await?;
+                let wrong = vec![7; (found.range.end - found.range.start) as usize];
+                let body = futures::stream::iter([Ok(wrong.into())]).boxed();
+                Ok(GetResult { payload: GetResultPayload::Stream(body), ..found })
+            }
+            _ => self.inner.get_opts(path, opts).await,
+        }
     }
 
     fn delete_stream(

@@ -2,6 +2,7 @@
 
 mod checks;
 mod cluster;
+mod damage;
 mod faulty;
 mod http;
 mod links;

@@ -19,36 +19,40 @@ use uuid::Uuid;
 
 use crate::faulty::{Fault, Faulty};
 
-const LONG: Duration = Duration::from_mins(10);
+pub const LONG: Duration = Duration::from_mins(10);
 
-struct World(Arc<InMemory>);
+pub struct World(pub Arc<InMemory>);
 
 impl World {
-    async fn new() -> Self {
+    pub async fn new() -> Self {
         let store = Arc::new(InMemory::new());
         Home::new(store.clone(), Uuid::nil(), Role::Catalog).create().await.unwrap();
         Self(store)
     }
 
     /// `name` is no URL, so nobody can tell whether this process is dead or paused.
-    fn standby(&self, name: &str, fault: Fault) -> (Arc<Faulty>, JoinHandle<Result<State, Halt>>) {
+    pub fn standby(
+        &self,
+        name: &str,
+        fault: Fault,
+    ) -> (Arc<Faulty>, JoinHandle<Result<State, Halt>>) {
         let store = Faulty::over(&self.0, fault);
         let (home, name) = (Home::new(store.clone(), Uuid::nil(), Role::Catalog), name.to_owned());
         (store, tokio::spawn(async move { home.take_over(&name).await }))
     }
 
-    async fn active(&self, name: &str) -> (Arc<Faulty>, State) {
+    pub async fn active(&self, name: &str) -> (Arc<Faulty>, State) {
         let (store, standby) = self.standby(name, Fault::None);
         (store, timeout(LONG, standby).await.unwrap().unwrap().unwrap())
     }
 
-    async fn paths(&self, part: &str) -> Vec<Path> {
+    pub async fn paths(&self, part: &str) -> Vec<Path> {
         let all: Vec<_> = self.0.list(None).map_ok(|it| it.location).try_collect().await.unwrap();
         all.into_iter().filter(|path| path.as_ref().contains(part)).collect()
     }
 }
 
-fn put(key: &str, value: u32) -> Change {
+pub fn put(key: &str, value: u32) -> Change {
     Change::put(key.into(), &value)
 }
 
@@ -218,24 +222,6 @@ async fn a_missing_state_is_not_taken_for_a_new_one() {
         let halt = world.standby("a", Fault::None).1.await.unwrap().err().unwrap();
         assert_eq!(halt.to_string(), "the catalog's state is missing from the store");
         assert_eq!(world.paths("/db/").await, []);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_damaged_state_halts_its_standby() {
-    for part in ["/manifest/", "/wal/"] {
-        let world = World::new().await;
-        let (_, state) = world.active("a").await;
-        state.commit(vec![put("k", 1)]).await.unwrap();
-        drop(state);
-        sleep(Duration::from_secs(1)).await;
-        for path in world.paths(part).await {
-            world.0.put(&path, vec![7; 100].into()).await.unwrap();
-        }
-        let standby =
-            tokio::time::timeout(Duration::from_hours(1), world.standby("b", Fault::None).1);
-        let halt = standby.await.expect(part).unwrap().err().unwrap();
-        assert!(halt.to_string().starts_with("the catalog's state is damaged"), "{halt}");
     }
 }
 

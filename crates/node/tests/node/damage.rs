@@ -1,0 +1,153 @@
+//! A damaged state halts its node, and a passing error does not. Time is simulated.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use rebundle_node::{Halt, State};
+use tokio::time::{sleep, timeout};
+
+use crate::faulty::Fault;
+use crate::state::{LONG, World, put};
+
+/// Enough writes for the memtable to be flushed.
+async fn fill_a_table(state: &State) {
+    for _ in 0..256 {
+        state.confirm().await.unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+}
+
+/// A state with the records `old/N` in a table that a takeover has no need to read.
+async fn with_an_old_table() -> (World, Path) {
+    let world = World::new().await;
+    let (_, state) = world.active("a").await;
+    let before = world.paths("/compacted/").await;
+    state.commit((0..5000).map(|n| put(&format!("old/{n}"), n)).collect()).await.unwrap();
+    fill_a_table(&state).await;
+    let table = world.paths("/compacted/").await.into_iter().find(|it| !before.contains(it));
+    state.confirm().await.unwrap();
+    (world, table.unwrap())
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    Deleted,
+    Halved,
+    Zeroed,
+    OneBit,
+}
+
+impl Damage {
+    const ALL: [Self; 4] = [Self::Deleted, Self::Halved, Self::Zeroed, Self::OneBit];
+
+    async fn befall(self, world: &World, path: &Path) {
+        let mut bytes = world.0.get(path).await.unwrap().bytes().await.unwrap().to_vec();
+        match self {
+            Self::Deleted => return world.0.delete(path).await.unwrap(),
+            Self::Halved => bytes.truncate(bytes.len() / 2),
+            Self::Zeroed => bytes.fill(0),
+            Self::OneBit => bytes[100] ^= 1,
+        }
+        world.0.put(path, bytes.into()).await.unwrap();
+    }
+}
+
+async fn assert_halts(state: &State, table: &Path) {
+    let ended = timeout(LONG, state.ended()).await.expect("the term ends");
+    let halt = ended.downcast::<Halt>().unwrap().to_string();
+    assert!(halt.starts_with("the catalog's state is damaged"), "{halt}");
+    assert!(halt.contains(table.as_ref()), "{halt}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_state_halts_its_standby() {
+    for part in ["/manifest/", "/wal/"] {
+        let world = World::new().await;
+        let (_, state) = world.active("a").await;
+        state.commit(vec![put("k", 1)]).await.unwrap();
+        drop(state);
+        sleep(Duration::from_secs(1)).await;
+        for path in world.paths(part).await {
+            world.0.put(&path, vec![7; 100].into()).await.unwrap();
+        }
+        let standby =
+            tokio::time::timeout(Duration::from_hours(1), world.standby("b", Fault::None).1);
+        let halt = standby.await.expect(part).unwrap().err().unwrap();
+        assert!(halt.to_string().starts_with("the catalog's state is damaged"), "{halt}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_that_a_read_meets_after_a_takeover_halts_the_node() {
+    for damage in Damage::ALL {
+        for by_key in [true, false] {
+            let (world, table) = with_an_old_table().await;
+            damage.befall(&world, &table).await;
+            let (_, state) = world.active("b").await;
+            let read = async {
+                match by_key {
+                    true => state.get("old/0").await.map(drop),
+                    false => state.snapshot().await.unwrap().scan("old/").await.map(drop),
+                }
+            };
+            assert!(timeout(LONG, read).await.unwrap().is_err(), "{damage:?}");
+            assert_halts(&state, &table).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_that_only_compaction_meets_halts_the_node() {
+    for damage in Damage::ALL {
+        let (world, table) = with_an_old_table().await;
+        damage.befall(&world, &table).await;
+        let (_, state) = world.active("b").await;
+        for _ in 0..4 {
+            fill_a_table(&state).await;
+        }
+        assert_halts(&state, &table).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_passing_error_only_delays_a_read() {
+    let seconds = Duration::from_secs(5);
+    for (fault, lasts) in
+        [(Fault::HideTables, LONG), (Fault::Down, LONG), (Fault::GarbleTables, seconds)]
+    {
+        let (world, _) = with_an_old_table().await;
+        let (store, state) = world.active("b").await;
+        // Each spell is too short to be damage, and together they are not.
+        for n in [1000, 2000, 3000, 4000] {
+            store.set(fault);
+            let key = format!("old/{n}");
+            let mut read = state.get(&key).boxed();
+            assert!(timeout(lasts, &mut read).await.is_err(), "{fault:?}");
+            store.set(Fault::None);
+            assert_eq!(read.await.unwrap().unwrap(), n.to_string().as_bytes());
+        }
+        sleep(LONG).await;
+        state.confirm().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_process_does_not_take_its_successors_tidying_for_damage() {
+    let (world, table) = with_an_old_table().await;
+    let (old_store, old) = world.active("b").await;
+    old_store.set(Fault::HANG);
+    let (_, new) = world.active("c").await;
+    for _ in 0..4 {
+        fill_a_table(&new).await;
+    }
+    sleep(Duration::from_mins(1)).await;
+    world.0.delete(&table).await.unwrap();
+
+    old_store.set(Fault::HangExcept("/compacted"));
+    assert!(timeout(LONG, old.get("old/0")).await.is_err());
+    old_store.set(Fault::None);
+    assert!(!old.ended().await.is::<Halt>());
+    assert_eq!(new.scan("old/").await.unwrap().len(), 5000);
+}
