@@ -36,7 +36,10 @@ pub fn run(&Args { waves, bundles, rows_in_every }: &Args, seed: u64) {
     let _workers = Workers::start(&rig, 200, 40_000.0, rows_in_every);
     rig.write("function.sql", FUNCTION);
     heading(format_args!("Runs of {bundles} bundles pile up, with SIMULATED workers"));
-    figure("finished runs", "scheduler MiB, catalog MiB, stored state, bundles/s");
+    figure(
+        "finished runs",
+        "stored state, bundles/s; then for each role, MiB now and at most, CPU s",
+    );
     for wave in 1..=waves + 1 {
         let began = Instant::now();
         let runs: [_; WAVE] = std::array::from_fn(|table| format!("wave{wave}-{table}"));
@@ -52,9 +55,13 @@ pub fn run(&Args { waves, bundles, rows_in_every }: &Args, seed: u64) {
         }
         runs.iter().for_each(|run| drop(rig.wait(run)));
         let rate = (WAVE as u64 * bundles) as f64 / began.elapsed().as_secs_f64();
-        let [scheduler, catalog] = ROLES.map(|role| Usage::of(rig.active(role)).resident_mib);
-        let sizes = format!("{}, {}, {}", number(scheduler), number(catalog), stored_state(&rig));
-        figure(&(wave * WAVE).to_string(), format_args!("{sizes}, {}", number(rate)));
+        let [scheduler, catalog] = ROLES.map(|role| {
+            let used = Usage::of(rig.active(role));
+            let used = [used.resident_mib, used.peak_resident_mib, used.cpu_seconds].map(number);
+            format!("{role} {}", used.join(", "))
+        });
+        let state = format!("{}, {}", stored_state(&rig), number(rate));
+        figure(&(wave * WAVE).to_string(), format_args!("{state}; {scheduler}; {catalog}"));
         // Each table in turn, since checking all would take longer than the wave.
         let checked = check(&rig, &runs[wave % WAVE], |bundle| has_rows(bundle, rows_in_every));
         assert_eq!(checked as u64, bundles);
