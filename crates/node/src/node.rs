@@ -84,7 +84,13 @@ impl Node {
             server: Handle::new(),
         }));
         let serving = listener.serve(node.router(), node.0.server.clone());
-        tokio::spawn(async { serving.await.expect("a bound listener serves until it is stopped") });
+        let served = node.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                stopped = serving => stopped.expect("a bound listener serves until it is stopped"),
+                () = served.directory().follow_changes() => {}
+            }
+        });
 
         let settings = node.settings();
         let state_bucket = Bucket::new(&state_store, settings.state_access());

@@ -14,7 +14,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 use rebundle_model::{JobId, RunId, TableName};
 
-use commands::{cluster, files, query, runs, setup, submit, tables, users};
+use commands::{cluster, files, query, runs, setup, submit, tables, tokens, users};
 use global::Global;
 
 #[global_allocator]
@@ -134,6 +134,9 @@ enum Command {
     /// Add, list and revoke analysts
     #[command(subcommand)]
     User(users::Command),
+    /// Replace the operator's, the schedulers' or the workers' token
+    #[command(subcommand)]
+    Token(tokens::Command),
     /// Collect now the files that nothing refers to
     #[command(after_help = "Example:\n  rebundle gc --json | jq .bytes")]
     Gc,
@@ -196,6 +199,7 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Web => cluster::web(global).await,
         Command::Nodes => cluster::nodes(global).await,
         Command::User(command) => users::run(global, command).await,
+        Command::Token(command) => tokens::run(global, command).await,
         Command::Gc => cluster::gc(global).await,
         Command::Faults(args) => cluster::faults(global, args).await,
 

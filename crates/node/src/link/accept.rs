@@ -7,19 +7,21 @@ use axum::extract::ws::Message;
 use axum::extract::{FromRequestParts, WebSocketUpgrade};
 use axum::http::request::Parts;
 use axum::response::Response;
-use futures::{SinkExt, TryStreamExt};
+use futures::future::BoxFuture;
+use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt};
 use rebundle_model::Problem;
 use serde::de::DeserializeOwned;
 
 use super::pump::{self, CHUNK_BYTES, SOCKET_BUFFER_BYTES};
 use super::{Link, SEEN_HEADER};
 use crate::witness::Witness;
-use crate::{ApiError, Caller, Node};
+use crate::{ApiError, Caller, Node, users};
 
 /// A node's request for a link. The handler still has to check which role is asking.
 pub struct Upgrade {
     socket: WebSocketUpgrade,
     witness: Arc<Witness>,
+    revoked: BoxFuture<'static, ()>,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Upgrade {
@@ -37,12 +39,14 @@ impl<S: Send + Sync> FromRequestParts<S> for Upgrade {
                 .map_err(|error| Problem::invalid(format!("bad `{SEEN_HEADER}`: {error}")))?;
             witness.hear(seen).await?;
         }
-        Ok(Self { socket, witness })
+        let revoked = Node::of(parts).directory().revoked(users::token(parts)?).boxed();
+        Ok(Self { socket, witness, revoked })
     }
 }
 
 impl Upgrade {
-    /// The response that opens the link. `serve` then runs in a task of its own.
+    /// The response that opens the link. `serve` then runs in a task of its own. The link
+    /// closes if the token that opened it is revoked.
     pub fn accept<Out, In, F>(
         self,
         serve: impl FnOnce(Link<Out, In>) -> F + Send + 'static,
@@ -51,7 +55,7 @@ impl Upgrade {
         In: DeserializeOwned + Send + 'static,
         F: Future<Output = ()> + Send + 'static,
     {
-        let Self { socket, witness } = self;
+        let Self { socket, witness, revoked } = self;
         socket
             .read_buffer_size(SOCKET_BUFFER_BYTES)
             .write_buffer_size(SOCKET_BUFFER_BYTES)
@@ -59,6 +63,7 @@ impl Upgrade {
             .max_frame_size(CHUNK_BYTES)
             .on_upgrade(|socket| {
                 let bytes = socket
+                    .take_until(revoked)
                     .try_filter(|message| ready(matches!(message, Message::Binary(_))))
                     .map_ok(Message::into_data)
                     .with(|chunk| ready(Ok::<_, axum::Error>(Message::Binary(chunk))));

@@ -123,7 +123,8 @@ impl Dialer {
                     StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => {
                         return Err(Halt::new(
                             format!("the {peer} at {at} refused this node's token"),
-                            "use the file that `rebundle init` wrote for this role and cluster",
+                            "use the file that `rebundle init` wrote for this role and cluster, \
+                             or the token that `rebundle token new` last gave",
                         ));
                     }
                     StatusCode::SERVICE_UNAVAILABLE => "it is not active".into(),

@@ -2,6 +2,7 @@
 //!
 //! A token is refused only on a reading that began after the request did, so a new one works at
 //! once. An analyst's is accepted only on a recent reading, so a revoked one soon stops working.
+//! The others are accepted on any reading, so that nodes get in even while the store is down.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,22 +10,25 @@ use std::time::{Duration, Instant};
 
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
-use parking_lot::Mutex;
 use rebundle_model::api::users::{NewUser, User};
 use rebundle_model::connection::Secret;
 use rebundle_model::{Problem, UnixMillis, UserName};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tokio::sync::watch;
 use uuid::Uuid;
 
 use super::Caller;
 use crate::checks::json;
 
-/// How long a revoked token can go on working.
+/// How long an analyst's revoked token can go on working.
 const FRESH_FOR: Duration = Duration::from_secs(1);
+/// How long anyone else's can, while the store is up.
+const READ_EVERY: Duration = Duration::from_secs(5);
 /// How long a request waits for the store before it is told to try again.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_ANALYSTS: usize = 10_000;
+const MAX_TOKENS_PER_ROLE: usize = 100;
 const MAX_PATTERNS: usize = 100;
 
 /// Keyed by the token's SHA-256. Tokens are 256 random bits, so a plain hash hides them.
@@ -41,6 +45,10 @@ impl Account {
         let Caller::Analyst { name, writable } = self.caller.clone() else { return None };
         Some(User { name, writable, created: self.created })
     }
+}
+
+fn creations(accounts: &Accounts, caller: &Caller) -> impl Iterator<Item = UnixMillis> {
+    accounts.values().filter(move |account| account.caller == *caller).map(|it| it.created)
 }
 
 struct Reading {
@@ -60,7 +68,7 @@ fn hash(token: &str) -> String {
 pub(crate) struct Directory {
     store: Arc<dyn ObjectStore>,
     path: Path,
-    latest: Mutex<Option<Arc<Reading>>>,
+    latest: watch::Sender<Option<Arc<Reading>>>,
     /// One request to the store at a time, however many unknown tokens arrive.
     turn: tokio::sync::Mutex<()>,
 }
@@ -68,7 +76,7 @@ pub(crate) struct Directory {
 impl Directory {
     pub fn new(store: Arc<dyn ObjectStore>, cluster: Uuid) -> Self {
         let path = format!("state/{cluster}/tokens.json").into();
-        Self { store, path, latest: Mutex::default(), turn: tokio::sync::Mutex::default() }
+        Self { store, path, latest: watch::Sender::default(), turn: tokio::sync::Mutex::default() }
     }
 
     pub async fn create(&self, tokens: &[(Caller, &Secret)]) -> object_store::Result<()> {
@@ -81,15 +89,63 @@ impl Directory {
 
     pub async fn identify(&self, token: &str) -> Result<Option<Caller>, Problem> {
         let hash = hash(token);
-        let latest = self.latest.lock().clone();
+        let latest = self.latest.borrow().clone();
         if let Some(reading) = latest
             && let Some(Account { caller, .. }) = reading.accounts.get(&hash)
-            // Only analysts can be revoked, so the others get in even while the store is down.
             && (!matches!(caller, Caller::Analyst { .. }) || reading.began.elapsed() < FRESH_FOR)
         {
             return Ok(Some(caller.clone()));
         }
         Ok(self.read().await?.accounts.get(&hash).map(|account| account.caller.clone()))
+    }
+
+    /// Resolves once a token that this node has accepted is revoked.
+    pub fn revoked(&self, token: &str) -> impl Future<Output = ()> + use<> {
+        let (mut latest, hash) = (self.latest.subscribe(), hash(token));
+        let is_gone = move |it: &Reading| !it.accounts.contains_key(&hash);
+        async move { drop(latest.wait_for(|it| it.as_deref().is_some_and(&is_gone)).await) }
+    }
+
+    /// Never returns.
+    pub async fn follow_changes(&self) {
+        loop {
+            tokio::time::sleep(READ_EVERY).await;
+            let _logged = self.read().await;
+        }
+    }
+
+    /// Adds a token for the operator or a kind of node, beside those that it has.
+    pub async fn issue(&self, caller: &Caller) -> Result<Secret, Problem> {
+        let token = new_token();
+        let hash = hash(token.expose());
+        self.update(|accounts| {
+            let others: Vec<_> = creations(accounts, caller).collect();
+            if !accounts.contains_key(&hash) && others.len() >= MAX_TOKENS_PER_ROLE {
+                return Err(Problem::conflict(format!(
+                    "there are already {MAX_TOKENS_PER_ROLE} such tokens"
+                ))
+                .hint("revoke the old ones first"));
+            }
+            // The newest must be known as such, whatever this machine's clock says.
+            let after_others = others.into_iter().map(|it| it + Duration::from_millis(1));
+            let created = after_others.fold(crate::now().wall, Ord::max);
+            accounts.entry(hash.clone()).or_insert(Account { caller: caller.clone(), created });
+            Ok(())
+        })
+        .await?;
+        Ok(token)
+    }
+
+    /// Revokes all but the newest of the caller's tokens, and returns how many that was.
+    pub async fn revoke_old(&self, caller: &Caller) -> Result<usize, Problem> {
+        let created: Vec<_> = creations(&self.read().await?.accounts, caller).collect();
+        let Some(&newest) = created.iter().max() else { return Ok(0) };
+        self.update(|accounts| {
+            accounts.retain(|_, account| account.caller != *caller || account.created >= newest);
+            Ok(())
+        })
+        .await?;
+        Ok(created.len() - 1)
     }
 
     pub async fn analysts(&self) -> Result<Vec<User>, Problem> {
@@ -166,7 +222,8 @@ impl Directory {
         let asked = Instant::now();
         let read = async {
             let _turn = self.turn.lock().await;
-            if let Some(shared) = self.latest.lock().clone().filter(|it| it.began > asked) {
+            let latest = self.latest.borrow().clone();
+            if let Some(shared) = latest.filter(|it| it.began > asked) {
                 return Ok(shared);
             }
             let began = Instant::now();
@@ -175,7 +232,10 @@ impl Directory {
             let accounts = serde_json::from_slice(&found.bytes().await?)?;
             let version = UpdateVersion { e_tag, version };
             let reading = Arc::new(Reading { began, accounts, version });
-            *self.latest.lock() = Some(reading.clone());
+            // Every link is listening, so they are woken only for a change.
+            self.latest.send_if_modified(|latest| {
+                latest.replace(reading.clone()).is_some_and(|old| old.accounts != reading.accounts)
+            });
             anyhow::Ok(reading)
         };
         let outcome = tokio::time::timeout(STORE_TIMEOUT, read).await;

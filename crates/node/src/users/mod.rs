@@ -1,6 +1,7 @@
 //! Who is calling, and what they may do.
 
 mod directory;
+pub mod rotation;
 mod routes;
 
 use axum::extract::FromRequestParts;
@@ -93,16 +94,20 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let refuse = |why: &str| {
-            Problem::new(ProblemKind::Unauthenticated, why)
-                .hint("use a connection file from this cluster's operator")
-        };
-        let token = (parts.headers.get(AUTHORIZATION))
-            .and_then(|header| header.to_str().ok()?.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .map(|(_, token)| token.trim())
-            .ok_or_else(|| refuse("the request has no `Authorization: Bearer` token"))?;
-        let caller = Node::of(parts).directory().identify(token).await?;
-        Ok(caller.ok_or_else(|| refuse("the token is unknown, or has been revoked"))?)
+        let caller = Node::of(parts).directory().identify(token(parts)?).await?;
+        Ok(caller.ok_or_else(|| refusal("the token is unknown, or has been revoked"))?)
     }
+}
+
+pub(crate) fn token(request: &Parts) -> Result<&str, Problem> {
+    (request.headers.get(AUTHORIZATION))
+        .and_then(|header| header.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .map(|(_, token)| token.trim())
+        .ok_or_else(|| refusal("the request has no `Authorization: Bearer` token"))
+}
+
+fn refusal(why: &str) -> Problem {
+    Problem::new(ProblemKind::Unauthenticated, why)
+        .hint("use a connection file from this cluster's operator")
 }

@@ -7,7 +7,9 @@ use object_store::ObjectStoreExt;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::users::User;
 use rebundle_model::connection::{Connection, Secret};
-use rebundle_node::{Caller, Node};
+use rebundle_node::link::Dialer;
+use rebundle_node::users::rotation::{self, Holder};
+use rebundle_node::{Caller, Link, Node, Settings};
 use reqwest::{Method, Response};
 use serde_json::json;
 
@@ -49,6 +51,26 @@ async fn a_token_works_everywhere_at_once_until_it_is_revoked() {
         }
     })
     .await;
+}
+
+#[tokio::test]
+async fn revoking_a_nodes_old_token_closes_its_links_and_no_others() {
+    let fixture = Fixture::new().await;
+    let (node, _state) = fixture.active(Role::Scheduler).await;
+    let keys = fixture.settings(Role::Catalog);
+    let old = fixture.cluster.settings(Role::Worker, &[node.url().into()], &[]);
+    let token = rotation::issue(&keys, Holder::Worker).await.unwrap();
+    let new = Settings { token: Some(token), ..old.clone() };
+    let dial = async |settings| Dialer::new(settings, Role::Scheduler).unwrap().connect().await;
+    let mut old_link: Link<String, String> = dial(&old).await.unwrap();
+    let mut new_link = dial(&new).await.unwrap();
+
+    assert_eq!(rotation::revoke_old(&keys, Holder::Worker).await.unwrap(), 1);
+    assert_eq!(soon(old_link.rx.recv()).await, None);
+    assert!(dial(&old).await.is_err());
+    new_link.tx.send("still here".into());
+    assert_eq!(soon(new_link.rx.recv()).await.unwrap(), "still here");
+    assert_eq!(rotation::revoke_old(&keys, Holder::Worker).await.unwrap(), 0);
 }
 
 #[tokio::test]

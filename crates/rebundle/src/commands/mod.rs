@@ -1,4 +1,4 @@
-//! The users' commands. All but [`setup`] talk to a running cluster.
+//! The users' commands. All but [`setup`] and [`tokens`] talk to a running cluster.
 
 pub mod cluster;
 pub mod files;
@@ -8,4 +8,5 @@ pub mod runs;
 pub mod setup;
 pub mod submit;
 pub mod tables;
+pub mod tokens;
 pub mod users;

@@ -146,3 +146,31 @@ fn a_revoked_analyst_is_turned_away() {
     });
     cluster.ok("runs --cluster bob.json");
 }
+
+#[test]
+fn the_operators_token_is_replaced_with_the_state_stores_keys_alone() {
+    let cluster = Cluster::start("--workers 1");
+    cluster
+        .run("token new operator --config cluster/nodes/worker-1.toml")
+        .exits(2)
+        .says("catalog's");
+    let keys = "--config cluster/nodes/catalog-1.toml";
+    let token = cluster.json::<serde_json::Value>(&format!("token new operator {keys}"));
+    let token = token["token"].as_str().unwrap().to_owned().into();
+    let renewed = Connection { token, ..cluster.connection() };
+    cluster.write("renewed.json", serde_json::to_string(&renewed).unwrap());
+    cluster.ok("user list");
+
+    assert_eq!(
+        cluster.ok(&format!("token revoke-old operator {keys}")).stdout,
+        "Revoked 1 token
+"
+    );
+    for command in ["user list", "runs"] {
+        eventually("the old token is refused", || {
+            let answer = cluster.run(command);
+            if answer.code == 2 { Ok(()) } else { Err(answer.code) }
+        });
+        cluster.ok(&format!("{command} --cluster renewed.json"));
+    }
+}

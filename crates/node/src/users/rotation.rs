@@ -1,0 +1,51 @@
+//! Replaces the operator's, the schedulers' or the workers' token, while the cluster runs.
+//!
+//! It takes the keys to the state store, and no token. So a lost token can be replaced, and whoever
+//! has stolen one cannot make another.
+
+use std::sync::Arc;
+
+use rebundle_model::Problem;
+use rebundle_model::connection::Secret;
+
+use super::{Caller, Directory};
+use crate::Settings;
+use crate::checks::Bucket;
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Holder {
+    Operator,
+    Scheduler,
+    Worker,
+}
+
+impl From<Holder> for Caller {
+    fn from(holder: Holder) -> Self {
+        match holder {
+            Holder::Operator => Self::Operator,
+            Holder::Scheduler => Self::Scheduler,
+            Holder::Worker => Self::Worker,
+        }
+    }
+}
+
+/// Returns a token that works at once. The holder's others go on working.
+pub async fn issue(settings: &Settings, holder: Holder) -> anyhow::Result<Secret> {
+    Ok(directory(settings).await?.issue(&holder.into()).await?)
+}
+
+/// Revokes all but the holder's newest token, and returns how many that was.
+pub async fn revoke_old(settings: &Settings, holder: Holder) -> anyhow::Result<usize> {
+    Ok(directory(settings).await?.revoke_old(&holder.into()).await?)
+}
+
+async fn directory(settings: &Settings) -> anyhow::Result<Directory> {
+    let store = Arc::new(rebundle_s3::connect(settings.state_access())?);
+    Bucket::new(&store, settings.state_access()).belongs_to(settings.cluster).await?;
+    let directory = Directory::new(store, settings.cluster);
+    let hint = "give `--config` a catalog's or a scheduler's settings, which name the state store";
+    directory.analysts().await.map_err(|_| {
+        Problem::invalid("cannot read the cluster's tokens with these settings").hint(hint)
+    })?;
+    Ok(directory)
+}
