@@ -1,24 +1,22 @@
 """Times each kind of function and each command, beside a pool of DuckDB processes.
 
-Every size is timed as it is, and again with each request to the store delayed. The peer reads and
+Everything is timed on two clusters, of which one has a store that answers late. The peer reads and
 writes local files, and its rows must equal ours. The default sizes need about 10 GB in --scratch.
 """
 
 import argparse
 import contextlib
 import functools
-import json
+import itertools
 import os
 import re
 import runpy
 import shutil
-import socket
 import subprocess
 import sys
 import tempfile
 import time
-import tomllib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
@@ -27,15 +25,15 @@ import cluster
 import duckdb
 import pool
 import pyarrow.parquet as pq
-import throttle
-from work import RELEASE, ROOT, A, Job
+from cluster import Cluster
+from work import RELEASE, ROOT, A, Job, Timing, cpu_seconds
 
-FOLDER = ROOT / "bench" / "kinds"
-FILES = ["join.sql", "aggregate.sql", "window.sql", "hex.sql", "wide.sql", "row_by_row.py"]
-KINDS = {Path(file).stem: Job(FOLDER / file) for file in FILES}
+FILES = sorted((ROOT / "bench" / "kinds").glob("*.*"))
+KINDS = {file.stem: Job(file) for file in FILES if not file.name.endswith(".duckdb.sql")}
 SIZES = {"small": "--bundles 8 --mean-rows 5000", "large": "--bundles 64 --mean-rows 150000"}
 SOURCES = {"logs": "binary/logs", "transactions": "binary/transactions", "hex_logs": "hex/logs"}
 QUERY = "SELECT address, count(*) AS n FROM logs GROUP BY address ORDER BY n DESC LIMIT 10"
+TARGETS = (f"target_{number}" for number in itertools.count())
 
 
 def arguments() -> argparse.Namespace:
@@ -44,38 +42,16 @@ def arguments() -> argparse.Namespace:
         description=__doc__,
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
-    add, works = parser.add_argument, [*KINDS, "transfers", "commands"]
+    add, works = parser.add_argument, [*KINDS, "commands"]
     add("--work", nargs="+", choices=works, default=works, help="what to time")
     add("--sizes", nargs="+", choices=SIZES, default=list(SIZES), help="of the chain")
-    add("--delay-ms", type=float, default=30, help="added to each request to the store")
-    add("--repeats", type=int, default=3, help="timed runs, after one that is not")
+    add("--delay-ms", type=int, default=30, help="added to each request to the second store")
+    add("--repeats", type=int, default=3, help="runs, of which the median is shown")
     add("--seed", type=int, default=1, help="of the chain")
-    add("--cores", type=int, default=8, help="how many are measured; the store gets the rest")
+    add("--cores", type=int, default=8, help="how many are measured; the stores get the rest")
     add("--binary", type=Path, default=RELEASE / "rebundle", help="the rebundle to time")
     add("--scratch", type=Path, default=Path("/dev/shm"), help="a tmpfs")
     return parser.parse_args()
-
-
-class Delay(throttle.Throttle):
-    """Holds back the start of each request. The store's port is known only once it runs."""
-
-    def __init__(self, store_settings: Path) -> None:
-        super().__init__(0)
-        self.store_settings, self.seconds = store_settings, 0.0
-
-    def verify_request(self, *_: object) -> bool:
-        listen = tomllib.loads(self.store_settings.read_text())["listen"]
-        self.target = ("127.0.0.1", int(listen.rpartition(":")[2]))
-        return True
-
-    def copy(self, source: socket.socket, sink: socket.socket) -> None:
-        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        with contextlib.suppress(OSError):
-            while chunk := source.recv(1 << 20):
-                if chunk.startswith((b"GET /", b"PUT /", b"POST /", b"HEAD /", b"DELETE /")):
-                    time.sleep(self.seconds)
-                sink.sendall(chunk)
-            sink.shutdown(socket.SHUT_WR)
 
 
 @functools.cache
@@ -106,128 +82,139 @@ def peer_file(job: Job, chain: Path, logs: Path, out: Path) -> None:
 
 
 def digest(folder: Path) -> object:
-    """The count and a checksum of the rows. Their order and the widths of integers don't count."""
+    """The count and a checksum of the rows. Their order and the types of integers don't count."""
     rows = duckdb.read_parquet(f"{folder}/**/*.parquet", hive_partitioning=False)
     columns = [
-        f"{name}::BIGINT" if "INT" in str(kind) else name
+        f"{name}::BIGINT" if re.search("INT|DECIMAL|DOUBLE", str(kind)) else name
         for name, kind in sorted(zip(rows.columns, rows.types, strict=True))
     ]
     return rows.aggregate(f"count(*), sum(hash({', '.join(columns)}))").fetchall()
 
 
-def seconds(action: Callable[[], object]) -> float:
-    began = time.monotonic()
+def timing(action: Callable[[], object], pids: list[int]) -> Timing:
+    cpu, began = cpu_seconds(pids), time.monotonic()
     action()
-    return time.monotonic() - began
+    return Timing(time.monotonic() - began, cpu_seconds(pids) - cpu)
+
+
+def discard(nodes: Cluster, *tables: str) -> None:
+    for table in tables:
+        nodes.command("drop", table)
+    nodes.command("gc")
 
 
 @dataclass
 class Bench:
-    args: argparse.Namespace
-    nodes: cluster.Cluster
-    delay: Delay
+    repeats: int
+    near: Cluster
+    far: Cluster
     timed: pool.Timed
     chain: Path
+    table: dict[str, list[str]]
+    """For each work, three cells for each size."""
 
-    def row(self, name: str, ours: Callable[[], float], peer: Callable[[], float] | None) -> None:
-        """Alternates the three, and prints their medians."""
-        times: list[list[float]] = [[], [], []]
-        for _ in range(self.args.repeats + 1):
-            for column, delay in enumerate([0, self.args.delay_ms / 1000]):
-                self.delay.seconds = delay
-                times[column].append(ours())
-            times[2].append(peer() if peer else 0)
-        self.delay.seconds = 0
-        cells = [f"{median(column[1:]):.2f}" if any(column) else "" for column in times]
-        print(f"| {self.chain.name} | {name} | {' | '.join(cells)} |", flush=True)
+    def row(
+        self, name: str, ours: Callable[[Cluster], Timing], peer: Callable[[], Timing] | None
+    ) -> None:
+        """Alternates the three, and notes their medians."""
+        turns = [lambda: ours(self.near), lambda: ours(self.far), *([peer] if peer else [])]
+        rounds = [[turn() for turn in turns] for _ in range(self.repeats)]
+        columns = list(zip(*rounds, strict=True))
+        cells = [f"{median(run.wall_s for run in runs):.2f}" for runs in columns]
+        self.table.setdefault(name, []).extend(cells if peer else [*cells, ""])
+        each = (" ".join(f"{run.wall_s:.2f}/{run.cpu_s:.1f}" for run in runs) for runs in columns)
+        print(f"{self.chain.name} {name}, wall/CPU s: {' | '.join(each)}", flush=True)
 
-    def function(self, name: str, job: Job) -> None:
+    def function(self, job: Job) -> None:
         ours, theirs = self.chain / "ours", self.chain / "theirs"
+        targets: dict[Path, list[str]] = {self.near.connection: [], self.far.connection: []}
+        source = ["--from", "logs"] if job.is_python else []
 
-        def run() -> float:
-            shutil.rmtree(ours, ignore_errors=True)
-            return self.nodes.time([job], ours).wall_s
+        def run(nodes: Cluster) -> Timing:
+            targets[nodes.connection].append(target := next(TARGETS))
+            pids = nodes.pids("worker", "scheduler", "catalog")
+            return timing(lambda: nodes.command("run", job.file, "--into", target, *source), pids)
 
-        def peer() -> float:
+        def peer() -> Timing:
             shutil.rmtree(theirs, ignore_errors=True)
             theirs.mkdir()
             files = pool.largest_first(self.chain / SOURCES["logs"])
-            return self.timed(peer_file, [(job, self.chain, file, theirs) for file in files]).wall_s
+            return self.timed(peer_file, [(job, self.chain, file, theirs) for file in files])
 
-        self.row(name, run, peer if name in KINDS else None)
-        if name in KINDS and digest(ours) != digest(theirs):
-            raise SystemExit(f"{name}: our rows are not the peer's")
+        self.row(job.name, run, peer)
+        self.near.command("export", targets[self.near.connection][-1], ours)
+        if digest(ours) != digest(theirs):
+            raise SystemExit(f"{job.name}: our rows are not the peer's")
+        shutil.rmtree(ours)
+        for nodes in self.near, self.far:
+            discard(nodes, *targets[nodes.connection])
 
     def commands(self) -> None:
         logs, out = self.chain / SOURCES["logs"], self.chain / "out"
-        self.nodes.command("run", A.file, "--into", "transfers")
 
-        def ours(*words: str | Path) -> Callable[[], float]:
-            def run() -> float:
-                took = seconds(lambda: self.nodes.command(*words))
+        def ours(*words: str | Path) -> Callable[[Cluster], Timing]:
+            def run(nodes: Cluster) -> Timing:
+                took = timing(lambda: nodes.command(*words), [])
                 shutil.rmtree(out, ignore_errors=True)
                 if words[0] == "import":
-                    self.nodes.command("drop", words[1])
-                    self.nodes.command("gc")
+                    discard(nodes, str(words[1]))
                 return took
 
             return run
 
-        def query() -> float:
+        def query() -> Timing:
+            text = QUERY.replace("logs", f"'{logs}/*.parquet'")
             with duckdb.connect(config={"threads": len(os.sched_getaffinity(0))}) as peer:
-                return seconds(
-                    lambda: peer.sql(QUERY.replace("logs", f"'{logs}/*.parquet'")).fetchall()
-                )
+                return timing(lambda: peer.sql(text).fetchall(), [])
 
-        self.row("import", ours("import", "again", logs), None)
-        self.row("export", ours("export", "transfers", out), None)
-        self.row("verify", ours("verify", "transfers"), None)
-        self.row("query", ours("query", QUERY), query)
-        self.row("dry run", ours("run", A.file, "--into", "dry", "--dry-run"), None)
-        self.row("table", ours("table", "transfers"), None)
-        self.row("runs", ours("runs"), None)
-        self.nodes.command("drop", "transfers")
-
-
-@contextlib.contextmanager
-def delayed_cluster(
-    binary: Path, folder: Path, cores: set[int]
-) -> Iterator[tuple[cluster.Cluster, Delay]]:
-    """Every node and every command reaches the store through the proxy."""
-    with throttle.serving(Delay(folder / "nodes" / "store.toml")) as delay:
-        endpoint = f"http://127.0.0.1:{delay.server_address[1]}"
-        os.environ["REBUNDLE_STORE__ENDPOINT"] = endpoint
-        with cluster.running(binary, folder, cores, ["--python", sys.executable]) as nodes:
-            connection = json.loads(nodes.connection.read_text())
-            connection["store"]["endpoint"] = endpoint
-            nodes.connection.write_text(json.dumps(connection))
-            yield nodes, delay
+        for nodes in self.near, self.far:
+            nodes.command("run", A.file, "--into", "transfers")
+        self.row("`import`", ours("import", "again", logs), None)
+        self.row("`export`", ours("export", "transfers", out), None)
+        self.row("`verify`", ours("verify", "transfers"), None)
+        self.row("`query`", ours("query", QUERY), query)
+        self.row("`run --dry-run`", ours("run", A.file, "--into", "dry", "--dry-run"), None)
+        self.row("`table`", ours("table", "transfers"), None)
+        self.row("`runs`", ours("runs"), None)
+        for nodes in self.near, self.far:
+            discard(nodes, "transfers")
 
 
 def main() -> None:
     args = arguments()
     cores = cluster.set_aside(args.cores)
-    with (
-        tempfile.TemporaryDirectory(dir=args.scratch) as scratch,
-        delayed_cluster(args.binary.resolve(), Path(scratch, "cluster"), cores) as (nodes, delay),
-        pool.running(cores) as timed,
-    ):
-        print(f"| Size | Work | Seconds | With {args.delay_ms:g} ms | Peer |\n" + "|---" * 5 + "|")
+    table: dict[str, list[str]] = {}
+    heads = ["Work"]
+    with contextlib.ExitStack() as stack:
+        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.scratch)))
+
+        def start(name: str, delay_ms: int) -> Cluster:
+            options = ["--python", sys.executable, "--store-delay", f"{delay_ms}ms"]
+            nodes = cluster.running(args.binary.resolve(), scratch / name, cores, options)
+            return stack.enter_context(nodes)
+
+        near, far = start("near", 0), start("far", args.delay_ms)
+        timed = stack.enter_context(pool.running(cores))
         for size in args.sizes:
-            chain = Path(scratch, size)
+            chain = scratch / size
             for form, option in [("binary", "--transactions"), ("hex", "--hex")]:
                 options = [*SIZES[size].split(), option, "--seed", str(args.seed)]
                 subprocess.run([args.binary, "generate", chain / form, *options], check=True)
-            for source, folder in SOURCES.items():
+            for nodes, (source, folder) in itertools.product([near, far], SOURCES.items()):
                 nodes.command("import", source, chain / folder)
-            bench = Bench(args, nodes, delay, timed, chain)
-            for name, job in {**KINDS, "transfers": A}.items():
-                if name in args.work:
-                    bench.function(name, job)
-            if "commands" in args.work:
-                bench.commands()
-            for source in SOURCES:
-                nodes.command("drop", source)
+            files = (chain / SOURCES["logs"]).glob("*.parquet")
+            logs = sum(pq.read_metadata(file).num_rows for file in files)
+            heads += [f"{logs:,} logs", f"With {args.delay_ms} ms", "Peer"]
+            bench = Bench(args.repeats, near, far, timed, chain, table)
+            for work in args.work:
+                if work == "commands":
+                    bench.commands()
+                else:
+                    bench.function(KINDS[work])
+            for nodes in near, far:
+                discard(nodes, *SOURCES)
+    for cells in heads, ["---"] * len(heads), *([name, *row] for name, row in table.items()):
+        print(f"| {' | '.join(cells)} |")
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use rebundle_model::connection::{Secret, StoreAccess};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,9 @@ pub struct Config {
     /// The stand-in has no TLS, so it listens beyond loopback only when told to.
     #[serde(default)]
     pub allow_plaintext: bool,
+    /// Added to each S3 request, to play a distant store.
+    #[serde(default, with = "humantime_serde")]
+    pub delay: Duration,
 }
 
 impl Config {
@@ -39,6 +43,7 @@ impl Config {
             read_only_access_key: key(),
             read_only_secret_key: key().into(),
             allow_plaintext: false,
+            delay: Duration::ZERO,
         }
     }
 

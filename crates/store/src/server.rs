@@ -151,8 +151,12 @@ fn routes(config: &Config, backend: Backend) -> Router {
         prometheus_client::encoding::text::encode(&mut text, &metrics).expect("strings grow");
         text
     };
+    let delay = config.delay;
     let serve_s3 = move |request: Request| async move {
         requests.inc();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
         match s3.call(request.map(s3s::Body::http_body_unsync)).await {
             Ok(response) => response.into_response(),
             Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),

@@ -41,6 +41,9 @@ pub struct Args {
     /// Where the cluster keeps its tables, state and logs
     #[arg(long, value_name = "D")]
     dir: PathBuf,
+    /// Add this to each request to the store, to play a distant one. It is not remembered
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    store_delay: Option<Duration>,
     #[command(flatten)]
     options: Options,
 }
@@ -49,7 +52,8 @@ pub async fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let folder = Folder::hold(&args.dir).await?;
-    let saved = folder.load()?;
+    let mut saved = folder.load()?;
+    saved.store.delay = args.store_delay.unwrap_or_default();
     let options = args.options.or(saved.options.clone());
     let supervisor = Supervisor::default();
     let mut local = LocalCluster { folder, saved, options, supervisor, ports: Vec::new() };

@@ -1,0 +1,1 @@
+SELECT DISTINCT block_number, address, topic0 FROM logs
