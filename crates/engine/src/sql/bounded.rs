@@ -1,4 +1,5 @@
-//! Replaces the operators of DataFusion that would hold any amount of memory without counting it.
+//! Puts operators of ours in a plan: where DataFusion's would hold any amount of memory without
+//! counting it, and where ours are much quicker on input that fits.
 
 use std::fmt;
 use std::sync::Arc;
@@ -10,14 +11,20 @@ use datafusion::error::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::unnest::UnnestExec;
-use datafusion::physical_plan::windows::WindowAggExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
-use futures::stream::BoxStream;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use parking_lot::Mutex;
 
 use super::constants::FewRows;
+use super::sort::Sort;
 use super::unnest::ShortLists;
 use super::window::Windows;
 
@@ -26,7 +33,7 @@ pub trait Operator: fmt::Debug + Send + Sync {
     fn run(
         self: Arc<Self>,
         input: SendableRecordBatchStream,
-        context: &TaskContext,
+        context: Arc<TaskContext>,
     ) -> BoxStream<'static, Result<RecordBatch>>;
 }
 
@@ -42,7 +49,7 @@ impl PhysicalOptimizerRule for BoundMemory {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         plan.transform_up(|node| {
             if let Some(window) = node.downcast_ref::<WindowAggExec>() {
-                let windows = Node::over(window.input(), Windows::new(window)?, &node);
+                let windows = Node::over(window.input(), Windows::whole(window)?, &node);
                 return Ok(Transformed::yes(windows));
             }
             if let Some(projection) = node.downcast_ref::<ProjectionExec>()
@@ -64,6 +71,75 @@ impl PhysicalOptimizerRule for BoundMemory {
 
     fn schema_check(&self) -> bool {
         true
+    }
+}
+
+/// Replaces sorts and streaming windows. It too must follow the rules that put sorts in place.
+#[derive(Debug)]
+pub struct InMemory;
+
+impl PhysicalOptimizerRule for InMemory {
+    fn optimize(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        _config: &ConfigOptions,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        plan.transform_up(|node| {
+            if let Some(window) = node.downcast_ref::<BoundedWindowAggExec>()
+                && let Some(ours) = Windows::streaming(window)?
+            {
+                return Ok(Transformed::yes(Node::over(window.input(), ours, &node)));
+            }
+            if let Some(sort) = node.downcast_ref::<SortExec>()
+                && let Some(ours) = Sort::new(sort)
+            {
+                return Ok(Transformed::yes(Node::over(sort.input(), ours, &node)));
+            }
+            Ok(Transformed::no(node))
+        })
+        .data()
+    }
+
+    fn name(&self) -> &str {
+        "in_memory"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}
+
+/// For an operator whose input turns out not to fit: runs the one that it replaced, on the batches
+/// that it holds and then the rest.
+pub fn hand_over(
+    replaced: &Arc<dyn ExecutionPlan>,
+    held: Vec<RecordBatch>,
+    rest: SendableRecordBatchStream,
+    context: Arc<TaskContext>,
+) -> Result<BoxStream<'static, Result<RecordBatch>>> {
+    let nothing: Arc<dyn ExecutionPlan> = Arc::new(EmptyExec::new(rest.schema()));
+    let rows = Replay(Mutex::new(Some(stream::iter(held).map(Ok).chain(rest).boxed())));
+    let input = Node::over(&nothing, rows, replaced.children()[0]);
+    let plan = Arc::clone(replaced).map_children(|_| Ok(Transformed::yes(Arc::clone(&input))))?;
+    Ok(reset_plan_states(plan.data)?.execute(0, context)?.boxed())
+}
+
+/// Gives its own rows, once, in place of its input.
+struct Replay(Mutex<Option<BoxStream<'static, Result<RecordBatch>>>>);
+
+impl Operator for Replay {
+    fn run(
+        self: Arc<Self>,
+        _input: SendableRecordBatchStream,
+        _context: Arc<TaskContext>,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
+        self.0.lock().take().expect("an operator with one partition opens its input once")
+    }
+}
+
+impl fmt::Debug for Replay {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Replay")
     }
 }
 
@@ -124,7 +200,7 @@ impl ExecutionPlan for Node {
 
     fn execute(&self, part: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let input = self.input.execute(part, Arc::clone(&context))?;
-        let output = Arc::clone(&self.operator).run(input, &context);
+        let output = Arc::clone(&self.operator).run(input, context);
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), output)))
     }
 }

@@ -36,7 +36,7 @@ impl Operator for FewRows {
     fn run(
         self: Arc<Self>,
         input: SendableRecordBatchStream,
-        _context: &TaskContext,
+        _context: Arc<TaskContext>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
         input.map_ok(move |batch| stream::iter(slices(batch, self.0)).map(Ok)).try_flatten().boxed()
     }

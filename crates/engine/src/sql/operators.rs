@@ -15,7 +15,7 @@ use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::joins::{HashJoinExec, SortMergeJoinExec};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 
-use super::bounded::BoundMemory;
+use super::bounded::{BoundMemory, InMemory};
 use super::class::any_node;
 use super::table::{CallInputs, SourceTable, fold_into_scans};
 use crate::Call;
@@ -26,7 +26,7 @@ const FRUGAL_BATCH_ROWS: usize = 512;
 pub struct Operators {
     plan: LogicalPlan,
     session: SessionState,
-    /// The same session, but its joins can spill and its batches are small.
+    /// The same session, but all that can spill or stream does, and its batches are small.
     frugal: SessionState,
     /// Never executed itself, but copied for each call.
     template: Option<Arc<dyn ExecutionPlan>>,
@@ -38,7 +38,7 @@ impl Operators {
         let plan = fold_into_scans(plan, session)?;
         let mut rules = session.physical_optimizers().to_vec();
         rules.push(Arc::new(BoundMemory));
-        let session = with_rules(session, rules.clone());
+        let session = with_rules(session, [&rules[..], &[Arc::new(InMemory)]].concat());
         rules.insert(0, Arc::new(SpillingJoins));
         let mut frugal = with_rules(&session, rules);
         let config = session.config().clone().with_batch_size(FRUGAL_BATCH_ROWS);

@@ -74,7 +74,7 @@ impl Operator for ShortLists {
     fn run(
         self: Arc<Self>,
         input: SendableRecordBatchStream,
-        context: &TaskContext,
+        context: Arc<TaskContext>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
         let most = context.session_config().batch_size();
         let pieces = input.map(move |batch| self.cut(&batch?, most));

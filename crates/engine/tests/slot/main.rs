@@ -7,5 +7,6 @@ mod exactness;
 mod failures;
 mod harness;
 mod memory;
+mod operators;
 mod sharing;
 mod splitting;

@@ -99,10 +99,10 @@ const NEVER: &[&str] = &[
 ];
 
 /// DataFusion alone, on the bundle's rows in memory: no scans, pieces or plans of ours.
-async fn expected(text: &str, tables: [(&str, &RecordBatch); 2]) -> Vec<String> {
+pub async fn expected(text: &str, tables: &[(&str, &RecordBatch)]) -> Vec<String> {
     let context = SessionContext::new();
     context.sql("CREATE SCHEMA chain").await.unwrap();
-    for (name, batch) in tables {
+    for &(name, batch) in tables {
         let blocks = cast(&batch["block_number"], &DataType::UInt32).unwrap();
         let blocks = UInt32Array::from(blocks.to_data());
         let inside = BooleanArray::from_unary(&blocks, |block| block / 1000 == 1);
@@ -145,7 +145,7 @@ fn split_output_equals_unsplit(seed: u64, sorted: bool, width: usize) {
 
         let mut got = world.rows(&results);
         let tables = [("logs", &logs_rows), ("chain.txs", &txs_rows)];
-        let mut wanted = world.runtime.block_on(expected(text, tables));
+        let mut wanted = world.runtime.block_on(expected(text, &tables));
         if !text.contains("FROM logs ORDER BY") {
             got.sort_unstable();
             wanted.sort_unstable();
@@ -216,7 +216,7 @@ fn row_groups_that_statistics_rule_out_are_not_read() {
         let run = slot.submit(&text, &[&logs]);
         let results = slot.complete(&run, run.all()).results;
         let tables = [("logs", &rows), ("chain.txs", &rows)];
-        assert!(world.rows(&results) == world.runtime.block_on(expected(&text, tables)), "{text}");
+        assert!(world.rows(&results) == world.runtime.block_on(expected(&text, &tables)), "{text}");
         assert!(results[0].bytes_read < logs.files[0].bytes / 3, "{text}: {results:?}");
     }
 }
