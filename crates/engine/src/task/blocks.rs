@@ -3,17 +3,16 @@
 //!
 //! Calls are kept small, so a join or an aggregate over a hot bundle rarely needs to spill.
 
-use rebundle_columnar::Scan;
 use rebundle_model::{BlockRange, Span};
 
 use super::crew::{Crew, Load};
-use super::shelves::{self, Shelves};
+use super::shelves::{Scans, Shelves};
 use super::source::Source;
 use super::{Halt, Lease};
 use crate::Fault;
 
-pub fn scan(source: &Source, lease: &Lease) -> Scan {
-    shelves::first_scan(source, blocks(lease, lease.unclaimed()))
+pub fn scan(source: &Source, lease: &Lease) -> Scans {
+    Scans::start(source, blocks(lease, lease.unclaimed()))
 }
 
 fn blocks(lease: &Lease, span: Span) -> BlockRange {
@@ -21,16 +20,16 @@ fn blocks(lease: &Lease, span: Span) -> BlockRange {
     BlockRange { start: first + span.start, end: first + span.end }
 }
 
-pub async fn feed(crew: &mut Crew<'_>, sources: &[Source], scans: Vec<Scan>) -> Result<(), Halt> {
+pub async fn feed(crew: &mut Crew<'_>, sources: &[Source], scans: Vec<Scans>) -> Result<(), Halt> {
     let (lease, runner) = (crew.lease, crew.runner);
     let memory = runner.budget.spool() / sources.len();
     // Operators hold several copies of their input.
     let call_bytes = runner.budget.operators() / if crew.frugal { 32 } else { 8 };
 
     let mut shelves = Vec::new();
-    for (source, first) in sources.iter().zip(scans) {
+    for (source, scans) in sources.iter().zip(scans) {
         let wanted = blocks(lease, lease.unclaimed());
-        let open = Shelves::open(source, first, wanted, lease, &runner.scratch, memory);
+        let open = Shelves::open(source, scans, wanted, lease, &runner.scratch, memory);
         let Some(opened) = lease.stop.run_until_cancelled(open).await else { return Ok(()) };
         shelves.push(opened?);
     }

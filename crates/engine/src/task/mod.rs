@@ -58,9 +58,15 @@ pub struct Prepared {
     members: Vec<Member>,
     splitting: Splitting,
     sources: Vec<Source>,
-    /// The first scan of each source.
-    scans: Vec<Scan>,
+    scans: FirstScans,
     credit: OwnedSemaphorePermit,
+}
+
+/// What has been started for each source.
+enum FirstScans {
+    Rows(Scan),
+    Blocks(Vec<shelves::Scans>),
+    Whole(Vec<Scan>),
 }
 
 /// Why feeding stopped before the end of the input.
@@ -165,10 +171,10 @@ impl Runner {
         let mut crew = Crew::new(self, &lease, members);
         let fault = loop {
             let feed = async {
-                match splitting {
-                    Splitting::Rows => rows::feed(&mut crew, &sources[0], scans.remove(0)).await,
-                    Splitting::Blocks => blocks::feed(&mut crew, &sources, scans).await,
-                    Splitting::Never => whole::feed(&mut crew, &sources, scans).await,
+                match scans {
+                    FirstScans::Rows(scan) => rows::feed(&mut crew, &sources[0], scan).await,
+                    FirstScans::Blocks(scans) => blocks::feed(&mut crew, &sources, scans).await,
+                    FirstScans::Whole(scans) => whole::feed(&mut crew, &sources, scans).await,
                 }
             };
             match AssertUnwindSafe(feed).catch_unwind().await {
@@ -192,13 +198,13 @@ impl Runner {
     }
 }
 
-fn first_scans(splitting: Splitting, sources: &[Source], lease: &Lease) -> Vec<Scan> {
-    let start = match splitting {
-        Splitting::Rows => rows::scan,
-        Splitting::Blocks => blocks::scan,
-        Splitting::Never => whole::scan,
-    };
-    sources.iter().map(|source| start(source, lease)).collect()
+fn first_scans(splitting: Splitting, sources: &[Source], lease: &Lease) -> FirstScans {
+    let each = sources.iter();
+    match splitting {
+        Splitting::Rows => FirstScans::Rows(rows::scan(&sources[0], lease)),
+        Splitting::Blocks => FirstScans::Blocks(each.map(|it| blocks::scan(it, lease)).collect()),
+        Splitting::Never => FirstScans::Whole(each.map(|it| whole::scan(it, lease)).collect()),
+    }
 }
 
 /// Bytes that may be held. A request for more than there is waits for all of it.

@@ -54,22 +54,34 @@ fn is_small(source: &Source) -> bool {
     source.files().map(|file| file.bytes).sum::<u64>() <= SMALL_BYTES
 }
 
-/// The scan that [`Shelves::open`] begins with.
-pub fn first_scan(source: &Source, blocks: BlockRange) -> Scan {
-    source.scan(blocks, |options| {
-        if !is_small(source) {
+/// What [`Shelves::open`] begins with.
+pub struct Scans {
+    first: Scan,
+    /// Of every column, if it need not wait for the first to say which rows are wanted.
+    second: Option<Scan>,
+}
+
+impl Scans {
+    pub fn start(source: &Source, blocks: BlockRange) -> Self {
+        if is_small(source) {
+            return Self { first: source.scan(blocks, |_| {}), second: None };
+        }
+        let first = source.scan(blocks, |options| {
             let column = options.schema.index_of(&source.block_column);
             let narrow = column.and_then(|at| options.schema.project(&[at]));
             options.schema = Arc::new(narrow.expect("a source has its block column"));
-        }
-    })
+        });
+        let is_wanted = |of: BlockRange| blocks.start <= of.start && of.end <= blocks.end;
+        let all_wanted = source.files().all(|file| is_wanted(file.blocks));
+        Self { first, second: all_wanted.then(|| source.scan(blocks, |_| {})) }
+    }
 }
 
 impl Shelves {
-    /// `first` covers at least `blocks`.
+    /// Both scans cover at least `blocks`.
     pub async fn open(
         source: &Source,
-        first: Scan,
+        Scans { first, second }: Scans,
         blocks: BlockRange,
         lease: &Arc<Lease>,
         scratch: &Path,
@@ -92,7 +104,8 @@ impl Shelves {
         }
         drop(reader);
 
-        let again = || Reader::new(source.scan(blocks, |options| options.span = positions), lease);
+        let narrowed = || source.scan(blocks, |options| options.span = positions);
+        let again = || Reader::new(second.unwrap_or_else(narrowed), lease);
         let rows = match everything {
             Some(spool) => Rows::Dealt(vec![Shelf::new(census.blocks, spool)?]),
             None if positions.is_none() => Rows::Dealt(Vec::new()),
