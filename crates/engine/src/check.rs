@@ -185,6 +185,10 @@ pub fn cells(batch: &RecordBatch, row: usize) -> Result<Row, Fault> {
 
 /// The share of the first sampled files' bytes that is in the columns of `reads`.
 pub async fn read_share(check: &Check, reads: &[SchemaRef], stores: &Stores) -> Result<f64, Fault> {
+    // Only a dry run shows it, so a submit need not wait for the store.
+    if check.preview_rows == 0 {
+        return Ok(1.0);
+    }
     let sampled = check.samples.iter().take(1).flat_map(|(_, files)| files.iter().zip(reads));
     let first_files = sampled.filter_map(|(files, schema)| Some((files.first()?, schema)));
     let measure = async |(file, schema): (&SourceFile, &SchemaRef)| {

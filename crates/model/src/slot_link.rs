@@ -99,6 +99,7 @@ pub struct Checked {
     /// The plan, as text for a person.
     pub explain: String,
     /// The share of the sample's bytes that is in the columns that the function reads.
+    /// It is measured only for a check with a preview.
     pub read_share: f64,
     /// Sample output, one text cell for each column.
     pub preview: Vec<Vec<Option<String>>>,
