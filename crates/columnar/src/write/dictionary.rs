@@ -1,69 +1,49 @@
-//! A column chunk's distinct values, and whether keeping them that way pays.
+//! A column chunk's distinct values, and the indices of its open page.
+//!
+//! The table is rarely in the cache, and nothing can predict whether a value is new. So values are
+//! looked up many at a time, in short passes that take no branch on what they find, and each pass
+//! starts to fetch what a later one will read. A plain loop would wait for each line in turn.
 
-use std::hash::{BuildHasher, Hasher};
-use std::iter::repeat_n;
+use std::hint::select_unpredictable;
+use std::iter::zip;
+use std::ops::Range;
 
 use foldhash::fast::RandomState;
+use prefetch_index::prefetch_index;
 
-use super::direct::{Direct, Physical, Values, reserve};
+use super::values::{ANY, RUN_VALUES, Values, hash, reserve, specialised};
 
-/// A slot holds an entry's index plus one in its low bits, and part of its hash in the others.
+/// A slot is zero, or has an entry's index in its low bits and a tag from its hash in the others.
 const INDEX_BITS: u32 = 20;
 const INDEX_MASK: u32 = (1 << INDEX_BITS) - 1;
-pub(super) const MAX_ENTRIES: usize = INDEX_MASK as usize - 1;
-const FIRST_SLOTS: usize = 2048;
-/// The values that a chunk is taken to have in the end, when only its start is known.
-const EXPECTED_VALUES: f64 = 65536.0;
-/// Hashing takes time, so a dictionary must save this many bytes a value.
-const MIN_SAVING: f64 = 0.5;
+/// In place of an index, in a slot that is claimed for a new value.
+const CLAIMED: u32 = INDEX_MASK;
+pub(super) const MAX_ENTRIES: usize = CLAIMED as usize;
+const MIN_SLOTS: usize = 2048;
 
+#[derive(Default)]
 pub(super) struct Dictionary {
-    physical: Physical,
     hasher: RandomState,
     /// Open addressing, at most half full.
     slots: Vec<u32>,
-    /// The dictionary page.
-    page: Vec<u8>,
-    /// Where each entry starts in the page, and then its end.
-    offsets: Vec<u32>,
-    /// Those of the open data page.
+    entries: Values,
     indices: Vec<u32>,
-    /// The values in earlier data pages.
-    paged: usize,
-    waiting: Waiting,
 }
 
-/// Values that have no index yet.
-#[derive(Default)]
-struct Waiting {
-    count: usize,
-    bytes: Vec<u8>,
-    /// Runs of binary values: their length, and how many.
-    lengths: Vec<(u32, u32)>,
+/// Where the search for a value has got to.
+#[derive(Clone, Copy)]
+struct Probe {
+    at: u32,
+    tag: u32,
 }
 
 impl Dictionary {
-    pub fn new(physical: Physical) -> Self {
-        let (hasher, page, indices, waiting) = Default::default();
-        Self {
-            physical,
-            hasher,
-            slots: vec![0; FIRST_SLOTS],
-            page,
-            offsets: vec![0],
-            indices,
-            paged: 0,
-            waiting,
-        }
+    pub fn entries(&self) -> &Values {
+        &self.entries
     }
 
-    pub fn entries(&self) -> usize {
-        self.offsets.len() - 1
-    }
-
-    /// This and what follows leave out values that are waiting.
-    pub fn page(&self) -> &[u8] {
-        &self.page
+    pub fn into_entries(self) -> Values {
+        self.entries
     }
 
     pub fn indices(&self) -> &[u32] {
@@ -71,206 +51,129 @@ impl Dictionary {
     }
 
     pub fn clear_indices(&mut self) {
-        self.paged += self.indices.len();
         self.indices.clear();
     }
 
     pub fn memory(&self) -> usize {
-        let words = self.slots.capacity() + self.offsets.capacity() + self.indices.capacity();
-        self.page.capacity()
-            + 4 * words
-            + self.waiting.bytes.capacity()
-            + 8 * self.waiting.lengths.capacity()
+        self.entries.memory() + 4 * (self.slots.capacity() + self.indices.capacity())
     }
 
-    /// The values added so far.
-    pub fn values(&self) -> usize {
-        self.paged + self.indices.len() + self.waiting.count
-    }
-
-    /// The bytes that the open page holds.
-    pub fn open_bytes(&self) -> usize {
-        self.waiting.bytes.len() + 4 * self.indices.len()
-    }
-
-    /// Only copies the values. Between batches the table drops out of the cache, so it is far
-    /// cheaper to look up many batches' values in one go, with [`Self::settle`].
-    pub fn extend(&mut self, values: Values) {
-        self.waiting.count += values.len();
-        let Waiting { bytes, lengths, .. } = &mut self.waiting;
-        match values {
-            Values::Fixed { bytes: more, .. } => {
-                reserve(bytes, more.len());
-                bytes.extend_from_slice(more);
-            }
-            Values::Bytes(values) => {
-                let same = |width| values.iter().all(|value| value.len() == width);
-                match values.first().map(|first| first.len()).filter(|width| same(*width)) {
-                    Some(20) => copy_all::<20>(values, bytes),
-                    Some(32) => copy_all::<32>(values, bytes),
-                    _ => values.iter().for_each(|value| bytes.extend_from_slice(value)),
-                }
-                for run in values.chunk_by(|a, b| a.len() == b.len()) {
-                    match lengths.last_mut() {
-                        Some((length, count)) if *length == run[0].len() as u32 => {
-                            *count += run.len() as u32
-                        }
-                        _ => lengths.push((run[0].len() as u32, run.len() as u32)),
-                    }
-                }
-            }
+    pub fn extend(&mut self, values: &Values) {
+        let most = self.entries.len() + values.len();
+        assert!(most <= MAX_ENTRIES, "the row group should have been closed");
+        if 2 * most >= self.slots.len() {
+            specialised!(self.entries.width(), WIDTH => self.grow::<WIDTH>(most));
         }
+        let alike = self.entries.len() == 0 || self.entries.width() == values.width();
+        specialised!(values.width().filter(|_| alike), WIDTH => self.look_up::<WIDTH>(values));
     }
 
-    /// Gives every waiting value its index.
-    pub fn settle(&mut self) {
-        assert!(self.values() <= MAX_ENTRIES, "the row group should have been closed");
-        let mut waiting = std::mem::take(&mut self.waiting);
-        let bytes = &waiting.bytes[..];
-        reserve(&mut self.indices, waiting.count);
-        reserve(&mut self.offsets, waiting.count);
-        reserve(&mut self.page, bytes.len() + 4 * waiting.count);
-        // At a known length, comparing and copying take a few instructions instead of a call.
-        match (self.physical.width(), &waiting.lengths[..]) {
-            (Some(4), _) => self.intern::<4, 0>(bytes.chunks_exact(4)),
-            (Some(8), _) => self.intern::<8, 0>(bytes.chunks_exact(8)),
-            (Some(width), _) => self.intern::<0, 0>(bytes.chunks_exact(width)),
-            (None, [(20, _)]) => self.intern::<20, 4>(bytes.chunks_exact(20)),
-            (None, [(32, _)]) => self.intern::<32, 4>(bytes.chunks_exact(32)),
-            (None, runs) => {
-                let lengths =
-                    runs.iter().flat_map(|(length, count)| repeat_n(*length, *count as usize));
-                self.intern::<0, 4>(
-                    lengths.scan(bytes, |rest, length| rest.split_off(..length as usize)),
-                );
-            }
-        }
-        waiting.bytes.clear();
-        self.waiting.bytes = waiting.bytes;
-    }
+    fn look_up<const WIDTH: usize>(&mut self, values: &Values) {
+        let mut probes = self.probes::<WIDTH>(values, 0..values.len());
+        find_slots(&mut self.slots, &mut probes);
 
-    /// Every value has `WIDTH` bytes unless that is zero, and `PREFIX` bytes of length before it.
-    fn intern<'a, const WIDTH: usize, const PREFIX: usize>(
-        &mut self,
-        values: impl Iterator<Item = &'a [u8]> + Clone,
-    ) {
-        let values = values.map(|value| if WIDTH == 0 { value } else { &value[..WIDTH] });
         let start = self.indices.len();
-        // Hashing first shortens the chain of work that each mispredicted probe has to redo.
-        self.indices.extend(values.clone().map(|value| hash(&self.hasher, value)));
-        let mut indices = std::mem::take(&mut self.indices);
-        for (value, cell) in values.zip(&mut indices[start..]) {
-            let (tag, mut at) = (*cell & !INDEX_MASK, *cell as usize);
-            *cell = loop {
-                at &= self.slots.len() - 1;
-                let slot = self.slots[at];
-                if slot == 0 {
-                    self.slots[at] = tag | self.offsets.len() as u32;
-                    self.page.extend_from_slice(&(value.len() as u32).to_le_bytes()[..PREFIX]);
-                    self.page.extend_from_slice(value);
-                    self.offsets.push(self.page.len() as u32);
-                    if self.entries() * 2 > self.slots.len() {
-                        self.grow();
-                    }
-                    break self.entries() as u32 - 1;
-                }
-                if slot & !INDEX_MASK == tag {
-                    let index = (slot & INDEX_MASK) as usize - 1;
-                    let entry =
-                        self.offsets[index] as usize + PREFIX..self.offsets[index + 1] as usize;
-                    if self.page[entry] == *value {
-                        break index as u32;
-                    }
-                }
-                at += 1;
-            };
+        reserve(&mut self.indices, values.len());
+        self.indices.resize(start + values.len(), 0);
+        let indices = &mut self.indices[start..];
+        let new = number::<WIDTH>(&mut self.slots, &probes, &self.entries, indices);
+        self.entries.take::<WIDTH>(values, &new);
+
+        // So far only tags have been compared. About one value in 10,000 has met another's.
+        let pairs = values.iter::<WIDTH>().zip(&*indices).enumerate();
+        let mistaken = pairs
+            .filter(|(_, (value, index))| self.entries.get::<WIDTH>(**index as usize) != *value);
+        for row in mistaken.map(|(row, _)| row).collect::<Vec<_>>() {
+            self.indices[start + row] = self.look_further(values.get::<WIDTH>(row), probes[row]);
         }
-        self.indices = indices;
+    }
+
+    /// Also starts to fetch their slots.
+    fn probes<const WIDTH: usize>(&self, values: &Values, rows: Range<usize>) -> Vec<Probe> {
+        let (hasher, slots) = (self.hasher.clone(), &self.slots[..]);
+        let probe = move |row| {
+            let hash = hash(&hasher, values.get::<WIDTH>(row));
+            let at = (hash >> 32) as u32 & (slots.len() as u32 - 1);
+            prefetch_index(slots, at as usize);
+            Probe { at, tag: (hash as u32 & !INDEX_MASK).max(1 << INDEX_BITS) }
+        };
+        rows.map(probe).collect()
     }
 
     #[cold]
-    fn grow(&mut self) {
-        let factor = if self.slots.len() < 1 << 15 { 4 } else { 2 };
-        let mut slots = vec![0; factor * self.slots.len()];
-        let mask = slots.len() - 1;
-        for index in 0..self.entries() {
-            let hash = hash(&self.hasher, self.entry(index));
-            let mut at = hash as usize & mask;
-            while slots[at] != 0 {
-                at = (at + 1) & mask;
+    fn look_further(&mut self, value: &[u8], Probe { at, tag }: Probe) -> u32 {
+        let mut at = at as usize;
+        loop {
+            at = (at + 1) & (self.slots.len() - 1);
+            if self.slots[at] == 0 {
+                self.slots[at] = tag | self.entries.len() as u32;
+                self.entries.push(value);
             }
-            slots[at] = hash & !INDEX_MASK | (index as u32 + 1);
+            let index = self.slots[at] & INDEX_MASK;
+            if self.entries.get::<ANY>(index as usize) == value {
+                return index;
+            }
         }
-        self.slots = slots;
     }
 
-    fn entry(&self, index: usize) -> &[u8] {
-        let prefix = if self.physical == Physical::Bytes { 4 } else { 0 };
-        &self.page[self.offsets[index] as usize + prefix..self.offsets[index + 1] as usize]
-    }
-
-    /// The same values without a dictionary, if that is about as small. With `more` to come, it
-    /// is the size of the whole chunk that is judged.
-    pub fn abandon(&mut self, more: bool) -> Option<Direct> {
-        if self.paged > 0 {
-            return None;
+    fn grow<const WIDTH: usize>(&mut self, entries: usize) {
+        let factor = if entries < 1 << 15 { 4 } else { 2 };
+        let size = (factor * entries).next_power_of_two().max(MIN_SLOTS);
+        self.slots = Vec::new();
+        self.slots = vec![0; size];
+        for start in (0..self.entries.len()).step_by(RUN_VALUES) {
+            let rows = start..self.entries.len().min(start + RUN_VALUES);
+            for (Probe { at, tag }, index) in
+                zip(self.probes::<WIDTH>(&self.entries, rows), start..)
+            {
+                let mut at = at as usize;
+                while self.slots[at] != 0 {
+                    at = (at + 1) & (size - 1);
+                }
+                self.slots[at] = tag | index as u32;
+            }
         }
-        self.settle();
-        let count = self.indices.len() as f64;
-        let mut direct = Direct::new(self.physical);
-        let values = self.indices.iter().map(|index| self.entry(*index as usize));
-        let (total, distinct) = match more {
-            true => (EXPECTED_VALUES, self.expected_entries()),
-            false => (count, self.entries() as f64),
-        };
-        let entry_bytes = self.page.len() as f64 / self.entries().max(1) as f64;
-        let own_cost = entry_bytes * distinct / total + distinct.max(2.0).log2().ceil() / 8.0;
-        // A few large values that repeat may be far too much to write out, even as a trial.
-        if values.clone().map(<[u8]>::len).sum::<usize>() > 2 * self.page.len() + (512 << 10) {
-            return None;
-        }
-        let values: Vec<_> = values.collect();
-        match self.physical.width() {
-            Some(width) => direct.extend(Values::Fixed { bytes: &values.concat(), width }),
-            None => direct.extend(Values::Bytes(&values)),
-        }
-        let (head, rest) = direct.encode(Vec::new());
-        let direct_cost = (head.len() + rest.len()) as f64 / count;
-        (count == 0.0 || direct_cost < own_cost + MIN_SAVING).then_some(direct)
-    }
-
-    /// Chao's estimate, from the entries that were seen once and twice. It tends to be low, which
-    /// only puts off the decision until more is known.
-    fn expected_entries(&self) -> f64 {
-        let mut seen = vec![0_u32; self.entries()];
-        // A repeat in the next row says nothing about how many other values there are.
-        self.indices.chunk_by(|a, b| a == b).for_each(|run| seen[run[0] as usize] += 1);
-        let seen_times = |times| seen.iter().filter(|count| **count == times).count() as f64;
-        let (once, twice, count) = (seen_times(1), seen_times(2), self.indices.len() as f64);
-        let unseen = (once * once / (2.0 * (twice + 1.0))).max(1.0);
-        let draws = (EXPECTED_VALUES - count) * once / count;
-        self.entries() as f64 + unseen * (1.0 - (-draws / unseen).exp())
     }
 }
 
-#[inline(always)]
-fn hash(state: &RandomState, value: &[u8]) -> u32 {
-    let mut hasher = state.build_hasher();
-    match (value.len(), value.first_chunk(), value.last_chunk()) {
-        (16..=32, Some(first), Some(last)) => {
-            hasher.write_u128(u128::from_le_bytes(*first));
-            hasher.write_u128(u128::from_le_bytes(*last));
+/// Moves each probe on to the first slot that has its tag or is empty, and claims the empty ones.
+fn find_slots(slots: &mut [u32], probes: &mut [Probe]) {
+    let mask = slots.len() as u32 - 1;
+    let mut searching: Vec<_> = (0..probes.len() as u32).collect();
+    while !searching.is_empty() {
+        let mut left = 0;
+        for next in 0..searching.len() {
+            let row = searching[next];
+            let Probe { at, tag } = &mut probes[row as usize];
+            let slot = &mut slots[*at as usize];
+            *slot = select_unpredictable(*slot == 0, *tag | CLAIMED, *slot);
+            let is_taken = *slot & !INDEX_MASK != *tag;
+            *at = (*at + u32::from(is_taken)) & mask;
+            searching[left] = row;
+            left += usize::from(is_taken);
         }
-        _ => hasher.write(value),
+        searching.truncate(left);
     }
-    (hasher.finish() >> 16) as u32
 }
 
-fn copy_all<const WIDTH: usize>(values: &[&[u8]], out: &mut Vec<u8>) {
-    let start = out.len();
-    reserve(out, WIDTH * values.len());
-    out.resize(start + WIDTH * values.len(), 0);
-    for (slot, value) in out[start..].as_chunks_mut::<WIDTH>().0.iter_mut().zip(values) {
-        slot.copy_from_slice(value);
+/// Gives the claimed slots the next indices, reads every row's index, and starts to fetch its entry.
+/// Returns the rows that bring a new one.
+fn number<const WIDTH: usize>(
+    slots: &mut [u32],
+    probes: &[Probe],
+    entries: &Values,
+    indices: &mut [u32],
+) -> Vec<u32> {
+    let (mut new, mut count) = (vec![0; probes.len()], 0);
+    for ((Probe { at, tag }, index), row) in probes.iter().zip(indices).zip(0..) {
+        let slot = &mut slots[*at as usize];
+        let is_new = *slot & INDEX_MASK == CLAIMED;
+        *index = select_unpredictable(is_new, (entries.len() + count) as u32, *slot & INDEX_MASK);
+        *slot = tag | *index;
+        entries.prefetch::<WIDTH>(*index as usize);
+        new[count] = row;
+        count += usize::from(is_new);
     }
+    new.truncate(count);
+    new
 }

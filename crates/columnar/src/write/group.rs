@@ -13,9 +13,9 @@ use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::SchemaDescPtr;
 
-use super::compress::Ledger;
 use super::dictionary::MAX_ENTRIES;
 use super::flat::FlatColumn;
+use super::ledger::Ledger;
 use super::upload::Upload;
 
 /// The most rows that one call may add.
@@ -82,7 +82,7 @@ impl RowGroup {
 
     pub fn memory(&self) -> usize {
         let memory = self.columns.iter().map(|column| match column {
-            ColumnWriter::Flat(flat) => (flat.memory(), flat.copied_bytes()),
+            ColumnWriter::Flat(flat) => (flat.encoder.memory(), flat.encoder.open_bytes()),
             ColumnWriter::Stock(stock) => (stock.memory_size(), 2 * stock.in_progress_size()),
         });
         // Columns are copied one at a time.
@@ -93,7 +93,7 @@ impl RowGroup {
     /// About the row group's size in the file.
     pub fn bytes(&self) -> usize {
         let bytes = self.columns.iter().map(|column| match column {
-            ColumnWriter::Flat(flat) => flat.bytes(),
+            ColumnWriter::Flat(flat) => flat.encoder.bytes(),
             ColumnWriter::Stock(stock) => stock.in_progress_size(),
         });
         bytes.sum()

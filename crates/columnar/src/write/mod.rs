@@ -1,19 +1,25 @@
 //! Writes one Parquet file of a target, in bounded memory.
 
+mod blocks;
+mod census;
 mod compress;
 mod dictionary;
 mod direct;
+mod encoder;
 mod flat;
 mod group;
+mod ledger;
 mod packing;
 mod pages;
+mod reread;
 mod upload;
+mod values;
 mod weight;
 
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch};
-use arrow::compute::{cast, max, min};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use object_store::ObjectStore;
 use parquet::arrow::ArrowSchemaConverter;
@@ -25,8 +31,8 @@ use rebundle_model::job::DataFile;
 use rebundle_model::schema::Column;
 use rebundle_model::{BlockRange, Problem};
 
-use self::compress::Ledger;
 use self::group::RowGroup;
+use self::ledger::Ledger;
 use self::upload::{Upload, Uploaded};
 use crate::{Error, conform, target_schema};
 
@@ -113,6 +119,7 @@ impl FileWriter {
                 let message = format!("a row has {bytes} bytes; the limit is {MAX_ROW_BYTES}");
                 return Err(Problem::invalid(message).hint("split it into several rows").into());
             }
+            self.update_ledger();
             let group = match &mut self.group {
                 Some(group) => group,
                 closed => closed.insert(
@@ -138,7 +145,14 @@ impl FileWriter {
         if self.torn { Err(unwritable("an earlier write did not finish")) } else { Ok(()) }
     }
 
+    fn update_ledger(&mut self) {
+        let held = self.group.as_ref().map_or(0, RowGroup::memory) + self.upload.held_bytes();
+        self.ledger.free_memory = self.memory.saturating_sub(held);
+        self.ledger.file_bytes = self.bytes();
+    }
+
     fn close_group(&mut self) -> Result<(), Problem> {
+        self.update_ledger();
         if let Some(group) = self.group.take() {
             let closed = group
                 .finish(self.groups.len(), &mut self.upload, &mut self.ledger)
@@ -155,7 +169,7 @@ impl FileWriter {
         };
         let blocks = cast(batch.column(self.block_column), &DataType::Int64).map_err(unwritable)?;
         let blocks = blocks.as_primitive::<Int64Type>();
-        let (0, Some(lowest), Some(highest)) = (blocks.null_count(), min(blocks), max(blocks))
+        let (0, Some((lowest, highest))) = (blocks.null_count(), packing::bounds(blocks.values()))
         else {
             return Err(stray(format!("a row's `{name}` is null")));
         };

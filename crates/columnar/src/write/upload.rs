@@ -80,6 +80,12 @@ impl Upload {
         self.unsent_bytes
     }
 
+    /// Those, and the parts that may still be on their way.
+    pub fn held_bytes(&self) -> usize {
+        let sending = self.in_flight.iter().filter(|part| !part.is_finished());
+        self.unsent_bytes + sending.count() * self.part_bytes
+    }
+
     /// Sends every full part, and waits until it holds at most `room` bytes or can send no more.
     pub async fn send(&mut self, room: usize) -> Result<(), Error> {
         while self.unsent_bytes >= self.part_bytes {

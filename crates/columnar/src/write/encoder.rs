@@ -1,0 +1,243 @@
+//! Turns a flat column's values into pages, in the encoding that the values themselves call for.
+//!
+//! A chunk starts with a dictionary, and drops it if its first values do as well without, or if
+//! later ones are mostly new. From then on a census is kept. Should that show that values do come
+//! back, however far apart, the chunk is written again with a dictionary. So no choice is final.
+
+use arrow::array::NullBufferBuilder;
+use arrow::buffer::NullBuffer;
+use parquet::errors::Result;
+use parquet::schema::types::ColumnDescPtr;
+
+use super::census::Census;
+use super::dictionary::Dictionary;
+use super::direct::Direct;
+use super::ledger::Ledger;
+use super::packing::{changes, index_bytes};
+use super::pages::Pages;
+use super::reread::Reread;
+use super::values::{ANY, Physical, RUN_VALUES, Values, specialised};
+
+/// A dictionary is weighed on its first values, and then after so many more.
+const FIRST_TRIAL: usize = 384;
+const LATER_TRIALS: usize = 8192;
+/// The most of its last values that are encoded directly, to compare.
+const SAMPLE_VALUES: usize = 2 * RUN_VALUES;
+const SAMPLE_BYTES: usize = 128 << 10;
+/// Lookups take time, so a dictionary must save this many bytes a value.
+const MIN_SAVING: f64 = 0.1;
+const PAGE_ROWS: usize = 64 << 10;
+
+pub(super) struct Encoder {
+    column: ColumnDescPtr,
+    physical: Physical,
+    page_bytes: usize,
+    open: Open,
+    /// Which of the rows that are in no page yet have a value.
+    valid: NullBufferBuilder,
+    pages: Pages,
+    longest_value: usize,
+    /// The memory that the dictionary had, if one was closed before the chunk.
+    closed_dictionary: usize,
+    /// The rows that were last written again. The next time needs twice as many, to bound the work.
+    rewritten: usize,
+    /// The bytes that having no dictionary has cost, as far as the ledger knows.
+    forgone: f64,
+}
+
+enum Open {
+    Dictionary(Dictionary, Trial),
+    Direct(Direct, Census),
+}
+
+/// What a dictionary has been given since it was last weighed.
+#[derive(Default)]
+struct Trial {
+    values: usize,
+    bytes: usize,
+    /// Its entries at that time.
+    entries: usize,
+}
+
+impl Encoder {
+    pub fn new(column: ColumnDescPtr, physical: Physical, page_bytes: usize) -> Self {
+        Self {
+            column,
+            physical,
+            page_bytes,
+            open: Open::Dictionary(Dictionary::default(), Trial::default()),
+            valid: NullBufferBuilder::new(0),
+            pages: Pages::default(),
+            longest_value: 0,
+            closed_dictionary: 0,
+            rewritten: 0,
+            forgone: 0.0,
+        }
+    }
+
+    /// Adds rows. Those that are not among the `nulls` have `values`.
+    pub fn add(
+        &mut self,
+        nulls: Option<&NullBuffer>,
+        values: &Values,
+        ledger: &mut Ledger,
+    ) -> Result<()> {
+        let is_full = match &self.open {
+            Open::Dictionary(..) => false,
+            Open::Direct(direct, _) => direct.len() + values.bytes().len() > self.page_bytes,
+        };
+        if is_full || self.valid.len() >= self.page_rows() {
+            self.end_page(ledger)?;
+        }
+        match nulls {
+            Some(nulls) => self.valid.append_buffer(nulls),
+            None => self.valid.append_n_non_nulls(values.len()),
+        }
+        self.longest_value = self.longest_value.max(values.longest());
+        match &mut self.open {
+            Open::Direct(direct, census) => {
+                direct.extend(values);
+                census.extend(values);
+            }
+            Open::Dictionary(dictionary, trial) => {
+                dictionary.extend(values);
+                trial.values += values.len();
+                trial.bytes += values.bytes().len();
+                let due = if trial.entries == 0 { FIRST_TRIAL } else { LATER_TRIALS };
+                if trial.values >= due || trial.bytes >= 4 * self.page_bytes {
+                    self.weigh_dictionary(ledger)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn page_rows(&self) -> usize {
+        match self.open {
+            Open::Dictionary(..) => PAGE_ROWS.min(self.page_bytes / size_of::<u32>()),
+            Open::Direct(..) => PAGE_ROWS,
+        }
+    }
+
+    /// Closes the page, and reviews the encoding with what it has shown.
+    fn end_page(&mut self, ledger: &mut Ledger) -> Result<()> {
+        self.weigh_dictionary(ledger)?;
+        if self.valid.is_empty() {
+            return Ok(());
+        }
+        self.close_page(ledger)?;
+        let direct = self.pages.direct;
+        if let Open::Direct(_, census) = &self.open
+            && self.pages.rows >= 2 * self.rewritten
+            && !ledger.still_passes_up(direct.compressed, census.saving(direct), &mut self.forgone)
+            && ledger.lends(self.pages.bytes + 2 * self.closed_dictionary + census.memory())
+        {
+            self.rewrite(ledger)?;
+        }
+        Ok(())
+    }
+
+    fn close_page(&mut self, ledger: &mut Ledger) -> Result<()> {
+        let valid = &mut self.valid;
+        match &mut self.open {
+            Open::Direct(direct, _) => self.pages.add_direct(direct, valid, ledger),
+            Open::Dictionary(dictionary, _) => self.pages.add_indices(dictionary, valid, ledger),
+        }
+    }
+
+    /// Goes on without the dictionary if the values since the last trial would be as small.
+    fn weigh_dictionary(&mut self, ledger: &mut Ledger) -> Result<()> {
+        let Open::Dictionary(dictionary, trial) = &mut self.open else { return Ok(()) };
+        let (entries, indices) = (dictionary.entries(), dictionary.indices());
+        let trial = std::mem::replace(trial, Trial { entries: entries.len(), ..Trial::default() });
+        let is_first = trial.entries == 0 && self.pages.rows == 0;
+        let indices = &indices[indices.len() - trial.values..];
+        let changes = changes(indices);
+        if !is_first && 2 * (entries.len() - trial.entries) <= changes {
+            return Ok(());
+        }
+        let kept = entries.bytes().len() - entries.start::<ANY>(trial.entries)
+            + index_bytes(indices.len(), changes, entries.len());
+
+        let count = (SAMPLE_BYTES / self.longest_value.max(1)).clamp(1, SAMPLE_VALUES);
+        let sampled = &indices[indices.len().saturating_sub(count)..];
+        let mut sample = Values::default();
+        specialised!(entries.width(), WIDTH => sample.take::<WIDTH>(entries, sampled));
+        let mut direct = Direct::suited_to(&sample, self.physical)?;
+        let dropped =
+            direct.cost() as f64 * trial.bytes as f64 / sample.bytes().len().max(1) as f64;
+        if kept as f64 + MIN_SAVING * trial.values as f64 <= dropped && trial.values > 0 {
+            return Ok(());
+        }
+
+        let mut census = Census::new();
+        if is_first && sample.len() == trial.values {
+            census.extend(&sample);
+        } else {
+            self.closed_dictionary = dictionary.memory();
+            self.close_page(ledger)?;
+            self.close_dictionary(ledger)?;
+            direct.close(&mut Vec::new()).clear();
+        }
+        direct.reserve(self.page_bytes);
+        self.open = Open::Direct(direct, census);
+        Ok(())
+    }
+
+    fn close_dictionary(&mut self, ledger: &mut Ledger) -> Result<()> {
+        let Open::Dictionary(dictionary, _) = &mut self.open else { return Ok(()) };
+        self.pages.add_dictionary(&std::mem::take(dictionary).into_entries(), self.physical, ledger)
+    }
+
+    /// Replaces every page with indices into a new dictionary.
+    fn rewrite(&mut self, ledger: &mut Ledger) -> Result<()> {
+        (self.rewritten, self.closed_dictionary) = (self.pages.rows, 0);
+        self.open = Open::Dictionary(Dictionary::default(), Trial::default());
+        let mut old = Reread::new(&self.column, std::mem::take(&mut self.pages))?;
+        let (mut dictionary, page_rows) = (Dictionary::default(), self.page_rows());
+        let rows = (self.page_bytes / self.longest_value.max(1)).clamp(1, RUN_VALUES);
+        while let Some((valid, values)) = old.next(rows)? {
+            if self.valid.len() >= page_rows {
+                self.pages.add_indices(&mut dictionary, &mut self.valid, ledger)?;
+            }
+            self.valid.append_buffer(&valid);
+            dictionary.extend(&values);
+        }
+        let trial = Trial { entries: dictionary.entries().len(), ..Trial::default() };
+        self.open = Open::Dictionary(dictionary, trial);
+        Ok(())
+    }
+
+    pub fn memory(&self) -> usize {
+        let open = match &self.open {
+            Open::Dictionary(dictionary, _) => dictionary.memory(),
+            Open::Direct(direct, _) => direct.memory(),
+        };
+        self.pages.bytes + self.valid.allocated_size() + open
+    }
+
+    /// What is in no page yet. Growing it or closing it holds it twice for a moment.
+    pub fn open_bytes(&self) -> usize {
+        match &self.open {
+            Open::Dictionary(dictionary, _) => {
+                dictionary.entries().bytes().len() + 2 * dictionary.indices().len()
+            }
+            Open::Direct(direct, _) => direct.len(),
+        }
+    }
+
+    /// About the chunk's size in the file.
+    pub fn bytes(&self) -> usize {
+        self.pages.bytes + self.open_bytes()
+    }
+
+    pub fn finish(mut self, ledger: &mut Ledger) -> Result<Pages> {
+        self.end_page(ledger)?;
+        // If the chunk was written again, that has left a page open.
+        if !self.valid.is_empty() {
+            self.close_page(ledger)?;
+        }
+        self.close_dictionary(ledger)?;
+        Ok(self.pages)
+    }
+}
