@@ -1,12 +1,14 @@
 //! The scheduler's link: requests go to the core, and replies come back as they are released.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
 use axum::response::Response;
 use axum::routing::get;
 use futures::{StreamExt, stream};
+use moka::future::Cache;
 use rebundle_catalog_core::{Result, read};
 use rebundle_model::catalog_link::{
     CallAnswer, MAX_CALLS_PER_REQUEST, Reply, ReplyBody, Request, RequestBody,
@@ -23,6 +25,15 @@ use crate::stored;
 
 /// Requests whose records are being read before the core sees them.
 const READ_AHEAD: usize = 4;
+
+/// The keys of listings that are known to be stored, which saves each submit a request for each
+/// source. The listing of a table's current version is never collected.
+pub type Listed = Cache<String, ()>;
+
+pub fn listed() -> Listed {
+    // One that somebody deletes by hand is stored again once it is forgotten.
+    Cache::builder().max_capacity(10_000).time_to_live(Duration::from_secs(10 * 60)).build()
+}
 
 pub fn routes(shared: Shared) -> Router {
     Router::new().route(link::CATALOG_PATH, get(accept)).with_state(shared)
@@ -96,13 +107,17 @@ async fn with_listings(shared: &Shared, mut reply: Reply) -> Reply {
 pub async fn store_listing(shared: &Shared, source: &TablePin) -> Result<()> {
     let (table, version) = (source.id, source.version);
     let key = layout::listing(table, version);
-    if shared.bucket.has(&key).await? {
+    if shared.listed.contains_key(&key) {
         return Ok(());
     }
-    let bucket = shared.bucket.name.clone();
-    let json = stored::read(&shared.state, move |records| {
-        let listing = read::listing(records, table, version, &bucket)?;
-        Ok(serde_json::to_vec(&listing).expect("a listing has only string keys"))
-    });
-    shared.bucket.put(&key, json.await?).await
+    if !shared.bucket.has(&key).await? {
+        let bucket = shared.bucket.name.clone();
+        let json = stored::read(&shared.state, move |records| {
+            let listing = read::listing(records, table, version, &bucket)?;
+            Ok(serde_json::to_vec(&listing).expect("a listing has only string keys"))
+        });
+        shared.bucket.put(&key, json.await?).await?;
+    }
+    shared.listed.insert(key, ()).await;
+    Ok(())
 }
