@@ -154,7 +154,7 @@ impl Scheduler {
         } else if !is_limited && commits.min(jobs.quota) + asks >= MAX_CALLS_PER_REQUEST {
             (jobs.awaited.len() < self.catalog.pace.full_batches_at_once()).then_some(now)
         } else if !jobs.awaited.is_empty() {
-            None
+            (at_once && self.is_last_batch()).then_some(now)
         } else if self.is_stuck_on_resends() {
             Some(self.batch_gathered())
         } else if at_once || (!is_limited && commits >= jobs.quota) {
@@ -162,6 +162,19 @@ impl Scheduler {
         } else {
             Some(self.batch_gathered())
         }
+    }
+
+    /// Whether what waits is all that the active runs have left, behind one request to a catalog
+    /// that keeps up. Waiting could add nothing to it. The two together must be small, since the
+    /// first might have revealed a limit.
+    fn is_last_batch(&self) -> bool {
+        let jobs = &self.catalog.jobs;
+        let Ok(before) = jobs.awaited.values().exactly_one() else { return false };
+        jobs.backlog == (before.commits.len() + jobs.unsent_count) as u64
+            && jobs.backlog <= FIRST_QUOTA as u64
+            && jobs.unresolved.is_empty()
+            && self.catalog.pace.requests_per_minute().is_none()
+            && self.active.iter().all(|id| self.runs[id].unsealed() == 0)
     }
 
     /// Submits come in bursts, and a run that joins late has more to read again. So for a while,

@@ -64,6 +64,18 @@ fn a_reply_lost_at_the_very_end_costs_a_few_hundred_milliseconds() {
 }
 
 #[test]
+fn the_last_commits_of_a_small_run_do_not_wait_for_its_first() {
+    let time = |lookup_ms: u64| {
+        let mut world = World::new(Config::default(), 1, 2, vec![1000, 30_000]);
+        world.lookup_ms = Box::new(move |_, _| lookup_ms);
+        world.submit(Ask::new("small"));
+        world.finish("small")
+    };
+    let one_lookup_more = time(180) - time(80);
+    assert!(one_lookup_more < 150, "{one_lookup_more} ms");
+}
+
+#[test]
 fn a_submit_gets_through_a_saturated_catalog() {
     let faults = Faults { requests_per_minute: Some(60), seed: 1, ..Faults::STANDARD };
     let mut world = many_commits(faults, 3000, 8000);
