@@ -1,6 +1,8 @@
 //! Writes a chain as cryo would: one Parquet file per table and bundle. A bundle is streamed, so
 //! memory is bounded by one row group per thread.
 
+use std::collections::HashSet;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
@@ -18,7 +20,7 @@ use parquet::file::properties::WriterProperties;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
-use rebundle_model::BUNDLE_BLOCKS;
+use rebundle_model::{BUNDLE_BLOCKS, Problem};
 
 use crate::chain::{Bundle, Chain};
 use crate::draw::{Draw, Rng, Stream, address, rng};
@@ -39,15 +41,48 @@ pub struct Summary {
 }
 
 impl Chain {
-    /// Writes `dir/logs`, and the other tables that were asked for, on every core.
+    /// Writes `dir/logs`, and the other tables that were asked for, on every core. An earlier
+    /// chain there is replaced whole, or else refused.
     pub fn write(&self, dir: impl AsRef<Path>) -> Result<Summary> {
         self.check()?;
         let writer = Writer { chain: self, source: Source::new(self.seed), dir: dir.as_ref() };
         let plan = self.plan();
+        self.refuse_leftovers(dir.as_ref(), &plan)?;
         let sizes = plan.iter().par_bridge().map(|bundle| writer.bundle(*bundle));
         let bytes = sizes.sum::<Result<u64>>()?;
         Ok(Summary { bundles: self.bundles, rows: plan.iter().map(|b| b.rows).sum(), bytes })
     }
+
+    /// A file that this chain would not overwrite would be imported along with it.
+    fn refuse_leftovers(&self, dir: &Path, plan: &[Bundle]) -> Result<(), Problem> {
+        let tables = [("logs", true), ("transactions", self.transactions), ("blocks", self.blocks)];
+        for (table, is_written) in tables {
+            let ours: HashSet<OsString> = (plan.iter().filter(|_| is_written))
+                .map(|bundle| file_name(table, *bundle).into())
+                .collect();
+            // A folder that cannot be read cannot be written either, which is reported then.
+            let present = fs::read_dir(dir.join(table)).into_iter().flatten().flatten();
+            let leftovers = (present.map(|entry| entry.file_name()))
+                .filter(|name| !ours.contains(name) && !name.as_encoded_bytes().starts_with(b"."));
+            if let Some(name) = leftovers.min() {
+                let path = dir.join(table).join(name);
+                return Err(Problem::invalid(format!(
+                    "{} is not part of this chain",
+                    path.display()
+                ))
+                .hint("name a new folder, so that an import does not mix two chains"));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn file_name(table: &str, bundle: Bundle) -> String {
+    format!("corvid__{table}__{:08}_to_{:08}.parquet", bundle.first_block, last_block(bundle))
+}
+
+fn last_block(bundle: Bundle) -> u64 {
+    bundle.first_block + BUNDLE_BLOCKS - 1
 }
 
 struct Writer<'a> {
@@ -78,9 +113,8 @@ impl Writer<'_> {
         rows: impl Iterator<Item = T>,
         columns: impl Fn(&[T]) -> Vec<(&'static str, ArrayRef)>,
     ) -> Result<u64> {
-        let (first, last) = (bundle.first_block, bundle.first_block + BUNDLE_BLOCKS - 1);
         let folder = self.dir.join(table);
-        let path = folder.join(format!("corvid__{table}__{first:08}_to_{last:08}.parquet"));
+        let path = folder.join(file_name(table, bundle));
         let batch = |rows: &[T]| {
             let chain_id = ("chain_id", longs(rows, |_| CHAIN_ID));
             let columns = columns(rows).into_iter().chain([chain_id]);
@@ -97,7 +131,7 @@ impl Writer<'_> {
             fs::create_dir_all(&folder)?;
             let file = File::create(&path)?;
             let mut writer = ArrowWriter::try_new(&file, batch(&[])?.schema(), Some(properties))?;
-            let mut order = rng(self.source.seed, Stream::Order, last);
+            let mut order = rng(self.source.seed, Stream::Order, last_block(bundle));
             for rows in &rows.chunks(BATCH_ROWS) {
                 let mut rows: Vec<_> = rows.collect();
                 if self.chain.unsorted {

@@ -123,3 +123,23 @@ fn impossible_chains_are_refused_before_anything_is_written() {
     }
     assert!(!Path::exists(&dir.path().join("logs")));
 }
+
+#[test]
+fn an_earlier_chain_is_replaced_whole_or_left_alone() {
+    let dir = tempdir().unwrap();
+    let first = Chain { bundles: 3, blocks: true, ..small() };
+    first.write(&dir).unwrap();
+    let file = || fs::read(dir.path().join("logs/corvid__logs__00018000_to_00018999.parquet"));
+    let before = file().unwrap();
+
+    let second = Chain { seed: 99, ..first };
+    for (chain, leftover) in [
+        (Chain { bundles: 2, ..second.clone() }, "logs/corvid__logs__00019000"),
+        (Chain { blocks: false, ..second.clone() }, "blocks/corvid__blocks__00017000"),
+    ] {
+        let refusal = chain.write(&dir).unwrap_err().to_string();
+        assert!(refusal.contains(leftover) && file().unwrap() == before, "{refusal}");
+    }
+    second.write(&dir).unwrap();
+    assert!(file().unwrap() != before);
+}
