@@ -1,5 +1,6 @@
 //! The options that every user's command takes.
 
+use std::env;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -22,9 +23,10 @@ const UP_START: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Global options")]
 pub struct Global {
-    /// The connection file, or the folder of a local cluster
-    #[arg(long, global = true, env = "REBUNDLE_CLUSTER", value_name = "FILE")]
-    pub cluster: Option<PathBuf>,
+    /// The connection file, or the folder of a local cluster [default: $REBUNDLE_CLUSTER]
+    // With clap's `env`, a usage error would show the option as one that must be typed.
+    #[arg(long, global = true, value_name = "FILE")]
+    cluster: Option<PathBuf>,
     /// Print the result as JSON
     #[arg(long, global = true)]
     pub json: bool,
@@ -50,8 +52,9 @@ impl Global {
     }
 
     fn file(&self) -> Option<PathBuf> {
-        let path = self.cluster.as_ref()?;
-        Some(if path.is_dir() { path.join(CONNECTION_FILE) } else { path.clone() })
+        let from_env = || env::var_os("REBUNDLE_CLUSTER").filter(|path| !path.is_empty());
+        let path = self.cluster.clone().or_else(|| from_env().map(PathBuf::from))?;
+        Some(if path.is_dir() { path.join(CONNECTION_FILE) } else { path })
     }
 
     /// Waits for a local cluster that is starting, so that a command can follow `rebundle up &`.

@@ -115,6 +115,13 @@ fn mistakes_are_explained_without_a_cluster() {
 }
 
 #[test]
+fn a_usage_error_asks_only_for_what_is_missing() {
+    let shell = Shell::default().env("REBUNDLE_CLUSTER", "cluster.json");
+    shell.run("status").exits(2).says("Usage: rebundle status <RUN>\n");
+    Shell::default().env("REBUNDLE_CLUSTER", "").run("runs").exits(2).says("no cluster is named");
+}
+
+#[test]
 fn completions_know_the_commands_and_a_closed_pipe_is_quiet() {
     let shell = Shell::default();
     assert!(shell.ok("completions bash").stdout.contains("--evolve-schema"));
