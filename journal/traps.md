@@ -7,7 +7,8 @@ Tests are named as `crate: test`; `cargo nextest run NAME` runs one. Those of `r
 processes. "The simulator" is `sim: every_promise_holds_and_every_rare_path_is_taken`. It fails unless
 the paths named in brackets were taken, so it cannot pass by never meeting the case.
 
-One test that the study asks for does not exist: a real power cut (trap 20).
+One test that the study asks for does not exist: a real power cut (trap 20). The order of the
+system calls that it would depend on is tested.
 
 ## Settling
 
@@ -113,8 +114,9 @@ written in one batch with the outcome.
 
 **20. Library defaults.** `object_store`'s local backend is not used. The stand-in syncs the file and
 its folder before it answers (`crates/store/src/bucket.rs`).
-- `store: a_restart_keeps_the_last_version_and_the_deletions` only restarts the server. A missing
-  fsync would pass it, so the power cut rests on reading that code.
+- `rebundle: strace_shows_the_store_syncing_file_and_folder_before_each_answer` watches the real
+  process's system calls, with each sync slowed, for a create, a replacement, a multipart upload and
+  a delete. It fails without either sync.
 - `columnar: a_slow_store_holds_a_writer_to_its_budget` measures the heap while uploads stall.
 
 **21. Backpressure blocks control traffic.** Table data never passes through the worker's process or

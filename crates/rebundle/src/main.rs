@@ -204,7 +204,10 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Faults(args) => cluster::faults(global, args).await,
 
         Command::Init(args) => setup::init(global, args).await,
-        Command::Store(args) => rebundle_store::run(args).await,
+        Command::Store(args) => {
+            rebundle_node::logs::init(&Default::default());
+            rebundle_store::run(args).await
+        }
         Command::Catalog(args) => rebundle_catalog::run(args).await,
         Command::Slot => unreachable!("a slot has a runtime of its own"),
         Command::Scheduler(args) => rebundle_scheduler::run(args).await,

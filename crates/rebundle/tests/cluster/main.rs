@@ -4,6 +4,7 @@ mod admission;
 mod black_box;
 mod commands;
 mod commits;
+mod durability;
 mod exactness;
 mod http_api;
 mod iceberg_catalog;
