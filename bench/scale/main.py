@@ -22,6 +22,7 @@ from typing import Any
 from bucket import Bucket
 
 BUNDLE_BLOCKS = 1000
+COSTLY_HASHES = 24
 
 
 class Cluster:
@@ -73,12 +74,22 @@ def generate(cluster: Cluster, options: argparse.Namespace) -> None:
         list(pool.map(one, shards(options)))
 
 
+def costly(sql: str) -> str:
+    """Makes a function bound by CPU: it first hashes each log, for a condition that is true."""
+    hashed = "keccak256(" * COSTLY_HASHES + "transaction_hash" + ")" * COSTLY_HASHES
+    before, after = sql.split("FROM logs\n")
+    return f"{before}FROM logs WHERE {hashed} <> transaction_hash\n{after}"
+
+
 def run(cluster: Cluster, options: argparse.Namespace) -> None:
     blocks = ["--blocks", options.blocks] if options.blocks else []
 
     def one(function: Path) -> Any:
-        table = f"{options.tag}_{function.stem}"
-        return cluster.command("run", str(function), "--into", table, "--id", table, *blocks)
+        table, text = f"{options.tag}_{function.stem}", function.read_text()
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(folder, function.name)
+            file.write_text(costly(text) if function.stem in options.costly else text)
+            return cluster.command("run", str(file), "--into", table, "--id", table, *blocks)
 
     with ThreadPoolExecutor(len(options.functions)) as analysts:
         began = time.monotonic()
@@ -140,6 +151,7 @@ def main() -> None:
     checking = command("check", check, "compare a part of the listed tables with the oracle")
     generating.add_argument("--prefix", default="chain")
     running.add_argument("--blocks")
+    running.add_argument("--costly", action="append", default=[], help="a NAME to slow by hashing")
     for each in [running, listing, checking]:
         each.add_argument("tag")
     for each in [running, listing]:

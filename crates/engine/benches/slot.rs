@@ -8,8 +8,8 @@
 mod harness;
 
 use std::process::{Command, Stdio};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Instant;
 
 use harness::{Run, Slot, Table, World};
 use procfs::process::Process;
@@ -18,6 +18,7 @@ use rebundle_model::connection::StoreAccess;
 use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{Ending, Report, Task};
 use rebundle_model::{BundleId, Epoch, JobId, Span, TaskId};
+use rebundle_testkit::Condition;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -44,7 +45,7 @@ struct Case {
     copies: usize,
     rounds: usize,
     /// Bytes a second that the store takes, if it is slowed.
-    upload_rate: Option<f64>,
+    upload_rate: Option<u64>,
     functions: Vec<String>,
     /// Whether the functions share each scan.
     shared: bool,
@@ -84,7 +85,7 @@ fn cases() -> Vec<Case> {
         case("memory: 0.3 GB bundle", &hot, transfers),
         Case { copies: 13, ..case("memory: 4 GB bundle", &hot, transfers) },
         Case { functions: dozen(), ..case("memory: dozen", &hot, "") },
-        Case { upload_rate: Some(1e6), ..case("memory: store at 1 MB/s", &hot, transfers) },
+        Case { upload_rate: Some(1_000_000), ..case("memory: store at 1 MB/s", &hot, transfers) },
         case("memory: hot join by block", &hot, &by_block),
         case("memory: hot join across blocks", &hot, JOIN),
         case("memory: hot sort", &hot, "SELECT block_number, data FROM logs ORDER BY address"),
@@ -138,11 +139,7 @@ fn generate(world: &World, chain: &Chain) -> anyhow::Result<Table> {
 
 fn access(world: &World, case: &Case) -> StoreAccess {
     let Some(rate) = case.upload_rate else { return world.access() };
-    let wire = Mutex::new(());
-    world.throttled(move |bytes| {
-        let _turn = wire.lock();
-        std::thread::sleep(Duration::from_secs_f64(bytes as f64 / rate));
-    })
+    world.access_over(Condition::UploadsAt(rate)).0
 }
 
 fn measure(world: &World, logs: &Table, case: &Case) -> anyhow::Result<String> {

@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub const BUNDLE_BLOCKS: u64 = 1000;
+/// The column of block numbers, unless a user names another.
+pub const DEFAULT_BLOCK_COLUMN: &str = "block_number";
+/// The most block ranges that a message lists.
+const RANGES_SHOWN: usize = 8;
 
 /// Bundle `n` holds blocks `[1000n, 1000n + 1000)`.
 #[derive(
@@ -67,6 +71,16 @@ impl BlockRange {
     /// Every bundle that holds one of these blocks.
     pub fn bundles(self) -> impl DoubleEndedIterator<Item = BundleId> {
         (self.start / BUNDLE_BLOCKS..self.end.div_ceil(BUNDLE_BLOCKS)).map(BundleId)
+    }
+}
+
+/// The first few ranges, as `--blocks` takes them.
+pub fn list_ranges(ranges: &[BlockRange]) -> String {
+    let shown: Vec<_> = ranges.iter().take(RANGES_SHOWN).map(ToString::to_string).collect();
+    match ranges.len() - shown.len() {
+        _ if shown.is_empty() => "none".to_owned(),
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
     }
 }
 

@@ -18,7 +18,9 @@ pub mod table;
 pub mod time;
 pub mod worker_link;
 
-pub use blocks::{BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, Span};
+pub use blocks::{
+    BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, DEFAULT_BLOCK_COLUMN, Span, list_ranges,
+};
 pub use error::{Problem, ProblemKind};
 pub use ids::{
     AttemptId, Epoch, JobId, RunId, RunSeq, TableId, TableName, TaskId, UserName, WorkerId,

@@ -11,11 +11,8 @@ use chrono::{DateTime, Local};
 use comfy_table::{Table, presets};
 use console::style;
 use indicatif::HumanCount;
-use rebundle_model::{BlockRange, UnixMillis};
+use rebundle_model::UnixMillis;
 use serde::Serialize;
-
-/// The most block ranges that a message lists.
-const RANGES_SHOWN: usize = 8;
 
 /// Writes one line of data.
 pub fn print(text: impl Display) -> anyhow::Result<()> {
@@ -109,16 +106,6 @@ pub fn duration(time: Duration) -> String {
 pub fn local_time(time: UnixMillis) -> String {
     let time = i64::try_from(time.0).ok().and_then(DateTime::from_timestamp_millis);
     or_dash(time.map(|time| time.with_timezone(&Local).format("%F %T")))
-}
-
-/// The first few ranges, as `--blocks` takes them.
-pub fn ranges(ranges: &[BlockRange]) -> String {
-    let shown: Vec<_> = ranges.iter().take(RANGES_SHOWN).map(ToString::to_string).collect();
-    match ranges.len() - shown.len() {
-        _ if shown.is_empty() => "none".to_owned(),
-        0 => shown.join(", "),
-        more => format!("{} and {more} more", shown.join(", ")),
-    }
 }
 
 #[cfg(test)]

@@ -95,17 +95,10 @@ impl Metrics {
             let count = runs.iter().filter(|run| run.state == state).count();
             self.runs.get_or_create(&[("state", state.to_string())]).set(count as f64);
         }
-        let bundles = |state: &str, count: fn(&Counts) -> u64| {
-            let sum: u64 = runs.iter().map(|run| count(&run.counts)).sum();
-            self.bundles.get_or_create(&[("state", state.into())]).set(sum as f64);
-        };
-        bundles("pending", |counts| counts.pending);
-        bundles("running", |counts| counts.running);
-        bundles("committing", |counts| counts.committing);
-        bundles("unresolved", |counts| counts.unresolved);
-        bundles("committed", |counts| counts.committed);
-        bundles("superseded", |counts| counts.superseded);
-        bundles("failed", |counts| counts.failed);
+        for (place, (state, _)) in Counts::default().by_state().into_iter().enumerate() {
+            let sum: u64 = runs.iter().map(|run| run.counts.by_state()[place].1).sum();
+            self.bundles.get_or_create(&[("state", state.to_string())]).set(sum as f64);
+        }
 
         let mut workers = core.workers();
         self.busy_slots.set(workers.iter().map(|worker| f64::from(worker.busy_slots)).sum());

@@ -3,7 +3,8 @@
 use procfs::process::{Process, all_processes};
 use rustix::process::{Pid, Signal, kill_process};
 
-/// `root`, then its children, then theirs.
+/// `root`, then its children, then theirs. Tests judge the slot's watchdog by this, so it does not
+/// share the watchdog's own walk.
 pub fn family(root: u32) -> Vec<u32> {
     let parents: Vec<_> = (all_processes().expect("/proc is readable"))
         .filter_map(|process| process.ok()?.stat().ok())

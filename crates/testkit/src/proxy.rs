@@ -9,10 +9,12 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{Mutex, SetOnce, watch};
 use tokio::time::sleep;
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// A request without a body is smaller.
+const MAX_HEAD_BYTES: usize = 4096;
 /// How long a server has for a stranded request, before it sees that the client has gone.
 const TIME_TO_ACT: Duration = crate::DEADLINE;
 const NO_SPACE: &[u8] =
@@ -32,6 +34,10 @@ pub enum Condition {
     Reset,
     /// Each piece of a reply is this late.
     Slow(Duration),
+    /// Requests with a body are held back, and the others pass.
+    UploadsCut,
+    /// The bodies of requests share a line of this many bytes a second.
+    UploadsAt(u64),
     /// The store carries out every PUT, and the reply to one in this many is lost.
     LosesPutReplies(u64),
     /// One in this many requests with this method breaks the client's connection, and reaches the
@@ -51,6 +57,8 @@ pub struct Proxy {
 struct Link {
     target: SocketAddr,
     condition: watch::Sender<Condition>,
+    /// Held while a piece of an upload takes its time.
+    line: Mutex<()>,
     occasions: AtomicU64,
     spoiled: AtomicU64,
     answered_too_late: AtomicU64,
@@ -65,6 +73,7 @@ impl Proxy {
         let link = Arc::new(Link {
             target,
             condition,
+            line: Mutex::default(),
             occasions: 0.into(),
             spoiled: 0.into(),
             answered_too_late: 0.into(),
@@ -152,6 +161,13 @@ impl Connection<'_> {
             let is_put = request.starts_with(b"PUT ");
             match self.link.now() {
                 _ if length == 0 => return server.shutdown().await,
+                Condition::UploadsCut if length > MAX_HEAD_BYTES => {
+                    self.link.until(|now| now != Condition::UploadsCut).await;
+                }
+                Condition::UploadsAt(rate) if length > MAX_HEAD_BYTES => {
+                    let _turn = self.link.line.lock().await;
+                    sleep(Duration::from_secs_f64(length as f64 / rate as f64)).await;
+                }
                 Condition::Full if is_put => {
                     let _first_wins = self.hang_up.set(NO_SPACE);
                     return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);

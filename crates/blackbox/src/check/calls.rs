@@ -55,18 +55,8 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
 }
 
 fn adds_up(call: &Call, status: &RunStatus, found: &mut Found) {
-    use BundleState::*;
-    let Counts { total, pending, running, committing, unresolved, committed, superseded, failed } =
-        status.counts;
-    let counts = [
-        (Pending, pending),
-        (Running, running),
-        (Committing, committing),
-        (Unresolved, unresolved),
-        (Committed, committed),
-        (Superseded, superseded),
-        (Failed, failed),
-    ];
+    let Counts { total, committing, unresolved, committed, superseded, failed, .. } = status.counts;
+    let counts = status.counts.by_state();
     let shown =
         format!("{} shows {} {} with {:?}", at(call), status.run, status.state, status.counts);
     let sum: u64 = counts.iter().map(|(_, count)| count).sum();
@@ -80,7 +70,8 @@ fn adds_up(call: &Call, status: &RunStatus, found: &mut Found) {
         let agree =
             counts.iter().all(|(state, count)| bundles_in(status, *state).count() as u64 == *count);
         require!(found, Contract, agree, "{shown}, but its bundles differ");
-        let committed = bundles(status).filter(|(_, bundle)| bundle.state == Committed);
+        let committed =
+            bundles(status).filter(|(_, bundle)| bundle.state == BundleState::Committed);
         let rows: u64 = committed.filter_map(|(_, bundle)| bundle.rows).sum();
         require!(
             found,

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -22,6 +21,7 @@ use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
 use rebundle_model::*;
 use rebundle_store::{Config, Server};
+use rebundle_testkit::{Condition, Proxy};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use uuid::Uuid;
@@ -99,32 +99,12 @@ impl World {
         self.server.access()
     }
 
-    /// Access through a proxy that calls `hold` before it passes on each piece of an upload.
-    pub fn throttled(&self, hold: impl Fn(usize) + Send + Sync + 'static) -> StoreAccess {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        let store =
-            self.access().endpoint.trim_start_matches("http://").trim_end_matches('/').to_owned();
-        let hold = Arc::new(hold);
-        thread::spawn(move || {
-            for mut client in listener.incoming().map_while(Result::ok) {
-                let (mut store, hold) = (TcpStream::connect(&store).unwrap(), Arc::clone(&hold));
-                let mut back = (store.try_clone().unwrap(), client.try_clone().unwrap());
-                thread::spawn(move || std::io::copy(&mut back.0, &mut back.1));
-                thread::spawn(move || {
-                    let mut piece = vec![0; 64 << 10];
-                    while let Ok(bytes @ 1..) = client.read(&mut piece) {
-                        // A request without a body is smaller.
-                        if bytes > 4096 {
-                            hold(bytes);
-                        }
-                        let _ = store.write_all(&piece[..bytes]);
-                    }
-                    store.shutdown(Shutdown::Both)
-                });
-            }
-        });
-        StoreAccess { endpoint, ..self.access() }
+    /// Access over a link that is in this condition, until its proxy is set to another.
+    pub fn access_over(&self, condition: Condition) -> (StoreAccess, Proxy) {
+        let store = self.access().endpoint.trim_start_matches("http://").parse().unwrap();
+        let proxy = self.runtime.block_on(Proxy::start(store));
+        proxy.set(condition);
+        (StoreAccess { endpoint: proxy.url(), ..self.access() }, proxy)
     }
 
     pub fn slot(&self) -> Slot {

@@ -1,12 +1,12 @@
 //! Functions whose state is many times the operators' memory still give the right rows.
 //! Resident memory is a matter for the benchmarks, since these slots share the test's process.
 
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::FromSlot;
 use rebundle_model::worker_link::Ending;
+use rebundle_testkit::Condition;
 
 use crate::data::{Shape, logs};
 use crate::harness::{Slot, Table, World};
@@ -114,9 +114,8 @@ fn window_partitions_that_cross_batches_are_whole() {
 fn a_store_that_takes_nothing_suspends_the_function_and_is_no_hang() {
     let world = World::new();
     let (logs, _) = cramped(&world, Shape::default());
-    let open = Arc::new(OnceLock::new());
-    let gate = Arc::clone(&open);
-    let access = world.throttled(move |_| *gate.wait());
+    let (access, link) = world.access_over(Condition::UploadsCut);
+    let mut is_cut = true;
     let mut slot = world.slot_with(access, 192 << 20, Duration::from_secs(3600));
     let run = slot.submit("SELECT block_number, data FROM logs", &[&logs]);
     let task = slot.start(&[&run], run.all());
@@ -128,7 +127,8 @@ fn a_store_that_takes_nothing_suspends_the_function_and_is_no_hang() {
         seen.retain(|(position, _)| *position == progress.position);
         seen.dedup();
         // The position stands while the pulse goes on.
-        if seen.len() > 4 && progress.position > 0 && open.set(()).is_ok() {
+        if seen.len() > 4 && progress.position > 0 && std::mem::take(&mut is_cut) {
+            link.set(Condition::Healthy);
             assert!(progress.position < ROWS * 2 / 3 && progress.store_wait_ms > 0, "{progress:?}");
         }
     });

@@ -143,6 +143,21 @@ pub struct Counts {
     pub failed: u64,
 }
 
+impl Counts {
+    /// Every count but `total`, in the order of a bundle's life.
+    pub fn by_state(&self) -> [(BundleState, u64); 7] {
+        [
+            (BundleState::Pending, self.pending),
+            (BundleState::Running, self.running),
+            (BundleState::Committing, self.committing),
+            (BundleState::Unresolved, self.unresolved),
+            (BundleState::Committed, self.committed),
+            (BundleState::Superseded, self.superseded),
+            (BundleState::Failed, self.failed),
+        ]
+    }
+}
+
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]

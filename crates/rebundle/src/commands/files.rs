@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableName};
+use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
 
 use crate::exit::{Code, Exit};
@@ -85,7 +85,7 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         note(format_args!("Left out {files} with no rows and no blocks in the name: {first}"));
     }
     if !imported.gaps.is_empty() {
-        note(format_args!("No file covers blocks {}", output::ranges(&imported.gaps)));
+        note(format_args!("No file covers blocks {}", list_ranges(&imported.gaps)));
     }
     if imported.bundles_dropped > 0 {
         let bundles = counted(imported.bundles_dropped, "bundle");

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rebundle_client::{Client, Error, Patience};
+use rebundle_model::api::runs::BundleState::{Committed, Failed, Superseded};
 use rebundle_model::api::runs::{Counts, RunState, RunStatus, StatusQuery, WaitingFor};
+use rebundle_model::list_ranges;
 use tokio::signal::unix::Signal;
 
 use crate::exit::{Code, Exit};
@@ -152,34 +154,24 @@ pub fn describe_progress(status: &RunStatus) -> String {
 
 /// The counts that are not zero: "40 committed, 2 failed".
 pub fn describe_counts(counts: &Counts) -> String {
-    let Counts {
-        total: _,
-        pending,
-        running,
-        committing,
-        unresolved,
-        committed,
-        superseded,
-        failed,
-    } = *counts;
-    let named = [
-        (committed, "committed"),
-        (superseded, "superseded by a newer run"),
-        (failed, "failed"),
-        (unresolved, "unresolved"),
-        (committing, "committing"),
-        (running, "running"),
-        (pending, "pending"),
-    ];
-    let present = named.iter().filter(|(count, _)| *count > 0);
-    present.map(|(count, name)| format!("{} {name}", number(*count))).collect::<Vec<_>>().join(", ")
+    let mut present = counts.by_state().to_vec();
+    present.retain(|(_, count)| *count > 0);
+    // Outcomes come first.
+    present.sort_by_key(|(state, _)| !matches!(state, Committed | Superseded | Failed));
+    let name = |state| match state {
+        Superseded => "superseded by a newer run".to_owned(),
+        state => state.to_string(),
+    };
+    let parts =
+        present.into_iter().map(|(state, count)| format!("{} {}", number(count), name(state)));
+    parts.collect::<Vec<_>>().join(", ")
 }
 
 /// Each cause of failure once, with its blocks. Empty, or starts with a line break.
 pub fn describe_errors(status: &RunStatus) -> String {
     let mut text = String::new();
     for group in status.errors.iter().take(CAUSES_SHOWN) {
-        let (count, blocks) = (group.bundles.len(), output::ranges(group.bundles.ranges()));
+        let (count, blocks) = (group.bundles.len(), list_ranges(group.bundles.ranges()));
         let _ = write!(
             text,
             "\n  {} (blocks {blocks}): {}",

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rebundle_model::api::runs::{BlockBounds, DryRun, FunctionRun, Submit};
 use rebundle_model::plan::Splitting;
-use rebundle_model::{RunId, TableName};
+use rebundle_model::{RunId, TableName, list_ranges};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -183,12 +183,12 @@ fn describe_dry_run(dry: &DryRun) -> String {
     };
     let mut facts = vec![
         ("bundles", output::number(dry.bundles.len())),
-        ("blocks", output::ranges(dry.bundles.ranges())),
+        ("blocks", list_ranges(dry.bundles.ranges())),
         ("reads", format!("about {}", output::size(dry.bytes_to_read))),
         ("splits", splitting.to_owned()),
     ];
     if !dry.skipped_gaps.is_empty() {
-        facts.push(("skips", output::ranges(dry.skipped_gaps.ranges())));
+        facts.push(("skips", list_ranges(dry.skipped_gaps.ranges())));
     }
     let columns = dry.columns.iter().map(|column| [column.name.clone(), column.ty.to_string()]);
     let cell = |value: &Option<String>| {

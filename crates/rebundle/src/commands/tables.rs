@@ -1,8 +1,8 @@
 //! The commands that describe, rename and drop tables.
 
-use rebundle_model::TableName;
 use rebundle_model::api::tables::{IcebergLocation, Publish, TableDetail, TableSummary, Written};
 use rebundle_model::schema::Columns;
+use rebundle_model::{TableName, list_ranges};
 
 use crate::exit::Exit;
 use crate::global::Global;
@@ -72,8 +72,8 @@ fn describe(detail: &TableDetail) -> String {
         ("size", format!("{} in {}", size(table.bytes), counted(table.files, "file"))),
         ("block column", table.pin.block_column.clone()),
         ("bundles", number(table.bundles)),
-        ("blocks", output::ranges(detail.covered.ranges())),
-        ("gaps", output::ranges(&detail.gaps)),
+        ("blocks", list_ranges(detail.covered.ranges())),
+        ("gaps", list_ranges(&detail.gaps)),
     ]);
     let columns: Vec<_> = match &table.pin.columns {
         Columns::Imported(columns) => {

@@ -6,10 +6,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use rangemap::RangeSet;
 use rebundle_model::api::runs::{BlockBounds, MAX_RUN_BUNDLES};
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleSet, Problem, TableName};
-
-/// The most gaps that one message spells out.
-const GAPS_SHOWN: usize = 5;
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleSet, Problem, TableName, list_ranges};
 
 #[derive(Debug)]
 pub struct Chosen {
@@ -117,11 +114,7 @@ fn outside(shown: &str, extent: &Range<u64>) -> Problem {
 }
 
 fn gap_refusal(source: &TableName, gaps: &[Range<u64>]) -> Problem {
-    let mut shown =
-        gaps.iter().take(GAPS_SHOWN).map(|gap| format!("{}:{}", gap.start, gap.end)).join(", ");
-    if gaps.len() > GAPS_SHOWN {
-        shown += &format!(" and {} more", gaps.len() - GAPS_SHOWN);
-    }
+    let shown = list_ranges(bundle_set(&gaps.iter().cloned().collect()).ranges());
     Problem::invalid(format!("source `{source}` has a gap: no file covers blocks {shown}")).hint(
         "import the missing files, or pass `--skip-gaps` to leave those bundles of the target alone",
     )

@@ -20,7 +20,9 @@ use rebundle_model::plan::Language;
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked};
 use rebundle_model::table::{Listing, TablePin};
-use rebundle_model::{Problem, ProblemKind, RunId, TableId, TableName, UnixMillis, UserName};
+use rebundle_model::{
+    DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, TableId, TableName, UnixMillis, UserName,
+};
 use rebundle_node::now;
 use rebundle_scheduler_core::{CheckedRun, Command, Described, Submission, Submitted};
 use sha2::{Digest, Sha256};
@@ -32,7 +34,6 @@ pub use self::checker::Checker;
 use crate::driver::{Core, stopping};
 use crate::listings::Listings;
 
-const DEFAULT_BLOCK_COLUMN: &str = "block_number";
 const PREVIEW_ROWS: usize = 10;
 /// Submits and dry runs that are being checked or wait to be. More are refused for load.
 const MAX_UNCHECKED: usize = 1000;

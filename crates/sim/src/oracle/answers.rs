@@ -123,17 +123,8 @@ impl Oracle {
             Promise::Rule1,
             "the catalog has not opened {status:?}"
         );
-        let Counts {
-            total,
-            pending,
-            running,
-            committing,
-            unresolved,
-            committed,
-            superseded,
-            failed,
-        } = *counts;
-        let sum = pending + running + committing + unresolved + committed + superseded + failed;
+        let Counts { total, running, committing, unresolved, committed, superseded, .. } = *counts;
+        let sum: u64 = counts.by_state().iter().map(|(_, count)| count).sum();
         ensure!(total == sum, Promise::P2, "the counts of {id} do not add up: {counts:?}");
 
         let outcomes = || of_run(&self.jobs, id).map(|(_, job)| &job.outcome);

@@ -13,7 +13,9 @@ use rebundle_client::Client;
 use rebundle_model::api::tables::{Import, TableSummary};
 use rebundle_model::schema::Columns;
 use rebundle_model::table::Listing;
-use rebundle_model::{BlockRange, BundleSet, Problem, ProblemKind, TableName};
+use rebundle_model::{
+    BlockRange, BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableName,
+};
 use serde::Serialize;
 
 use crate::steps::{Progress, for_each_file};
@@ -60,7 +62,7 @@ pub async fn import(
     }
     let block_column = (options.block_column.clone())
         .or_else(|| previous_pin.map(|pin| pin.block_column.clone()))
-        .unwrap_or_else(|| "block_number".into());
+        .unwrap_or_else(|| DEFAULT_BLOCK_COLUMN.into());
 
     let found = find::find(&client.connection().store, options).await?;
     let inspect = |found| inspect::inspect(found, block_column.clone());
