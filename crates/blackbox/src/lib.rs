@@ -67,8 +67,9 @@ pub struct Options {
 /// Runs the test. The error names the seed, the violations and the folder with the evidence.
 pub fn run(options: &Options) -> Result<Record, String> {
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
-    let cluster = deploy(options, &mut rng);
-    let record = exercise(&cluster, options, &mut rng);
+    let retention = Duration::from_secs(*[0, 3, 10].choose(&mut rng).unwrap());
+    let cluster = deploy(options, retention, &mut rng);
+    let record = exercise(&cluster, options, retention, &mut rng);
     let violations = check(&record);
     if violations.is_empty() {
         return Ok(record);
@@ -80,8 +81,7 @@ pub fn run(options: &Options) -> Result<Record, String> {
     Err(format!("{}The record and logs are in {}", report(&record, &violations), kept.display()))
 }
 
-fn deploy(options: &Options, rng: &mut ChaCha8Rng) -> Deployment {
-    let retention = Duration::from_secs(*[0, 3, 10].choose(rng).unwrap());
+fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deployment {
     let lease = Duration::from_millis(rng.random_range(1000..5000));
     let shell = Shell::with_binary(std::path::absolute(&options.binary).unwrap());
     Deployment::start(
@@ -99,7 +99,12 @@ fn deploy(options: &Options, rng: &mut ChaCha8Rng) -> Deployment {
     )
 }
 
-fn exercise(cluster: &Deployment, options: &Options, rng: &mut ChaCha8Rng) -> Record {
+fn exercise(
+    cluster: &Deployment,
+    options: &Options,
+    retention: Duration,
+    rng: &mut ChaCha8Rng,
+) -> Record {
     let source = Source { bundles: options.bundles };
     let recorder = Recorder::new(cluster);
     let clients = Clients::new(&recorder, source, options.python.is_some());
@@ -154,6 +159,7 @@ fn exercise(cluster: &Deployment, options: &Options, rng: &mut ChaCha8Rng) -> Re
         seed: options.seed,
         source,
         max_unfinished: (MAX_ACTIVE + MAX_QUEUED) as usize,
+        retention: retention.as_micros() as record::Time,
         calls,
         faults: std::mem::take(&mut recorder.faults.lock()),
         settled_at,

@@ -29,6 +29,8 @@ pub struct Record {
     pub source: Source,
     /// The most runs that may be active and queued together.
     pub max_unfinished: usize,
+    /// How long the catalog keeps what was replaced.
+    pub retention: Time,
     /// In the order in which they ended.
     pub calls: Vec<Call>,
     pub faults: Vec<Fault>,

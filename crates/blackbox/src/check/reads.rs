@@ -67,8 +67,9 @@ impl<'a> Reads<'a, '_> {
         let tables = self.tables_named(name);
         if call.code == INVALID {
             let exists = tables.iter().any(|it| it.begun_by < call.begin && call.end < it.until);
-            // With next to no retention, a version can be collected while it is being read.
+            // A version can be collected while it is being read, if that outlasts its retention.
             let outrun = matches!(call.request, Request::Export(_) | Request::Iceberg(_))
+                && call.end - call.begin >= self.history.record.retention
                 && !self.history.is_settled(call)
                 && call.said.contains("tables/")
                 && !call.said.contains("rebundle verify");

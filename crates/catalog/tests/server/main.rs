@@ -26,6 +26,13 @@ use tempfile::TempDir;
 use cluster::{Cluster, id};
 
 const COMMITTED: JobAnswer = JobAnswer::Recorded(Outcome::Committed { rows: 1 });
+/// All the Iceberg metadata of a small table with one snapshot.
+const ONE_SNAPSHOT: [&str; 4] = [
+    "metadata/*-list-*.avro",
+    "metadata/*-m0-*.avro",
+    "metadata/*.metadata.json",
+    "metadata/version-hint.text",
+];
 
 /// The store stops when the second part is dropped.
 async fn stand_in() -> (StoreAccess, (Server, TempDir)) {
@@ -67,11 +74,18 @@ impl Cluster {
         keys.try_collect().await.unwrap()
     }
 
-    /// Iceberg metadata appears in the background, and is not collection's until a table is purged.
-    async fn collectable(&self, table: TableId) -> Vec<String> {
-        let mut keys = self.objects(table).await;
-        keys.retain(|key| !key.starts_with("metadata/"));
-        keys
+    /// The same, with what differs from one write of Iceberg metadata to the next as `*`.
+    async fn objects_by_kind(&self, table: TableId) -> Vec<String> {
+        let kind = |key: String| match key.strip_prefix("metadata/") {
+            Some(name) if name.ends_with(".metadata.json") => "metadata/*.metadata.json".into(),
+            Some(name) if name.ends_with(".avro") => {
+                format!("metadata/*-{}-*.avro", name.split('-').nth(1).unwrap())
+            }
+            _ => key,
+        };
+        let mut kinds: Vec<_> = self.objects(table).await.into_iter().map(kind).collect();
+        kinds.sort();
+        kinds
     }
 }
 
@@ -227,7 +241,8 @@ async fn collection_happens_in_the_background() {
     cluster.write("old", "swaps").await;
     let table = cluster.write("new", "swaps").await;
     let collected = async {
-        while cluster.collectable(table).await != ["data/new.0.0/1-1/0.parquet"] {
+        let kept = [&["data/new.0.0/1-1/0.parquet"][..], &ONE_SNAPSHOT].concat();
+        while cluster.objects_by_kind(table).await != kept {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
@@ -253,12 +268,18 @@ async fn gc_takes_garbage_and_spares_open_jobs(store: StoreAccess) {
     assert_eq!((collected.files, collected.unfinished_uploads, collected.versions), (3, 1, 2));
     assert_eq!(cluster.client.gc().await.unwrap(), Collected::default());
     let kept = ["data/new.0.0/1-1/0.parquet", "data/new.1000.0/1-1/0.parquet"];
-    assert_eq!(cluster.collectable(table).await, kept);
+    // Whether the first run got its metadata before it expired is a race, so that is judged below.
+    let mut objects = cluster.objects(table).await;
+    objects.retain(|key| !key.starts_with("metadata/"));
+    assert_eq!(objects, kept);
     for ((upload, path), alive) in uploads.iter().zip([false, true]) {
         assert_eq!(cluster.bucket.put_part(path, upload, 0, "part".into()).await.is_ok(), alive);
     }
     assert_eq!(cluster.commit(&[unresolved]).await, [COMMITTED]);
+    assert_eq!(cluster.client.gc().await.unwrap().unfinished_uploads, 1);
+    assert_eq!(cluster.objects_by_kind(table).await, [&kept[..], &ONE_SNAPSHOT].concat());
 
+    cluster.bucket.create_multipart(&uploads[1].1).await.unwrap();
     cluster.call(Call::Close(id("old"))).await.unwrap();
     cluster.call(Call::Close(id("new"))).await.unwrap();
     cluster.client.drop_table(&id("swaps")).await.unwrap();

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use rebundle_blackbox::record::{Answer, Call, DONE, OVERLOADED, Part, Record, Request, UNKNOWN};
+use rebundle_blackbox::record::{
+    Answer, Call, DONE, INVALID, OVERLOADED, Part, Record, Request, UNKNOWN,
+};
 use rebundle_blackbox::{Options, Promise, check, report, run};
 use rebundle_model::api::runs::{BundleState, RunState, RunStatus};
 use rebundle_model::api::tables::JobState;
@@ -11,13 +13,14 @@ use rebundle_testkit::python;
 type Forge = fn(&mut Record);
 
 /// What is done to a true record, and the promise that must then be found broken.
-const FORGERIES: [(&str, Forge, Promise); 12] = [
+const FORGERIES: [(&str, Forge, Promise); 13] = [
     ("a row doubled", |it| parts(it)[0].content.rows += 1, Promise::ExactRows),
     ("a value changed", |it| parts(it)[0].content.digest ^= 1, Promise::ExactRows),
     ("two runs mixed", mix_two_runs, Promise::ExactRows),
     ("done with a commit in doubt", end_in_doubt, Promise::SettledCommits),
     ("the order of runs reversed", reverse_the_order, Promise::RunOrder),
     ("a table emptied", empty_a_table, Promise::NothingLost),
+    ("a retained file collected", collect_too_soon, Promise::NothingLost),
     ("a committed bundle redone", redo_a_bundle, Promise::NothingLost),
     ("an outcome changed", change_an_outcome, Promise::NothingLost),
     ("a refused run that exists", refuse_a_run, Promise::WholeAdmission),
@@ -102,6 +105,18 @@ fn empty_a_table(record: &mut Record) {
         _ => None,
     });
     holders.expect("some table has bundles").clear();
+}
+
+/// The last export of a table finds a file gone, though it was quicker than the retention time.
+fn collect_too_soon(record: &mut Record) {
+    let is_export = |call: &&mut Call| {
+        call.code == DONE
+            && matches!(&call.request, Request::Export(table) if table.starts_with('t'))
+    };
+    let export = record.calls.iter_mut().rfind(is_export).expect("some export succeeded");
+    (export.code, export.answer) = (INVALID, Answer::Nothing);
+    export.said = "tables/some.parquet is missing".into();
+    (record.retention, record.settled_at) = (u64::MAX, Some(u64::MAX));
 }
 
 fn redo_a_bundle(record: &mut Record) {

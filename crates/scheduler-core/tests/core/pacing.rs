@@ -21,7 +21,7 @@ fn the_standard_catalog_settles_far_more_bundles_than_it_takes_requests() {
 
 #[test]
 fn an_unknown_limit_is_found_and_hardly_passed() {
-    for limit in [20, 60, 100] {
+    for limit in [20, 60, 100, 150] {
         let faults = Faults { requests_per_minute: Some(limit), seed: 1, ..Faults::STANDARD };
         let mut world = many_commits(faults, u64::from(limit) * 60, u64::from(limit) * 4);
         world.pass(30_000);
@@ -30,8 +30,9 @@ fn an_unknown_limit_is_found_and_hardly_passed() {
             world.scheduler.pressure(world.clock()).requests_per_minute
         });
         let paces: Vec<f64> = paces.collect();
+        // The pace is a sawtooth, so any one look at it says little.
         let found = paces.iter().sum::<f64>() / paces.len() as f64;
-        assert!((0.5..1.5).contains(&(found / f64::from(limit))), "{found} for {limit}");
+        assert!((0.75..1.25).contains(&(found / f64::from(limit))), "{found} for {limit}");
         dozen_names().for_each(|run| _ = world.finish(&run));
         let pressure = world.scheduler.pressure(world.clock());
         assert!(pressure.requests_refused * 20 < pressure.requests_sent, "{limit}: {pressure:?}");

@@ -3,7 +3,7 @@ use rebundle_model::plan::Splitting;
 use rebundle_model::worker_link::Ending;
 use rebundle_scheduler_core::{Config, Rare};
 
-use crate::harness::scenes::dozen;
+use crate::harness::scenes::{dozen, dozen_checked_ahead};
 use crate::harness::{Ask, World, failure};
 
 fn three_runs() -> World {
@@ -16,6 +16,9 @@ fn three_runs() -> World {
 
 #[test]
 fn the_dozen_reads_its_source_little_more_than_once() {
+    let (_, bytes) = dozen_checked_ahead(1500, 1);
+    assert!(bytes < 1.3, "{bytes}");
+    // The checks' own requests to a limited catalog spread the submits further.
     let (shared_ms, bytes) = dozen(true, 1500, 1);
     assert!(bytes < 1.45, "{bytes}");
     let (alone_ms, bytes) = dozen(false, 1500, 1);

@@ -42,25 +42,49 @@ pub fn hot_bundles(hot: Hot, first_hot: u64, splitting: Splitting, seed: u64) ->
 /// The dozen on 8 slots, submitted over `spread_ms`, with 40% of the bytes in four bundles. Returns
 /// its time, and its bytes read over one run's.
 pub fn dozen(share_scans: bool, spread_ms: u64, seed: u64) -> (u64, f64) {
+    dozen_by(share_scans, seed, |world| {
+        let start = world.now;
+        let mut unsent =
+            (0..).map(|run| start + run * spread_ms / 11).zip(dozen_names()).peekable();
+        let mut describing = Vec::new();
+        while dozen_names().any(|run| world.find(&run).is_none()) {
+            if let Some((_, run)) = unsent.next_if(|(due, _)| *due <= world.now) {
+                describing.push((world.describe(&Ask::new(&run)), Ask::new(&run)));
+            }
+            if let Some(ready) = describing.iter().position(|(call, _)| world.is_answered(*call)) {
+                let (call, ask) = describing.remove(ready);
+                let submit = world.checked(&ask, call);
+                world.call(submit);
+            }
+            world.pass(1);
+        }
+        start
+    })
+}
+
+/// The same, when the submits' checks have already asked the catalog what they need.
+pub fn dozen_checked_ahead(spread_ms: u64, seed: u64) -> (u64, f64) {
+    dozen_by(true, seed, |world| {
+        let submits: Vec<_> = dozen_names().map(|run| world.prepare(&Ask::new(&run))).collect();
+        world.pass(2000);
+        let start = world.now;
+        for submit in submits {
+            world.call(submit);
+            world.pass(spread_ms / 11);
+        }
+        world.until(|world| dozen_names().all(|run| world.find(&run).is_some()));
+        start
+    })
+}
+
+/// `submit` returns the time of its first submit.
+fn dozen_by(share_scans: bool, seed: u64, submit: impl FnOnce(&mut World) -> u64) -> (u64, f64) {
     let mut rows = uneven(240, 7000, seed);
     [17, 90, 91, 230].into_iter().for_each(|bundle| rows[bundle] *= 40);
     let bytes = rows.iter().sum::<u64>() * ROW_BYTES;
     let mut world = World::new(Config { share_scans, ..Config::default() }, 2, 4, rows);
     world.set_faults(Faults { seed, ..Faults::STANDARD });
-    let start = world.now;
-    let mut unsent = (0..).map(|run| start + run * spread_ms / 11).zip(dozen_names()).peekable();
-    let mut describing = Vec::new();
-    while dozen_names().any(|run| world.find(&run).is_none()) {
-        if let Some((_, run)) = unsent.next_if(|(due, _)| *due <= world.now) {
-            describing.push((world.describe(&Ask::new(&run)), Ask::new(&run)));
-        }
-        if let Some(ready) = describing.iter().position(|(call, _)| world.is_answered(*call)) {
-            let (call, ask) = describing.remove(ready);
-            let submit = world.checked(&ask, call);
-            world.call(submit);
-        }
-        world.pass(1);
-    }
+    let start = submit(&mut world);
     dozen_names().for_each(|run| _ = world.finish(&run));
     (world.now - start, world.bytes_read() as f64 / bytes as f64)
 }
