@@ -1,5 +1,6 @@
 //! Reads the files that users write, so that an editor's habits never change their meaning.
 
+use std::char::REPLACEMENT_CHARACTER;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
@@ -11,7 +12,7 @@ use rebundle_model::plan::{Function, Language};
 
 use crate::output::size;
 
-/// UTF-8 text, without a byte-order mark and with `\n` line ends.
+/// Text in UTF-8, or in UTF-16 after a byte-order mark, with its line ends made `\n`.
 pub fn read_text(path: &Path, max_bytes: usize) -> Result<String, Problem> {
     let name = path.display();
     let mut bytes = Vec::new();
@@ -22,13 +23,14 @@ pub fn read_text(path: &Path, max_bytes: usize) -> Result<String, Problem> {
         let limit = size(max_bytes as u64);
         return Err(Problem::invalid(format!("{name} is larger than the limit of {limit}")));
     }
-    let text = str::from_utf8(&bytes).map_err(|error| {
-        let line = bytes[..error.valid_up_to()].split(|byte| *byte == b'\n').count();
-        Problem::invalid(format!("{name} is not UTF-8 text: line {line} has an invalid byte"))
-            .hint("save the file with the UTF-8 encoding")
-    })?;
+    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+    if let Some(at) = text.find(|it| it == '\0' || is_malformed && it == REPLACEMENT_CHARACTER) {
+        let line = text[..at].split('\n').count();
+        let cause = format!("{name} is not UTF-8 text: line {line} has an invalid byte");
+        return Err(Problem::invalid(cause).hint("save the file with the UTF-8 encoding"));
+    }
     // An editor shows a lone CR as a line end, but a SQL comment would run on past it.
-    Ok(text.strip_prefix('\u{feff}').unwrap_or(text).replace("\r\n", "\n").replace('\r', "\n"))
+    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }
 
 pub fn read_function(path: &Path, abi_files: &[PathBuf]) -> Result<Function, Problem> {
@@ -71,7 +73,12 @@ mod tests {
     #[test]
     fn a_file_saved_on_windows_is_the_same_function() {
         let clean = read("f.sql", b"select 'a\nb'\nfrom logs\n").unwrap();
-        assert_eq!(read("F.SQL", b"\xef\xbb\xbfselect 'a\r\nb'\r\nfrom logs\r\n"), Ok(clean));
+        assert_eq!(
+            read("F.SQL", b"\xef\xbb\xbfselect 'a\r\nb'\r\nfrom logs\r\n"),
+            Ok(clean.clone())
+        );
+        let utf16 = "\u{feff}select 'a\r\nb'\r\nfrom logs\r\n".encode_utf16();
+        assert_eq!(read("f.sql", &Vec::from_iter(utf16.flat_map(u16::to_le_bytes))), Ok(clean));
     }
 
     #[test]
@@ -84,8 +91,8 @@ mod tests {
     fn another_encoding_is_refused_with_its_line() {
         let latin1 = read("f.sql", b"select 1\n-- caf\xe9\n").unwrap_err();
         assert!(latin1.message.ends_with("is not UTF-8 text: line 2 has an invalid byte"));
-        let utf16 = read("f.py", b"\xff\xfes\0e\0").unwrap_err();
-        assert!(utf16.message.contains("is not UTF-8"));
+        let utf16_without_a_mark = read("f.py", b"s\0e\0").unwrap_err();
+        assert!(utf16_without_a_mark.message.contains("is not UTF-8"));
     }
 
     #[test]
