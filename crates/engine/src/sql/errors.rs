@@ -47,8 +47,18 @@ fn syntax(error: &ParserError) -> Problem {
     match error {
         ParserError::TokenizerError(text) | ParserError::ParserError(text) => {
             let text = text.replace("at Line: ", "at line ").replace(", Column: ", ", column ");
-            Problem::invalid(format!("syntax error: {text}"))
-                .hint("look just before that place for a missing comma, bracket or quote")
+            let found = text.split_once("found: ").and_then(|(_, found)| found.chars().next());
+            let hint = match found {
+                Some(odd) if !odd.is_ascii() && !odd.is_alphanumeric() => format!(
+                    "U+{:04X} is not SQL, and may have come with pasted text: type that part again",
+                    u32::from(odd)
+                ),
+                Some('-' | '0'..='9') => "a name that has a `-` or starts with a digit goes in \
+                                          double quotes; or look for a missing comma"
+                    .to_owned(),
+                _ => "look just before that place for a missing comma, bracket or quote".to_owned(),
+            };
+            Problem::invalid(format!("syntax error: {text}")).hint(hint)
         }
         ParserError::RecursionLimitExceeded => Problem::invalid("the SQL is nested too deeply")
             .hint("name the inner queries with WITH"),
