@@ -60,8 +60,11 @@ fn prepare(dir: &Path) -> Result<(), Problem> {
     fs::create_dir_all(dir).map_err(unusable)?;
     match fs::read_dir(dir).map_err(unusable)?.next() {
         None => Ok(()),
-        Some(_) => Err(Problem::invalid(format!("{} is not empty", dir.display()))
-            .hint("name a new or empty folder, so that no older file mixes with these")),
+        Some(entry) => {
+            let (dir, name) = (dir.display(), entry.map_err(unusable)?.file_name());
+            Err(Problem::invalid(format!("{dir} is not empty: it holds {}", name.display()))
+                .hint("name a new or empty folder, so that no older file mixes with these"))
+        }
     }
 }
 

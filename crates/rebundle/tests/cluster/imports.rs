@@ -1,6 +1,7 @@
 //! Sources as users really have them.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::process::Command;
 use std::sync::Arc;
 
@@ -23,7 +24,8 @@ fn upload_folder(cluster: &Cluster, folder: &str) {
     for entry in walkdir::WalkDir::new(cluster.path(folder)) {
         let path = entry.unwrap().into_path();
         if path.is_file() {
-            let key = path.strip_prefix(cluster.path("")).unwrap().to_str().unwrap().into();
+            let key = path.strip_prefix(cluster.path("")).unwrap().to_str().unwrap();
+            let key = object_store::path::Path::parse(key).unwrap();
             cluster.block_on(store.put(&key, fs::read(&path).unwrap().into())).unwrap();
         }
     }
@@ -194,4 +196,52 @@ fn gc_takes_the_uploads_of_replaced_and_dropped_sources_but_none_imported_in_pla
     cluster.ok("drop numbers");
     assert_eq!(uploads("numbers"), 3);
     assert_eq!(cluster.numbers("copy"), rows);
+}
+
+#[test]
+fn a_parquet_file_counts_whatever_its_name_and_nothing_else_does() {
+    let cluster = Cluster::start("");
+    let data = ["é 数/a b.PARQUET", "b.parquet.gzip", "logs.000001", "part-0", "../blob.bin"];
+    let other = [".c.parquet", "_temporary/d.parquet", "e.parquet.tmp"];
+    for (block, name) in (0..).zip(data.iter().chain(&other)) {
+        write_parquet(&cluster.path("my logs").join(name), &blocks([Some(block)]));
+    }
+    symlink("../blob.bin", cluster.path("my logs/linked.parquet")).unwrap();
+    symlink("nowhere", cluster.path("my logs/.#lock.parquet")).unwrap();
+    cluster.write("my logs/_SUCCESS", "");
+    cluster.write("my logs/Thumbs.db", "not Parquet");
+    upload_folder(&cluster, "my logs");
+    cluster.write("my logs/Icon\r", "");
+
+    let url = format!("file://{}", cluster.path("my%20logs").display());
+    for location in ["my logs", &url, "S3://rebundle/my logs"] {
+        cluster.ok(&format!("import logs '{location}'"));
+        assert_eq!(cluster.numbers("logs"), (0..5).map(|n| (n, n)).collect::<Vec<_>>());
+    }
+    cluster.ok("import logs 'my logs/e.parquet.tmp'");
+    assert_eq!(cluster.numbers("logs"), [(7, 7)]);
+
+    fs::create_dir(cluster.path("my logs/_delta_log")).unwrap();
+    cluster.write("my logs/_delta_log/0.json", "{}");
+    cluster.run("import logs 'my logs'").exits(2).says("a Delta table");
+    symlink("/not/mounted", cluster.path("my logs/2024")).unwrap();
+    cluster.run("import logs 'my logs' --only '*'").exits(2).says("2024 to /not/mounted");
+}
+
+#[test]
+fn a_source_with_an_absurd_block_number_can_be_replaced() {
+    let cluster = Cluster::start("");
+    write_parquet(&cluster.path("wrong.parquet"), &blocks([Some(0), Some(i64::MAX)]));
+    cluster.ok("import numbers wrong.parquet");
+    write_parquet(&cluster.path("right.parquet"), &blocks([Some(0)]));
+    cluster.ok("import numbers right.parquet").says("leaves out 9,223,372,036,854,775 bundles");
+}
+
+#[test]
+fn a_pasted_character_or_an_unquoted_name_is_explained() {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("my-numbers", 0..1);
+    cluster.run("query 'select n from my-numbers'").exits(2).says("goes in double quotes");
+    cluster.run("query '\u{200b}select 1'").exits(2).says("U+200B");
+    cluster.ok(r#"query 'select n from "my-numbers"'"#);
 }

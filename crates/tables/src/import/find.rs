@@ -1,21 +1,28 @@
 //! Finds the Parquet files under a folder or a prefix, and passes over what else lies there.
 
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use glob::Pattern;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
+use reqwest::Url;
 use walkdir::WalkDir;
 
 use super::ImportOptions;
+use super::wanted::{Naming, Wanted};
+use crate::steps::concurrently;
 use crate::stores::store_problem;
 
 /// The most files in one source.
 const MAX_FILES: usize = 1_000_000;
+/// What a Parquet file starts with.
+const MAGIC: &[u8] = b"PAR1";
+const PATTERN_HINT: &str = "name the folder, and give the pattern as `--only`";
 
 pub struct Found {
     /// As the user would write it.
@@ -27,29 +34,26 @@ pub struct Found {
 }
 
 pub async fn find(access: &StoreAccess, options: &ImportOptions) -> anyhow::Result<Vec<Found>> {
-    let only = options.only.as_deref().map(Pattern::new).transpose();
-    let only = only.map_err(|error| Problem::invalid(error.to_string()))?;
-    let wanted = Wanted(only);
+    let wanted = Wanted::new(options.only.as_deref())?;
     let location = &options.location;
-    let candidates = match location.split_once("://") {
-        None => in_folder(location, &wanted).await?,
-        Some(("file", path)) => in_folder(path, &wanted).await?,
-        Some(("s3" | "s3a", rest)) => in_store(access, rest, &wanted).await?,
-        Some((scheme, _)) => {
+    let (scheme, rest) = location.split_once("://").unwrap_or(("", location));
+    let mut found = match &*scheme.to_ascii_lowercase() {
+        "" => in_folder(rest.as_ref(), &wanted).await?,
+        "file" => {
+            let path = Url::parse(location).ok().and_then(|url| url.to_file_path().ok());
+            in_folder(path.as_deref().unwrap_or(rest.as_ref()), &wanted).await?
+        }
+        "s3" | "s3a" => in_store(access, rest, &wanted).await?,
+        _ => {
             let problem = Problem::invalid(format!("cannot import from a `{scheme}://` address"));
             return Err(problem.hint("give a local path, or `s3://bucket/prefix`").into());
         }
     };
-    let mut found = Vec::new();
-    for candidate in candidates {
-        if is_parquet(&candidate).await? {
-            found.push(candidate);
-        }
-    }
     if found.is_empty() {
         let hint = match &options.only {
+            _ if location.contains('*') => PATTERN_HINT.into(),
             Some(pattern) => format!("no file's name or relative path matches `{pattern}`"),
-            None => "files end in `.parquet`, `.parq` or `.pq`, or have no extension".into(),
+            None => "names that start with `.` or `_`, or end like `.tmp`, are passed over".into(),
         };
         return Err(Problem::invalid(format!("no Parquet file in {location}")).hint(hint).into());
     }
@@ -57,45 +61,7 @@ pub async fn find(access: &StoreAccess, options: &ImportOptions) -> anyhow::Resu
     Ok(found)
 }
 
-struct Wanted(Option<Pattern>);
-
-impl Wanted {
-    /// Writers keep unfinished work, reports and checksums under these names.
-    fn hides(part: &str) -> bool {
-        part.starts_with(['.', '_']) && !part.contains('=')
-    }
-
-    /// An empty path is the location itself.
-    fn includes(&self, relative: &str) -> bool {
-        let name = relative.rsplit('/').next().unwrap_or_default();
-        let matches = |only: &Pattern| only.matches(relative) || only.matches(name);
-        relative.is_empty()
-            || !relative.split('/').any(Self::hides) && self.0.as_ref().is_none_or(matches)
-    }
-}
-
-/// By extension, so that a truncated file is named rather than skipped. Shards without one are
-/// known by their first bytes.
-async fn is_parquet(file: &Found) -> Result<bool, Problem> {
-    const MAGIC: &[u8] = b"PAR1";
-    match file.meta.location.extension().map(str::to_ascii_lowercase) {
-        Some(extension) if !matches!(&*extension, "parquet" | "parq" | "pq") => Ok(false),
-        Some(_) if file.meta.size > 0 => Ok(true),
-        // Spark marks its folder `logs.parquet/` with an empty object, listed without the slash.
-        Some(_) => match file.store.head(&file.meta.location).await {
-            Ok(_) => Ok(true),
-            Err(object_store::Error::NotFound { .. }) => Ok(false),
-            Err(error) => Err(store_problem(error)),
-        },
-        None if file.meta.size < MAGIC.len() as u64 => Ok(false),
-        None => {
-            let start = file.store.get_range(&file.meta.location, 0..MAGIC.len() as u64).await;
-            Ok(start.map_err(store_problem)? == MAGIC)
-        }
-    }
-}
-
-fn push_within_limit(found: &mut Vec<Found>, file: Found) -> Result<(), Problem> {
+fn push_within_limit<T>(found: &mut Vec<T>, file: T) -> Result<(), Problem> {
     if found.len() == MAX_FILES {
         return Err(Problem::invalid(format!("a source may have at most {MAX_FILES} files"))
             .hint("name a narrower folder or prefix, or use `--only`"));
@@ -104,39 +70,60 @@ fn push_within_limit(found: &mut Vec<Found>, file: Found) -> Result<(), Problem>
     Ok(())
 }
 
-async fn in_folder(root: &str, wanted: &Wanted) -> anyhow::Result<Vec<Found>> {
+async fn in_folder(root: &std::path::Path, wanted: &Wanted) -> anyhow::Result<Vec<Found>> {
     let store: Arc<dyn ObjectStore> = Arc::new(LocalFileSystem::new());
-    let entries = WalkDir::new(root).follow_links(true).into_iter().filter_entry(|entry| {
-        entry.depth() == 0 || !Wanted::hides(&entry.file_name().to_string_lossy())
-    });
+    let is_skipped = |path: &std::path::Path| {
+        path != root && Wanted::skips(&path.file_name().unwrap_or_default().to_string_lossy())
+    };
+    let entries = WalkDir::new(root).follow_links(true).into_iter();
     let mut found = Vec::new();
-    for entry in entries {
-        let entry = entry.map_err(|error| cannot_walk(root, &error))?;
-        let relative = entry.path().strip_prefix(root)?.to_string_lossy();
-        if entry.file_type().is_file() && wanted.includes(&relative) {
-            let name = entry.path().display().to_string();
-            let unreadable = |error| Problem::invalid(format!("cannot read {name}: {error}"));
-            let path =
-                Path::from_filesystem_path(entry.path()).map_err(|e| unreadable(e.into()))?;
-            let meta = store.head(&path).await.map_err(unreadable)?;
-            push_within_limit(
-                &mut found,
-                Found { name, bucket: None, store: store.clone(), meta },
-            )?;
+    for entry in entries.filter_entry(|entry| !is_skipped(entry.path())) {
+        let entry = match entry {
+            Ok(entry) if entry.file_type().is_file() => entry,
+            // Editors lock a file with a hidden link to nothing.
+            Err(error) if !error.path().is_some_and(is_skipped) => {
+                return Err(cannot_walk(root, &error).into());
+            }
+            Ok(_) | Err(_) => continue,
+        };
+        let name = entry.path().display().to_string();
+        let unreadable = |error: String| Problem::invalid(format!("cannot read {name}: {error}"));
+        let counts = match wanted.judge(&entry.path().strip_prefix(root)?.to_string_lossy())? {
+            Naming::Parquet => true,
+            Naming::Unsure => has_magic(entry.path()).map_err(|it| unreadable(it.to_string()))?,
+            Naming::PassedOver => false,
+        };
+        if counts {
+            let head = async { store.head(&Path::from_filesystem_path(entry.path())?).await };
+            let meta = (head.await).map_err(|error| {
+                unreadable(error.to_string()).hint("rename the file, or leave it out with `--only`")
+            })?;
+            let file = Found { name, bucket: None, store: store.clone(), meta };
+            push_within_limit(&mut found, file)?;
         }
     }
     Ok(found)
 }
 
-fn cannot_walk(root: &str, error: &walkdir::Error) -> Problem {
-    let problem = Problem::invalid(match (error.path(), error.io_error()) {
-        (Some(path), Some(cause)) => format!("cannot read {}: {cause}", path.display()),
-        _ => format!("cannot read {root}: {error}"),
-    });
-    if root.contains('*') {
-        problem.hint("name the folder, and give the pattern as `--only`")
-    } else {
-        problem
+fn has_magic(path: &std::path::Path) -> io::Result<bool> {
+    let mut start = Vec::new();
+    File::open(path)?.take(MAGIC.len() as u64).read_to_end(&mut start)?;
+    Ok(start == MAGIC)
+}
+
+fn cannot_walk(root: &std::path::Path, error: &walkdir::Error) -> Problem {
+    let path = error.path().unwrap_or(root);
+    let cause = error.io_error().map_or("it leads round in a circle".into(), ToString::to_string);
+    match fs::read_link(path) {
+        Ok(target) => {
+            let (path, target) = (path.display(), target.display());
+            Problem::invalid(format!("cannot follow the link {path} to {target}: {cause}"))
+                .hint("mend the link or remove it; nothing was imported")
+        }
+        Err(_) => Problem {
+            hint: root.to_string_lossy().contains('*').then(|| PATTERN_HINT.into()),
+            ..Problem::invalid(format!("cannot read {}: {cause}", path.display()))
+        },
     }
 }
 
@@ -157,14 +144,18 @@ async fn in_store(access: &StoreAccess, url: &str, wanted: &Wanted) -> anyhow::R
             store_problem(error)
         }
     };
-    let mut found = Vec::new();
+    let mut listed = Vec::new();
     let mut listing = store.list(Some(&prefix));
     while let Some(meta) = listing.try_next().await.map_err(unlistable)? {
         let relative = meta.location.as_ref()[prefix.as_ref().len()..].trim_start_matches('/');
-        if wanted.includes(relative) {
-            push_within_limit(&mut found, file(meta))?;
+        match wanted.judge(relative)? {
+            Naming::PassedOver => {}
+            naming => push_within_limit(&mut listed, (file(meta), naming))?,
         }
     }
+    let look = |(file, naming)| async move { Ok(is_parquet(&file, naming).await?.then_some(file)) };
+    let mut found: Vec<_> =
+        concurrently(listed, || (), look).await?.into_iter().flatten().collect();
     if found.is_empty() && !prefix.is_root() {
         match store.head(&prefix).await {
             Ok(meta) => found.push(file(meta)),
@@ -181,6 +172,24 @@ async fn in_store(access: &StoreAccess, url: &str, wanted: &Wanted) -> anyhow::R
     Ok(found)
 }
 
+async fn is_parquet(file: &Found, naming: Naming) -> Result<bool, Problem> {
+    let ObjectMeta { location, size, .. } = &file.meta;
+    match naming {
+        Naming::Parquet if *size > 0 => Ok(true),
+        // Spark marks its folder `logs.parquet/` with an empty object, listed without the slash.
+        Naming::Parquet => match file.store.head(location).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(store_problem(error)),
+        },
+        Naming::Unsure if *size >= MAGIC.len() as u64 => {
+            let start = file.store.get_range(location, 0..MAGIC.len() as u64).await;
+            Ok(start.map_err(store_problem)? == MAGIC)
+        }
+        Naming::Unsure | Naming::PassedOver => Ok(false),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use object_store::memory::InMemory;
@@ -193,8 +202,8 @@ mod tests {
         store.put(&empty, "".into()).await.unwrap();
         let meta = store.head(&empty).await.unwrap();
         let mut found = Found { name: String::new(), bucket: None, store, meta };
-        assert!(is_parquet(&found).await.unwrap());
+        assert!(is_parquet(&found, Naming::Parquet).await.unwrap());
         found.meta.location = Path::parse("logs.parquet/").unwrap();
-        assert!(!is_parquet(&found).await.unwrap());
+        assert!(!is_parquet(&found, Naming::Parquet).await.unwrap());
     }
 }

@@ -8,6 +8,7 @@ mod find;
 mod inspect;
 mod names;
 mod upload;
+mod wanted;
 
 use rebundle_client::Client;
 use rebundle_model::api::tables::{Import, TableSummary};
@@ -83,7 +84,9 @@ pub async fn import(
 
     let replaces = Some(previous_pin.map(|pin| pin.version).unwrap_or_default());
     let bundles_dropped = previous.map_or(0, |previous| {
-        previous.covered.iter().filter(|bundle| !covered.contains(*bundle)).count() as u64
+        // By ranges, since one wrong block number can make a source cover 10^15 bundles.
+        let either = previous.covered.ranges().iter().chain(covered.ranges()).copied();
+        BundleSet::covering(either).len() - covered.len()
     });
     let gaps = covered.gaps();
     let import = Import { columns, block_column, listing: Listing { covered, files }, replaces };

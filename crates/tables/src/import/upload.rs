@@ -1,6 +1,7 @@
 //! Puts local files in the store, named by their content so that an unchanged one is sent once.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
 use itertools::Itertools;
@@ -21,6 +22,10 @@ use crate::stores::{Content, pieces, store_problem};
 const MAX_UPLOAD_BYTES: u64 = 5 << 30;
 /// Signed addresses expire, so they are asked for shortly before they are used.
 const FILES_PER_REQUEST: usize = 500;
+/// An upload may take this long, and a second more for each [`SLOWEST_UPLOAD`] bytes. That is
+/// little, since many share the line.
+const ANSWER_TIME: Duration = Duration::from_secs(60);
+const SLOWEST_UPLOAD: u64 = 4 << 10;
 
 /// Where each file is in the store, after uploading those that were not.
 pub async fn place_in_store(
@@ -96,6 +101,7 @@ impl Uploader {
         let body = local.store.get_opts(&path, unchanged()).await.map_err(store_problem)?;
         let sent = (self.http.put(&to.url).header(CONTENT_LENGTH, local.file.bytes))
             .body(reqwest::Body::wrap_stream(pieces(body)))
+            .timeout(ANSWER_TIME + Duration::from_secs(local.file.bytes / SLOWEST_UPLOAD))
             .send()
             .await;
         sent.and_then(reqwest::Response::error_for_status).map_err(|error| {
