@@ -153,7 +153,9 @@ impl Encoder {
         let is_first = trial.entries == 0 && self.pages.rows == 0;
         let indices = &indices[indices.len() - trial.values..];
         let changes = changes(indices);
-        if !is_first && 2 * (entries.len() - trial.entries) <= changes {
+        let is_repeating = !is_first && 2 * (entries.len() - trial.entries) <= changes;
+        let patience = ledger.patience.get(self.column.path());
+        if is_repeating || patience.is_some_and(|patience| entries.len() < *patience) {
             return Ok(());
         }
         let kept = entries.bytes().len() - entries.start::<ANY>(trial.entries)
@@ -170,6 +172,7 @@ impl Encoder {
             return Ok(());
         }
 
+        ledger.patience.remove(self.column.path());
         let mut census = Census::new();
         if is_first && sample.len() == trial.values {
             census.extend(&sample);
@@ -203,8 +206,9 @@ impl Encoder {
             self.valid.append_buffer(&valid);
             dictionary.extend(&values);
         }
-        let trial = Trial { entries: dictionary.entries().len(), ..Trial::default() };
-        self.open = Open::Dictionary(dictionary, trial);
+        let entries = dictionary.entries().len();
+        ledger.patience.insert(self.column.path().clone(), 2 * entries);
+        self.open = Open::Dictionary(dictionary, Trial { entries, ..Trial::default() });
         Ok(())
     }
 

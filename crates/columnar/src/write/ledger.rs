@@ -1,5 +1,9 @@
 //! What one file's columns may spend between them: bytes to save time, and memory to save bytes.
 
+use std::collections::HashMap;
+
+use parquet::schema::types::ColumnPath;
+
 /// The share of a page that a slower way to write it must save.
 const WORTHWHILE_SAVING: f64 = 0.25;
 /// Smaller savings are passed up only while together they stay under this share of the file.
@@ -11,6 +15,9 @@ pub(super) struct Ledger {
     pub file_bytes: u64,
     /// The part of the writer's memory that nothing holds.
     pub free_memory: usize,
+    /// For columns that had to be written again: the entries that their later dictionaries may reach
+    /// before they are doubted.
+    pub patience: HashMap<ColumnPath, usize>,
     forgone: f64,
 }
 

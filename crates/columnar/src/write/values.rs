@@ -89,15 +89,23 @@ impl Values {
                 return Self::of_width(WIDTH, values.into_flattened());
             }
         });
-        let mut values = Self::default();
-        values.bytes.reserve_exact(views.iter().map(length).sum());
+        let mut bytes = Vec::with_capacity(views.iter().map(length).sum::<usize>() + INLINE_BYTES);
+        let mut offsets = Vec::with_capacity(views.len() + 1);
         for view in views {
-            match length(view) {
-                length @ ..=INLINE_BYTES => values.push(&view.to_le_bytes()[4..][..length]),
-                length => values.push(&stored(view)[..length]),
+            let start = bytes.len();
+            offsets.push(start as u32);
+            if length(view) <= INLINE_BYTES {
+                bytes.extend_from_slice(&view.to_le_bytes()[4..]);
+                bytes.truncate(start + length(view));
+            } else {
+                bytes.extend_from_slice(&stored(view)[..length(view)]);
             }
         }
-        values
+        offsets.push(bytes.len() as u32);
+        if differ == 0 {
+            offsets.clear();
+        }
+        Self { bytes, len: views.len(), width: first, offsets }
     }
 
     pub fn len(&self) -> usize {
