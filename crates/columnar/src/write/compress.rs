@@ -28,8 +28,8 @@ pub(super) type Frame = Vec<Bytes>;
 pub(super) fn page(head: &[u8], values: &[u8], ledger: &mut Ledger) -> io::Result<Frame> {
     with_compressor(|zstd| {
         let bytes = head.len() + values.len();
-        let compress_values = zstd.is_worth(values, values.len(), ledger)?;
-        if !compress_values && (head.len() < FEW_BYTES || !zstd.is_worth(head, bytes, ledger)?) {
+        let compress_values = zstd.is_worth(values, ledger)?;
+        if !compress_values && (head.len() < FEW_BYTES || !zstd.is_worth(head, ledger)?) {
             let blocks = blocks::raw(head, false).chain(blocks::raw(values, true));
             return Ok([blocks::start(bytes)].into_iter().chain(blocks).collect());
         }
@@ -49,7 +49,7 @@ pub(super) fn page(head: &[u8], values: &[u8], ledger: &mut Ledger) -> io::Resul
 pub(super) fn with_lengths(values: &Values, ledger: &mut Ledger) -> io::Result<Frame> {
     with_compressor(|zstd| {
         if let Some(width) = values.width().filter(|width| blocks::WIDTHS.contains(width))
-            && !zstd.is_worth(values.bytes(), values.bytes().len(), ledger)?
+            && !zstd.is_worth(values.bytes(), ledger)?
         {
             return Ok(blocks::with_lengths(values.bytes(), width));
         }
@@ -97,13 +97,7 @@ fn with_compressor<T>(work: impl FnOnce(&mut Compressor) -> io::Result<T>) -> io
 }
 
 impl Compressor {
-    /// Whether to compress `values`, judged by what that saves of a page of `page_bytes`.
-    fn is_worth(
-        &mut self,
-        values: &[u8],
-        page_bytes: usize,
-        ledger: &mut Ledger,
-    ) -> io::Result<bool> {
+    fn is_worth(&mut self, values: &[u8], ledger: &mut Ledger) -> io::Result<bool> {
         if values.len() <= SAMPLES * SAMPLE_BYTES {
             return Ok(true);
         }
@@ -111,7 +105,7 @@ impl Compressor {
         let samples: Vec<_> =
             parts.map(|part| &part[(part.len() - SAMPLE_BYTES) / 2..][..SAMPLE_BYTES]).collect();
         let left = self.share_left(&samples, values.len())? * (1.0 - repeated_share(values));
-        Ok(!ledger.passes_up(page_bytes, (1.0 - left) * values.len() as f64 / page_bytes as f64))
+        Ok(!ledger.passes_up(values.len(), 1.0 - left))
     }
 
     /// zstd takes its settings from the size of the `whole` that the samples are from.

@@ -11,7 +11,7 @@ use super::values::{Physical, Values, reserve, specialised};
 
 /// The size of hashes and of the EVM's numbers.
 const WORD: usize = 32;
-const MIN_PREFIX_BYTES: i32 = 4;
+const MIN_PREFIX_BYTES: usize = 4;
 /// Deltas that are narrower than this are always kept.
 const WIDE_DELTA_BYTES: usize = 3;
 
@@ -138,31 +138,28 @@ impl Direct {
 impl Suffixes {
     fn extend<const WIDTH: usize>(&mut self, values: &Values) {
         let Some(last) = values.len().checked_sub(1) else { return };
-        let mut prefixes = Vec::with_capacity(values.len());
-        prefixes.push(useful_prefix(&self.last, values.get::<WIDTH>(0)));
-        prefixes.extend(
-            (0..last)
-                .map(|row| useful_prefix(values.get::<WIDTH>(row), values.get::<WIDTH>(row + 1))),
-        );
-        values.get::<WIDTH>(last).clone_into(&mut self.last);
-
-        let shared: usize = prefixes.iter().map(|prefix| *prefix as usize).sum();
-        reserve(&mut self.bytes, values.bytes().len() - shared + WORD);
-        let mut bytes = std::mem::take(&mut self.bytes);
-        for (row, prefix) in prefixes.iter().enumerate() {
-            let start = values.start::<WIDTH>(row) + *prefix as usize;
-            let (rest, length) = (&values.bytes()[start..], values.start::<WIDTH>(row + 1) - start);
+        let all = values.bytes();
+        let (mut prefixes, mut suffixes) = (vec![0; values.len()], vec![0; all.len() + WORD]);
+        let mut end = 0;
+        for (row, prefix) in prefixes.iter_mut().enumerate() {
+            let value = values.get::<WIDTH>(row);
+            let shared = match row {
+                0 => common_prefix(&self.last, value),
+                _ => common_prefix(values.get::<WIDTH>(row - 1), value),
+            };
+            // A very short prefix is mostly chance, and uneven lengths cost more than it saves.
+            let shared = select_unpredictable(shared < MIN_PREFIX_BYTES, 0, shared);
+            let length = value.len() - shared;
             // A copy of varying length is a call and a mispredicted branch, so it takes a whole word.
-            match rest.first_chunk::<WORD>().filter(|_| length <= WORD) {
-                Some(word) => {
-                    let end = bytes.len() + length;
-                    bytes.extend_from_slice(word);
-                    bytes.truncate(end);
-                }
-                None => bytes.extend_from_slice(&rest[..length]),
+            match all[values.start::<WIDTH>(row) + shared..].first_chunk::<WORD>() {
+                Some(word) if length <= WORD => suffixes[end..][..WORD].copy_from_slice(word),
+                _ => suffixes[end..][..length].copy_from_slice(&value[shared..]),
             }
+            (*prefix, end) = (shared as i32, end + length);
         }
-        self.bytes = bytes;
+        values.get::<WIDTH>(last).clone_into(&mut self.last);
+        reserve(&mut self.bytes, end);
+        self.bytes.extend_from_slice(&suffixes[..end]);
 
         let lengths = values.iter::<WIDTH>().zip(&prefixes);
         self.lengths.extend(lengths.map(|(value, prefix)| value.len() as i32 - prefix));
@@ -170,28 +167,27 @@ impl Suffixes {
     }
 }
 
-/// A very short prefix is mostly chance, and the uneven lengths would cost more than it saves.
-#[inline(always)]
-fn useful_prefix(a: &[u8], b: &[u8]) -> i32 {
-    let length = common_prefix(a, b) as i32;
-    select_unpredictable(length < MIN_PREFIX_BYTES, 0, length)
-}
-
 #[inline(always)]
 fn common_prefix(a: &[u8], b: &[u8]) -> usize {
-    let in_halves = |a: &[u8; 16], b: &[u8; 16]| {
-        (u128::from_le_bytes(*a) ^ u128::from_le_bytes(*b)).trailing_zeros() as usize / 8
-    };
     let length = a.len().min(b.len());
-    let (a, b) = (&a[..length], &b[..length]);
-    // Words, hashes and addresses take no branch on their content, which nothing could predict.
-    if let (16..=32, Some(a0), Some(b0), Some(a1), Some(b1)) =
-        (length, a.first_chunk(), b.first_chunk(), a.last_chunk(), b.last_chunk())
-    {
-        let first = in_halves(a0, b0);
-        return select_unpredictable(first < 16, first, length - 16 + in_halves(a1, b1));
+    if length < 8 {
+        return a.iter().zip(b).take_while(|(a, b)| a == b).count();
     }
-    let halves = a.as_chunks::<16>().0.iter().zip(b.as_chunks::<16>().0);
-    let shared = 16 * halves.take_while(|(a, b)| a == b).count();
-    shared + a[shared..].iter().zip(&b[shared..]).take_while(|(a, b)| a == b).count()
+    // Eight bytes at a time, but a word between branches: nothing could predict where one differs.
+    let mut start = 0;
+    loop {
+        let (mut at, mut difference) = (0, 0);
+        for offset in [24, 16, 8, 0] {
+            let here = (start + offset).min(length - 8);
+            let eight = |bytes: &[u8]| u64::from_le_bytes(bytes[here..here + 8].as_chunks().0[0]);
+            let found = eight(a) ^ eight(b);
+            let is_earlier = (found != 0) | (offset == 24);
+            at = select_unpredictable(is_earlier, here, at);
+            difference = select_unpredictable(is_earlier, found, difference);
+        }
+        start += WORD;
+        if start >= length || difference != 0 {
+            return at + difference.trailing_zeros() as usize / 8;
+        }
+    }
 }

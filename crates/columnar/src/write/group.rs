@@ -40,6 +40,7 @@ pub(super) struct RowGroup {
     layout: SchemaDescPtr,
     columns: Vec<ColumnWriter>,
     rows: usize,
+    memory: usize,
 }
 
 enum ColumnWriter {
@@ -61,7 +62,7 @@ impl RowGroup {
                 None => Ok(ColumnWriter::Stock(Box::new(stock_writer(field, page_bytes)?))),
             }
         });
-        Ok(Self { columns: columns.collect::<Result<_>>()?, layout, rows: 0 })
+        Ok(Self { columns: columns.collect::<Result<_>>()?, layout, rows: 0, memory: 0 })
     }
 
     pub fn write(&mut self, batch: &RecordBatch, ledger: &mut Ledger) -> Result<()> {
@@ -72,15 +73,20 @@ impl RowGroup {
                 ColumnWriter::Stock(stock) => stock.write(&batch.project(&[index])?)?,
             }
         }
+        self.memory = self.count_memory();
         Ok(())
     }
 
     pub fn is_full(&self, memory: usize) -> bool {
         let useful = (self.layout.num_columns() * LEAF_BYTES).clamp(MIN_BYTES, MAX_BYTES);
-        self.rows >= MAX_ROWS || self.memory() >= memory.min(useful)
+        self.rows >= MAX_ROWS || self.memory >= memory.min(useful)
     }
 
     pub fn memory(&self) -> usize {
+        self.memory
+    }
+
+    fn count_memory(&self) -> usize {
         let memory = self.columns.iter().map(|column| match column {
             ColumnWriter::Flat(flat) => (flat.encoder.memory(), flat.encoder.open_bytes()),
             ColumnWriter::Stock(stock) => (stock.memory_size(), 2 * stock.in_progress_size()),

@@ -7,7 +7,7 @@ use parquet::schema::types::ColumnPath;
 /// The share of a page that a slower way to write it must save.
 const WORTHWHILE_SAVING: f64 = 0.25;
 /// Smaller savings are passed up only while together they stay under this share of the file.
-const MAX_FORGONE: f64 = 0.06;
+const MAX_FORGONE: f64 = 0.07;
 
 #[derive(Default)]
 pub(super) struct Ledger {
