@@ -12,6 +12,8 @@ const REGISTERS: usize = 1024;
 /// Writing a chunk again is slow, so the count, and a size that rests on a guess, are taken high.
 const COUNT_MARGIN: f64 = 1.05;
 const GUESS_MARGIN: f64 = 1.15;
+/// Stands for the headers of pages, and keeps a trifle from being worth it.
+const MARGIN_BYTES: usize = 1024;
 
 /// A HyperLogLog.
 pub(super) struct Census {
@@ -71,8 +73,8 @@ impl Census {
     /// The share that a dictionary would save, given the size of the values' pages without one.
     pub fn saving(&self, pages: Size) -> f64 {
         let distinct = self.distinct();
-        let indices = index_bytes(self.values, self.changes, distinct as usize) as f64;
-        let entries = COUNT_MARGIN * distinct;
+        let indices = index_bytes(self.values, self.changes, distinct as usize);
+        let (entries, indices) = (COUNT_MARGIN * distinct, (indices + MARGIN_BYTES) as f64);
         let share = |entry_bytes: f64, of: usize| (entries * entry_bytes + indices) / of as f64;
         // At worst, zstd gains nothing on the dictionary.
         let sure = share(self.bytes as f64 / self.values.max(1) as f64, pages.compressed);

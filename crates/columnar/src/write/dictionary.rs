@@ -61,7 +61,7 @@ impl Dictionary {
     pub fn extend(&mut self, values: &Values) {
         let most = self.entries.len() + values.len();
         assert!(most <= MAX_ENTRIES, "the row group should have been closed");
-        if 2 * most >= self.slots.len() {
+        if 2 * most > self.slots.len() || self.slots.is_empty() {
             specialised!(self.entries.width(), WIDTH => self.grow::<WIDTH>(most));
         }
         let alike = self.entries.len() == 0 || self.entries.width() == values.width();

@@ -10,6 +10,7 @@ use rebundle_columnar::{FileWriter, Input, Scan, ScanOptions};
 use rebundle_model::Span;
 
 use crate::heap::peak;
+use crate::random::Random;
 use crate::reader::{hashes, import_hashes};
 use crate::support::{Watched, import, stock_file, write_options};
 
@@ -79,7 +80,18 @@ async fn a_slow_store_holds_a_writer_to_its_budget() {
     let nested = [("block", narrow["block"].slice(0, 500_000)), ("topics", Arc::new(lists))];
     let [skewed, nested] =
         [skewed, nested].map(|columns| RecordBatch::try_from_iter(columns).unwrap());
-    let batches = [skewed, nested, narrow, wide];
+    // Only a second lap shows that a dictionary pays, and then the chunk is written again.
+    let laps = [40_000, 100_000, 250_000].map(|lap| {
+        let picks: UInt32Array = (0..800_000).map(|row| row % lap).collect();
+        let hashes = arrow::compute::take(&narrow["hash"], &picks, None).unwrap();
+        [("block", narrow["block"].slice(0, 800_000)), ("hash", hashes)]
+    });
+    let mut random = Random::new(0);
+    let blobs = BinaryViewArray::from_iter_values((0..600).map(|_| random.bytes(100_000)));
+    let blobs = [("block", narrow["block"].slice(0, 600)), ("blob", Arc::new(blobs))];
+    let others = laps.into_iter().chain([blobs]).map(RecordBatch::try_from_iter);
+    let mut batches = vec![skewed, nested, narrow, wide];
+    batches.extend(others.map(Result::unwrap));
     for (batch, memory) in batches.iter().flat_map(|batch| [(batch, 12 << 20), (batch, 32 << 20)]) {
         let (store, options) =
             (Watched::with_latency(Duration::from_secs(5)), write_options(batch, memory));
