@@ -44,6 +44,8 @@ pub enum Output {
     Status,
     /// Whether the struct is not null.
     Matches,
+    /// Whether a log bears the event's signature, as every match does. It takes `topic0` alone.
+    Addressed,
     /// One of the struct's fields. It takes the column that holds the field, and then which rows
     /// match, unless all are known to.
     Field(usize),
@@ -136,6 +138,7 @@ impl Bound {
             Output::Struct => format!("decode[{}]", decoder.name),
             Output::Status => format!("status[{}]", decoder.name),
             Output::Matches => format!("matches[{}]", decoder.name),
+            Output::Addressed => format!("addressed[{}]", decoder.name),
             Output::Field(index) => {
                 format!("read[{}.{}]", decoder.name, decoder.arguments[index].name)
             }
@@ -156,6 +159,11 @@ impl Bound {
                 decoder.matches(&input(decoder, columns)?).into_mask(),
                 None,
             )),
+            Output::Addressed => {
+                let topic0 = part(&columns[0], Source::Topic(0), None)?;
+                let input = Input { topics: vec![topic0.clone()], data: topic0 };
+                Arc::new(BooleanArray::new(decoder.addressed(&input).into_mask(), None))
+            }
             Output::Field(index) => {
                 let matches =
                     columns.get(1).map(|mask| Rows::new(mask.as_boolean().values().clone()));
@@ -183,13 +191,13 @@ impl ScalarUDFImpl for Bound {
         Ok(match self.output {
             Output::Struct => DataType::Struct(self.decoder.fields()),
             Output::Status => DataType::Utf8View,
-            Output::Matches => DataType::Boolean,
+            Output::Matches | Output::Addressed => DataType::Boolean,
             Output::Field(index) => self.decoder.arguments[index].ty.data_type(),
         })
     }
 
     fn return_field_from_args(&self, _: ReturnFieldArgs) -> Result<FieldRef> {
-        let nullable = self.output != Output::Matches;
+        let nullable = !matches!(self.output, Output::Matches | Output::Addressed);
         Ok(Arc::new(Field::new(&self.name, self.return_type(&[])?, nullable)))
     }
 

@@ -164,7 +164,7 @@ impl Decoder {
     }
 
     /// The rows that bear this signature, whether or not the rest of them fits.
-    fn addressed(&self, input: &Input) -> Rows {
+    pub fn addressed(&self, input: &Input) -> Rows {
         match self.framing {
             Framing::Log { topic0: Some(topic0 @ [a, b, c, d, ..]), .. } => {
                 let topics = &input.topics[0];

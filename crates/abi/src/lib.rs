@@ -25,6 +25,7 @@ use datafusion::prelude::SessionContext;
 use rebundle_model::Problem;
 
 pub use mixed::refuse_mixed_unions;
+pub use rewrite::topic0_test;
 
 /// Adds every function to `context`. `abis` maps a name to the text of an ABI JSON file.
 ///

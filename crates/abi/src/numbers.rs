@@ -3,6 +3,7 @@
 //! Text and decimals are exact, and doubles are correctly rounded. Anything that is not a word,
 //! or does not fit the result, gives null.
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use alloy_primitives::{I256, U256};
@@ -150,13 +151,11 @@ fn magnitude(word: &Word, signed: bool) -> (bool, u128, u128) {
 #[inline]
 fn to_double(word: &Word, signed: bool) -> f64 {
     let (negative, high, low) = magnitude(word, signed);
-    let (leading, rest, bits) = if high == 0 {
-        let zeros = low.leading_zeros();
-        (low.wrapping_shl(zeros), 0, 128 - zeros)
-    } else {
-        let zeros = high.leading_zeros();
-        (high << zeros | low >> 1 >> (127 - zeros), low << zeros, 256 - zeros)
-    };
+    let is_small = high == 0;
+    let (top, bottom) = select_unpredictable(is_small, (low, 0), (high, low));
+    let zeros = (top | 1).leading_zeros();
+    let (leading, rest) = (top << zeros | bottom >> 1 >> (127 - zeros), bottom << zeros);
+    let bits = select_unpredictable(is_small, 128, 256) - zeros;
     let mantissa = (leading >> 65) as i64 | i64::from(leading << 63 | rest != 0);
     let scale = u64::from(negative) << 63 | u64::from(1023 + bits - 63) << 52;
     mantissa as f64 * f64::from_bits(scale)

@@ -11,7 +11,7 @@ mod types;
 mod write;
 
 pub use error::Error;
-pub use read::{Footer, Input, Keep, Prune, Scan, ScanBatch, ScanOptions};
+pub use read::{Footer, Input, Keep, Prune, Scan, ScanBatch, ScanOptions, Sieve, is_true};
 pub use types::{
     check_fits, conform, output_columns, output_columns_with_block, scan_schema, target_schema,
     to_text, unify,

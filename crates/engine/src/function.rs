@@ -40,6 +40,11 @@ pub trait Function: Send + Sync {
     fn skip(&self) -> Option<rebundle_columnar::Prune> {
         None
     }
+
+    /// A row of the only source that fails one of these makes no difference to the output.
+    fn sieves(&self) -> &[rebundle_columnar::Sieve] {
+        &[]
+    }
 }
 
 pub struct Call {

@@ -1,56 +1,69 @@
-//! Decodes one top-level column of one row group.
-//!
-//! Flat binary and text become views into their pages. Their width is unbounded, so each batch
-//! takes as many rows as fit. For other columns the `parquet` crate offers only steps of one size.
+//! Reads one top-level column of one row group: the wanted rows, or which rows pass a sieve.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef};
-use arrow::datatypes::{DataType, Fields};
-use futures::future::try_join_all;
-use parquet::arrow::array_reader::{ArrayReader, RowGroups, make_byte_view_array_reader};
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelector};
-use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
+use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::{concat, filter};
+use arrow::datatypes::DataType;
 use parquet::basic::Type;
-use parquet::column::page::PageIterator;
 use parquet::errors::Result as ParquetResult;
-use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 
 use super::chunk::ChunkBytes;
 use super::footer::guarded;
 use super::leaf::Leaf;
-use super::page::invalid;
+use super::pages::Pages;
+use super::picker::Picker;
 use super::plan::OpenFile;
-
+use super::steps::Steps;
+use super::{Sieve, extent};
 use crate::Error;
 use crate::types::scan_type;
+
+/// Until a piece has been decoded, its rows are taken to be this wide.
+const ROW_BYTES: usize = 32;
 
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
     pub batch_rows: usize,
-    /// Queued bytes for each Parquet column.
+    /// Decoded bytes for each Parquet column.
     pub leaf_bytes: usize,
 }
 
-/// Dropping one of its futures loses nothing.
+/// Rows are numbered within the row group. Dropping one of its futures loses nothing.
 pub(super) struct ColumnReader {
     file: Arc<OpenFile>,
-    group: usize,
-    leaf_range: Range<usize>,
-    leaves: Vec<Leaf>,
-    limits: Limits,
-    /// Rows to pass over before the first that is wanted.
+    decoder: Decoder,
+    /// The next row to decode, and how many the decoder must pass over to reach it.
+    row: usize,
     skip: usize,
-    /// Rows of the row group after those.
-    rows_left: usize,
-    /// Made once whole pages have been skipped.
-    decoder: Option<Decoder>,
+    picked: VecDeque<Piece>,
+    most_bytes: usize,
+    passed: BooleanBufferBuilder,
 }
 
 enum Decoder {
-    Views(Box<dyn ArrayReader>),
-    Steps { reader: ParquetRecordBatchReader, step: usize, decoded: Option<ArrayRef> },
+    Picker(Box<Picker>),
+    Steps(Steps),
+}
+
+/// Wanted rows, and the memory that their values keep alive.
+pub(super) struct Piece {
+    pub array: ArrayRef,
+    pub bytes: usize,
+}
+
+impl Piece {
+    fn weight(&self) -> usize {
+        self.bytes + size_of::<u128>() * self.array.len()
+    }
+
+    pub fn of(rows: &ArrayRef, wanted: &BooleanBuffer) -> ParquetResult<Self> {
+        let array = filter(rows, &BooleanArray::new(wanted.clone(), None))?;
+        Ok(Self { bytes: array.get_buffer_memory_size(), array })
+    }
 }
 
 impl ColumnReader {
@@ -59,176 +72,102 @@ impl ColumnReader {
         group: usize,
         leaf_range: Range<usize>,
         chunks: impl Iterator<Item = ChunkBytes>,
-        skip: usize,
         limits: Limits,
     ) -> Self {
-        let metadata = file.footer.metadata().row_group(group);
-        let leaves = leaf_range.clone().zip(chunks);
-        let leaves = leaves.map(|(leaf, bytes)| Leaf::new(bytes, metadata.column(leaf))).collect();
-        let rows_left = metadata.num_rows() as usize - skip;
-        Self {
-            file: file.clone(),
-            group,
-            leaf_range,
-            leaves,
-            limits,
-            skip,
-            rows_left,
-            decoder: None,
-        }
-    }
-
-    /// Waits until some of the next `wanted` rows can be taken, and says how many.
-    pub async fn ready(&mut self, wanted: usize) -> Result<usize, Error> {
-        let decoder = match &mut self.decoder {
-            Some(decoder) => decoder,
-            None => {
-                if let [leaf] = &mut self.leaves[..]
-                    && !leaf.is_repeated()
-                {
-                    leaf.skip_pages(&mut self.skip).await?;
-                }
-                let decoder = guarded(&self.file.object.key, || self.new_decoder())?;
-                self.decoder.insert(decoder)
-            }
-        };
-        let key = &self.file.object.key;
-        match decoder {
-            Decoder::Views(views) => loop {
-                let leaf = &mut self.leaves[0];
-                let rows =
-                    if self.skip > 0 { self.skip.min(self.limits.batch_rows) } else { wanted };
-                leaf.fill(1, rows, self.limits.leaf_bytes).await?;
-                let rows = rows.min(leaf.ready());
-                if self.skip == 0 {
-                    return Ok(rows);
-                }
-                guarded(key, || exactly(rows, views.next_batch(rows)?))?;
-                leaf.consumed(rows);
-                self.skip -= rows;
-            },
-            Decoder::Steps { reader, step, decoded } => loop {
-                if let Some(decoded) = decoded {
-                    return Ok(wanted.min(decoded.len()));
-                }
-                // The reader was told to skip the odd rows, so that whole steps lead to the start.
-                let (odd, discard) = (self.skip % *step, self.skip >= *step);
-                let rows = if discard { *step } else { self.rows_left.min(*step) };
-                let leaves = self.leaves.iter_mut();
-                try_join_all(leaves.map(|leaf| leaf.fill(odd + rows, odd + rows, 0))).await?;
-                let array = guarded(key, || {
-                    let batch = reader
-                        .next()
-                        .transpose()?
-                        .ok_or_else(|| invalid("a column has too few rows"))?;
-                    exactly(rows, batch.column(0).clone())
-                })?;
-                self.leaves.iter_mut().for_each(|leaf| leaf.consumed(odd + rows));
-                self.skip -= odd + if discard { rows } else { 0 };
-                *decoded = (!discard).then_some(array);
-            },
-        }
-    }
-
-    /// The next rows, in the file's own type. There must be this many ready.
-    pub fn take(&mut self, rows: usize) -> Result<ArrayRef, Error> {
-        let array = match &mut self.decoder {
-            Some(Decoder::Views(views)) => {
-                self.leaves[0].consumed(rows);
-                guarded(&self.file.object.key, || exactly(rows, views.next_batch(rows)?))?
-            }
-            Some(Decoder::Steps { decoded: decoded @ Some(_), .. }) => {
-                let array = decoded.take().expect("it was just matched");
-                *decoded = (rows < array.len()).then(|| array.slice(rows, array.len() - rows));
-                array.slice(0, rows)
-            }
-            _ => unreachable!("rows were taken before they were ready"),
-        };
-        self.rows_left -= rows;
-        match self.leaves.iter().find(|leaf| self.rows_left == 0 && !leaf.is_exhausted()) {
-            Some(leaf) => Err(leaf.corrupt("has more rows than its row group")),
-            None => Ok(array),
-        }
-    }
-
-    fn new_decoder(&self) -> ParquetResult<Decoder> {
-        let footer = &self.file.footer;
+        let (footer, most_bytes) = (&file.footer, limits.leaf_bytes * leaf_range.len());
         let layout = footer.metadata().file_metadata().schema_descr();
-        let first = layout.column(self.leaf_range.start);
-        let root = layout.get_column_root(self.leaf_range.start).name();
-        let ty = scan_type(footer.schema().field_with_name(root)?.data_type());
-        if first.physical_type() == Type::BYTE_ARRAY
-            && matches!(ty, DataType::BinaryView | DataType::Utf8View)
-        {
-            let (pages, rows) = (self.leaves[0].queue.as_chunks(), self.limits.batch_rows);
-            return Ok(Decoder::Views(make_byte_view_array_reader(
-                pages,
-                first,
-                Some(ty),
-                rows,
-                None,
-            )?));
+        let ty = scan_type(
+            footer.schema().field(layout.get_column_root_idx(leaf_range.start)).data_type(),
+        );
+        let is_bytes = layout.column(leaf_range.start).physical_type() == Type::BYTE_ARRAY
+            && matches!(ty, DataType::BinaryView | DataType::Utf8View);
+        let metadata = footer.metadata().row_group(group);
+        let pages = leaf_range.clone().zip(chunks);
+        let mut pages = pages.map(|(leaf, bytes)| Pages::new(bytes, metadata.column(leaf)));
+        let decoder = if is_bytes {
+            let pages = pages.next().expect("a column has a leaf");
+            Decoder::Picker(Box::new(Picker::new(pages, ty, limits)))
+        } else {
+            let leaves = pages.map(Leaf::new).collect();
+            Decoder::Steps(Steps::new(file, group, leaf_range, leaves, limits))
+        };
+        let (picked, passed) = (VecDeque::new(), BooleanBufferBuilder::new(0));
+        Self { file: file.clone(), decoder, row: 0, skip: 0, picked, most_bytes, passed }
+    }
+
+    /// Passes over the rows before `row`, and waits for some of those up to `end`.
+    async fn ready(&mut self, row: usize, end: usize) -> Result<usize, Error> {
+        self.skip += row - std::mem::replace(&mut self.row, row);
+        let ready = match &mut self.decoder {
+            Decoder::Picker(picker) => picker.ready(&mut self.skip).await?,
+            Decoder::Steps(steps) => steps.ready(&mut self.skip).await?,
+        };
+        Ok(ready.min(end - row))
+    }
+
+    /// Makes `needed` of the `wanted` rows from `start` on ready to take, or as many as fit but at
+    /// least one. Returns how many are ready.
+    pub async fn pick(
+        &mut self,
+        start: usize,
+        wanted: &BooleanBuffer,
+        needed: usize,
+    ) -> Result<usize, Error> {
+        let mut rows: usize = self.picked.iter().map(|piece| piece.array.len()).sum();
+        let mut bytes: usize = self.picked.iter().map(Piece::weight).sum();
+        // What is left of an earlier piece is held in any case.
+        let room = self.most_bytes + self.picked.front().map_or(0, Piece::weight);
+        let (end, reads_ahead) = (start + wanted.len(), matches!(self.decoder, Decoder::Picker(_)));
+        if rows >= needed {
+            return Ok(rows);
         }
-        let hints: Fields = footer
-            .schema()
-            .fields()
-            .iter()
-            .map(|field| match field.data_type() {
-                DataType::Dictionary(_, values) => {
-                    Arc::new(field.as_ref().clone().with_data_type(*values.clone()))
-                }
-                _ => field.clone(),
-            })
-            .collect();
-        let mask = ProjectionMask::leaves(layout, self.leaf_range.clone());
-        let levels = parquet_to_arrow_field_levels(layout, mask, Some(&hints))?;
-        let step = self.step();
-        let odd = self.skip % step;
-        let rest = self.skip - odd + self.rows_left;
-        let selection =
-            (odd > 0).then(|| vec![RowSelector::skip(odd), RowSelector::select(rest)].into());
-        let reader =
-            ParquetRecordBatchReader::try_new_with_row_groups(&levels, self, step, selection)?;
-        Ok(Decoder::Steps { reader, step, decoded: None })
-    }
-
-    /// The rows of average size that fit the budget. Halving keeps columns' steps in line.
-    fn step(&self) -> usize {
-        let group = self.file.footer.metadata().row_group(self.group);
-        let chunks = group.columns()[self.leaf_range.clone()].iter();
-        let row_bytes = chunks.map(|chunk| {
-            let width = chunk.column_descr().type_length().max(8) as f64;
-            let plain =
-                chunk.unencoded_byte_array_data_bytes().unwrap_or(0).max(chunk.uncompressed_size());
-            (plain as f64).max(width * chunk.num_values() as f64) / group.num_rows() as f64
-        });
-        let fitting = (self.limits.leaf_bytes * self.leaves.len()) as f64 / row_bytes.sum::<f64>();
-        let mut step = self.limits.batch_rows;
-        while step > 1 && step as f64 > fitting {
-            step /= 2;
+        // A dictionary is costly to bring back into the cache, so it serves as many rows as fit.
+        while bytes <= room && (rows < needed || reads_ahead && bytes <= self.most_bytes / 2) {
+            let from = self.row.clamp(start, end);
+            let rest = wanted.slice(from - start, end - from);
+            let Some(gap) = rest.set_indices().next() else { break };
+            let rest = rest.slice(gap, self.ready(from + gap, end).await?);
+            let rest = rest.slice(0, extent(&rest, needed.max(self.most_bytes / ROW_BYTES)));
+            let piece = guarded(&self.file.object.key, || match &mut self.decoder {
+                Decoder::Picker(picker) => picker.pick(&rest),
+                Decoder::Steps(steps) => Piece::of(&steps.take(rest.len()), &rest),
+            })?;
+            (rows, bytes) = (rows + piece.array.len(), bytes + piece.weight());
+            self.picked.push_back(piece);
+            self.row += rest.len();
         }
-        step
-    }
-}
-
-fn exactly(rows: usize, array: ArrayRef) -> ParquetResult<ArrayRef> {
-    if array.len() == rows { Ok(array) } else { Err(invalid("a column has too few rows")) }
-}
-
-impl RowGroups for ColumnReader {
-    fn num_rows(&self) -> usize {
-        self.skip + self.rows_left
+        Ok(rows)
     }
 
-    fn column_chunks(&self, leaf: usize) -> ParquetResult<Box<dyn PageIterator>> {
-        Ok(self.leaves[leaf - self.leaf_range.start].queue.as_chunks())
+    /// The next picked rows, in the file's own type. There must be this many, and at least one.
+    pub fn take(&mut self, mut rows: usize) -> Result<ArrayRef, Error> {
+        let mut parts = Vec::new();
+        while rows > 0 {
+            let array = &mut self.picked[0].array;
+            let count = rows.min(array.len());
+            parts.push(array.slice(0, count));
+            (*array, rows) = (array.slice(count, array.len() - count), rows - count);
+            self.picked.pop_front_if(|piece| piece.array.is_empty());
+        }
+        let parts: Vec<_> = parts.iter().map(|part| part.as_ref()).collect();
+        concat(&parts).map_err(|error| Error::corrupt(&self.file.object.key, error))
     }
 
-    fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {
-        Box::new(std::iter::once(self.metadata().row_group(self.group)))
+    /// Judges `rows`, which follow those last judged, and keeps the answers for [`Self::passed`].
+    pub async fn sift(&mut self, rows: Range<usize>, sieve: &Sieve) -> Result<(), Error> {
+        while self.row < rows.end {
+            let count = self.ready(self.row.max(rows.start), rows.end).await?;
+            let passed = guarded(&self.file.object.key, || match &mut self.decoder {
+                Decoder::Picker(picker) => picker.sift(count, sieve),
+                Decoder::Steps(steps) => sieve.passing(&steps.take(count)),
+            })?;
+            self.passed.append_buffer(&passed);
+            self.row += count;
+        }
+        Ok(())
     }
 
-    fn metadata(&self) -> &ParquetMetaData {
-        self.file.footer.metadata()
+    pub fn passed(&mut self) -> BooleanBuffer {
+        self.passed.finish()
     }
 }

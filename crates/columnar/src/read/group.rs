@@ -2,30 +2,31 @@
 
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, new_null_array,
-};
-use arrow::compute::{cast, filter_record_batch};
-use arrow::datatypes::{DataType, UInt64Type};
-use arrow::error::ArrowError;
-use futures::future::try_join_all;
-use rebundle_model::{BlockRange, Span};
+use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::buffer::BooleanBuffer;
+use rebundle_model::Span;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::ScanOptions;
 use super::column::{ColumnReader, Limits};
 use super::plan::{OpenFile, Planned};
+use super::{ScanBatch, ScanOptions, Sieve, extent};
 use crate::Error;
 use crate::types::cast_exact;
+
+/// Rows are sieved this far ahead, so that a page is done with while it is still in the cache.
+const SIEVED_ROWS: usize = 128 << 10;
 
 pub(super) struct GroupReader {
     /// The positions that have yet to be read.
     pub rows: Span,
+    /// The position of the row group's first row.
+    first_row: u64,
     file: Arc<OpenFile>,
-    /// The scan's columns that the file has, and then maybe the block column.
+    sieves: Vec<(Sieve, ColumnReader)>,
+    /// Which of the next rows have passed.
+    wanted: BooleanBuffer,
+    /// The scan's columns that the file has.
     readers: Vec<ColumnReader>,
-    /// Which reader gives the blocks, if rows must be filtered.
-    block_reader: Option<usize>,
     _credit: Arc<OwnedSemaphorePermit>,
 }
 
@@ -33,53 +34,65 @@ impl GroupReader {
     pub fn new(Planned { file, group, chunks, credit }: Planned, options: &ScanOptions) -> Self {
         let leaf_bytes = options.memory / 4 / chunks.len().max(1);
         let limits = Limits { batch_rows: options.batch_rows.max(1), leaf_bytes };
-        let (skip, mut chunks) =
-            ((group.rows.start - group.first_row) as usize, chunks.into_iter());
-        let block_reader =
-            group.columns.iter().position(|leaves| group.filter && *leaves == file.block_leaves);
-        let readers = group
-            .columns
-            .into_iter()
-            .map(|leaves| ColumnReader::new(&file, group.index, leaves, &mut chunks, skip, limits));
-        Self { rows: group.rows, readers: readers.collect(), block_reader, file, _credit: credit }
+        let mut chunks = chunks.into_iter();
+        let reader = |leaves| ColumnReader::new(&file, group.index, leaves, &mut chunks, limits);
+        let mut readers = group.columns.into_iter().map(reader);
+        let sieves = group.sieves.into_iter().zip(&mut readers).collect();
+        let (readers, wanted) = (readers.collect(), BooleanBuffer::new_set(0));
+        let (rows, first_row) = (group.rows, group.first_row);
+        Self { rows, first_row, file, sieves, wanted, readers, _credit: credit }
     }
 
-    /// Reads at least one row, and none from position `end` on.
-    pub async fn next(&mut self, end: u64, options: &ScanOptions) -> Result<RecordBatch, Error> {
-        let wanted = (self.rows.end.min(end) - self.rows.start)
-            .min(options.batch_rows.max(1) as u64) as usize;
-        let ready =
-            try_join_all(self.readers.iter_mut().map(|reader| reader.ready(wanted))).await?;
-        let rows = ready.into_iter().fold(wanted, usize::min);
-        let arrays = self.readers.iter_mut().map(|reader| reader.take(rows));
-        let arrays = arrays.collect::<Result<Vec<_>, _>>()?;
-        self.rows.start += rows as u64;
+    /// Passes at least one position, and none from `end` on.
+    pub async fn next(&mut self, end: u64, options: &ScanOptions) -> Result<ScanBatch, Error> {
+        let (start, most) =
+            ((self.rows.start - self.first_row) as usize, options.batch_rows.max(1));
+        if self.wanted.is_empty() {
+            self.wanted = self.sift(start, most).await?;
+        }
+        let before_end = (self.wanted.len() as u64).min(end - self.rows.start) as usize;
+        let wanted = self.wanted.slice(0, before_end);
+        let first = |rows| wanted.slice(0, extent(&wanted, rows));
+        let mut kept = first(most);
+        let mut rows = kept.count_set_bits();
+        for reader in &mut self.readers {
+            let fitting = reader.pick(start, &wanted, rows).await?;
+            if fitting < rows {
+                (kept, rows) = (first(fitting), fitting);
+            }
+        }
+        let batch = self.assemble(rows, options)?;
+        self.wanted = self.wanted.slice(kept.len(), self.wanted.len() - kept.len());
+        self.rows.start += kept.len() as u64;
+        Ok(ScanBatch { batch, position: self.rows.start, kept })
+    }
 
+    async fn sift(&mut self, start: usize, batch_rows: usize) -> Result<BooleanBuffer, Error> {
+        let count = self.rows.len().min(SIEVED_ROWS.next_multiple_of(batch_rows) as u64) as usize;
+        for (sieve, reader) in &mut self.sieves {
+            reader.sift(start..start + count, sieve).await?;
+        }
+        let passed = self.sieves.iter_mut().map(|(_, reader)| reader.passed());
+        Ok(passed.fold(BooleanBuffer::new_set(count), |all, passed| &all & &passed))
+    }
+
+    fn assemble(&mut self, rows: usize, options: &ScanOptions) -> Result<RecordBatch, Error> {
         let key = &self.file.object.key;
-        let (mut present, mut columns) = (arrays.iter(), Vec::new());
+        let (mut present, mut columns) = (self.readers.iter_mut(), Vec::new());
         for (field, leaves) in options.schema.fields().iter().zip(&self.file.leaves) {
-            columns.push(match (!leaves.is_empty()).then(|| present.next()).flatten() {
-                Some(array) => cast_exact(array, field.data_type()).map_err(|loss| {
-                    Error::corrupt(key, format!("column `{}` {loss}", field.name()))
-                })?,
-                None => new_null_array(field.data_type(), rows),
-            });
+            columns.push(
+                match (rows > 0 && !leaves.is_empty()).then(|| present.next()).flatten() {
+                    Some(reader) => {
+                        cast_exact(&reader.take(rows)?, field.data_type()).map_err(|loss| {
+                            Error::corrupt(key, format!("column `{}` {loss}", field.name()))
+                        })?
+                    }
+                    None => new_null_array(field.data_type(), rows),
+                },
+            );
         }
         let count = RecordBatchOptions::new().with_row_count(Some(rows));
         RecordBatch::try_new_with_options(options.schema.clone(), columns, &count)
-            .and_then(|batch| match (self.block_reader, &options.keep) {
-                (Some(index), Some(keep)) => {
-                    filter_record_batch(&batch, &inside(&arrays[index], keep.blocks)?)
-                }
-                _ => Ok(batch),
-            })
             .map_err(|error| Error::corrupt(key, error))
     }
-}
-
-/// A negative block casts to null, and so is in no range.
-fn inside(column: &ArrayRef, blocks: BlockRange) -> Result<BooleanArray, ArrowError> {
-    let column = cast(column, &DataType::UInt64)?;
-    let inside = |block| (blocks.start..blocks.end).contains(&block);
-    Ok(BooleanArray::from_unary(column.as_primitive::<UInt64Type>(), inside))
 }

@@ -1,8 +1,10 @@
 //! Streams the rows of source files, in order and in bounded memory.
 //!
 //! A planner task requests bytes ahead of their use. Each column's pages are decompressed as its
-//! rows are needed, so memory follows the size of pages, not of row groups or files.
+//! rows are needed, so memory follows the size of pages, not of row groups or files. Rows are
+//! sieved first, and the other columns are decoded only where a row has passed.
 
+mod byte_page;
 mod chunk;
 mod column;
 mod footer;
@@ -10,24 +12,32 @@ mod group;
 mod leaf;
 mod object;
 mod page;
+mod pages;
+mod picker;
+mod plain;
 mod plan;
+mod runs;
+mod sieve;
+mod steps;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::array::RecordBatch;
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use futures::Stream;
 use object_store::ObjectStore;
 use parquet::file::metadata::RowGroupMetaData;
+use rebundle_model::Span;
 use rebundle_model::table::SourceFile;
-use rebundle_model::{BlockRange, Span};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::footer::Footer;
 use self::group::GroupReader;
 use self::plan::{Planned, Planner};
+pub use self::sieve::{Keep, Sieve, is_true};
 use crate::Error;
 
 /// A file, and the store of its bucket.
@@ -35,13 +45,6 @@ use crate::Error;
 pub struct Input {
     pub store: Arc<dyn ObjectStore>,
     pub file: SourceFile,
-}
-
-/// Keeps only the rows whose `column` is in `blocks`.
-#[derive(Clone, Debug)]
-pub struct Keep {
-    pub column: String,
-    pub blocks: BlockRange,
 }
 
 /// Says that a row group has no row of interest.
@@ -55,6 +58,8 @@ pub struct ScanOptions {
     /// Rows of the files laid end to end, before any is filtered out.
     pub span: Option<Span>,
     pub prune: Option<Prune>,
+    /// A row is delivered only if it passes them all.
+    pub sieves: Vec<Sieve>,
     /// Bytes for fetched data and decompressed pages.
     pub memory: usize,
     pub batch_rows: usize,
@@ -62,7 +67,15 @@ pub struct ScanOptions {
 
 impl ScanOptions {
     pub fn new(schema: SchemaRef) -> Self {
-        Self { schema, keep: None, span: None, prune: None, memory: 64 << 20, batch_rows: 8192 }
+        Self {
+            schema,
+            keep: None,
+            span: None,
+            prune: None,
+            sieves: Vec::new(),
+            memory: 64 << 20,
+            batch_rows: 8192,
+        }
     }
 }
 
@@ -72,6 +85,33 @@ pub struct ScanBatch {
     pub batch: RecordBatch,
     /// Every row before this one has been delivered or filtered out.
     pub position: u64,
+    /// Which of the positions just before that one are the batch's rows.
+    kept: BooleanBuffer,
+}
+
+impl ScanBatch {
+    /// How many of its rows lie before `position`.
+    pub fn rows_before(&self, position: u64) -> usize {
+        let after = self.position.saturating_sub(position) as usize;
+        self.kept.slice(0, self.kept.len().saturating_sub(after)).count_set_bits()
+    }
+
+    /// A position that exactly `rows` of its rows lie before, or its end if it has no more.
+    pub fn position_after(&self, rows: usize) -> u64 {
+        self.position - (self.kept.len() - extent(&self.kept, rows)) as u64
+    }
+}
+
+/// The length of the longest start of `bits` that has at most `count` of them set.
+fn extent(bits: &BooleanBuffer, count: usize) -> usize {
+    let mut left = count;
+    for (word, start) in bits.bit_chunks().iter_padded().zip((0..).step_by(64)) {
+        match left.checked_sub(word.count_ones() as usize) {
+            Some(rest) => left = rest,
+            None => return bits.find_nth_set_bit_position(start, left + 1) - 1,
+        }
+    }
+    bits.len()
 }
 
 /// Dropping a scan ends its requests.
@@ -79,7 +119,7 @@ pub struct Scan {
     options: Arc<ScanOptions>,
     /// The positions that have yet to be read.
     span: Span,
-    group: Option<GroupReader>,
+    group: Option<Box<GroupReader>>,
     planned: mpsc::UnboundedReceiver<Result<Option<Planned>, Error>>,
     failed: Option<Error>,
     fetched: Arc<AtomicU64>,
@@ -111,23 +151,27 @@ impl Scan {
         }
         // On a runtime of one thread, requests advance only while this task lets them.
         tokio::task::yield_now().await;
-        let batch = self.read().await.inspect_err(|error| self.failed = Some(error.clone()))?;
-        Ok(Some(ScanBatch { batch, position: self.span.start }))
+        let read = self.read().await.inspect_err(|error| self.failed = Some(error.clone()))?;
+        self.span.start = read.position;
+        Ok(Some(read))
     }
 
-    async fn read(&mut self) -> Result<RecordBatch, Error> {
+    async fn read(&mut self) -> Result<ScanBatch, Error> {
         if self.group.is_none() {
             let planned =
                 self.planned.recv().await.expect("the planner ends with a last message")?;
-            self.group = planned.map(|planned| GroupReader::new(planned, &self.options));
+            self.group = planned.map(|planned| Box::new(GroupReader::new(planned, &self.options)));
         }
         let Some(group) = self.group.as_mut().filter(|group| group.rows.start < self.span.end)
         else {
-            self.span.start = self.span.end;
-            return Ok(RecordBatch::new_empty(self.options.schema.clone()));
+            let batch = RecordBatch::new_empty(self.options.schema.clone());
+            return Ok(ScanBatch {
+                batch,
+                position: self.span.end,
+                kept: BooleanBuffer::new_set(0),
+            });
         };
         let batch = group.next(self.span.end, &self.options).await?;
-        self.span.start = group.rows.start;
         self.group.take_if(|group| group.rows.is_empty());
         Ok(batch)
     }

@@ -9,12 +9,12 @@ use parquet::column::page::Page;
 use parquet::compression::{CodecOptions, create_codec};
 use parquet::data_type::Int32Type;
 use parquet::encodings::decoding::{Decoder, DeltaBitPackDecoder};
-use parquet::encodings::rle::RleDecoder;
 use parquet::errors::{ParquetError, Result};
 use parquet::schema::types::ColumnDescriptor;
-use parquet::util::bit_util::{BitReader, num_required_bits};
+use parquet::util::bit_util::num_required_bits;
 use zstd::zstd_safe::{DCtx, get_error_name};
 
+use super::runs::Runs;
 use crate::page_header::{PageHeader, PageKind};
 
 thread_local! {
@@ -131,19 +131,11 @@ fn check_lengths(encoding: Encoding, mut values: Bytes, most: u32) -> Result<()>
     Ok(())
 }
 
-/// The parts of a data page, but for its definition levels.
+/// The parts of a data page.
 pub(super) struct Sections {
-    pub repetition: Levels,
-
-    values: Bytes,
-}
-
-pub(super) struct Levels {
-    bytes: Bytes,
-    width: u8,
-    count: usize,
-    /// Else they are bit-packed throughout, as in the oldest files.
-    in_runs: bool,
+    pub repetition: Runs,
+    pub definition: Runs,
+    pub values: Bytes,
 }
 
 impl Sections {
@@ -161,12 +153,8 @@ impl Sections {
             if start + length > rest.len() {
                 return Err(invalid("a page's levels are longer than the page"));
             }
-            Ok(Levels {
-                bytes: rest.split_to(start + length).slice(start..),
-                width,
-                count,
-                in_runs,
-            })
+            let bytes = rest.split_to(start + length).slice(start..);
+            if in_runs { Runs::new(bytes, width) } else { Runs::packed(bytes, width) }
         };
         let [repetition, definition] = match *page {
             Page::DataPage { rep_level_encoding, def_level_encoding, .. } => {
@@ -178,31 +166,7 @@ impl Sections {
             Page::DictionaryPage { .. } => return Err(invalid("a dictionary is out of place")),
         };
         let repetition = levels(column.max_rep_level(), repetition.0, repetition.1)?;
-        levels(column.max_def_level(), definition.0, definition.1)?;
-        Ok(Self { repetition, values: rest })
-    }
-}
-
-impl Levels {
-    /// Among repetition levels, each zero starts a row.
-    pub fn count_zeros(&self) -> Result<usize> {
-        let (mut runs, mut packed) =
-            (RleDecoder::new(self.width), BitReader::new(self.bytes.clone()));
-        if self.in_runs {
-            runs.set_data(self.bytes.clone())?;
-        }
-        let (mut buffer, mut zeros) = ([0_i16; 1024], 0);
-        for start in (0..self.count).step_by(buffer.len()) {
-            let levels = &mut buffer[..1024.min(self.count - start)];
-            let read = match self.in_runs {
-                true => runs.get_batch(levels)?,
-                false => packed.get_batch(levels, self.width.into()),
-            };
-            if read < levels.len() {
-                return Err(invalid("a page has too few levels"));
-            }
-            zeros += levels.iter().filter(|level| **level == 0).count();
-        }
-        Ok(zeros)
+        let definition = levels(column.max_def_level(), definition.0, definition.1)?;
+        Ok(Self { repetition, definition, values: rest })
     }
 }

@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::chunk::{ChunkBytes, WINDOWS, fetch};
 use super::footer::{Footer, TAIL_BYTES, chunk_range};
 use super::object::Object;
-use super::{Input, ScanOptions};
+use super::{Input, ScanOptions, Sieve};
 use crate::Error;
 
 const FILES_AHEAD: usize = 4;
@@ -36,8 +36,6 @@ pub(super) struct OpenFile {
     pub footer: Footer,
     /// For each of the scan's columns, the Parquet columns under it.
     pub leaves: Vec<Range<usize>>,
-    /// The same for the block column.
-    pub block_leaves: Range<usize>,
     blocks: BlockRange,
     first_row: u64,
     tail: Bytes,
@@ -49,10 +47,9 @@ pub(super) struct Selected {
     /// The position of its first row.
     pub first_row: u64,
     pub rows: Span,
-    /// Some of its rows may be outside the blocks to keep.
-    pub filter: bool,
-    /// The leaves of the scan's columns that the file has, and then those of the block column if
-    /// only the filter needs it.
+    /// What a row must pass.
+    pub sieves: Vec<Sieve>,
+    /// The leaves of each sieve's column, and then those of the scan's columns that the file has.
     pub columns: Vec<Range<usize>>,
     /// Where each of those leaves lies in the file.
     chunks: Vec<Range<u64>>,
@@ -141,9 +138,7 @@ impl Planner {
             }
             let leaves = options.schema.fields().iter().map(|field| footer.leaves(field.name()));
             let leaves = leaves.collect();
-            let block_leaves =
-                options.keep.as_ref().map_or(0..0, |keep| footer.leaves(&keep.column));
-            Ok(OpenFile { object, footer, leaves, block_leaves, blocks, first_row, tail })
+            Ok(OpenFile { object, footer, leaves, blocks, first_row, tail })
         }));
         async move { task.await.map_err(|error| Error::store(key, error))? }
     }
@@ -157,25 +152,30 @@ impl Planner {
             if rows.is_empty() || self.options.prune.as_ref().is_some_and(|prune| prune(group)) {
                 continue;
             }
-            let mut filter = false;
+            let leaves = |sieve: &Sieve| file.footer.leaves(&sieve.column);
+            let mut sieves = self.options.sieves.clone();
             if let Some(keep) = &self.options.keep {
                 let blocks = file.footer.group_bounds(index, &keep.column).unwrap_or(file.blocks);
                 if !keep.blocks.overlaps(blocks) {
                     continue;
                 }
-                filter = blocks.start < keep.blocks.start || keep.blocks.end < blocks.end;
-                if filter && file.block_leaves.len() != 1 {
-                    let reason = format!("it has no block column `{}`", keep.column);
-                    return Err(Error::corrupt(&file.object.key, reason));
+                if blocks.start < keep.blocks.start || keep.blocks.end < blocks.end {
+                    if file.footer.leaves(&keep.column).len() != 1 {
+                        let reason = format!("it has no block column `{}`", keep.column);
+                        return Err(Error::corrupt(&file.object.key, reason));
+                    }
+                    sieves.push(keep.sieve());
                 }
             }
-            let extra =
-                (filter && !file.leaves.contains(&file.block_leaves)).then_some(&file.block_leaves);
-            let columns = file.leaves.iter().chain(extra).filter(|leaves| !leaves.is_empty());
-            let columns: Vec<_> = columns.cloned().collect();
+            // A column that the file lacks is null, which passes no sieve.
+            if sieves.iter().any(|sieve| leaves(sieve).is_empty()) {
+                continue;
+            }
+            let present = file.leaves.iter().filter(|leaves| !leaves.is_empty()).cloned();
+            let columns: Vec<_> = sieves.iter().map(leaves).chain(present).collect();
             let leaves = columns.iter().cloned().flatten();
             let chunks = leaves.map(|leaf| chunk_range(group.column(leaf))).collect();
-            selected.push(Selected { index, first_row, rows, filter, columns, chunks });
+            selected.push(Selected { index, first_row, rows, sieves, columns, chunks });
         }
         Ok(selected)
     }

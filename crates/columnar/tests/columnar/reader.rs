@@ -1,16 +1,21 @@
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrow::array::*;
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, concat_batches, filter_record_batch};
 use arrow::datatypes::{DataType, Int64Type, Schema, UInt32Type};
+use arrow::util::display::ArrayFormatter;
 use futures::FutureExt;
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterVersion};
-use rebundle_columnar::{Footer, Input, Keep, Scan, ScanOptions, conform, scan_schema, unify};
+use rebundle_columnar::{
+    Footer, Input, Keep, Scan, ScanOptions, Sieve, conform, scan_schema, unify,
+};
 use rebundle_model::schema::Columns;
 use rebundle_model::{BlockRange, Span};
 use tokio::time::Instant;
@@ -61,6 +66,17 @@ pub fn stock_read(file: bytes::Bytes) -> RecordBatch {
         .unwrap()
 }
 
+/// Passes about one value in `one_in`, of any type, and no null.
+fn lot(values: &ArrayRef, one_in: u64) -> BooleanBuffer {
+    let (shown, nulls) =
+        (ArrayFormatter::try_new(values, &Default::default()).unwrap(), values.logical_nulls());
+    let draw =
+        |row| BuildHasherDefault::<DefaultHasher>::new().hash_one(shown.value(row).to_string());
+    BooleanBuffer::collect_bool(values.len(), |row| {
+        nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) && draw(row) % one_in == 0
+    })
+}
+
 #[tokio::test]
 async fn scans_equal_the_stock_reader() {
     for seed in 0..400 {
@@ -87,7 +103,14 @@ async fn scans_equal_the_stock_reader() {
             let start = random.up_to(all.num_rows()) * random.up_to(1);
             let rows = (all.num_rows() - start).min(random.up_to(8000));
             let blocks = random.pick(&[None, Some(BlockRange { start: 1000, end: 2000 })]);
+            let (sieved, one_in) =
+                (random.up_to(all.num_columns() - 1), random.pick(&[2, 20, 900]));
+            let sieve =
+                Sieve::new(schema.fields()[sieved].clone(), move |values| Ok(lot(&values, one_in)));
+            let sieves = Vec::from_iter(random.pick(&[None, Some(sieve)]));
+            let is_sieved = !sieves.is_empty();
             let options = ScanOptions {
+                sieves,
                 keep: blocks.map(|blocks| Keep { column: "block".into(), blocks }),
                 span: Some(Span { start: start as u64, end: (start + rows) as u64 }),
                 memory: random.pick(&[1000, 100_000, 64 << 20]),
@@ -98,6 +121,9 @@ async fn scans_equal_the_stock_reader() {
             let block = cast(&expected["block"], &DataType::Int64).unwrap();
             let kept = |block| blocks.is_none() || (1000..2000).contains(&block);
             let kept = BooleanArray::from_unary(block.as_primitive::<Int64Type>(), kept);
+            let drawn = lot(expected.column(sieved), one_in);
+            let kept = if is_sieved { kept.values() & &drawn } else { kept.values().clone() };
+            let kept = BooleanArray::new(kept, None);
             let expected =
                 filter_record_batch(&expected.project(&projection).unwrap(), &kept).unwrap();
             assert!(read_all(inputs.clone(), options).await.unwrap() == expected, "{types:?}");
@@ -142,6 +168,54 @@ async fn positions_count_rows_that_were_filtered_out_or_never_read() {
         seen.push((next.batch.num_rows(), next.position));
     }
     assert_eq!(seen, [(50, 200), (100, 400), (20, 500), (0, 1000)]);
+}
+
+#[tokio::test]
+async fn a_sieved_batch_can_be_cut_at_any_position() {
+    let (input, mut options) = import_hashes(&Arc::default(), 100_000, 70_000).await;
+    let sieve = Sieve::new(options.schema.fields()[1].clone(), |hashes| Ok(lot(&hashes, 7)));
+    (options.sieves, options.batch_rows) = (vec![sieve], 1000);
+    let (mut scan, mut rows) = (Scan::start(vec![input], options), Vec::new());
+    while let Some(next) = scan.next().await.unwrap() {
+        let positions = next.batch["block"].as_primitive::<UInt32Type>().values();
+        for (row, position) in positions.iter().map(|position| u64::from(*position)).enumerate() {
+            assert_eq!([position, position + 1].map(|at| next.rows_before(at)), [row, row + 1]);
+            assert_eq!(next.position_after(row), position);
+        }
+        assert_eq!(next.position_after(positions.len()), next.position);
+        rows.extend_from_slice(positions);
+    }
+    let all = cast(&hashes(100_000)["hash"], &DataType::BinaryView).unwrap();
+    assert!(rows.into_iter().eq(lot(&all, 7).set_indices_u32()));
+}
+
+#[tokio::test]
+async fn large_dictionaries_of_any_width_give_the_rows_that_pass() {
+    let mut random = Random::new(5);
+    for widths in [&[20][..], &[32], &[50], &[0, 5, 32, 160]] {
+        let entry = |_| {
+            let width = random.pick(widths);
+            random.bytes(width)
+        };
+        let entries: Vec<_> = (0..30_000).map(entry).collect();
+        let value = |_| entries.get(random.up_to(31_000));
+        let values: ArrayRef = Arc::new((0..150_000).map(value).collect::<BinaryViewArray>());
+        let blocks: ArrayRef = Arc::new(UInt32Array::from_iter_values(0..150_000));
+        let all = RecordBatch::try_from_iter([("block", blocks), ("value", values)]).unwrap();
+        let file = stock_file(&all, Default::default());
+        let (input, options) = import(Arc::new(Watched::default()), "file", file).await;
+        for (sieved, one_in, memory) in
+            [(0, 1, 64 << 20), (0, 3, 1 << 20), (1, 2, 64 << 20), (1, 50, 8 << 20)]
+        {
+            let field = options.schema.fields()[sieved].clone();
+            let sieves = vec![Sieve::new(field, move |values| Ok(lot(&values, one_in)))];
+            let read =
+                read_all(vec![input.clone()], ScanOptions { sieves, memory, ..options.clone() });
+            let passing = BooleanArray::new(lot(all.column(sieved), one_in), None);
+            let expected = filter_record_batch(&all, &passing).unwrap();
+            assert!(read.await.unwrap().columns() == expected.columns(), "{widths:?}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -18,6 +18,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use futures::{StreamExt, TryStreamExt, future};
 use itertools::Itertools;
+use rebundle_columnar::is_true;
 
 use super::class::any_node;
 use super::table::SourceTable;
@@ -207,14 +208,10 @@ impl Evaluator {
     fn test(&self, batch: &RecordBatch, rows: &Rows) -> Result<BooleanBuffer> {
         let input = self.gather(batch, rows)?;
         let answers = self.exprs[0].evaluate(&input)?.into_array(input.num_rows())?;
-        let Some(answers) = answers.as_boolean_opt() else {
-            // An untyped NULL.
-            return Ok(BooleanBuffer::new_unset(input.num_rows()));
-        };
-        Ok(match answers.nulls() {
-            Some(valid) => answers.values() & valid.inner(),
-            None => answers.values().clone(),
-        })
+        // An untyped NULL is no array of booleans.
+        Ok(answers
+            .as_boolean_opt()
+            .map_or_else(|| BooleanBuffer::new_unset(answers.len()), is_true))
     }
 }
 

@@ -10,7 +10,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rebundle_columnar::Prune;
+use rebundle_columnar::{Prune, Sieve};
 use rebundle_model::plan::{self, Splitting};
 use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, UnixMillis};
@@ -19,9 +19,9 @@ use super::class::{any_node, classify};
 use super::direct::Direct;
 use super::errors::{duplicate, problem};
 use super::operators::Operators;
-use super::prune;
 use super::select::{Select, session};
 use super::table::SourceTable;
+use super::{prune, sieve};
 use crate::{Batches, Call, Function};
 
 const MAX_EXPLAIN_LINE_CHARS: usize = 2000;
@@ -32,6 +32,7 @@ pub struct SqlFunction {
     plan: LogicalPlan,
     reads: Vec<SchemaRef>,
     skip: Option<Prune>,
+    sieves: Vec<Sieve>,
     executor: Executor,
 }
 
@@ -63,7 +64,9 @@ impl SqlFunction {
         let output = Arc::clone(plan.schema().inner());
         check_names(&output, &function.text, &schemas)?;
 
-        let skip = prune::row_groups(&plan, &session).filter(|_| sources.len() == 1);
+        let filter = prune::first_filter(&plan).filter(|_| sources.len() == 1);
+        let skip = filter.as_ref().and_then(|filter| prune::row_groups(filter, &session));
+        let sieves = filter.map_or(Vec::new(), |filter| sieve::sieves(&filter, &session));
         let executor = match Direct::compile(&plan, &session).map_err(problem)? {
             Some(direct) if sources.len() == 1 => Executor::Direct(Arc::new(direct)),
             _ => {
@@ -77,6 +80,7 @@ impl SqlFunction {
             reads: columns_read(&plan, &schemas),
             plan,
             skip,
+            sieves,
             executor,
         })
     }
@@ -95,6 +99,10 @@ impl Function for SqlFunction {
 
     fn skip(&self) -> Option<Prune> {
         self.skip.clone()
+    }
+
+    fn sieves(&self) -> &[Sieve] {
+        &self.sieves
     }
 
     fn call(self: Arc<Self>, call: Call) -> Batches {

@@ -12,6 +12,7 @@ mod overflow;
 mod pool;
 mod prune;
 mod select;
+mod sieve;
 mod sort;
 mod survey;
 mod table;

@@ -11,7 +11,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, ScalarValue};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Filter, LogicalPlan};
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use parquet::basic::{ConvertedType, SortOrder};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
@@ -21,8 +21,8 @@ use rebundle_columnar::Prune;
 use super::class::any_node;
 use super::table::SourceTable;
 
-/// `None` unless the plan has one scan, under a filter that statistics can say something about.
-pub fn row_groups(plan: &LogicalPlan, session: &SessionState) -> Option<Prune> {
+/// The filter that every row of input meets first. `None` unless the plan has just one scan.
+pub fn first_filter(plan: &LogicalPlan) -> Option<Filter> {
     let is_source = |node: &LogicalPlan| match node {
         LogicalPlan::TableScan(scan) => SourceTable::of(scan).is_some(),
         _ => false,
@@ -38,7 +38,11 @@ pub fn row_groups(plan: &LogicalPlan, session: &SessionState) -> Option<Prune> {
         }
         false
     });
-    let filter = found.filter(|_| scans == 1)?;
+    found.filter(|_| scans == 1)
+}
+
+/// `None` unless statistics can say something about the [`first_filter`].
+pub fn row_groups(filter: &Filter, session: &SessionState) -> Option<Prune> {
     let schema = filter.input.schema();
     let predicate = session.create_physical_expr(filter.predicate.clone(), schema).ok()?;
     let predicate = PruningPredicateBuilder::new()

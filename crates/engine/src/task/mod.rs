@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use arrow::datatypes::{FieldRef, Fields, Schema};
 use futures::FutureExt;
-use rebundle_columnar::{Prune, Scan, ScanOptions};
+use rebundle_columnar::{Prune, Scan, ScanOptions, Sieve};
 use rebundle_model::Problem;
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::SlotSetup;
@@ -146,6 +146,7 @@ impl Runner {
         let functions = || runs.iter().map(|(_, run)| &run.function);
         let skips: Option<Vec<Prune>> = functions().map(|function| function.skip()).collect();
         let prune = skips.map(|all| -> Prune { Arc::new(move |g| all.iter().all(|skip| skip(g))) });
+        let sieves = functions().map(|function| function.sieves().to_vec()).reduce(Sieve::either);
         let source = |index: usize| {
             let (all, block_column) =
                 (&runs[0].1.schemas[index], &plan.sources[index].block_column);
@@ -158,6 +159,7 @@ impl Runner {
             options.memory = self.budget.scan() / plan.sources.len();
             options.batch_rows = functions().map(|f| f.batch_rows()).min().unwrap_or(1);
             options.prune = prune.clone();
+            options.sieves = sieves.clone().unwrap_or_default();
             Source::new(&self.stores, &lease.task.inputs[index], block_column, options)
         };
         (0..plan.sources.len()).map(source).collect()
@@ -172,7 +174,7 @@ impl Runner {
         let fault = loop {
             let feed = async {
                 match scans {
-                    FirstScans::Rows(scan) => rows::feed(&mut crew, &sources[0], scan).await,
+                    FirstScans::Rows(scan) => rows::feed(&mut crew, scan).await,
                     FirstScans::Blocks(scans) => blocks::feed(&mut crew, &sources, scans).await,
                     FirstScans::Whole(scans) => whole::feed(&mut crew, &sources, scans).await,
                 }

@@ -38,6 +38,47 @@ fn members_get_what_they_would_alone_from_one_read_and_fail_alone() {
 }
 
 #[test]
+fn filters_that_the_scan_applies_lose_no_row_alone_or_shared() {
+    let world = World::new();
+    let shape = Shape { rows: 20_000, blocks: 900..2100, width: 1, ..Shape::default() };
+    let logs = world.table("logs", &[logs(&shape)], 9000);
+    let mut slot = world.slot();
+    let filters = [
+        "KIND = 'swap'",
+        "KIND = 'mint' AND DATA IN (x'01', x'02', x'03', x'04', NULL)",
+        "KIND = 'swap' OR DATA = x'07'",
+        "(KIND = 'mint' AND n = 1) OR (n = 2 AND 'swap' = KIND)",
+        "KIND NOT IN ('swap', 'a', 'b', 'c') AND DATA = x'09'",
+    ];
+    for shape in [
+        "SELECT block_number, id FROM logs WHERE _",
+        "SELECT block_number, count(*) AS c FROM logs WHERE _ GROUP BY 1",
+    ] {
+        let mut submit = |filter: &str, kind, data| {
+            let filter = filter.replace("KIND", kind).replace("DATA", data);
+            slot.submit(&shape.replace("WHERE _", &format!("WHERE {filter}")), &[&logs])
+        };
+        let runs = filters.map(|filter| submit(filter, "kind", "data"));
+        // No scan can apply these.
+        let hidden =
+            filters.map(|filter| submit(filter, "lower(kind)", "CASE WHEN id >= 0 THEN data END"));
+        let expected = hidden.map(|run| world.rows(&slot.complete(&run, run.all()).results));
+        assert!(expected.iter().all(|rows| !rows.is_empty()));
+        for members in [&[0][..], &[1], &[2], &[3], &[4], &[0, 1], &[1, 3], &[1, 4], &[0, 2, 4]] {
+            let crew: Vec<_> = members.iter().map(|at| &runs[*at]).collect();
+            let task = slot.start(&crew, runs[0].all());
+            for (at, attempt) in members.iter().zip(slot.follow(&task, |_, _| {})) {
+                assert!(
+                    world.rows(&attempt.results) == expected[*at],
+                    "{} in {members:?}",
+                    filters[*at]
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn a_far_slower_member_is_unshared_and_the_rest_finish() {
     let world = World::new();
     let logs = world.table("logs", &[logs(&Shape { rows: 200_000, ..Shape::default() })], 50_000);

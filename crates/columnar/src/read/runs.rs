@@ -1,0 +1,128 @@
+//! Parquet's runs of repeated and bit-packed numbers, which hold levels and dictionary codes.
+//!
+//! The `parquet` crate's decoder unpacks every number. This one reads only those asked for, and
+//! copies levels of one bit as they are.
+
+use arrow::array::BooleanBufferBuilder;
+use arrow::buffer::BooleanBuffer;
+use bytes::Bytes;
+use parquet::errors::Result;
+
+use super::page::invalid;
+
+pub(super) struct Runs {
+    bytes: Bytes,
+    width: usize,
+    /// Where the next run's header is.
+    next: usize,
+    run: Run,
+    /// The ordinals of the current run's numbers.
+    start: usize,
+    end: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Run {
+    Repeated(u32),
+    Packed { first_bit: usize },
+}
+
+impl Runs {
+    pub fn new(bytes: Bytes, width: u8) -> Result<Self> {
+        if width > 32 {
+            return Err(invalid("a page's codes are too wide"));
+        }
+        Ok(Self { bytes, width: width.into(), next: 0, run: Run::Repeated(0), start: 0, end: 0 })
+    }
+
+    /// Numbers that are bit-packed throughout, as the oldest files' levels are.
+    pub fn packed(bytes: Bytes, width: u8) -> Result<Self> {
+        let mut runs = Self::new(bytes, width)?;
+        runs.start_packed(u32::MAX as usize);
+        Ok(runs)
+    }
+
+    /// Replaces each ordinal with its number. Ordinals must rise, from one call to the next too.
+    pub fn look_up(&mut self, mut ordinals: &mut [u32]) -> Result<()> {
+        while let Some(first) = ordinals.first() {
+            while *first as usize >= self.end {
+                self.advance()?;
+            }
+            let (bytes, start, end, width) = (&self.bytes[..], self.start, self.end, self.width);
+            let inside = ordinals.iter_mut().take_while(|ordinal| (**ordinal as usize) < end);
+            let count = match self.run {
+                Run::Repeated(number) => inside.map(|ordinal| *ordinal = number).count(),
+                Run::Packed { first_bit } => {
+                    let bit = |ordinal: u32| first_bit + (ordinal as usize - start) * width;
+                    inside.map(|ordinal| *ordinal = unpack(bytes, bit(*ordinal), width)).count()
+                }
+            };
+            ordinals = &mut ordinals[count..];
+        }
+        Ok(())
+    }
+
+    /// The first `count` numbers, which must be one bit wide.
+    pub fn into_bits(mut self, count: usize) -> Result<BooleanBuffer> {
+        assert_eq!(self.width, 1);
+        let mut bits = BooleanBufferBuilder::new(count);
+        loop {
+            let length = self.end.min(count) - self.start;
+            match self.run {
+                Run::Repeated(bit) => bits.append_n(length, bit != 0),
+                Run::Packed { first_bit } => {
+                    bits.append_packed_range(first_bit..first_bit + length, &self.bytes);
+                }
+            }
+            if self.end >= count {
+                return Ok(bits.finish());
+            }
+            self.advance()?;
+        }
+    }
+
+    /// How many of the first `count` numbers are zero.
+    pub fn count_zeros(mut self, count: u32) -> Result<usize> {
+        let zeros = |start: u32| {
+            let mut numbers: Vec<_> = (start..count).take(1024).collect();
+            self.look_up(&mut numbers).map(|()| numbers.iter().filter(|n| **n == 0).count())
+        };
+        (0..count).step_by(1024).map(zeros).sum()
+    }
+
+    fn advance(&mut self) -> Result<()> {
+        let too_few = || invalid("a page has too few levels or codes");
+        let header = &self.bytes[self.next..];
+        let last = header.iter().take(5).position(|byte| *byte < 0x80).ok_or_else(too_few)?;
+        let add = |header, byte: &u8| header << 7 | usize::from(byte & 0x7f);
+        let header = header[..=last].iter().rfold(0, add);
+        (self.next, self.start) = (self.next + last + 1, self.end);
+        if header & 1 == 1 {
+            self.start_packed((header >> 1) * 8);
+            return Ok(());
+        }
+        let number = self.bytes.get(self.next..self.next + self.width.div_ceil(8));
+        let number = number.ok_or_else(too_few)?;
+        self.run = Run::Repeated(number.iter().rfold(0, |all, byte| all << 8 | u32::from(*byte)));
+        (self.next, self.end) = (self.next + number.len(), self.end + (header >> 1));
+        Ok(())
+    }
+
+    /// Some writers leave out the padding of a page's last run.
+    fn start_packed(&mut self, count: usize) {
+        let bytes = (count * self.width).div_ceil(8).min(self.bytes.len() - self.next);
+        self.run = Run::Packed { first_bit: self.next * 8 };
+        self.end += (bytes * 8).checked_div(self.width).unwrap_or(count);
+        self.next += bytes;
+    }
+}
+
+#[inline]
+fn unpack(bytes: &[u8], bit: usize, width: usize) -> u32 {
+    let rest = &bytes[bit / 8..];
+    let word = match rest.first_chunk() {
+        Some(word) => u64::from_le_bytes(*word),
+        None => rest.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte)),
+    };
+    (word >> (bit % 8) & ((1 << width) - 1)) as u32
+}

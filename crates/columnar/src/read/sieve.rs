@@ -1,0 +1,80 @@
+//! Tests of one column that rule rows out before their other columns are decoded.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, FieldRef, UInt64Type};
+use rebundle_model::BlockRange;
+
+use super::page::invalid;
+use crate::types::cast_exact;
+
+type Test = dyn Fn(&ArrayRef) -> Result<BooleanBuffer, String> + Send + Sync;
+
+/// A test that depends on nothing but one value, so a dictionary's entries can stand for the rows.
+/// Null never passes.
+#[derive(Clone)]
+pub struct Sieve {
+    pub column: String,
+    /// Takes values in a file's own type.
+    test: Arc<Test>,
+}
+
+impl Sieve {
+    /// `test` gets values as a scan delivers `field`.
+    pub fn new(
+        field: FieldRef,
+        test: impl Fn(ArrayRef) -> Result<BooleanBuffer, String> + Send + Sync + 'static,
+    ) -> Self {
+        let column = field.name().clone();
+        let test = move |values: &ArrayRef| {
+            test(cast_exact(values, field.data_type()).map_err(|loss| loss.to_string())?)
+        };
+        Self { column, test: Arc::new(test) }
+    }
+
+    /// Sieves that pass every row that passes all of `one`, or all of `other`.
+    pub fn either(one: Vec<Self>, other: Vec<Self>) -> Vec<Self> {
+        let widen = |Self { column, test }| {
+            let also = other.iter().find(|other| other.column == column)?.test.clone();
+            let test = move |values: &ArrayRef| Ok(&test(values)? | &also(values)?);
+            Some(Self { column, test: Arc::new(test) })
+        };
+        one.into_iter().filter_map(widen).collect()
+    }
+
+    pub(super) fn passing(&self, values: &ArrayRef) -> parquet::errors::Result<BooleanBuffer> {
+        let failed = |why| invalid(&format!("column `{}` {why}", self.column));
+        let passing = (self.test)(values).map_err(failed)?;
+        Ok(values.logical_nulls().map_or(passing.clone(), |valid| valid.inner() & &passing))
+    }
+}
+
+/// Keeps only the rows whose `column` is in `blocks`.
+#[derive(Clone, Debug)]
+pub struct Keep {
+    pub column: String,
+    pub blocks: BlockRange,
+}
+
+impl Keep {
+    pub(super) fn sieve(&self) -> Sieve {
+        let blocks = self.blocks.start..self.blocks.end;
+        let test = move |column: &ArrayRef| {
+            // A negative block casts to null, and so is in no range.
+            let column = cast(column, &DataType::UInt64).map_err(|error| error.to_string())?;
+            let inside = |block| blocks.contains(&block);
+            let inside = BooleanArray::from_unary(column.as_primitive::<UInt64Type>(), inside);
+            Ok(is_true(&inside))
+        };
+        Sieve { column: self.column.clone(), test: Arc::new(test) }
+    }
+}
+
+/// Null is not true.
+pub fn is_true(answers: &BooleanArray) -> BooleanBuffer {
+    let values = answers.values();
+    answers.nulls().map_or(values.clone(), |valid| valid.inner() & values)
+}

@@ -1,0 +1,148 @@
+//! Decodes a column of any type with the `parquet` crate's reader, which takes steps of one size.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef};
+use arrow::datatypes::{DataType, Fields};
+use parquet::arrow::array_reader::RowGroups;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::column::page::PageIterator;
+use parquet::errors::Result as ParquetResult;
+use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+
+use super::column::Limits;
+use super::footer::guarded;
+use super::leaf::Leaf;
+use super::page::invalid;
+use super::plan::OpenFile;
+use crate::Error;
+
+pub(super) struct Steps {
+    file: Arc<OpenFile>,
+    group: usize,
+    leaf_range: Range<usize>,
+    leaves: Vec<Leaf>,
+    limits: Limits,
+    /// Made once whole pages have been skipped.
+    reader: Option<ParquetRecordBatchReader>,
+    /// What is left of the last step.
+    decoded: Option<ArrayRef>,
+    /// Rows of the row group after that.
+    rows_left: usize,
+}
+
+impl Steps {
+    pub fn new(
+        file: &Arc<OpenFile>,
+        group: usize,
+        leaf_range: Range<usize>,
+        leaves: Vec<Leaf>,
+        limits: Limits,
+    ) -> Self {
+        let rows_left = file.footer.metadata().row_group(group).num_rows() as usize;
+        let file = file.clone();
+        Self { file, group, leaf_range, leaves, limits, reader: None, decoded: None, rows_left }
+    }
+
+    /// Counts `skip` down to nothing, and says how many of the rows after those can be taken.
+    pub async fn ready(&mut self, skip: &mut usize) -> Result<usize, Error> {
+        if let (None, [leaf]) = (&self.reader, &mut self.leaves[..])
+            && !leaf.is_repeated()
+        {
+            leaf.skip_pages(skip).await?;
+            self.rows_left = leaf.rows_left();
+        }
+        loop {
+            match self.decoded.as_ref().map_or(0, |decoded| decoded.len()) {
+                0 => self.decoded = Some(self.decode_step().await?),
+                rows if *skip == 0 => return Ok(rows),
+                rows => *skip -= self.take(rows.min(*skip)).len(),
+            }
+        }
+    }
+
+    pub fn take(&mut self, rows: usize) -> ArrayRef {
+        let array = self.decoded.take().expect("rows are taken only when ready");
+        self.decoded = (rows < array.len()).then(|| array.slice(rows, array.len() - rows));
+        array.slice(0, rows)
+    }
+
+    async fn decode_step(&mut self) -> Result<ArrayRef, Error> {
+        let key = &self.file.object.key;
+        let rows = self.rows_left.min(self.step());
+        let reader = match &mut self.reader {
+            Some(reader) => reader,
+            None => self.reader.insert(guarded(key, || self.new_reader())?),
+        };
+        for leaf in &mut self.leaves {
+            leaf.fill(rows).await?;
+        }
+        let array = guarded(key, || match reader.next().transpose()? {
+            Some(batch) if batch.num_rows() == rows => Ok(batch.column(0).clone()),
+            _ => Err(invalid("a column has too few rows")),
+        })?;
+        self.leaves.iter_mut().for_each(|leaf| leaf.consumed(rows));
+        self.rows_left -= rows;
+        match self.leaves.iter().find(|leaf| self.rows_left == 0 && leaf.rows_left() > 0) {
+            Some(leaf) => Err(leaf.pages.corrupt("has more rows than its row group")),
+            None => Ok(array),
+        }
+    }
+
+    fn new_reader(&self) -> ParquetResult<ParquetRecordBatchReader> {
+        let footer = &self.file.footer;
+        let layout = footer.metadata().file_metadata().schema_descr();
+        let hints: Fields = footer
+            .schema()
+            .fields()
+            .iter()
+            .map(|field| match field.data_type() {
+                DataType::Dictionary(_, values) => {
+                    Arc::new(field.as_ref().clone().with_data_type(*values.clone()))
+                }
+                _ => field.clone(),
+            })
+            .collect();
+        let mask = ProjectionMask::leaves(layout, self.leaf_range.clone());
+        let levels = parquet_to_arrow_field_levels(layout, mask, Some(&hints))?;
+        ParquetRecordBatchReader::try_new_with_row_groups(&levels, self, self.step(), None)
+    }
+
+    /// The rows of average size that fit the budget. Halving keeps columns' steps in line.
+    fn step(&self) -> usize {
+        let group = self.file.footer.metadata().row_group(self.group);
+        let chunks = group.columns()[self.leaf_range.clone()].iter();
+        let row_bytes = chunks.map(|chunk| {
+            let width = chunk.column_descr().type_length().max(8) as f64;
+            let plain =
+                chunk.unencoded_byte_array_data_bytes().unwrap_or(0).max(chunk.uncompressed_size());
+            (plain as f64).max(width * chunk.num_values() as f64) / group.num_rows() as f64
+        });
+        let fitting = (self.limits.leaf_bytes * self.leaves.len()) as f64 / row_bytes.sum::<f64>();
+        let mut step = self.limits.batch_rows;
+        while step > 1 && step as f64 > fitting {
+            step /= 2;
+        }
+        step
+    }
+}
+
+impl RowGroups for Steps {
+    fn num_rows(&self) -> usize {
+        self.rows_left
+    }
+
+    fn column_chunks(&self, leaf: usize) -> ParquetResult<Box<dyn PageIterator>> {
+        Ok(self.leaves[leaf - self.leaf_range.start].queue.as_chunks())
+    }
+
+    fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {
+        Box::new(std::iter::once(self.metadata().row_group(self.group)))
+    }
+
+    fn metadata(&self) -> &ParquetMetaData {
+        self.file.footer.metadata()
+    }
+}
