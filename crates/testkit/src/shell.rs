@@ -13,6 +13,9 @@ use tempfile::{NamedTempFile, TempDir};
 
 use crate::{eventually, processes};
 
+const FOLDER_PREFIX: &str = "rebundle-test-";
+const RAM_DISK: &str = "/dev/shm";
+
 /// A working folder and an environment. Command lines are split as a shell would split them.
 pub struct Shell {
     pub(crate) folder: TempDir,
@@ -29,8 +32,19 @@ impl Default for Shell {
 
 impl Shell {
     pub fn with_binary(binary: impl Into<PathBuf>) -> Self {
-        let folder = TempDir::with_prefix("rebundle-test-").expect("a scratch folder");
+        let folder = TempDir::with_prefix(FOLDER_PREFIX).expect("a scratch folder");
         Self { folder, binary: binary.into(), env: Vec::new() }
+    }
+
+    /// Moves to a new folder on the RAM disk, if that has `bytes` free. For a test of so many small
+    /// files that it would spend its time waiting for a shared disk to sync and delete them.
+    #[must_use]
+    pub fn in_memory(self, bytes: u64) -> Self {
+        let room = rustix::fs::statvfs(RAM_DISK).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
+        match TempDir::with_prefix_in(FOLDER_PREFIX, RAM_DISK) {
+            Ok(folder) if room >= bytes => Self { folder, ..self },
+            _ => self,
+        }
     }
 
     /// Sets a variable for every later command, and for the nodes of a later `up`.

@@ -6,9 +6,9 @@ use rebundle_model::BundleId;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{BundleState, RunState, RunStatus};
 use rebundle_model::api::tables::{JobState, JobStatus};
-use rebundle_testkit::{Cluster, ROWS_PER_BUNDLE, STANDARD_FAULTS, eventually, numbers};
+use rebundle_testkit::{Cluster, ROWS_PER_BUNDLE, STANDARD_FAULTS, Shell, eventually, numbers};
 
-use crate::{swaps, with_numbers};
+use crate::{add_numbers, swaps, with_numbers};
 
 fn job(cluster: &Cluster, id: &str) -> JobStatus {
     cluster.json(&format!("job {id}"))
@@ -216,7 +216,9 @@ fn after_kill_9_of_the_whole_cluster_a_run_goes_on_and_redoes_no_committed_bundl
 #[test]
 fn a_run_of_42000_bundles_is_exact_under_the_standard_faults() {
     const BUNDLES: u64 = 42_000;
-    let cluster = with_numbers("--workers 2 --slots 4 --lease 10s", BUNDLES);
+    let shell = Shell::default().in_memory(2 << 30);
+    let cluster = Cluster::start_in(shell, "--workers 2 --slots 4 --lease 10s");
+    let cluster = add_numbers(cluster, BUNDLES);
     cluster.ok(STANDARD_FAULTS);
     let status: RunStatus = cluster.json("run double.sql --into t");
     assert_eq!((status.counts.total, status.counts.committed), (BUNDLES, BUNDLES));
