@@ -95,6 +95,8 @@ pub struct Ledger {
     held: BTreeMap<TaskId, Held>,
     queue: VecDeque<TaskId>,
     slots: Vec<SlotState>,
+    /// How often a task has been handed to a slot.
+    handed: u64,
     unacknowledged: Vec<SpanResult>,
     last_tick: Option<Tick>,
     /// A busy worker's heartbeats also carry the progress that the scheduler splits by.
@@ -115,6 +117,7 @@ impl Ledger {
             forgotten: BTreeSet::new(),
             held: BTreeMap::new(),
             queue: VecDeque::new(),
+            handed: 0,
             unacknowledged: Vec::new(),
             last_tick: None,
             busy_heartbeat: BUSY_HEARTBEAT,

@@ -1,7 +1,8 @@
 //! Which slot gets which task.
 //!
 //! A busy slot is handed one more task early, so that it can fetch that task's first bytes. Nobody
-//! knows how long the running one will take, so the early one is taken back when a slot falls idle.
+//! knows how long the running one will take, so the early one is taken back when a slot falls idle,
+//! or when many later tasks have passed it. The costliest come first, and must not end up last.
 
 use rebundle_model::TaskId;
 use rebundle_model::slot_link::ToSlot;
@@ -9,6 +10,9 @@ use rebundle_model::worker_link::Ending;
 
 use super::slots::{Handed, Stage};
 use super::{Action, Ledger};
+
+/// A waiting task has been passed by many once this many for each slot were handed out after it.
+const PASSED_PER_SLOT: u64 = 3;
 
 impl Ledger {
     pub(super) fn place_tasks(&mut self) {
@@ -19,11 +23,12 @@ impl Ledger {
             return;
         }
         while let Some(&task) = self.queue.front()
-            && let Some(slot) = self.idle_slot_for(task).or_else(|| self.slots_holding(1).next())
+            && let Some(slot) = self.idle_slot_for(task).or_else(|| self.slot_to_wait_in())
         {
             self.queue.pop_front();
             self.hand(slot, task);
         }
+        self.recall_passed();
         let idle = self.slots_holding(0).count();
         let mut awaited = self.slots.iter().filter(|slot| slot.recalled().is_some()).count();
         while awaited < idle && self.recall_oldest() {
@@ -36,6 +41,10 @@ impl Ledger {
             self.slots[slot].is_usable() && self.slots[slot].tasks.len() == tasks
         };
         (0..self.slots.len()).filter(fits)
+    }
+
+    fn slot_to_wait_in(&self) -> Option<usize> {
+        self.slots_holding(1).find(|&slot| !self.slots[slot].tasks[0].is_long)
     }
 
     /// Prefers a slot that last ran the same run, and so may still have its Python process.
@@ -57,8 +66,27 @@ impl Ledger {
         }
         let timeout = jobs.iter().map(|job| self.plans[&job.run].task_timeout).min();
         state.last_run = Some(jobs[0].run.clone());
-        state.tasks.push(Handed::new(task, jobs, timeout.expect("a held task has a job")));
+        self.handed += 1;
+        state.tasks.push(Handed::new(
+            task,
+            self.handed,
+            jobs,
+            timeout.expect("a held task has a job"),
+        ));
         self.actions.push(Action::ToSlot(slot, ToSlot::Run(held.task.clone())));
+    }
+
+    fn recall_passed(&mut self) {
+        let many = PASSED_PER_SLOT * self.slots.len() as u64;
+        for (slot, state) in self.slots.iter_mut().enumerate() {
+            if let [running, waiting] = &mut state.tasks[..]
+                && waiting.stage == Stage::Waiting
+                && self.handed - waiting.turn >= many
+            {
+                (running.is_long, waiting.stage) = (true, Stage::Recalled);
+                self.actions.push(Action::ToSlot(slot, ToSlot::Recall(waiting.task)));
+            }
+        }
     }
 
     /// Asks for the oldest task that waits behind another. False if there is none.

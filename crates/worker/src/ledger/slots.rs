@@ -40,7 +40,11 @@ enum Life {
 #[derive(Debug)]
 pub(super) struct Handed {
     pub task: TaskId,
+    /// Its place among all that were handed to any slot.
+    pub turn: u64,
     pub stage: Stage,
+    /// It has kept another waiting for long, so no more are put behind it.
+    pub is_long: bool,
     /// The attempts that the slot has not ended.
     pub live: BTreeSet<JobId>,
     /// The attempts that the scheduler has revoked.
@@ -61,10 +65,12 @@ pub(super) enum Stage {
 }
 
 impl Handed {
-    pub fn new(task: TaskId, jobs: &[JobId], timeout: Duration) -> Self {
+    pub fn new(task: TaskId, turn: u64, jobs: &[JobId], timeout: Duration) -> Self {
         Self {
             task,
+            turn,
             stage: Stage::Waiting,
+            is_long: false,
             live: jobs.iter().cloned().collect(),
             revoked: BTreeSet::new(),
             timeout,

@@ -333,3 +333,20 @@ fn a_drain_ends_even_if_nobody_answers() {
     rig.step(Event::Drain);
     assert_eq!(rig.wait(DRAIN_ALL), ["kill 0", "stop"]);
 }
+
+#[test]
+fn a_task_behind_a_long_one_is_not_left_for_last() {
+    let mut rig = Rig::new(2);
+    (1..=4).for_each(|serial| _ = rig.lease(serial, &["a"]));
+    let mut pass = |ended, leased| {
+        rig.end(1, attempt(ended, "a"), Ending::Finished);
+        rig.lease(leased, &["a"])
+    };
+    for (ended, leased) in [(2, 5), (4, 6), (5, 7), (6, 8)] {
+        assert_eq!(pass(ended, leased), [format!("slot 1 runs {leased} 0..100")]);
+    }
+    assert_eq!(pass(7, 9), ["slot 1 runs 9 0..100", "slot 0 recalls 3"]);
+    assert!(rig.end(0, attempt(3, "a"), Ending::Released).is_empty(), "it went back behind 1");
+    let lines = rig.end(1, attempt(8, "a"), Ending::Finished);
+    assert_eq!(lines, ["a8 Finished", "slot 1 runs 3 0..100"]);
+}
