@@ -61,7 +61,6 @@ pub struct Scheduler {
     awake: Tick,
     wake: Tick,
     next_sweep: Tick,
-    next_rebalance: Tick,
     out: Outbox,
 
     /// Runs that are opening, queued or running.
@@ -141,7 +140,10 @@ impl Scheduler {
             Then::Refuse(run, problem) => self.refuse(&run, problem),
             Then::Answer(call, run) => self.answer_with_status(call, &run),
             Then::Acknowledge(worker, attempt, start) => self.acknowledge(worker, attempt, start),
-            Then::Commit(job) => self.catalog.jobs.push_sealed(job),
+            Then::Commit(job) => {
+                self.catalog.jobs.recording -= 1;
+                self.catalog.jobs.push_sealed(job);
+            }
             Then::Lease(job) => self.on_generation_recorded(&job),
             Then::ShowVerdict(job) => self.show_verdict(&job),
             Then::ShowEnd(run) => self.show_end(&run),

@@ -31,7 +31,6 @@ impl Scheduler {
             awake: Tick(0),
             wake: now.tick,
             next_sweep: now.tick,
-            next_rebalance: now.tick,
             out: Outbox::default(),
             runs: BTreeMap::new(),
             active: BTreeSet::new(),

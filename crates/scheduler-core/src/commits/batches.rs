@@ -30,6 +30,8 @@ const OWN_BACKLOG: u64 = 8;
 pub(crate) struct Batches {
     /// Sealed jobs with no outcome.
     pub backlog: u64,
+    /// Those of them whose manifests are not durable yet, and which a last request waits for.
+    pub recording: u64,
     pub unresolved: BTreeSet<(Tick, JobId)>,
     pub settling: Meter,
     /// Runs take turns, so that they share a limit on swaps evenly.
@@ -54,6 +56,7 @@ impl Batches {
     pub fn new(now: Tick) -> Self {
         Self {
             backlog: 0,
+            recording: 0,
             unresolved: BTreeSet::new(),
             settling: Meter::new(now),
             unsent: BTreeMap::new(),

@@ -47,9 +47,9 @@ impl Scheduler {
         let hurry = may_hurry && ending.peek().is_some();
         // Hurrying for each of many runs that end together would spend a limited catalog's
         // slack just before the last of them needs it.
-        let at_once = hurry
-            && (ending.any(|run| run.is_small())
-                || self.active.iter().all(|id| self.runs[id].unsealed() == 0));
+        let is_last =
+            || jobs.recording == 0 && self.active.iter().all(|id| self.runs[id].unsealed() == 0);
+        let at_once = hurry && (ending.any(|run| run.is_small()) || is_last());
         self.time_out_batches(hurry);
         self.time_out_control();
         while self.catalog.connected {

@@ -16,7 +16,7 @@ use crate::run::Run;
 
 /// So that a run's first moments on a large cluster keep no other event waiting.
 const MAX_LEASES_PER_STEP: usize = 256;
-/// Nearer the end, a queued task could be what an idle slot needs.
+/// Nearer the end, a queued task could be what another worker's idle slot needs.
 const PLENTY_PER_SLOT: u64 = 2;
 /// Fetching ahead saves a longer task nothing worth tying it to one worker for.
 const LONGEST_PREFETCHED_MS: f64 = 10_000.0;
@@ -95,7 +95,10 @@ impl Scheduler {
     /// shared it anyway.
     fn may_prefetch(&self) -> bool {
         let wanting = self.wanting_runs();
-        let plenty = self.fleet.slots * PLENTY_PER_SLOT;
+        // A lone worker moves tasks between its slots by itself. A small run keeps its few tasks free
+        // for the next run to share.
+        let is_alone = self.fleet.workers.len() == 1 && !wanting.clone().any(Run::is_small);
+        let plenty = if is_alone { 0 } else { self.fleet.slots * PLENTY_PER_SLOT };
         let one_user = wanting.clone().map(|run| &run.header.user).all_equal();
         let one_scan = wanting.clone().map(|run| run.seat.map(|seat| seat.group)).all_equal();
         // A queued task may go to any slot, and so away from its run's interpreter.

@@ -24,6 +24,8 @@ pub(crate) struct Fleet {
     /// Jobs that wait for those that they shared a task with, and until when.
     pub(super) regrouping: VecDeque<(Tick, JobId)>,
     pub(super) no_prefetch_until: Tick,
+    /// When idle slots were last looked after, and how many there were.
+    pub(super) last_round: (Tick, u64),
     /// Workers that can take a task, by their load.
     open: BTreeSet<(u64, WorkerId)>,
     pub slots: u64,

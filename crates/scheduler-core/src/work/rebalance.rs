@@ -7,7 +7,7 @@ use itertools::Itertools;
 use rebundle_model::plan::Splitting;
 use rebundle_model::time::millis;
 use rebundle_model::worker_link::ToWorker;
-use rebundle_model::{RunId, TaskId, WorkerId};
+use rebundle_model::{RunId, TaskId, Tick, WorkerId};
 
 use super::fleet::Task;
 use super::outlook::Outlook;
@@ -19,6 +19,8 @@ const ROUND_MS: u64 = 50;
 const TASKS_PER_EXTRA_MS: u64 = 20;
 /// With less left, the second half would start about when the first would have ended.
 const LEAST_SPLIT_MS: f64 = 300.0;
+/// Where whole bundles take less than that, a task starts sooner too, but never at once.
+const LEAST_QUICK_SPLIT_MS: f64 = 50.0;
 /// A whole bundle that takes less than this many ordinary ones stays one file...
 const ORDINARY_FACTOR: f64 = 3.0;
 /// ...unless it takes this long anyway.
@@ -43,9 +45,8 @@ impl Scheduler {
         if self.fleet.tasks.is_empty() || !self.fleet.expected.is_empty() {
             return;
         }
-        if self.now.tick >= self.next_rebalance {
-            let extra = self.fleet.tasks.len() as u64 / TASKS_PER_EXTRA_MS;
-            self.next_rebalance = self.now.tick + Duration::from_millis(ROUND_MS + extra);
+        if self.now.tick >= self.next_round() {
+            self.fleet.last_round = (self.now.tick, self.fleet.idle_slots);
             if self.fleet.idle_slots == 0 {
                 self.preempt();
             } else if self.wanting_runs().next().is_none() {
@@ -53,7 +54,14 @@ impl Scheduler {
             }
             self.dispatch();
         }
-        self.wake_at(self.next_rebalance);
+        self.wake_at(self.next_round());
+    }
+
+    /// A slot that has fallen idle, or is left over from the last round, does not wait for the next.
+    fn next_round(&self) -> Tick {
+        let ((at, idle_then), idle) = (self.fleet.last_round, self.fleet.idle_slots);
+        let pause = if idle > 0 && idle != idle_then { 1 } else { ROUND_MS };
+        at + Duration::from_millis(pause + self.fleet.tasks.len() as u64 / TASKS_PER_EXTRA_MS)
     }
 
     /// The tasks that some run still counts on.
@@ -129,7 +137,10 @@ impl Scheduler {
         let inputs = self.leased_runs(id, task).next().and_then(|run| run.inputs.as_ref());
         let is_whole = inputs.is_some_and(|inputs| inputs.extent(task.bundle) == task.span.len());
         let long = outlook.predicted.map_or(UNKNOWN_WORTH_SPLITTING_MS, |predicted| {
-            (predicted.ordinary * ORDINARY_FACTOR).min(ALWAYS_WORTH_SPLITTING_MS)
+            (predicted.ordinary * ORDINARY_FACTOR).clamp(LEAST_SPLIT_MS, ALWAYS_WORTH_SPLITTING_MS)
+        });
+        let least = outlook.predicted.map_or(LEAST_SPLIT_MS, |predicted| {
+            (2.0 * predicted.ordinary).clamp(LEAST_QUICK_SPLIT_MS, LEAST_SPLIT_MS)
         });
         // Only progress and bytes show work that halves. Being late, or of a bundle that was slow
         // before, may come of a cost that each half would have again.
@@ -138,7 +149,7 @@ impl Scheduler {
             Some(predicted) => predicted.by_size - outlook.elapsed,
             None => 0.0,
         };
-        divisible >= LEAST_SPLIT_MS.max(2.0 * outlook.lead_in)
+        divisible >= least.max(2.0 * outlook.lead_in)
             && (!is_whole || outlook.elapsed - outlook.lead_in + divisible >= long)
     }
 

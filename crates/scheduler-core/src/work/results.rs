@@ -120,6 +120,7 @@ impl Scheduler {
             // Were the commit to land and the manifest be lost, the next scheduler would seal
             // other files under the same job ID.
             self.out.when_durable(Then::Commit(job));
+            self.catalog.jobs.recording += 1;
         }
         self.review_probes(id);
     }

@@ -2,7 +2,7 @@ use rebundle_model::plan::Splitting;
 use rebundle_model::worker_link::ToScheduler;
 use rebundle_scheduler_core::{Config, Event, Rare};
 
-use crate::harness::scenes::{Hot, Straggler, hot_bundles, straggler};
+use crate::harness::scenes::{Hot, Straggler, hot_bundles, straggler, uneven};
 use crate::harness::{Ask, World};
 
 /// Rows that take a slot a minute.
@@ -215,4 +215,25 @@ fn a_bundle_that_was_once_slow_to_fetch_is_not_split_by_later_runs() {
         world.finish(run);
     }
     assert_eq!(world.count(Rare::Split), 0);
+}
+
+#[test]
+fn a_run_of_a_second_ends_soon_after_its_work_does() {
+    // Three bundles of 1.1 s among 197 of about 20 ms, each with 5 ms before its first input.
+    let mut rows = uneven(200, 2000, 1);
+    rows[..3].fill(110_000);
+    let work = rows.iter().sum::<u64>() / 100 + 200 * 5;
+    let mut world = World::new(Config::default(), 1, 8, rows);
+    world.functions.lead_in_ms = Box::new(|_| 5);
+    world.submit(Ask::new("fix"));
+    world.until(|world| world.status("fix").counts.running > 0);
+    let took = world.until(|world| {
+        let counts = world.status("fix").counts;
+        counts.pending + counts.running == 0
+    });
+    assert!(took < work / 8 + 50, "{took} ms for {} a slot", work / 8);
+    let requests = world.scheduler.pressure(world.clock()).requests_sent;
+    world.until(|world| world.status("fix").counts.committed == 200);
+    let last = world.scheduler.pressure(world.clock()).requests_sent - requests;
+    assert_eq!(last, 2, "one batch, and the close");
 }
