@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use procfs::process::Process;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::shared::Shared;
+
 /// Past this share of the slot's memory, children go. The rest is a lead over the worker's
 /// watchdog, which would end the whole slot.
 const CROWDED: f64 = 0.75;
@@ -33,6 +35,7 @@ pub struct Children {
 pub struct Child {
     process: Mutex<process::Child>,
     usage: Process,
+    shared: Arc<Shared>,
     hold: Weak<()>,
     used: Mutex<Instant>,
     evicted: AtomicBool,
@@ -44,12 +47,18 @@ impl Children {
         Self { crowded, all: Mutex::default(), watching: Once::new() }
     }
 
-    pub fn start(self: &Arc<Self>, mut command: Command, hold: &Hold) -> io::Result<Arc<Child>> {
+    pub fn start(
+        self: &Arc<Self>,
+        mut command: Command,
+        shared: Arc<Shared>,
+        hold: &Hold,
+    ) -> io::Result<Arc<Child>> {
         self.make_room(NEWCOMER_BYTES);
         let process = command.spawn()?;
         let child = Arc::new(Child {
             usage: Process::new(process.id().cast_signed()).map_err(io::Error::other)?,
             process: Mutex::new(process),
+            shared,
             hold: Arc::downgrade(&hold.0),
             used: Mutex::new(Instant::now()),
             evicted: AtomicBool::new(false),
@@ -101,6 +110,8 @@ impl Child {
         let freed = resident(&self.usage);
         self.evicted.store(true, Relaxed);
         let _ = process.kill().and_then(|()| process.wait());
+        // Its session lasts until the function is next called.
+        let _ = self.shared.release();
         freed
     }
 

@@ -9,9 +9,11 @@ mod failure;
 mod interpreter;
 mod link;
 mod metadata;
+mod plain;
 mod prints;
 mod sandbox;
 mod session;
+mod shared;
 mod uv;
 
 pub use children::Hold;

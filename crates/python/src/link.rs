@@ -1,20 +1,24 @@
 //! Frames between a slot and a function's process: a kind, a length and that many bytes.
 //!
 //! They travel on a socket of their own, so nothing that a function prints can get among them.
-//! The socket's buffer is the function's whole credit: while the slot does not read, it waits.
+//! A batch goes by [`Shared`] memory instead if there is room, and its frame only says where.
+//! That memory and the socket's buffer are the function's whole credit: once they are full, it
+//! waits for the slot to read.
 //! What the process sends is untrusted, so its size is bounded and its Arrow data validated.
 
 use std::io;
+use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::RecordBatch;
 use arrow::buffer::Buffer;
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, FieldRef, Fields, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamDecoder;
-use arrow::ipc::writer::StreamWriter;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use arrow::ipc::writer::StreamEncoder;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
 use tokio::net::UnixStream;
+
+use crate::plain;
+use crate::shared::{INPUT_BYTES, Shared};
 
 /// The runner cuts output into slices far below this, unless one row is larger.
 const MAX_FRAME_BYTES: u32 = 64 << 20;
@@ -27,6 +31,10 @@ pub mod kind {
     pub const BUNDLE: u8 = b'W';
     /// Either way: an Arrow IPC stream of one batch. Unasked for, it calls `transform`.
     pub const BATCH: u8 = b'B';
+    /// Either way: stands for a batch in shared memory, by two `u32`s: its start and its length.
+    pub const SHARED: u8 = b'S';
+    /// From the process: nothing refers to the input in shared memory any more.
+    pub const VACANT: u8 = b'V';
     /// To the process: the source has no more batches. From it: the load or the call is over.
     pub const END: u8 = b'E';
     /// From the process: it wants the next batch of the source with this number.
@@ -36,28 +44,56 @@ pub mod kind {
 }
 
 pub struct Link {
-    socket: UnixStream,
-    /// Kept between batches, so that its pages are not faulted in again for each.
-    outgoing: Vec<u8>,
+    socket: BufStream<UnixStream>,
+    shared: Arc<Shared>,
+    /// The process reads a shared batch in place, and may keep it for as long as it likes.
+    is_vacant: bool,
 }
 
 impl Link {
-    pub fn new(socket: std::os::unix::net::UnixStream) -> io::Result<Self> {
+    pub fn new(socket: std::os::unix::net::UnixStream, shared: Arc<Shared>) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: UnixStream::from_std(socket)?, outgoing: Vec::new() })
+        Ok(Self { socket: BufStream::new(UnixStream::from_std(socket)?), shared, is_vacant: true })
     }
 
     pub async fn send(&mut self, kind: u8, payload: &[u8]) -> io::Result<()> {
-        write(&mut self.socket, kind, payload).await
+        self.write(kind, &[payload]).await
     }
 
     pub async fn send_batch(&mut self, batch: &RecordBatch) -> io::Result<()> {
-        self.outgoing.clear();
-        encode(batch, &mut self.outgoing).map_err(invalid)?;
-        write(&mut self.socket, kind::BATCH, &self.outgoing).await
+        let parts = encode(batch).map_err(invalid)?;
+        let parts: Vec<_> = parts.iter().map(Buffer::as_slice).collect();
+        if !self.is_vacant || length_of(&parts) > INPUT_BYTES {
+            return self.write(kind::BATCH, &parts).await;
+        }
+        self.is_vacant = false;
+        let mut length = 0;
+        for part in parts {
+            self.shared.write(length, part);
+            length += part.len();
+        }
+        self.send(kind::SHARED, [0, length as u32].map(u32::to_le_bytes).as_flattened()).await
     }
 
+    /// Never gives the kinds that are about shared memory.
     pub async fn receive(&mut self) -> io::Result<(u8, Vec<u8>)> {
+        loop {
+            match self.read().await? {
+                (kind::VACANT, _) => self.is_vacant = true,
+                (kind::SHARED, place) => {
+                    let number = |bytes: &[u8; 4]| u32::from_le_bytes(*bytes) as usize;
+                    let payload = match place.as_chunks() {
+                        ([at, length], []) => self.shared.read(number(at), number(length)),
+                        _ => None,
+                    };
+                    return Ok((kind::BATCH, payload.ok_or_else(|| invalid("no such memory"))?));
+                }
+                frame => return Ok(frame),
+            }
+        }
+    }
+
+    async fn read(&mut self) -> io::Result<(u8, Vec<u8>)> {
         let (kind, length) = (self.socket.read_u8().await?, self.socket.read_u32_le().await?);
         if length > MAX_FRAME_BYTES {
             let most = bytesize::ByteSize(MAX_FRAME_BYTES.into());
@@ -72,40 +108,30 @@ impl Link {
         }
         Ok((kind, payload))
     }
+
+    async fn write(&mut self, kind: u8, parts: &[&[u8]]) -> io::Result<()> {
+        let [a, b, c, d] = u32::try_from(length_of(parts)).map_err(invalid)?.to_le_bytes();
+        self.socket.write_all(&[kind, a, b, c, d]).await?;
+        for part in parts {
+            self.socket.write_all(part).await?;
+        }
+        self.socket.flush().await
+    }
 }
 
-async fn write(socket: &mut UnixStream, kind: u8, payload: &[u8]) -> io::Result<()> {
-    let [a, b, c, d] = u32::try_from(payload.len()).map_err(invalid)?.to_le_bytes();
-    socket.write_all(&[kind, a, b, c, d]).await?;
-    socket.write_all(payload).await
+fn length_of(parts: &[&[u8]]) -> usize {
+    parts.iter().map(|part| part.len()).sum()
 }
 
 pub fn invalid(why: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.to_string())
 }
 
-fn encode(batch: &RecordBatch, into: &mut Vec<u8>) -> Result<(), ArrowError> {
-    let schema = Schema::new(batch.schema_ref().fields().iter().map(plain).collect::<Fields>());
-    let columns = batch.columns().iter().zip(schema.fields());
-    let columns = columns.map(|(column, field)| cast(column, field.data_type()));
-    let columns = columns.collect::<Result<_, _>>()?;
-    let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    let mut writer = StreamWriter::try_new(into, &schema)?;
-    writer.write(&RecordBatch::try_new_with_options(schema.into(), columns, &rows)?)?;
-    writer.finish()
-}
-
-/// Without views, which few of pyarrow's kernels take, and which would carry whole pages along.
-fn plain(field: &FieldRef) -> FieldRef {
-    let plain = match field.data_type() {
-        DataType::BinaryView => DataType::Binary,
-        DataType::Utf8View => DataType::Utf8,
-        DataType::List(item) => DataType::List(plain(item)),
-        DataType::Map(entries, sorted) => DataType::Map(plain(entries), *sorted),
-        DataType::Struct(fields) => DataType::Struct(fields.iter().map(plain).collect()),
-        other => other.clone(),
-    };
-    field.as_ref().clone().with_data_type(plain).into()
+/// The parts of an IPC stream. Most are the arrays' own buffers.
+fn encode(batch: &RecordBatch) -> Result<Vec<Buffer>, ArrowError> {
+    let batch = plain::batch(batch)?;
+    let mut encoder = StreamEncoder::try_new(batch.schema_ref())?;
+    Ok([encoder.encode(&batch)?, encoder.finish()?].concat())
 }
 
 pub fn decode(payload: Vec<u8>) -> io::Result<RecordBatch> {

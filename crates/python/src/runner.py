@@ -1,15 +1,17 @@
 """Runs one function inside the sandbox, at the other end of link.rs.
 
-Output is written as it is made, in slices of a few megabytes. A write waits while the slot is not
-reading, which is what suspends a generator.
+Output is written as it is made, in slices of a few megabytes. Once the shared memory is full, a
+write waits while the slot is not reading, which is what suspends a generator.
 """
 
 import contextlib
 import faulthandler
+import gc
 import importlib.machinery
 import inspect
 import json
 import linecache
+import mmap
 import os
 import re
 import site
@@ -19,16 +21,22 @@ import sys
 import threading
 import traceback
 import types
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
-for locked_packages in sys.argv[1:]:
+gc.disable()  # Imports leave hardly any garbage, and would be searched for it many times.
+for locked_packages in sys.argv[1:-1]:
     site.addsitedir(locked_packages)
 
 import pyarrow as pa
+import pyarrow.compute  # Few functions do without it, and a spare process has the time.
 
 LOAD, BUNDLE, BATCH, END, NEED, FAILED = b"L", b"W", b"B", b"E", b"N", b"F"
+SHARED, VACANT = b"S", b"V"
+INPUT_BYTES, OUTPUT_BYTES = 16 << 20, 4 << 20
 HEADER = struct.Struct("<cI")
+PLACE = struct.Struct("<II")
 SLICE_BYTES = 4 << 20
 SLICE_ROWS = 32768
 TRACEBACK_CHARS = 3000
@@ -45,35 +53,74 @@ class Misuse(Exception):
 
 
 class Link:
-    """The socket to the slot. Libraries read their input from other threads, hence the lock."""
+    """The socket to the slot, and the memory that they share.
 
-    def __init__(self) -> None:
+    Libraries read their input from other threads, hence the lock.
+    """
+
+    def __init__(self, shared: int) -> None:
         connection = socket.socket(fileno=os.dup(0))
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         self.incoming = connection.makefile("rb")
         self.outgoing = connection.makefile("wb")
         self.lock = threading.RLock()
+        self.inputs = memoryview(mmap.mmap(shared, INPUT_BYTES, access=mmap.ACCESS_READ))
+        self.outputs = memoryview(mmap.mmap(shared, OUTPUT_BYTES, offset=INPUT_BYTES))
+        os.close(shared)
+        # The shared batch's bytes. Whatever is made of them without a copy keeps them alive.
+        self.lent: weakref.ref[memoryview] | None = None
+        self.unread_bytes = 0
 
     def receive(self) -> tuple[bytes, Any]:
-        header = self.incoming.read(HEADER.size)
-        if len(header) < HEADER.size:
+        kind, length = HEADER.unpack(self.read(HEADER.size))
+        self.unread_bytes = 0  # The slot speaks only once it has read all that was sent.
+        if kind == SHARED:
+            at, length = PLACE.unpack(self.read(length))
+            view = self.inputs[at : at + length]
+            stream, self.lent = pa.py_buffer(view), weakref.ref(view)
+        elif kind == BATCH:
+            stream = pa.allocate_buffer(length)
+            if self.incoming.readinto(stream) < length:
+                os._exit(0)
+        else:
+            return kind, json.loads(self.read(length) or "null")
+        return BATCH, pa.ipc.open_stream(stream).read_next_batch()
+
+    def read(self, length: int) -> bytes:
+        payload = self.incoming.read(length)
+        if len(payload) < length:
             os._exit(0)
-        kind, length = HEADER.unpack(header)
-        payload = pa.allocate_buffer(length)
-        if length and self.incoming.readinto(payload) < length:
-            os._exit(0)
-        if kind == BATCH:
-            return kind, pa.ipc.open_stream(payload).read_next_batch()
-        return kind, json.loads(payload.to_pybytes() or "null")
+        return payload
 
     def send(self, kind: bytes, value: object = None) -> None:
-        payload = json.dumps(value, ensure_ascii=False).encode(errors="replace")
+        text = "" if value is None else json.dumps(value, ensure_ascii=False)
+        self.write(kind, text.encode(errors="replace"))
+
+    def write(self, kind: bytes, payload: bytes) -> None:
         with self.lock:
+            if self.lent is not None and self.lent() is None:
+                self.lent = None
+                self.outgoing.write(HEADER.pack(VACANT, 0))
             self.outgoing.write(HEADER.pack(kind, len(payload)) + payload)
             self.outgoing.flush()
 
+    def share(self, batch: pa.RecordBatch) -> bool:
+        """Sends it by shared memory, unless it does not fit."""
+        with self.lock:
+            at = self.unread_bytes
+            room = pa.FixedSizeBufferWriter(pa.py_buffer(self.outputs[at:]))
+            try:
+                write_stream(batch, room)
+            except OSError:
+                return False
+            self.unread_bytes += room.tell()
+            self.write(SHARED, PLACE.pack(at, room.tell()))
+            return True
+
     def send_batch(self, batch: pa.RecordBatch) -> None:
-        """Writes the batch's own buffers, without a copy. Halves one that is too large."""
+        """Halves one that is too large."""
+        if self.share(batch):
+            return
         counter = pa.MockOutputStream()
         write_stream(batch, counter)
         if counter.size() > 2 * SLICE_BYTES and batch.num_rows > 1:
@@ -341,8 +388,11 @@ def serve(link: Link) -> None:
 
 
 if __name__ == "__main__":
+    shared_memory = int(sys.argv[-1])
     del sys.argv[1:]
     faulthandler.enable()
     PandasOnDemand().install()
     sys.stdout = open(1, "w", buffering=1, errors="backslashreplace", closefd=False)  # noqa: SIM115
-    serve(Link())
+    gc.freeze()
+    gc.enable()
+    serve(Link(shared_memory))

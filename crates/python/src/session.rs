@@ -14,10 +14,12 @@ use arrow::datatypes::SchemaRef;
 use serde::Deserialize;
 use tempfile::TempDir;
 
+use crate::Failure;
 use crate::children::{Child, Hold};
+use crate::environment::Environment;
 use crate::link::{Link, decode, invalid, kind};
 use crate::prints::Prints;
-use crate::{Environment, Failure};
+use crate::shared::Shared;
 
 const RUNNER: &str = "rebundle_runner.py";
 /// The bytes that either side may be ahead of the other. The kernel may grant fewer.
@@ -80,10 +82,12 @@ impl Session {
             }
             let (printed, printing) = io::pipe()?;
             let mut command = environment.command(&script, home.path())?;
+            let shared = Arc::new(Shared::new()?);
+            shared.pass_to(&mut command)?;
             command.stdin(OwnedFd::from(theirs)).stdout(printing.try_clone()?).stderr(printing);
             io::Result::Ok(Self {
-                child: environment.children.start(command, hold)?,
-                link: Link::new(ours)?,
+                child: environment.children.start(command, Arc::clone(&shared), hold)?,
+                link: Link::new(ours, shared)?,
                 prints: Prints::new(printed)?,
                 environment: Arc::clone(environment),
                 _home: home,

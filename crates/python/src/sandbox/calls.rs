@@ -2,8 +2,8 @@
 //! kernel adds is no way out.
 //!
 //! Left out on purpose: sockets, new processes, new process groups, tracing, changes to a file's
-//! mode, owner or times (which Landlock does not guard), `io_uring`, and shared memory (which
-//! would hold pages that no process shows as resident).
+//! mode, owner or times (which Landlock does not guard), `io_uring`, and new shared memory
+//! (which would hold pages that no process shows as resident).
 
 use std::collections::BTreeMap;
 use std::io;

@@ -124,7 +124,16 @@ fn a_row_outside_the_bundle() {
 
 #[test]
 fn writing_over_the_link_to_the_slot() {
-    let scribble = "[os.write(fd, b'B\\4\\0\\0\\0junk') for fd in range(3, 20) if is_socket(fd)]";
+    scribbling(r"B\4\0\0\0junk");
+}
+
+#[test]
+fn pointing_past_the_shared_memory() {
+    scribbling(r"S\10\0\0\0far away");
+}
+
+fn scribbling(frame: &str) {
+    let scribble = format!("[os.write(fd, b'{frame}') for fd in range(3, 20) if is_socket(fd)]");
     let is_socket = "is_socket = lambda fd: os.path.exists(fd) and os.stat(fd).st_mode >> 12 == 12";
     fails_alone(&format!("{is_socket}; {scribble}"), "", &["sent what cannot be read"]);
 }

@@ -19,6 +19,9 @@ fn all_refused(cluster: &Cluster, attempts: &[String]) {
 libc = ctypes.CDLL(None, use_errno=True)
 def c(result):
     if result == -1: raise OSError(ctypes.get_errno(), '')
+def shared():
+    [fd, *_] = [fd for fd in range(3, 20) if os.path.exists(fd) and os.stat(fd).st_size > 1e6]
+    return fd
 def outcome(attempt):
     try: return f'allowed: {{eval(attempt)!r}}'
     except OSError as error: return errno.errorcode.get(error.errno, str(error))
@@ -78,6 +81,9 @@ fn keys_the_store_and_other_processes_are_out_of_reach() {
             "subprocess.run([sys.executable, '-V'])",
             "os.memfd_create('unseen')",
             "mmap.mmap(-1, 4096)",
+            "os.ftruncate(shared(), 0)",
+            "os.ftruncate(shared(), 1 << 30)",
+            "os.pwrite(shared(), b'x', 1 << 30)",
         ]
         .map(String::from),
     );
