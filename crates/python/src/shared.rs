@@ -9,6 +9,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags};
 use rustix::io::{FdFlags, fcntl_setfd};
 
@@ -19,6 +20,7 @@ const BYTES: usize = INPUT_BYTES + OUTPUT_BYTES;
 
 pub struct Shared {
     file: OwnedFd,
+    map: MmapRaw,
 }
 
 #[allow(unsafe_code)]
@@ -28,7 +30,7 @@ impl Shared {
         let file = rustix::fs::memfd_create("batches", flags)?;
         rustix::fs::ftruncate(&file, BYTES as u64)?;
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        Ok(Self { file })
+        Ok(Self { map: MmapOptions::new().len(BYTES).map_raw(&file)?, file })
     }
 
     /// Lets this one command inherit it, under the number that is its next argument.
@@ -43,7 +45,8 @@ impl Shared {
     /// Puts `bytes` in the input's part, where they must fit.
     pub fn write(&self, at: usize, bytes: &[u8]) {
         assert!(at <= INPUT_BYTES && bytes.len() <= INPUT_BYTES - at);
-        assert_eq!(rustix::io::pwrite(&self.file, bytes, at as u64), Ok(bytes.len()));
+        // SAFETY: the range is inside the mapping, and no reference to the mapping ever exists.
+        unsafe { self.map.as_mut_ptr().add(at).copy_from(bytes.as_ptr(), bytes.len()) };
     }
 
     /// A copy of a range of the output's part, if there is such a range.
@@ -52,8 +55,12 @@ impl Shared {
             return None;
         }
         let mut copy = Vec::with_capacity(length);
-        let at = (INPUT_BYTES + at) as u64;
-        rustix::io::pread(&self.file, rustix::buffer::spare_capacity(&mut copy), at).ok()?;
+        // SAFETY: the range is inside the mapping, and fills the copy's capacity. If the process
+        // writes meanwhile, that changes only which bytes are copied, and any bytes will do.
+        unsafe {
+            self.map.as_ptr().add(INPUT_BYTES + at).copy_to(copy.as_mut_ptr(), length);
+            copy.set_len(length);
+        }
         Some(copy)
     }
 
