@@ -48,6 +48,11 @@ impl Languages {
         }
     }
 
+    /// Uses a moment without work to get ready for the next function.
+    pub fn idle(&self) {
+        self.python.start_ahead();
+    }
+
     pub async fn load(&self, plan: &RunPlan) -> Result<Arc<dyn Function>, Problem> {
         let RunPlan { function, sources, submitted_at, .. } = plan;
         match function.language {

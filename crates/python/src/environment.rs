@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rebundle_model::Problem;
 use rebundle_model::slot_link::{PythonSetup, SlotSetup};
 use tokio::sync::OnceCell;
@@ -11,8 +12,8 @@ use tokio::sync::OnceCell;
 use crate::children::Children;
 use crate::interpreter::Interpreter;
 use crate::metadata::Metadata;
-use crate::sandbox;
 use crate::uv::{Installation, Packages, Uv};
+use crate::{Starter, sandbox};
 
 /// A function's whole environment, but for its scratch folder.
 const VARIABLES: &[(&str, &str)] = &[
@@ -41,11 +42,15 @@ pub struct Host {
     scratch: PathBuf,
     children: Arc<Children>,
     prepared: OnceCell<Interpreter>,
+    /// The last function's, unless a spare has been started since.
+    last_used: Mutex<Option<Arc<Environment>>>,
+    ahead: Mutex<Option<Starter>>,
 }
 
 /// All that is needed to start a function's process.
 pub struct Environment {
     interpreter: Interpreter,
+    packages: Option<Packages>,
     installation: Option<Installation>,
     sandboxed: bool,
     pub(crate) scratch: PathBuf,
@@ -59,6 +64,8 @@ impl Host {
             scratch: slot.scratch.clone(),
             children: Arc::new(Children::new(slot.memory)),
             prepared: OnceCell::new(),
+            last_used: Mutex::default(),
+            ahead: Mutex::default(),
         }
     }
 
@@ -71,7 +78,25 @@ impl Host {
         }
     }
 
-    pub async fn environment(&self, packages: Option<&Packages>) -> Result<Environment, Problem> {
+    pub async fn starter(&self, packages: Option<&Packages>) -> Result<Starter, Problem> {
+        let ahead = self.ahead.lock().take();
+        let starter = match ahead.filter(|it| it.has_spare() && it.environment.has(packages)) {
+            Some(starter) => starter,
+            None => Starter::new(Arc::new(self.environment(packages).await?)),
+        };
+        *self.last_used.lock() = Some(Arc::clone(&starter.environment));
+        Ok(starter)
+    }
+
+    /// Starts a spare, in the hope that the next function has the same packages as the last.
+    /// It takes a core for a moment, so call it only when the slot has nothing to do.
+    pub fn start_ahead(&self) {
+        if let Some(environment) = self.last_used.lock().take() {
+            *self.ahead.lock() = Some(Starter::with_spare(environment));
+        }
+    }
+
+    async fn environment(&self, packages: Option<&Packages>) -> Result<Environment, Problem> {
         let sandboxed = sandbox::decide(self.setup.allow_unsandboxed)?;
         let (interpreter, installation) = match (&self.setup.interpreter, packages) {
             (Some(program), _) => (self.prepared(program).await?, None),
@@ -89,23 +114,32 @@ impl Host {
             }
         };
         let (scratch, children) = (self.scratch.clone(), Arc::clone(&self.children));
-        Ok(Environment { interpreter, installation, sandboxed, scratch, children })
+        let packages = packages.cloned();
+        Ok(Environment { interpreter, packages, installation, sandboxed, scratch, children })
     }
 
     async fn prepared(&self, program: &Path) -> Result<Interpreter, Problem> {
-        let interpreter = self.prepared.get_or_try_init(|| Interpreter::probe(program)).await?;
-        if !interpreter.has_pyarrow {
-            let message = format!("the interpreter {} has no pyarrow", program.display());
-            return Err(Problem::invalid(message)
-                .hint("ask the operator to install it there (not with `--user`)"));
-        }
-        Ok(interpreter.clone())
+        let probe = async || {
+            let interpreter = Interpreter::probe(program).await?;
+            if !interpreter.has_pyarrow {
+                let message = format!("the interpreter {} has no pyarrow", program.display());
+                return Err(Problem::invalid(message)
+                    .hint("ask the operator to install it there (not with `--user`)"));
+            }
+            Ok(interpreter)
+        };
+        self.prepared.get_or_try_init(probe).await.cloned()
     }
 }
 
 impl Environment {
-    /// Such as `Python 3.12, sandboxed`.
-    pub fn describe(&self) -> String {
+    fn has(&self, packages: Option<&Packages>) -> bool {
+        self.packages.as_ref() == packages
+            && self.interpreter.executable.exists()
+            && self.installation.as_ref().is_none_or(Installation::is_intact)
+    }
+
+    pub(crate) fn describe(&self) -> String {
         let confined = if self.sandboxed { "sandboxed" } else { "NOT sandboxed" };
         format!("Python {}, {confined}", self.interpreter.version)
     }

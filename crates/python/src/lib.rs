@@ -14,10 +14,12 @@ mod prints;
 mod sandbox;
 mod session;
 mod shared;
+mod starter;
 mod uv;
 
 pub use children::Hold;
-pub use environment::{Environment, Host};
+pub use environment::Host;
 pub use failure::Failure;
 pub use session::{Columns, Description, Entry, Event, Print, Session};
+pub use starter::Starter;
 pub use uv::Packages;

@@ -70,7 +70,7 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn start(environment: &Arc<Environment>, hold: &Hold) -> Result<Self, Failure> {
+    pub(crate) fn start(environment: &Arc<Environment>, hold: &Hold) -> Result<Self, Failure> {
         let start = || {
             let home =
                 tempfile::Builder::new().prefix("python-").tempdir_in(&environment.scratch)?;

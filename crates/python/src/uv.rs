@@ -5,6 +5,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -26,7 +27,7 @@ const INSTALL_TIME: Duration = Duration::from_secs(10 * 60);
 const INSTALLED: &str = "packages";
 
 /// A function's dependencies, resolved once so that every worker installs the same files.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packages {
     pub python: String,
     /// A requirements file, with exact versions and hashes.
@@ -44,7 +45,14 @@ impl Packages {
 /// A folder of packages, which is not removed while this is held.
 pub struct Installation {
     pub folder: PathBuf,
-    _in_use: File,
+    in_use: File,
+}
+
+impl Installation {
+    /// False once an operator has cleared the cache, even if the same packages are back.
+    pub fn is_intact(&self) -> bool {
+        self.folder.exists() && self.in_use.metadata().is_ok_and(|home| home.nlink() > 0)
+    }
 }
 
 pub struct Uv<'a> {
@@ -115,7 +123,7 @@ impl<'a> Uv<'a> {
         loop {
             if taken(lock.try_lock_shared()).map_err(failed)? && folder.exists() {
                 lock.set_modified(SystemTime::now()).map_err(failed)?;
-                return Ok(Installation { folder, _in_use: lock });
+                return Ok(Installation { folder, in_use: lock });
             }
             lock.unlock().map_err(failed)?;
             if !taken(lock.try_lock()).map_err(failed)? {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rebundle_model::Problem;
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::{Check, Checked, SAMPLE_TIME};
-use rebundle_python::{Entry, Hold, Host};
+use rebundle_python::{Entry, Host};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::cuts::{Aspect, Digest, pieces};
@@ -43,11 +43,10 @@ const CONFIRMATIONS: usize = 5;
 pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
     let packages = host.resolve(&check.function.text).await?;
     let program = Program {
-        environment: Arc::new(host.environment(packages.as_ref()).await?),
+        // Its hold is never taken, so a sample that hoards memory is evicted, and the check goes on.
+        starter: host.starter(packages.as_ref()).await?,
         text: check.function.text.clone(),
         keywords: sources::keywords(&check.sources)?,
-        // Never taken, so a sample that hoards memory is evicted, and the check goes on.
-        hold: Hold::default(),
     };
     let print: Printer = Arc::new(drop);
     let (session, description) = timeout(IMPORT_TIME, program.start(&print))
@@ -69,7 +68,7 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
     let declared = description.schema.map(|schema| columns(&schema, check)).transpose()?;
     let reads = sources::reads(&check.sources, description.columns.as_ref())?;
 
-    let mut explain = vec![form.to_owned(), program.environment.describe()];
+    let mut explain = vec![form.to_owned(), program.starter.describe()];
     explain.extend(packages.iter().map(|all| format!("Packages: {}", all.pins().join(", "))));
     let read = program.keywords.iter().zip(&reads);
     explain.extend(read.map(|(source, names)| format!("Reads {source}: {}", names.join(", "))));

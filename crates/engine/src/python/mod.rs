@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use rebundle_model::Problem;
 use rebundle_model::plan::{RunPlan, Splitting};
-use rebundle_python::{Description, Environment, Event, Failure, Hold, Host, Packages, Session};
+use rebundle_python::{Description, Event, Failure, Hold, Host, Packages, Session, Starter};
 use serde::{Deserialize, Serialize};
 
 pub use self::check::check;
@@ -41,15 +41,14 @@ pub struct PythonFunction {
 
 /// All that a new process needs.
 struct Program {
-    environment: Arc<Environment>,
+    starter: Starter,
     text: String,
     keywords: Vec<String>,
-    hold: Hold,
 }
 
 impl Program {
     async fn start(&self, print: &Printer) -> Result<(Session, Description), Failure> {
-        let mut session = Session::start(&self.environment, &self.hold)?;
+        let mut session = self.starter.start()?;
         let description = session.load(&self.text, &self.keywords, &**print).await?;
         Ok((session, description))
     }
@@ -60,10 +59,9 @@ impl PythonFunction {
         let lock: Lock = toml::from_str(plan.lock.as_deref().unwrap_or_default())
             .map_err(|error| Problem::invalid(format!("cannot read the run's lock: {error}")))?;
         let program = Program {
-            environment: Arc::new(host.environment(lock.packages.as_ref()).await?),
+            starter: host.starter(lock.packages.as_ref()).await?,
             text: plan.function.text.clone(),
             keywords: sources::keywords(&plan.sources)?,
-            hold: Hold::default(),
         };
         let reads = sources::schemas(&plan.sources, &lock.reads)?;
         Ok(Self { program, splitting: plan.splitting, reads, idle: Mutex::default() })
@@ -160,7 +158,7 @@ impl Function for PythonFunction {
     }
 
     fn hold(&self) -> Option<Hold> {
-        Some(self.program.hold.clone())
+        Some(self.program.starter.hold())
     }
 
     fn batch_rows(&self) -> usize {

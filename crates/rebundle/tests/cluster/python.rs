@@ -64,6 +64,37 @@ fn every_kind_of_result_gives_the_same_rows_inside_the_sandbox() {
 }
 
 #[test]
+fn input_that_a_function_keeps_is_not_overwritten_by_the_next() {
+    let cluster = with_python("--workers 1 --slots 1", 4);
+    let keepers = [
+        ("slices", "batch['n'][:1]"),
+        ("arrays", "batch['n'].to_numpy()"),
+        ("frames", "polars.from_arrow(batch)['n']"),
+    ];
+    for (name, keep) in keepers {
+        // It lets go now and then, so that the memory is also used again.
+        let code = format!(
+            "import polars
+print('loaded')
+kept = []
+def transform(batch):
+    assert all(str(part[0]) == first for part, first in kept)
+    if len(kept) == 2: kept.clear(); return batch
+    kept.append(({keep}, str(batch['n'][0])))
+    return batch"
+        );
+        run(&cluster, name, &code, "").exits(0);
+        assert_eq!(cluster.numbers(name), numbers(0..4, |n| n), "{name}");
+        assert_eq!(cluster.status(name).errors, [], "{name}");
+        assert_eq!(
+            cluster.ok(&format!("logs {name}")).stdout.matches("loaded").count(),
+            1,
+            "{name}"
+        );
+    }
+}
+
+#[test]
 fn pandas_loads_only_on_request_and_pyarrow_then_knows_it() {
     let cluster = with_python("--workers 0", 1);
     let code = "pa.array([1])
@@ -230,6 +261,20 @@ fn a_process_serves_many_bundles_of_one_run_and_no_other_run() {
         assert_eq!(processes(&cluster, name).len(), 1);
     }
     assert_ne!(processes(&cluster, "a"), processes(&cluster, "b"));
+}
+
+#[test]
+fn a_run_takes_over_the_process_that_an_idle_slot_started_ahead() {
+    let cluster = with_python("--workers 1 --slots 1", 2);
+    let worker = cluster.node(Role::Worker, |_| true).pid;
+    run(&cluster, "a", &format!("pa.trace = 1; open('trace', 'w')\n{}", marking(0)), "").exits(0);
+    let spare = eventually("a spare starts", || {
+        let child = family(worker).get(2).map(|pid| i64::from(*pid));
+        child.filter(|pid| !processes(&cluster, "a").contains(pid)).ok_or(())
+    });
+    let untouched = "assert not hasattr(pa, 'trace') and not os.path.exists('trace')";
+    run(&cluster, "b", &format!("{untouched}\n{}", marking(0)), "").exits(0);
+    assert_eq!(processes(&cluster, "b"), [spare].into());
 }
 
 #[test]

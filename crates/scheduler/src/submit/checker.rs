@@ -60,8 +60,8 @@ impl Checker {
         slot.control().send(question);
         let answer = timeout(deadline, slot.next()).await.map_err(|_| too_slow(deadline))?;
         let answer = answer.map_err(died)?;
-        // Neither what Python left running nor an abandoned sample may meet the next function.
-        if language == Language::Sql && asked.elapsed() < SAMPLE_TIME {
+        // An abandoned sample must not meet the next function. Python's process ends with its check.
+        if asked.elapsed() < SAMPLE_TIME {
             self.warm.lock().push(slot);
         }
         Ok(answer)
