@@ -89,11 +89,13 @@ impl Direct {
         }
     }
 
-    /// What to weigh against a dictionary. Lengths take few values, and zstd shrinks them well.
-    pub fn cost(&self) -> usize {
+    /// What to weigh against a dictionary, when this share of the values differ from the one before.
+    /// zstd all but removes the others, and lengths, which take few values, shrink well too.
+    pub fn cost(&self, changing: f64) -> f64 {
         match self {
-            Self::Bytes(all) => all.bytes.len() + (self.len() - all.bytes.len()) / 3,
-            Self::Int32(_) | Self::Int64(_) | Self::Plain(_) => self.len(),
+            Self::Int32(_) | Self::Int64(_) => self.len() as f64,
+            Self::Plain(bytes) => bytes.len() as f64 * changing,
+            Self::Bytes(all) => (all.bytes.len() + (self.len() - all.bytes.len()) / 3) as f64,
         }
     }
 

@@ -166,8 +166,8 @@ impl Encoder {
         let mut sample = Values::default();
         specialised!(entries.width(), WIDTH => sample.take::<WIDTH>(entries, sampled));
         let mut direct = Direct::suited_to(&sample, self.physical)?;
-        let dropped =
-            direct.cost() as f64 * trial.bytes as f64 / sample.bytes().len().max(1) as f64;
+        let cost = direct.cost(changes as f64 / trial.values.max(1) as f64);
+        let dropped = cost * trial.bytes as f64 / sample.bytes().len().max(1) as f64;
         if kept as f64 + MIN_SAVING * trial.values as f64 <= dropped && trial.values > 0 {
             return Ok(());
         }
