@@ -177,3 +177,24 @@ fn number<const WIDTH: usize>(
     new.truncate(count);
     new
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With this many, some tags are alike.
+    #[test]
+    fn each_value_has_exactly_one_entry() {
+        const DISTINCT: u64 = 200_000;
+        let numbers: Vec<_> = (0..3 * DISTINCT).map(|row| row / 2 * 7919 % DISTINCT).collect();
+        let mut dictionary = Dictionary::default();
+        for run in numbers.chunks(RUN_VALUES) {
+            let bytes = run.iter().flat_map(|number| number.to_le_bytes()).collect();
+            dictionary.extend(&Values::of_width(8, bytes));
+        }
+        assert_eq!(dictionary.entries().len() as u64, DISTINCT);
+        for (number, index) in zip(numbers, dictionary.indices()) {
+            assert_eq!(dictionary.entries().get::<8>(*index as usize), number.to_le_bytes());
+        }
+    }
+}

@@ -7,6 +7,7 @@ use arrow::datatypes::DataType;
 use rebundle_columnar::{Error, conform, target_schema};
 
 use crate::random::Random;
+use crate::size::changing_table;
 use crate::support::{Watched, import, own_file, read_all, write_options};
 
 #[tokio::test]
@@ -14,11 +15,13 @@ async fn other_tools_read_our_files_and_we_read_theirs() {
     let python = std::env::var("REBUNDLE_TEST_PYTHON")
         .expect("set REBUNDLE_TEST_PYTHON to a Python with pyarrow, duckdb and polars");
     let (dir, mut tables) = (tempfile::tempdir().unwrap(), Vec::new());
-    for (seed, rows) in [1, 600, 5000, 20_000, 70_000].into_iter().enumerate() {
-        let (mut random, mut types) = (Random::new(seed as u64), Random::flat_types());
+    let batches = [1, 600, 5000, 20_000, 70_000].into_iter().zip(0..).map(|(rows, seed)| {
+        let (mut random, mut types) = (Random::new(seed), Random::flat_types());
         types.push(DataType::new_list(DataType::Binary, true));
         types.extend((0..4).map(|_| random.ty(1)));
-        let batch = random.batch(&types, rows);
+        random.batch(&types, rows)
+    });
+    for (seed, batch) in batches.chain([changing_table()]).enumerate() {
         let options = write_options(&batch, 24 << 20);
         let file = own_file(std::slice::from_ref(&batch), &options).await;
         std::fs::write(dir.path().join(format!("{seed}.parquet")), file).unwrap();

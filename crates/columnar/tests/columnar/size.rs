@@ -6,11 +6,11 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::compute::{cast, concat, nullif, take};
 use arrow::datatypes::DataType;
-use parquet::basic::{Compression, ZstdLevel};
+use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use rebundle_columnar::{conform, target_schema};
+use rebundle_columnar::{Footer, conform, target_schema};
 
 use crate::reader::stock_read;
 use crate::support::{own_file, stock_file, write_options};
@@ -84,12 +84,28 @@ const ORDERS: [(&str, Order); 15] = [
     ("one, then a cycle", |_, row| if row < ROWS / 2 { 0 } else { row % 20_000 }),
 ];
 
+/// A column of each kind whose chunk begins with a dictionary and ends without, and one that is
+/// written again with a dictionary.
+pub fn changing_table() -> RecordBatch {
+    let (rng, rows) = (&mut ChaCha8Rng::seed_from_u64(3), 40_000);
+    let orders: [UInt32Array; 2] = [
+        (0..rows).map(|row| if row < rows / 2 { rng.random_range(0..100) } else { row }).collect(),
+        (0..rows).map(|_| rng.random_range(0..5000)).collect(),
+    ];
+    let kinds = KINDS.map(|(_, make)| make(rng, rows as usize));
+    let ordered = |values| orders.iter().map(move |picks| take(values, picks, None).unwrap());
+    table(kinds.iter().map(ArrayRef::as_ref).flat_map(ordered).collect())
+}
+
+fn table(columns: Vec<ArrayRef>) -> RecordBatch {
+    let block = ("block".to_owned(), longs(columns[0].len(), |_| 7));
+    let columns = columns.into_iter().enumerate().map(|(at, column)| (format!("c{at}"), column));
+    RecordBatch::try_from_iter([block].into_iter().chain(columns)).unwrap()
+}
+
 /// Our file's size over the stock writer's, give or take 4 KB. Ours must read back equal.
 async fn size_ratio(columns: Vec<ArrayRef>) -> f64 {
-    let rows = columns[0].len();
-    let block = ("block".to_owned(), longs(rows, |_| 7));
-    let columns = columns.into_iter().enumerate().map(|(at, column)| (format!("c{at}"), column));
-    let batch = RecordBatch::try_from_iter([block].into_iter().chain(columns)).unwrap();
+    let (rows, batch) = (columns[0].len(), table(columns));
     let options = write_options(&batch, 24 << 20);
     let schema = target_schema(&options.columns);
     let batch = conform(&batch, &schema).unwrap();
@@ -160,4 +176,16 @@ async fn nulls_wide_values_and_wide_rows_are_small() {
         }),
     ];
     assert_small(shapes).await;
+}
+
+#[tokio::test]
+async fn a_chunk_changes_its_encoding_with_its_values() {
+    let batch = changing_table();
+    let file = own_file(std::slice::from_ref(&batch), &write_options(&batch, 24 << 20)).await;
+    let footer = Footer::parse("file", &file, file.len() as u64).unwrap();
+    let has = |column, encoding| {
+        footer.metadata().row_group(0).column(column).encodings_mask().is_set(encoding)
+    };
+    assert!(has(1, Encoding::RLE_DICTIONARY) && has(1, Encoding::DELTA_BYTE_ARRAY));
+    assert!(has(2, Encoding::RLE_DICTIONARY) && !has(2, Encoding::DELTA_BYTE_ARRAY));
 }
