@@ -20,6 +20,9 @@ const SAMPLES: usize = 4;
 const SAMPLE_BYTES: usize = 1024;
 /// No block that zstd makes of fewer bytes is much smaller.
 const FEW_BYTES: usize = 64;
+/// Suffixes and their lengths already take more than padded words do under zstd, as other writers
+/// store them. So the bytes lost on them count for more.
+const SUFFIX_WEIGHT: f64 = 1.5;
 
 /// One zstd frame, in pieces.
 pub(super) type Frame = Vec<Bytes>;
@@ -28,8 +31,10 @@ pub(super) type Frame = Vec<Bytes>;
 pub(super) fn page(head: &[u8], values: &[u8], ledger: &mut Ledger) -> io::Result<Frame> {
     with_compressor(|zstd| {
         let bytes = head.len() + values.len();
-        let compress_values = zstd.is_worth(values, ledger)?;
-        if !compress_values && (head.len() < FEW_BYTES || !zstd.is_worth(head, ledger)?) {
+        let has_head = head.len() >= FEW_BYTES;
+        let weight = if has_head { SUFFIX_WEIGHT } else { 1.0 };
+        let compress_values = zstd.is_worth(values, weight, ledger)?;
+        if !compress_values && (!has_head || !zstd.is_worth(head, 1.0, ledger)?) {
             let blocks = blocks::raw(head, false).chain(blocks::raw(values, true));
             return Ok([blocks::start(bytes)].into_iter().chain(blocks).collect());
         }
@@ -49,7 +54,7 @@ pub(super) fn page(head: &[u8], values: &[u8], ledger: &mut Ledger) -> io::Resul
 pub(super) fn with_lengths(values: &Values, ledger: &mut Ledger) -> io::Result<Frame> {
     with_compressor(|zstd| {
         if let Some(width) = values.width().filter(|width| blocks::WIDTHS.contains(width))
-            && !zstd.is_worth(values.bytes(), ledger)?
+            && !zstd.is_worth(values.bytes(), 1.0, ledger)?
         {
             return Ok(blocks::with_lengths(values.bytes(), width));
         }
@@ -97,7 +102,8 @@ fn with_compressor<T>(work: impl FnOnce(&mut Compressor) -> io::Result<T>) -> io
 }
 
 impl Compressor {
-    fn is_worth(&mut self, values: &[u8], ledger: &mut Ledger) -> io::Result<bool> {
+    /// The ledger is charged `weight` times what leaving the values as they are would lose.
+    fn is_worth(&mut self, values: &[u8], weight: f64, ledger: &mut Ledger) -> io::Result<bool> {
         if values.len() <= SAMPLES * SAMPLE_BYTES {
             return Ok(true);
         }
@@ -105,7 +111,7 @@ impl Compressor {
         let samples: Vec<_> =
             parts.map(|part| &part[(part.len() - SAMPLE_BYTES) / 2..][..SAMPLE_BYTES]).collect();
         let left = self.share_left(&samples, values.len())? * (1.0 - repeated_share(values));
-        Ok(!ledger.passes_up(values.len(), 1.0 - left))
+        Ok(!ledger.passes_up((weight * values.len() as f64) as usize, 1.0 - left))
     }
 
     /// zstd takes its settings from the size of the `whole` that the samples are from.
