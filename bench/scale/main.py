@@ -1,7 +1,7 @@
 """Times decoders on a cluster of many machines, and checks every bundle that they wrote.
 
 `generate` and `check` are run on many machines at once, each with its own `--part`. The chain is
-made of shards, each a small Corvid chain with one hot bundle, so that no machine needs all of it.
+made of shards, each a small Corvid chain with at most one hot bundle, so that no machine needs all.
 `rebundle` and `corvid-check` must be on the PATH.
 """
 
@@ -17,12 +17,14 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from ssl import create_default_context
+from threading import Event
 from typing import Any
 
 from bucket import Bucket
 
 BUNDLE_BLOCKS = 1000
 COSTLY_HASHES = 24
+SMALL_RUN_PAUSE_S = 8
 
 
 class Cluster:
@@ -59,7 +61,8 @@ def shards(options: argparse.Namespace) -> Iterator[tuple[range, list[str]]]:
     step = options.shard_bundles * BUNDLE_BLOCKS
     for start in range(options.first_block, end, step)[part::parts]:
         blocks = range(start, min(start + step, end))
-        chain = f"--first-block {start} --bundles {len(blocks) // BUNDLE_BLOCKS} --hot 1"
+        hot = int((start - options.first_block) // step % options.hot_every == 0)
+        chain = f"--first-block {start} --bundles {len(blocks) // BUNDLE_BLOCKS} --hot {hot}"
         yield blocks, [*chain.split(), "--mean-rows", str(options.mean_rows)]
 
 
@@ -81,6 +84,17 @@ def costly(sql: str) -> str:
     return f"{before}FROM logs WHERE {hashed} <> transaction_hash\n{after}"
 
 
+def small_runs(cluster: Cluster, options: argparse.Namespace, ended: Event) -> list[float]:
+    """The seconds that the first function takes over a few blocks, again and again."""
+    seconds: list[float] = []
+    while options.small and not ended.wait(SMALL_RUN_PAUSE_S):
+        table, function = f"{options.tag}_small_{len(seconds)}", str(options.functions[0])
+        began = time.monotonic()
+        cluster.command("run", function, "--into", table, "--blocks", options.small)
+        seconds.append(round(time.monotonic() - began, 2))
+    return seconds
+
+
 def run(cluster: Cluster, options: argparse.Namespace) -> None:
     blocks = ["--blocks", options.blocks] if options.blocks else []
 
@@ -91,11 +105,16 @@ def run(cluster: Cluster, options: argparse.Namespace) -> None:
             file.write_text(costly(text) if function.stem in options.costly else text)
             return cluster.command("run", str(file), "--into", table, "--id", table, *blocks)
 
-    with ThreadPoolExecutor(len(options.functions)) as analysts:
+    ended = Event()
+    with ThreadPoolExecutor(len(options.functions) + 1) as analysts:
+        small = analysts.submit(small_runs, cluster, options, ended)
         began = time.monotonic()
-        runs = list(analysts.map(one, options.functions))
+        try:
+            runs = list(analysts.map(one, options.functions))
+        finally:
+            ended.set()
         seconds = time.monotonic() - began
-    report = {"tag": options.tag, "seconds": round(seconds, 2)}
+    report = {"tag": options.tag, "seconds": round(seconds, 2), "small_seconds": small.result()}
     report["jobs"] = sum(run["counts"]["committed"] for run in runs)
     report["rows"] = sum(run["rows"] for run in runs)
     for field in ["slot_ms", "redone_ms", "bytes_read", "bytes_written", "ever_unresolved"]:
@@ -151,6 +170,7 @@ def main() -> None:
     checking = command("check", check, "compare a part of the listed tables with the oracle")
     generating.add_argument("--prefix", default="chain")
     running.add_argument("--blocks")
+    running.add_argument("--small", metavar="BLOCKS", help="meanwhile, time runs over these")
     running.add_argument("--costly", action="append", default=[], help="a NAME to slow by hashing")
     for each in [running, listing, checking]:
         each.add_argument("tag")
@@ -161,6 +181,7 @@ def main() -> None:
         each.add_argument("--mean-rows", type=int, required=True)
         each.add_argument("--first-block", type=int, default=0)
         each.add_argument("--shard-bundles", type=int, default=100)
+        each.add_argument("--hot-every", type=int, default=1, help="one shard in so many is hot")
         each.add_argument("--part", default="0/1", help="I/N takes every Nth shard, from the Ith")
         each.add_argument("--at-once", type=int, default=2, help="shards in TMPDIR at a time")
 
