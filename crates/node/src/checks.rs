@@ -184,6 +184,12 @@ impl<'a> Bucket<'a> {
                          A node's keys must be able to read, write, list and delete",
                     ));
                 }
+                Err(error) if is_wrong_region(&error) => {
+                    return Err(Halt::new(
+                        format!("{name} is in another region"),
+                        "set `region` and `endpoint` to the bucket's own",
+                    ));
+                }
                 Err(Error::NotFound { .. }) if not_found == LOOKS_BEFORE_EMPTY => {
                     return Err(Halt::new(format!("{name} does not exist"), "create it first"));
                 }
@@ -193,6 +199,13 @@ impl<'a> Bucket<'a> {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+/// S3 answers another region's endpoint with a 301 that leads nowhere, and a signature for another
+/// region with a 400. `object_store` tells these from other errors only in its text.
+fn is_wrong_region(error: &Error) -> bool {
+    let text = error.to_string();
+    text.contains("redirect without LOCATION") || text.contains("AuthorizationHeaderMalformed")
 }
 
 /// The stored form of the few objects that are kept outside a role's state.

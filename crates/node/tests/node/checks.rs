@@ -4,6 +4,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
+use axum::http::StatusCode;
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
@@ -13,6 +15,7 @@ use rebundle_node::checks::{Bucket, verify_identity};
 use rebundle_node::init::{self, NewCluster};
 use rebundle_node::{Halt, Node, Settings};
 use rebundle_s3::{Creation, create_if_absent};
+use tokio::net::TcpListener;
 use tokio::time::timeout;
 use uuid::Uuid;
 
@@ -97,6 +100,22 @@ async fn another_clusters_store_and_wrong_keys_are_refused() {
     let reader =
         Settings { store: ours.store.read_only_access(), read_only_store: None, ..settings };
     assert!(refusal(reader).await.ends_with("refused this node's keys"));
+}
+
+#[tokio::test]
+async fn a_bucket_in_another_region_is_refused() {
+    let fixture = Fixture::new().await;
+    for (status, code) in [
+        (StatusCode::MOVED_PERMANENTLY, "PermanentRedirect"),
+        (StatusCode::BAD_REQUEST, "AuthorizationHeaderMalformed"),
+    ] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut settings = fixture.settings(Role::Catalog);
+        settings.store.endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let answer = async move || (status, format!("<Error><Code>{code}</Code></Error>"));
+        tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+        assert!(refusal(settings).await.ends_with("is in another region"));
+    }
 }
 
 #[tokio::test]
