@@ -34,11 +34,16 @@ pub fn inputs(
 }
 
 pub fn store_problem(error: object_store::Error) -> Problem {
-    use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
+    use object_store::Error::{
+        InvalidPath, NotFound, PermissionDenied, Precondition, Unauthenticated,
+    };
     match error {
         NotFound { path, .. } => Problem::conflict(format!("{path} is missing")),
         Precondition { path, .. } => Problem::conflict(format!("{path} has changed")),
         PermissionDenied { .. } | Unauthenticated { .. } => Problem::invalid(error.to_string()),
+        // S3 allows keys such as `a//b`, and one of them fails the whole listing.
+        InvalidPath { source } => Problem::invalid(format!("a key cannot be used: {source}"))
+            .hint("rename that object, or name a prefix that leaves it out"),
         _ => Problem::unavailable(error.to_string()),
     }
 }

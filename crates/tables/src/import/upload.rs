@@ -6,13 +6,13 @@ use std::time::Duration;
 use backon::{ExponentialBuilder, Retryable};
 use itertools::Itertools;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 use rebundle_client::Client;
 use rebundle_columnar::Input;
 use rebundle_model::api::tables::{Upload, UploadRequest};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind, TableName};
-use reqwest::header::CONTENT_LENGTH;
+use reqwest::header::{CONTENT_LENGTH, ETAG};
 
 use super::inspect::Inspected;
 use crate::steps::{Progress, concurrently};
@@ -81,18 +81,20 @@ struct Uploader {
 
 impl Uploader {
     async fn upload(self: Arc<Self>, local: Input, to: Upload) -> anyhow::Result<SourceFile> {
-        let stored = (|| self.ensure(&local, &to))
+        let etag = (|| self.ensure(&local, &to))
             .retry(ExponentialBuilder::new().with_jitter().with_max_times(5))
             .when(|problem| problem.kind == ProblemKind::Unavailable)
             .await?;
-        let etag = stored.e_tag.unwrap_or_default();
         Ok(SourceFile { bucket: self.bucket.clone(), key: to.key, etag, ..local.file })
     }
 
-    async fn ensure(&self, local: &Input, to: &Upload) -> Result<ObjectMeta, Problem> {
+    /// Returns the stored object's ETag.
+    async fn ensure(&self, local: &Input, to: &Upload) -> Result<String, Problem> {
         let key = Path::from(&*to.key);
         match self.store.head(&key).await {
-            Ok(stored) if stored.size == local.file.bytes => return Ok(stored),
+            Ok(stored) if stored.size == local.file.bytes => {
+                return Ok(stored.e_tag.unwrap_or_default());
+            }
             Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
             Err(error) => return Err(store_problem(error)),
         }
@@ -104,13 +106,15 @@ impl Uploader {
             .timeout(ANSWER_TIME + Duration::from_secs(local.file.bytes / SLOWEST_UPLOAD))
             .send()
             .await;
-        sent.and_then(reqwest::Response::error_for_status).map_err(|error| {
+        let reply = sent.and_then(reqwest::Response::error_for_status).map_err(|error| {
             // The address holds a signature.
             let cause = anyhow::Error::from(error.without_url());
             Problem::unavailable(format!("cannot upload /{path}: {cause:#}"))
         })?;
         // An extractor may still be writing into the folder.
         local.store.get_opts(&path, unchanged().with_head(true)).await.map_err(store_problem)?;
-        self.store.head(&key).await.map_err(store_problem)
+        let etag = reply.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
+        let no_etag = || Problem::unavailable(format!("the store gave no ETag for /{path}"));
+        etag.map(str::to_owned).ok_or_else(no_etag)
     }
 }
