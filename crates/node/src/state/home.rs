@@ -13,7 +13,6 @@ use slatedb::config::{
     CompactionWorkerOptions, CompactorOptions, GarbageCollectorDirectoryOptions,
     GarbageCollectorOptions,
 };
-use slatedb::db_cache::foyer::{FoyerCache, FoyerCacheOptions};
 use slatedb::{Db, DbBuilder};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -23,12 +22,11 @@ use super::audit::Audit;
 use super::clock::Clock;
 use super::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
 use super::lease::{Lease, Sighting};
+use super::read::Reader;
 use super::writer::{self, Progress};
-use super::{Ended, State, Term, VERSION_KEY};
+use super::{Ended, State, Term, VERSION_KEY, cache};
 use crate::Halt;
 
-/// Room for the partitions of a dozen large tables, which the catalog reads in no order.
-const CACHE_BYTES: u64 = 256 << 20;
 const MEMTABLE_BYTES: usize = 16 << 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -159,8 +157,17 @@ impl Home {
             term: term.clone(),
         });
         tokio::spawn(guard.clone().patrol(admin));
+        tokio::spawn(cache::evict_replaced_tables(db.clone(), term.clone()));
         let epoch = Epoch(db.manifest().writer_epoch());
-        Ok(State { db, epoch, term: term.clone(), guard, inherited, queue, progress })
+        Ok(State {
+            db,
+            epoch,
+            term: term.clone(),
+            reader: Reader::new(guard),
+            inherited,
+            queue,
+            progress,
+        })
     }
 
     fn admin(&self) -> Admin {
@@ -176,10 +183,8 @@ impl Home {
     }
 
     fn builder(&self) -> DbBuilder<Path> {
-        let cache = FoyerCacheOptions { max_capacity: CACHE_BYTES, shards: 4 };
-        Db::builder(self.db_path(), self.store.clone())
-            .with_settings(settings())
-            .with_db_cache(Arc::new(FoyerCache::new_with_opts(cache)), 0)
+        let builder = Db::builder(self.db_path(), self.store.clone()).with_settings(settings());
+        cache::add_to(builder, self.role)
     }
 }
 
@@ -211,6 +216,9 @@ fn settings() -> slatedb::Settings {
             worker: Some(CompactionWorkerOptions {
                 max_sst_size: 2 * MEMTABLE_BYTES,
                 max_subcompactions: 1,
+                // For each of up to 32 tables that are being merged at once.
+                bytes_to_fetch: 1 << 20,
+                max_fetch_tasks: 2,
                 ..CompactionWorkerOptions::default()
             }),
             ..CompactorOptions::default()

@@ -7,6 +7,7 @@
 //! - A store that is down delays every call, and does not end the term. A damaged state halts.
 
 mod audit;
+mod cache;
 mod clock;
 mod damage;
 mod home;
@@ -23,8 +24,8 @@ use rebundle_model::state::{Change, Record, StateVersion, Ticket};
 use slatedb::Db;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use self::damage::Guard;
 pub use self::home::Home;
+use self::read::Reader;
 pub use self::read::Snapshot;
 pub use self::term::Ended;
 use self::term::Term;
@@ -44,7 +45,7 @@ pub struct State {
     db: Arc<Db>,
     epoch: Epoch,
     term: Term,
-    guard: Arc<Guard>,
+    reader: Reader,
     /// The version that earlier terms left.
     inherited: StateVersion,
     /// Unbounded here because the state machines bound what they have in flight.
@@ -84,12 +85,12 @@ impl State {
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, Ended> {
-        self.guard.read(|| read::get(&*self.db, key)).await
+        self.reader.get(&*self.db, key).await
     }
 
     /// Every record whose key starts with `prefix`, in key order.
     pub async fn scan(&self, prefix: &str) -> Result<Vec<Record>, Ended> {
-        self.guard.read(|| read::scan(&*self.db, prefix)).await
+        self.reader.scan(&*self.db, prefix).await
     }
 
     /// The first `limit` records in `keys`.
@@ -98,12 +99,12 @@ impl State {
         keys: Range<String>,
         limit: usize,
     ) -> Result<Vec<Record>, Ended> {
-        self.guard.read(|| read::scan_range(&*self.db, &keys, limit)).await
+        self.reader.scan_range(&*self.db, keys, limit).await
     }
 
     /// One durable moment, no older than the call, for several reads that must agree.
     pub async fn snapshot(&self) -> Result<Snapshot, Ended> {
-        Snapshot::of(&self.guard).await
+        self.reader.snapshot().await
     }
 
     /// How far the durable state has come.

@@ -6,34 +6,29 @@ use std::sync::Arc;
 use rebundle_model::state::Record;
 use slatedb::config::{DurabilityLevel, ReadOptions, ScanOptions};
 use slatedb::{Db, DbIterator, DbReadOps, DbSnapshot, Error};
+use tokio::sync::Semaphore;
 
 use super::damage::Guard;
 use super::{Ended, RECORDS, stored_key};
+
+/// Each read that misses the cache opens a connection, whose buffers stay for as long as it is
+/// pooled. With the store 25 ms away, this allows 10,000 misses a second.
+const GETS_AT_ONCE: usize = 256;
 
 /// The state at one durable moment.
 #[derive(Clone)]
 pub struct Snapshot {
     view: Arc<DbSnapshot>,
-    guard: Arc<Guard>,
+    reader: Reader,
 }
 
 impl Snapshot {
-    pub(super) async fn of(guard: &Arc<Guard>) -> Result<Self, Ended> {
-        let Guard { db, term, .. } = &**guard;
-        let view = term.during(async { db.snapshot() }).await?;
-        // A snapshot can include the write in flight, which would appear between two reads.
-        let mut status = db.subscribe();
-        let durable = status.wait_for(|status| status.durable_seq >= view.seq());
-        term.during(async { durable.await.map(drop) }).await?;
-        Ok(Self { view, guard: guard.clone() })
-    }
-
     pub async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, Ended> {
-        self.guard.read(|| get(&*self.view, key)).await
+        self.reader.get(&*self.view, key).await
     }
 
     pub async fn scan(&self, prefix: &str) -> Result<Vec<Record>, Ended> {
-        self.guard.read(|| scan(&*self.view, prefix)).await
+        self.reader.scan(&*self.view, prefix).await
     }
 
     pub async fn scan_range(
@@ -41,30 +36,72 @@ impl Snapshot {
         keys: Range<String>,
         limit: usize,
     ) -> Result<Vec<Record>, Ended> {
-        self.guard.read(|| scan_range(&*self.view, &keys, limit)).await
+        self.reader.scan_range(&*self.view, keys, limit).await
     }
 }
 
-pub(super) async fn get(db: &(impl DbReadOps + Sync), key: &str) -> Result<Option<Vec<u8>>, Error> {
-    let options = ReadOptions::new().with_durability_filter(DurabilityLevel::Remote);
-    Ok(db.get_with_options(stored_key(key), &options).await?.map(Vec::from))
+/// Makes all of one term's reads, of the latest state or of a snapshot.
+#[derive(Clone)]
+pub(super) struct Reader {
+    guard: Arc<Guard>,
+    gets: Arc<Semaphore>,
 }
 
-pub(super) async fn scan(db: &(impl DbReadOps + Sync), prefix: &str) -> Result<Vec<Record>, Error> {
-    let records = db.scan_prefix_with_options(stored_key(prefix), .., &scan_options()).await?;
-    collect(records, usize::MAX).await
-}
-
-pub(super) async fn scan_range(
-    db: &(impl DbReadOps + Sync),
-    keys: &Range<String>,
-    limit: usize,
-) -> Result<Vec<Record>, Error> {
-    if keys.is_empty() {
-        return Ok(Vec::new());
+impl Reader {
+    pub fn new(guard: Arc<Guard>) -> Self {
+        Self { guard, gets: Arc::new(Semaphore::new(GETS_AT_ONCE)) }
     }
-    let keys = stored_key(&keys.start)..stored_key(&keys.end);
-    collect(db.scan_with_options(keys, &scan_options()).await?, limit).await
+
+    pub async fn snapshot(&self) -> Result<Snapshot, Ended> {
+        let Guard { db, term, .. } = &*self.guard;
+        let view = term.during(async { db.snapshot() }).await?;
+        // A snapshot can include the write in flight, which would appear between two reads.
+        let mut status = db.subscribe();
+        let durable = status.wait_for(|status| status.durable_seq >= view.seq());
+        term.during(async { durable.await.map(drop) }).await?;
+        Ok(Snapshot { view, reader: self.clone() })
+    }
+
+    pub async fn get(
+        &self,
+        db: &(impl DbReadOps + Sync),
+        key: &str,
+    ) -> Result<Option<Vec<u8>>, Ended> {
+        let _turn = self.gets.acquire().await;
+        let options = ReadOptions::new().with_durability_filter(DurabilityLevel::Remote);
+        // Boxed, so that the thousands that may wait their turn are small.
+        let value = Box::pin(self.guard.read(|| db.get_with_options(stored_key(key), &options)));
+        Ok(value.await?.map(Vec::from))
+    }
+
+    pub async fn scan(
+        &self,
+        db: &(impl DbReadOps + Sync),
+        prefix: &str,
+    ) -> Result<Vec<Record>, Ended> {
+        let scan = || async {
+            let found =
+                db.scan_prefix_with_options(stored_key(prefix), .., &scan_options()).await?;
+            collect(found, usize::MAX).await
+        };
+        self.guard.read(scan).await
+    }
+
+    pub async fn scan_range(
+        &self,
+        db: &(impl DbReadOps + Sync),
+        keys: Range<String>,
+        limit: usize,
+    ) -> Result<Vec<Record>, Ended> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let scan = || async {
+            let keys = stored_key(&keys.start)..stored_key(&keys.end);
+            collect(db.scan_with_options(keys, &scan_options()).await?, limit).await
+        };
+        self.guard.read(scan).await
+    }
 }
 
 /// Reads every table to its end, and keeps nothing.
@@ -78,7 +115,7 @@ pub(super) async fn everything(db: &Db) -> Result<(), Error> {
 fn scan_options() -> ScanOptions {
     ScanOptions::new()
         .with_durability_filter(DurabilityLevel::Remote)
-        .with_read_ahead_bytes(4 << 20)
+        .with_read_ahead_bytes(1 << 20)
         .with_max_fetch_tasks(4)
 }
 
