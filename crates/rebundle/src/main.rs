@@ -6,6 +6,7 @@ mod demo;
 mod exit;
 mod global;
 mod output;
+mod runtime;
 mod text_file;
 mod up;
 
@@ -222,11 +223,15 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
 }
 
 fn execute(cli: Cli) -> anyhow::Result<()> {
-    let has_own_threads = matches!(cli.command, Command::Catalog(_) | Command::Scheduler(_));
-    let runtime = tokio::runtime::Runtime::new()?;
+    let is_control_plane = matches!(cli.command, Command::Catalog(_) | Command::Scheduler(_));
+    let runtime = if is_control_plane {
+        runtime::for_control_plane()?
+    } else {
+        tokio::runtime::Runtime::new()?
+    };
     let result = runtime.block_on(dispatch(cli.command, &cli.global));
-    if has_own_threads {
-        // They use the runtime until the process exits, and would panic if it were shut down.
+    if is_control_plane {
+        // Their own threads use the runtime until the process exits, and would panic if it were shut down.
         std::mem::forget(runtime);
     }
     result

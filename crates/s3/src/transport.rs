@@ -18,6 +18,10 @@ const SLOWEST_UPLOAD: usize = 64 << 10;
 /// Only a backstop: each upload has its own, shorter deadline.
 const LONGEST_UPLOAD: Duration = Duration::from_hours(1);
 
+/// A connection keeps a buffer as large as its largest reply. So reads of more than this have a pool
+/// of their own, or each of the hundreds that small reads open would swell in its turn.
+const SMALL_READ_BYTES: u64 = 32 << 10;
+
 #[derive(Debug)]
 pub struct Connector;
 
@@ -25,13 +29,18 @@ impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let connect =
             |wait| ReqwestConnector::default().connect(&options.clone().with_read_timeout(wait));
-        Ok(HttpClient::new(Clients { brisk: connect(SILENCE)?, patient: connect(LONGEST_UPLOAD)? }))
+        Ok(HttpClient::new(Clients {
+            brisk: connect(SILENCE)?,
+            bulky: connect(SILENCE)?,
+            patient: connect(LONGEST_UPLOAD)?,
+        }))
     }
 }
 
 #[derive(Debug)]
 struct Clients {
     brisk: HttpClient,
+    bulky: HttpClient,
     patient: HttpClient,
 }
 
@@ -41,11 +50,18 @@ impl HttpService for Clients {
         let sending =
             Duration::from_secs((request.body().content_length() / SLOWEST_UPLOAD) as u64);
         if sending.is_zero() {
-            return self.brisk.execute(request).await;
+            let is_large = range_bytes(&request).is_some_and(|bytes| bytes > SMALL_READ_BYTES);
+            return if is_large { &self.bulky } else { &self.brisk }.execute(request).await;
         }
         let reply = tokio::time::timeout(SILENCE + sending, self.patient.execute(request)).await;
         reply.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
     }
+}
+
+fn range_bytes(request: &HttpRequest) -> Option<u64> {
+    let range = request.headers().get("range")?.to_str().ok()?.strip_prefix("bytes=")?;
+    let (first, last) = range.split_once('-')?;
+    (last.parse::<u64>().ok()? + 1).checked_sub(first.parse().ok()?)
 }
 
 #[cfg(test)]
