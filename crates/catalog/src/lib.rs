@@ -56,8 +56,8 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);
     let recent = Arc::new(Recent::new(state.clone()));
-    let (driver, inbox) =
-        Driver::recover(&node, &state, &recent, &bucket, &metrics, &warehouse).await?;
+    let recovered = Driver::recover(&node, &state, &recent, &bucket, &metrics, &warehouse).await;
+    let (driver, inbox) = recovered.map_err(|error| state.explain(error))?;
     let shared = Shared {
         state: state.clone(),
         recent,

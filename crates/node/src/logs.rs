@@ -7,7 +7,7 @@ use tracing_subscriber::EnvFilter;
 use crate::settings::{Log, LogFormat};
 
 /// Libraries that narrate every request at `info`. A `log.level` that names one overrides this.
-const QUIET_LIBRARIES: &str = "slatedb=warn,foyer=warn,object_store=warn";
+const QUIET_LIBRARIES: &str = "slatedb=warn,object_store=warn";
 
 /// Sends this process's logs to stderr. Only the first call has an effect.
 pub fn init(log: &Log) {

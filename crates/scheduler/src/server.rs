@@ -33,7 +33,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let dialer = node.dialer(Role::Catalog)?;
 
     let state = node.take_over().await?;
-    let scheduler = recover(node.settings(), &state).await?;
+    let scheduler = recover(node.settings(), &state).await.map_err(|error| state.explain(error))?;
     let listings = Listings::new(Arc::new(node.store().clone()));
     let (core, core_stopped) = Core::start(scheduler, state.clone(), listings.clone())?;
     let runs = Runs::new(core.clone(), state.clone());

@@ -6,7 +6,7 @@
 //! times in a row, by a process that has not been deposed.
 
 use std::collections::{BTreeSet, HashMap};
-use std::error::Error as StdError;
+use std::error::Error as _;
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,21 +26,10 @@ pub(super) const TRIES_BEFORE_DAMAGED: u32 = 10;
 pub(super) const DAMAGE_PAUSE: Duration = Duration::from_secs(1);
 const PATROL_EVERY: Duration = Duration::from_secs(30);
 
-fn causes(error: &Error) -> impl Iterator<Item = &(dyn StdError + 'static)> {
-    anyhow::Chain::new(error)
-}
-
-/// The cause that is bad data, if any. SlateDB's cache wraps it in an error of another kind.
-pub(super) fn bad_data(error: &Error) -> Option<&Error> {
-    causes(error)
-        .filter_map(|it| it.downcast_ref::<Error>())
-        .find(|it| it.kind() == ErrorKind::Data)
-}
-
 fn is_not_found(error: &Error) -> bool {
-    let mut from_the_store =
-        causes(error).filter_map(|it| it.downcast_ref::<Arc<object_store::Error>>());
-    from_the_store.any(|it| matches!(**it, object_store::Error::NotFound { .. }))
+    let from_the_store =
+        error.source().and_then(|it| it.downcast_ref::<Arc<object_store::Error>>());
+    from_the_store.is_some_and(|it| matches!(**it, object_store::Error::NotFound { .. }))
 }
 
 pub(super) fn halt(role: Role, db_path: &Path, evidence: impl Display) -> Halt {
@@ -69,16 +58,15 @@ impl Guard {
             let mut failures = 0;
             loop {
                 let error = match read().await {
-                    Ok(value) => return Ok(value),
-                    Err(error) => error,
+                    Err(error) if error.kind() == ErrorKind::Data => error,
+                    outcome => return outcome,
                 };
-                let Some(cause) = bad_data(&error) else { return Err(error) };
-                tracing::warn!(%cause, "cannot read the state; trying again");
-                failures = if is_not_found(cause) { 0 } else { failures + 1 };
+                tracing::warn!(%error, "cannot read the state; trying again");
+                failures = if is_not_found(&error) { 0 } else { failures + 1 };
                 if failures == TRIES_BEFORE_DAMAGED {
                     // If this process is deposed, a successor may have deleted what it looks for.
                     self.db.refresh_manifest().await?;
-                    self.term.end(Ended::Halted(halt(self.role, &self.db_path, cause)));
+                    self.term.end(Ended::Halted(halt(self.role, &self.db_path, &error)));
                     return Err(error);
                 }
                 sleep(DAMAGE_PAUSE).await;

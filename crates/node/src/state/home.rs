@@ -13,7 +13,7 @@ use slatedb::config::{
     CompactionWorkerOptions, CompactorOptions, GarbageCollectorDirectoryOptions,
     GarbageCollectorOptions,
 };
-use slatedb::{Db, DbBuilder};
+use slatedb::{Db, DbBuilder, ErrorKind};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
@@ -74,12 +74,10 @@ impl Home {
                 Err(Setback::Ended(Ended::Halted(halt))) => return Err(halt),
                 Err(Setback::Ended(Ended::Deposed(why))) => why,
                 // A passing 404 or a lost race is reported as bad data too, so once proves nothing.
-                Err(Setback::Unreadable(ref error))
-                    if let Some(cause) = damage::bad_data(error) =>
-                {
+                Err(Setback::Unreadable(error)) if error.kind() == ErrorKind::Data => {
                     damaged += 1;
                     if damaged == TRIES_BEFORE_DAMAGED {
-                        return Err(damage::halt(self.role, &self.db_path(), cause));
+                        return Err(damage::halt(self.role, &self.db_path(), error));
                     }
                     tokio::time::sleep(DAMAGE_PAUSE).await;
                     error.to_string()

@@ -117,6 +117,11 @@ impl State {
         self.term.over().await.into_error()
     }
 
+    /// The error to exit with when a step has failed. If it ended the term, that may be a halt.
+    pub fn explain(&self, error: impl Into<anyhow::Error>) -> anyhow::Error {
+        self.term.ending().map_or_else(|| error.into(), Ended::into_error)
+    }
+
     pub(crate) fn term(&self) -> &Term {
         &self.term
     }

@@ -55,6 +55,10 @@ impl Term {
         self.ending.initialized()
     }
 
+    pub fn ending(&self) -> Option<Ended> {
+        self.ending.get().cloned()
+    }
+
     pub async fn over(&self) -> Ended {
         self.ending.wait().await.clone()
     }
