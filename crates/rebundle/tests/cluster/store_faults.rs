@@ -4,6 +4,8 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::runs::RunStatus;
 use rebundle_node::Settings;
 use rebundle_testkit::{Condition, Deployment, Layout, Shell, copy_folder, eventually, numbers};
@@ -46,6 +48,32 @@ fn another_clusters_store_stops_every_node() {
         |settings: &mut Settings| settings.store = other.client().connection().store.clone();
     let cluster = Deployment::set_up(Shell::default(), one_of_each(), use_the_others);
     all_halt_saying(&cluster, &NODES, "belongs to another cluster");
+}
+
+#[test]
+fn a_state_that_has_lost_its_tables_halts_the_nodes_with_no_restart() {
+    let cluster = Deployment::start(Shell::default(), one_of_each(), |_| {});
+    cluster.import_numbers("numbers", 0..2);
+    cluster.write("f.sql", "select block_number, n from numbers");
+    cluster.ok("run f.sql --into t");
+    // Each answer takes a write, and every 256 are flushed into a table.
+    for _ in 0..300 {
+        cluster.block_on(cluster.client().tables()).unwrap();
+        cluster.block_on(cluster.client().runs()).unwrap();
+    }
+    NODES.iter().for_each(|name| cluster.node(name).kill());
+
+    // The last write is still in the log, so the takeover itself succeeds.
+    let settings = Settings::read(&cluster.node("catalog-1").config).unwrap();
+    let store = rebundle_s3::connect(settings.state_access()).unwrap();
+    let objects: Vec<_> = cluster.block_on(store.list(None).try_collect()).unwrap();
+    for table in objects.iter().filter(|it| it.location.as_ref().contains("/compacted/")) {
+        cluster.block_on(store.delete(&table.location)).unwrap();
+    }
+    all_halt_saying(&cluster, &NODES[..2], "state is damaged");
+    for name in &NODES[..2] {
+        assert_eq!(cluster.node(name).exits(), [78], "{}", cluster.node(name).log());
+    }
 }
 
 /// A cluster whose store has lost the run `second`, and is not running.
