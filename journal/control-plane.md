@@ -56,7 +56,8 @@ tables half the size.
   their caches. New processes on the same state use half that. Compaction's buffers and the allocator
   are suspects; no heap profile was taken.
 - When every active run ends at once, slots idle for the length of the last tasks. Admitting the next
-  run early would pass `--max-active`, so we left it.
+  run early would pass `--max-active`, so we left it. Since then, queued runs borrow those slots: see
+  [scheduling.md](scheduling.md).
 - A run that is submitted before a limit on swaps has been noticed can seal 512 jobs and more.
 
 ## The lease's tail, on a loaded machine and a quiet one

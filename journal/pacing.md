@@ -33,6 +33,33 @@ The timeout is three times the median of the last seven waits. A mean would be t
 that was delayed for 5 s. It is at least 1.2 s in the middle of a run, where a needless ask would
 mark bundles unresolved for nothing, and 200 ms at its end, where somebody is waiting.
 
+## A slow store is not a busy catalog
+
+On real machines a saturated store made every answer late, and the scheduler fell to two requests in
+flight ([scale.md](scale.md)). Lateness alone cannot tell that from a queue at the catalog.
+
+| Option | |
+|---|---|
+| Fall to two only after a refusal | Not built. At 350 a minute, eight in flight are never refused, and put 1.4 s in front of every submit |
+| Probe: add a request, and see whether throughput rises | Not built. A saturated store's noise is larger than the step |
+| **The reply says how long its lookups took** | 9e64a41 |
+
+Bundles settled a second under the standard faults (`-- lookups`):
+
+| The store | Limit a minute | Before | After |
+|---|---|---|---|
+| Keeps each request waiting 1 s | none | 893 | 3,098 |
+| | 350 | 988 | 1,681 |
+| | 60 | 386, 2 of 188 refused | 381, 2 of 192 |
+| Answers 1,000 lookups a second | none | 979 | 1,016 |
+| | 350 | 1,072 | 1,150 |
+
+The catalog makes 512 lookups at once, so more requests help only while each waits for its slowest
+file. If lookups queue, eight requests would outlast their timeout and be looked up twice. So the
+number in flight halves its excess over two whenever lookups take 1.5 s. In the last two rows a
+fifth to a third more bundles than before are unresolved for a moment. Which kind the real store
+was is not known.
+
 ## What went wrong
 
 | Wrong guess | What happened | Fix |

@@ -30,8 +30,8 @@ all went to one MinIO node. Workers had been spread over the store, and the cata
 No code changed: the S3 client picks among a name's addresses at random. With one name for all 82
 nodes, the same backlog drained at 2,900 a second in place of 900, which is the catalog's limit.
 
-Still true: while the store is saturated, lookups are slow, the scheduler takes the late answers for
-pressure and keeps two requests in flight, and commits run at 800 to 1,500 a second.
+While the store was saturated, lookups were slow, the scheduler took the late answers for pressure
+and kept two requests in flight, and commits ran at 800 to 1,500 a second. See [pacing.md](pacing.md).
 
 ## Idle slots ground one bundle to dust
 
@@ -49,7 +49,8 @@ ones to feed this.
 
 The new scheduler had also forgotten which bundles it took for hot, which may have helped. The bound
 limits the damage and does not remove the cause. A likely one is that a small piece's fixed cost is
-learnt as its bundle's heat, which then predicts a long time for every piece. That is untested.
+learnt as its bundle's heat, which then predicts a long time for every piece. It was one of four:
+see [splitting.md](splitting.md).
 
 ## Wrong guesses
 

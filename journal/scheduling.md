@@ -75,3 +75,53 @@ The whole of that dozen, with a takeover after 50 s, now settles 6,260 bundles a
 time with sharing and 6,910 without. The scheduler's steps took 67% and 36% of a core, by the wall
 clock of a 32-core EPYC with a load average of 50. Seven and four steps took over 50 ms, the longest
 1 s. Recovery from the records took 4.4 s and 0.7 s, and no worker expired.
+
+## The start and the tail of a quick run
+
+Job B on 200 bundles and 8 slots takes about 2 s, so tens of milliseconds count. Every event of the
+scheduler and the worker was logged with its time, in a development build. The load average was 85
+to 105, so only the order of events and the shortest waits mean much. One run of 3.4 s:
+
+| Step | ms | |
+|---|---|---|
+| The command starts, until its submit arrives | 36 | 20 of them before `main`, in a library that calibrates a clock. SlateDB's `foyer` cache brought it in |
+| Describe, check, record, open, record, first lease | 17 | Each waits for the one before by a rule |
+| A slot holds no started task, in mid-run | 15 a slot | Mostly the last 16 bundles, which were not fetched ahead. A lone worker now does so to the end |
+| The tail | 54 a slot | See below |
+| Last result to `done` | 15 | Two requests in turn: the first left before the last seal was durable. It now waits for it |
+| `done` to the command's exit | 5 | |
+
+The tail had three causes.
+
+- **The largest ordinary bundles ran last.** Costliest first gave the hot bundles to three slots, and
+  the next in size were queued behind them for the whole run. A worker now takes back a task that
+  three for each slot have passed (621b0fb). Choosing the slot by bytes was not built, since it cannot
+  see a bundle that is hot in CPU.
+- **No task with under 300 ms left was split**, which is ten ordinary bundles here. The least is now two
+  ordinary bundles' time, from 50 to 300 ms (d981df0). No more whole bundles are split than before.
+- **Idle slots waited for a round**, every 50 ms, and each round only doubled the pieces. A round now
+  follows as soon as the number of idle slots changes.
+
+In virtual time, a run with 1,027 ms of work for each slot went from 1,107 ms to 1,062. On real
+processes, in eight runs of each build, alternated in fours and slowed to 6 to 9 s by other work,
+the median time that a slot was without a task fell from 73 to 26 ms in mid-run, and from 120 to 66 ms
+in the tail. The noise hid any change in the whole time.
+
+Not changed: a reply that is lost at the very end still costs 200 ms. That is one run in 25, and a
+shorter wait would call bundles unresolved whenever a machine is busy.
+
+## Slots that idle while every active run ends
+
+A run keeps its place until it has settled. When twelve end together, 10,000 workers waited up to
+3.5 s for a lease.
+
+| Option | |
+|---|---|
+| Free the place once the last task is out | Not built. More than `max_active` runs would show `running`, and a run whose task fails would need its place back |
+| **Lend idle slots to the head of the queue** | The limit and the queue's order stay as they were. Borrowers are at most as many as the places, which bounds memory |
+
+Slots are held back for the active runs' splits and backups. Otherwise a borrower would take each one
+that fell free, and an active run's hot bundle would never be split.
+
+Borrowers start a scan of their own. The ending dozen still has 12 of its scan's 16 seats, so the next
+would have been cut into four and eight, and read its source twice.

@@ -54,3 +54,36 @@ A self-join of 6 million logs, in one 512 MiB slot at 6258b03 (one run each, bus
 
 DataFusion parses `TABLESAMPLE` and then ignores it: a 10% sample committed all 1,162 rows. Its
 planner never looks at `PREWHERE` either. Such clauses are refused since 729c3fb.
+
+## Why idle slots ground bundles to dust
+
+On 200 and 400 slots, single ordinary bundles took over a thousand attempts ([scale.md](scale.md)).
+The model worker had no fixed cost, so virtual time could not show it. With one (9624b45,
+`cargo bench -p rebundle-scheduler-core -- straggler`), it does. This is the dozen on 400 slots with
+one late bundle, over five seeds:
+
+| Rule | Its tasks each wait 3 s for the store | It is 20x costly, and they wait 0.6 s |
+|---|---|---|
+| No bound | 687 to 1,165 attempts, 16.6 to 18.5 s | 32 to 681 attempts, 3.2 to 4.7 s |
+| The bound at 48 attempts | 52 to 82, 6.5 to 6.6 s | 32 to 64, 2.1 to 3.2 s |
+| **Split only work that halves** (215f595), with the bound or without | 2, 3.6 s | 6 to 10, 3.8 to 4.4 s |
+
+Reading the rules showed four ways in which a fixed cost passed for work. They were removed together,
+so their shares are not known.
+
+- A task that was 2 s late with no progress was halved, and again in every round until it moved.
+  Now it gets a backup and no split.
+- A small piece's cost, over its tiny weight, became its bundle's heat, and heat predicted that every
+  other piece was long. Heat now orders bundles, and splits none.
+- The same pieces raised the run's cost of a byte. Under a sixteenth of a bundle, they now teach nothing.
+- A task's pace included the wait for its first input. That wait is now measured apart, and what is
+  left must be twice as long.
+
+The price is in the second column. A bundle that is both costly and slow to start ends 1.5 s later
+than under the bound alone, in a tenth of the files.
+
+Wrong guesses:
+
+- **That heat was the one cause.** In the first column the splits start before any piece has reported.
+- **That the bound would then be needless.** Without it, a bundle that really is 400 times as costly
+  becomes 424 files on 400 idle slots. It stays, to limit files.

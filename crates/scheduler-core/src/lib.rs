@@ -65,7 +65,7 @@ pub struct Scheduler {
 
     /// Runs that are opening, queued or running.
     runs: BTreeMap<RunId, Run>,
-    /// Those that hold one of the `max_active` places.
+    /// Those that may be given work: they hold one of the `max_active` places, or borrow idle slots.
     active: BTreeSet<RunId>,
     queue_changed: bool,
     /// Runs that have ended but are not closed yet. They keep nothing for each bundle.

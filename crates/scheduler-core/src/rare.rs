@@ -15,6 +15,7 @@ pub enum Rare {
     ControlResent,
     Queued,
     GaveWayToSmallRun,
+    BorrowedIdleSlots,
     Cancelled,
     Resumed,
     StaleOrder,

@@ -40,6 +40,8 @@ pub(crate) struct Run {
     /// The call that waits to hear whether the run was accepted.
     pub submitter: Option<CallId>,
     pub queue_position: Option<u64>,
+    /// It is queued, and works only on slots that no run with a place can use.
+    pub borrows_slots: bool,
     pub cost_changed: bool,
     pub cost_saved_at: Tick,
 
@@ -76,6 +78,7 @@ impl Run {
             spec,
             submitter: None,
             queue_position: None,
+            borrows_slots: false,
             cost_changed: false,
             cost_saved_at: now,
             jobs,

@@ -1,6 +1,10 @@
 //! Which runs may work. At most `max_active` do; the others wait in a queue of bounded length.
 //!
 //! The queue takes users in turn, and each user's runs by priority and then by age.
+//!
+//! A run keeps its place until it has settled, which is some time after it has handed out its last
+//! task. Slots that would stand idle meanwhile are lent to the head of the queue. Those runs stay
+//! queued, and there are never more of them than there are places.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -39,7 +43,7 @@ impl Scheduler {
     pub(crate) fn review_queue(&mut self) {
         while mem::take(&mut self.queue_changed) {
             let queue = self.queue();
-            let room = self.config.max_active.saturating_sub(self.active.len());
+            let room = self.config.max_active.saturating_sub(self.placed_runs().count());
             for (place, id) in (1..).zip(queue.iter().skip(room)) {
                 let run = self.runs.get_mut(id).expect("the queue is made of runs");
                 if run.queue_position.replace(place).is_none() {
@@ -54,6 +58,38 @@ impl Scheduler {
         }
     }
 
+    /// The runs that hold one of the `max_active` places.
+    pub(crate) fn placed_runs(&self) -> impl Iterator<Item = &Run> + Clone {
+        self.active.iter().map(|id| &self.runs[id]).filter(|run| !run.borrows_slots)
+    }
+
+    /// For when slots are idle. Runs start together, so that they can share their reads.
+    pub(crate) fn lend_slots(&mut self) {
+        let has_handed_out_all = |id| {
+            let run: &Run = &self.runs[id];
+            let is_starting = run.is_working() && run.seat.is_none() && run.unsealed() > 0;
+            !is_starting && self.scans.needed_by(run) == 0
+        };
+        if self.runs.len() == self.active.len() || !self.active.iter().all(has_handed_out_all) {
+            return;
+        }
+        let borrowers = self.active.len() - self.placed_runs().count();
+        let room = self.config.max_active.saturating_sub(borrowers);
+        if room == 0 {
+            return;
+        }
+        // A rollback needs no slot.
+        let could_borrow =
+            |id: &RunId| !self.active.contains(id) && self.runs[id].function().is_some();
+        for id in self.queue().into_iter().filter(could_borrow).take(room).collect_vec() {
+            self.out.count(Rare::BorrowedIdleSlots);
+            self.runs.get_mut(&id).expect("the queue is made of runs").borrows_slots = true;
+            self.active.insert(id.clone());
+            self.start(&id);
+            self.wake_at(self.now.tick);
+        }
+    }
+
     fn queue(&self) -> Vec<RunId> {
         let mut turns = BTreeMap::<&UserName, usize>::new();
         let mut take_turn = |user| {
@@ -61,12 +97,14 @@ impl Scheduler {
             *turn += 1;
             *turn
         };
-        for id in &self.active {
-            take_turn(&self.runs[id].header.user);
+        for run in self.placed_runs() {
+            take_turn(&run.header.user);
         }
         self.runs
             .values()
-            .filter(|run| run.is_working() && !self.active.contains(run.id()))
+            .filter(|run| {
+                run.is_working() && (run.borrows_slots || !self.active.contains(run.id()))
+            })
             .map(|run| &run.header)
             .sorted_by_key(|run| (!run.started, Reverse(run.priority), run.submit))
             .map(|run| (!run.started, take_turn(&run.user), run.submit, run.run.clone()))
@@ -77,7 +115,7 @@ impl Scheduler {
 
     fn admit(&mut self, id: &RunId) {
         let run = self.runs.get_mut(id).expect("the queue is made of runs");
-        run.queue_position = None;
+        (run.queue_position, run.borrows_slots) = (None, false);
         if !mem::replace(&mut run.header.started, true) {
             self.out.write(run.header.save());
         }
@@ -89,11 +127,11 @@ impl Scheduler {
     /// Swaps a small run with the newest long one, which keeps its leases and waits at the front of
     /// the queue. Neither limit is passed.
     fn make_way_for(&mut self, small: &RunId) {
-        let active = || self.active.iter().map(|id| &self.runs[id]);
         let is_long = |run: &&Run| run.is_working() && run.counts.pending >= LONG_RUN_BUNDLES;
         let allowed = self.config.max_active / PLACES_PER_SMALL_RUN;
-        if active().filter(|run| run.is_small()).count() < allowed
-            && let Some(long) = active().filter(is_long).max_by_key(|run| run.header.submit)
+        if self.placed_runs().filter(|run| run.is_small()).count() < allowed
+            && let Some(long) =
+                self.placed_runs().filter(is_long).max_by_key(|run| run.header.submit)
         {
             let long = long.id().clone();
             self.out.count(Rare::GaveWayToSmallRun);

@@ -39,7 +39,12 @@ impl Scheduler {
             } else {
                 self.neediest_piece(worker)
             };
-            let Some(piece) = piece else { return };
+            let Some(piece) = piece else {
+                if self.fleet.has_slots_to_lend() {
+                    self.lend_slots();
+                }
+                return;
+            };
             self.lease(worker, piece);
         }
         self.wake_at(self.now.tick);
@@ -64,8 +69,14 @@ impl Scheduler {
 
     /// The runs that would take a slot now.
     pub(super) fn wanting_runs(&self) -> impl Iterator<Item = &Run> + Clone {
+        let lends = self.fleet.has_slots_to_lend()
+            && self.placed_runs().all(|run| self.scans.needed_by(run) == 0);
         let runs = self.active.iter().map(|id| &self.runs[id]);
-        runs.filter(|run| self.scans.needed_by(run) > 0 && self.backlog_has_room(run))
+        runs.filter(move |run| {
+            (lends || !run.borrows_slots)
+                && self.scans.needed_by(run) > 0
+                && self.backlog_has_room(run)
+        })
     }
 
     fn neediest_run(&self, worker: WorkerId) -> Option<&Run> {

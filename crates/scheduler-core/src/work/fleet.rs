@@ -26,6 +26,8 @@ pub(crate) struct Fleet {
     pub(super) no_prefetch_until: Tick,
     /// When idle slots were last looked after, and how many there were.
     pub(super) last_round: (Tick, u64),
+    /// Idle slots that are not lent to queued runs, since a split or a backup is waiting for them.
+    pub(super) kept_idle: u64,
     /// Workers that can take a task, by their load.
     open: BTreeSet<(u64, WorkerId)>,
     pub slots: u64,
@@ -167,6 +169,10 @@ impl Fleet {
     /// The least loaded worker that can take a task, and whether the task would have to wait.
     pub(super) fn least_loaded(&self) -> Option<(WorkerId, bool)> {
         self.open.first().map(|(load, id)| (*id, *load >= FULL))
+    }
+
+    pub(super) fn has_slots_to_lend(&self) -> bool {
+        self.idle_slots > self.kept_idle
     }
 
     pub(super) fn idle_worker_besides(&self, other: WorkerId) -> Option<WorkerId> {

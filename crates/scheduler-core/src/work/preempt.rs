@@ -122,7 +122,7 @@ impl Scheduler {
             shares.entry(seat.group).or_default();
             let more = if self.backlog_has_room(run) { self.scans.needed_by(run) } else { 0 };
             let demand = held(run) + more as f64;
-            if demand > 0.0 {
+            if demand > 0.0 && !run.borrows_slots {
                 users.entry(&run.header.user).or_default().push((run, seat.group, demand));
             }
         }

@@ -12,6 +12,7 @@ use rebundle_model::{RunId, TaskId, Tick, WorkerId};
 use super::fleet::Task;
 use super::outlook::Outlook;
 use super::sharing::Piece;
+use crate::run::Run;
 use crate::{Rare, Scheduler};
 
 /// Each round looks at every task, so rounds are further apart on a large cluster.
@@ -42,11 +43,16 @@ const STALL_FACTOR: f64 = 4.0;
 
 impl Scheduler {
     pub(crate) fn rebalance(&mut self) {
+        if self.fleet.tasks.is_empty() && std::mem::take(&mut self.fleet.kept_idle) > 0 {
+            self.dispatch();
+        }
         if self.fleet.tasks.is_empty() || !self.fleet.expected.is_empty() {
             return;
         }
         if self.now.tick >= self.next_round() {
             self.fleet.last_round = (self.now.tick, self.fleet.idle_slots);
+            self.fleet.kept_idle = self.slots_to_keep_idle();
+            self.dispatch();
             if self.fleet.idle_slots == 0 {
                 self.preempt();
             } else if self.wanting_runs().next().is_none() {
@@ -70,10 +76,37 @@ impl Scheduler {
         tasks.filter(|(id, task)| self.leased_runs(*id, task).next().is_some())
     }
 
+    /// How many slots the runs with a place could use, although they have nothing pending.
+    fn slots_to_keep_idle(&self) -> u64 {
+        let mut placed = self.placed_runs();
+        if self.runs.len() == placed.clone().count()
+            || placed.any(|run| self.scans.needed_by(run) > 0)
+        {
+            return 0;
+        }
+        let is_placed = |run: &Run| run.seat.is_some() && !run.borrows_slots;
+        let own = self
+            .fleet
+            .tasks
+            .iter()
+            .filter(|(id, task)| self.leased_runs(**id, task).any(is_placed));
+        let needs_a_slot = |(id, task): &(&TaskId, &Task)| {
+            let outlook = self.outlook(**id, task);
+            task.waiting
+                || self.is_splitting(task)
+                || self.should_split(**id, task, &outlook)
+                || self.has_stalled(task, &outlook) && self.backup_piece(**id).is_some()
+        };
+        own.filter(needs_a_slot).count() as u64
+    }
+
     fn use_idle_slots(&mut self) {
         // Work that a full backlog keeps from being leased again is better left where it is.
         let movable = self.live_tasks().filter(|(id, task)| {
-            self.leased_runs(*id, task).any(|run| run.seat.is_some() && self.backlog_has_room(run))
+            let mut runs = self
+                .leased_runs(*id, task)
+                .filter(|run| !run.borrows_slots || self.fleet.kept_idle == 0);
+            runs.any(|run| run.seat.is_some() && self.backlog_has_room(run))
         });
         let (waiting, running): (Vec<_>, Vec<_>) = movable.partition(|(_, task)| task.waiting);
         let splitting = running.iter().filter(|(_, task)| self.is_splitting(task)).count();
@@ -84,11 +117,8 @@ impl Scheduler {
         let outlooks = outlooks.sorted_by(|a, b| b.2.left.total_cmp(&a.2.left)).collect_vec();
         let stalled = outlooks.iter().filter(|(_, task, outlook)| self.has_stalled(task, outlook));
         let stalled = stalled.map(|(id, ..)| *id).collect_vec();
-        let long = outlooks.iter().filter(|(id, task, outlook)| {
-            self.can_split(*id, task)
-                && self.is_worth_splitting(*id, task, outlook)
-                && (outlook.elapsed >= ALWAYS_WORTH_SPLITTING_MS || !self.is_crumb(*id, task))
-        });
+        let long =
+            outlooks.iter().filter(|(id, task, outlook)| self.should_split(*id, task, outlook));
         let long = long.map(|(id, ..)| *id).take(idle - taken_back.len()).collect_vec();
         let spare = idle - taken_back.len() - long.len();
 
@@ -131,6 +161,12 @@ impl Scheduler {
             && self.now.tick >= task.no_split_until
             && worker.link.is_some()
             && !worker.silent
+    }
+
+    fn should_split(&self, id: TaskId, task: &Task, outlook: &Outlook) -> bool {
+        self.can_split(id, task)
+            && self.is_worth_splitting(id, task, outlook)
+            && (outlook.elapsed >= ALWAYS_WORTH_SPLITTING_MS || !self.is_crumb(id, task))
     }
 
     fn is_worth_splitting(&self, id: TaskId, task: &Task, outlook: &Outlook) -> bool {
@@ -245,8 +281,17 @@ impl Scheduler {
 
     /// Starts a second attempt on another worker. Whichever reports first has the other revoked.
     fn back_up(&mut self, id: TaskId) -> bool {
+        let worker = self.fleet.idle_worker_besides(self.fleet.tasks[&id].worker);
+        let Some((worker, piece)) = worker.zip(self.backup_piece(id)) else { return false };
+        self.out.count(Rare::Backup);
+        let backup = self.lease(worker, piece);
+        self.fleet.tasks.entry(backup).and_modify(|task| task.backup = true);
+        true
+    }
+
+    /// None if every attempt in the task has a rival already.
+    fn backup_piece(&self, id: TaskId) -> Option<Piece> {
         let task = &self.fleet.tasks[&id];
-        let Some(worker) = self.fleet.idle_worker_besides(task.worker) else { return false };
         let unrivalled = task.jobs.iter().filter_map(|job| {
             let working = self.runs.get(&job.run).filter(|run| run.seat.is_some())?.working(job)?;
             let span = working.lease(id)?.span;
@@ -255,15 +300,12 @@ impl Scheduler {
             (rivals.count() == 1).then_some((job, span, working.alone))
         });
         let unrivalled = unrivalled.collect_vec();
-        let Some(&(first, span, alone)) = unrivalled.first() else { return false };
+        let &(first, span, alone) = unrivalled.first()?;
         // Otherwise a function that kills shared slots would be backed up, in company, for ever.
         let joins = |(job, other, other_alone): &(&_, _, bool)| {
             *job == first || (*other == span && !alone && !other_alone)
         };
         let jobs = unrivalled.into_iter().filter(joins).map(|(job, ..)| job.clone()).collect();
-        self.out.count(Rare::Backup);
-        let backup = self.lease(worker, Piece { bundle: task.bundle, span, jobs });
-        self.fleet.tasks.entry(backup).and_modify(|task| task.backup = true);
-        true
+        Some(Piece { bundle: task.bundle, span, jobs })
     }
 }

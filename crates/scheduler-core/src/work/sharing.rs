@@ -78,12 +78,20 @@ impl Scans {
         &mut self.0.get_mut(&seat.group).expect("a group stays while a run sits in it").scan
     }
 
-    fn seat(&mut self, run: &RunId, terms: Option<Terms>, new_group: u64) -> Seat {
+    /// In the newest group that suits it and has such company.
+    fn seat(
+        &mut self,
+        run: &RunId,
+        terms: Option<Terms>,
+        is_company: impl Fn(&RunId) -> bool,
+        new_group: u64,
+    ) -> Seat {
         let takes_it = |group: &Group| {
             group.terms.as_ref().zip(terms.as_ref()).is_some_and(|(its, ours)| its.suit(ours))
                 && group.runs.contains(&None)
+                && group.runs.iter().flatten().any(&is_company)
         };
-        let id = self.0.iter().find(|(_, group)| takes_it(group)).map_or(new_group, |(id, _)| *id);
+        let id = self.0.iter().rfind(|(_, group)| takes_it(group)).map_or(new_group, |(id, _)| *id);
         let group = self.0.entry(id).or_insert_with(|| Group { terms, ..Group::default() });
         let index = group.runs.iter().position(Option::is_none).expect("it has a free seat");
         group.runs[index] = Some(run.clone());
@@ -118,7 +126,7 @@ impl Scans {
 impl Scheduler {
     pub(crate) fn join_scan(&mut self, id: &RunId) {
         let new_group = self.next_serial();
-        let run = self.runs.get_mut(id).expect("only an unfinished run joins");
+        let run = &self.runs[id];
         let may_join = run.is_working() && run.seat.is_none() && self.active.contains(id);
         let Some(inputs) = run.inputs.clone().filter(|_| may_join) else { return };
         let terms = (self.config.share_scans && can_share(run, &inputs)).then(|| Terms {
@@ -126,7 +134,10 @@ impl Scheduler {
             priority: run.header.priority,
             bundles: run.counts.total,
         });
-        let seat = self.scans.seat(id, terms, new_group);
+        // The runs that are ending still have their seats, and would leave too few for the next.
+        let is_company = |other: &RunId| !run.borrows_slots || self.runs[other].borrows_slots;
+        let seat = self.scans.seat(id, terms, is_company, new_group);
+        let run = self.runs.get_mut(id).expect("it was just there");
         run.seat = Some(seat);
 
         let unsealed = run.spec.bundles.iter().filter(|bundle| run.is_unsealed(*bundle));

@@ -1,9 +1,10 @@
 use rebundle_model::ProblemKind;
 use rebundle_model::api::runs::{RunState, WaitingFor};
+use rebundle_model::plan::Splitting;
 use rebundle_scheduler_core::{Config, Rare};
 
-use crate::harness::scenes::dozen_names;
-use crate::harness::{Ask, World};
+use crate::harness::scenes::{dozen_names, uneven};
+use crate::harness::{Ask, ROW_BYTES, World};
 
 fn positions<const N: usize>(world: &World, runs: [&str; N]) -> [Option<u64>; N] {
     runs.map(|run| world.status(run).queue_position)
@@ -63,4 +64,78 @@ fn a_long_run_steps_aside_for_a_small_one_within_the_limit() {
     assert!(world.finish("small") < 3000);
     assert_eq!((running(&world), positions(&world, ["waiting"])), (12, [Some(1)]));
     dozen_names().for_each(|run| _ = world.finish(&run));
+}
+
+#[test]
+fn slots_do_not_idle_while_the_active_runs_end_and_others_are_queued() {
+    let config = Config { max_active: 2, share_scans: false, ..Config::default() };
+    let mut world = World::new(config, 50, 1, uneven(200, 200_000, 1));
+    let runs = ["a", "b", "c", "d", "e"];
+    runs.into_iter().for_each(|run| _ = world.submit(Ask::new(run).by(run)));
+    let mut has_borrowed = false;
+    while world.status("e").counts.pending > 0 {
+        world.pass(10);
+        let idle = world.scheduler.workers().iter().filter(|it| it.busy_slots == 0).count();
+        assert!(idle == 0 || world.status("e").counts.pending == 0, "{idle} at {}", world.now);
+        let statuses = runs.map(|run| world.status(run));
+        assert!(statuses.iter().filter(|it| it.state == RunState::Running).count() <= 2);
+        has_borrowed |= statuses
+            .iter()
+            .any(|it| it.queue_position.is_some() && it.rows + it.counts.running > 0);
+    }
+    assert!(has_borrowed);
+    runs.into_iter().for_each(|run| _ = world.finish(run));
+}
+
+#[test]
+fn no_more_runs_borrow_slots_than_there_are_places() {
+    let config = Config { max_active: 2, ..Config::default() };
+    let mut world = World::new(config, 50, 1, vec![6_000_000]);
+    let runs = ["a", "b", "c", "d", "e"];
+    runs.into_iter().for_each(|run| _ = world.submit(Ask::new(run).split(Splitting::Never)));
+    for _ in 0..2 {
+        world.pass(10_000);
+        assert_eq!(runs.map(|run| world.status(run).counts.running), [1, 1, 1, 1, 0]);
+        assert_eq!(positions(&world, runs), [None, None, Some(1), Some(2), Some(3)]);
+        world.take_over(0);
+    }
+    runs.into_iter().for_each(|run| _ = world.finish(run));
+    assert_eq!(world.leases.len(), 5);
+}
+
+#[test]
+fn an_active_runs_hot_bundle_and_stalled_task_come_before_a_queued_run() {
+    let time = |queued: bool, splitting, slowdown| {
+        let config = Config { max_active: 1, ..Config::default() };
+        let mut world = World::new(config, 8, 1, vec![20_000; 2000]);
+        world.functions.cpu =
+            Box::new(
+                move |bundle| {
+                    if bundle == 99 && splitting == Splitting::Rows { 200.0 } else { 1.0 }
+                },
+            );
+        world.workers[2].slowdown = slowdown;
+        world.submit(Ask::new("first").only(0..100).split(splitting));
+        if queued {
+            world.submit(Ask::new("second").only(100..2000));
+        }
+        world.finish("first")
+    };
+    for (splitting, slowdown) in [(Splitting::Rows, 1.0), (Splitting::Never, 1000.0)] {
+        let [alone, ahead] = [false, true].map(|queued| time(queued, splitting, slowdown));
+        assert!(ahead < alone + 1000, "{splitting:?}: {ahead} ms, and {alone} alone");
+    }
+}
+
+#[test]
+fn a_dozen_that_starts_on_borrowed_slots_reads_its_source_once() {
+    let config = Config { max_active: 12, ..Config::default() };
+    let mut world = World::new(config, 0, 0, vec![50_000; 100]);
+    let second = || dozen_names().map(|run| format!("next-{run}"));
+    dozen_names().chain(second()).for_each(|run| _ = world.submit(Ask::new(&run)));
+    (0..4).for_each(|_| world.add_worker(2));
+    second().for_each(|run| _ = world.finish(&run));
+    assert_eq!(world.count(Rare::BorrowedIdleSlots), 12);
+    let read: u64 = second().map(|run| world.status(&run).work.bytes_read).sum();
+    assert!(read <= 100 * 50_000 * ROW_BYTES, "{read}");
 }
