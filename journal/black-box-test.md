@@ -65,7 +65,11 @@ and `resume` mends it.
 
 In the benchmark's first run, a paused scheduler ended two seconds into its pause with nothing in
 its log, and its exit code was not kept. The machine was shared, and was reusing process IDs within
-minutes. It did not happen again, and the black-box test, which fails on any such exit, never saw it.
+minutes. It did not happen again, and the black-box test, which fails on any such exit, did not see it then.
+
+It later saw one way for that to happen. In three runs side by side, the node that was paused died of
+SIGHUP in the second in which the shell that had started them in the background exited. With the
+shell kept alive, the same seeds passed. So `wait` for such runs.
 
 ## Takeover figures that were replaced
 

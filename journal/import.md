@@ -21,6 +21,18 @@ Taking the last two numbers of any name would read `part-00001-00128` or `2024-0
 
 Only the last was built (120b988). Rows cannot show a stale copy beside a corrected one, so names that claim the same range are refused too. Two unnamed extractions that disagree on their first common block still pass as shards.
 
+## Which files count
+
+The first rule took three extensions, and looked into a file only if it had none. Trying it on folders as people have them showed three ways to a wrong source with no error (0929341):
+
+| Folder | Gave |
+|---|---|
+| `a.parquet.gzip` or `logs.000001` beside `b.parquet` | Only `b`'s rows |
+| A link `a.parquet` to `blob.bin` | No rows of it: the extension was taken from the link's target |
+| A Delta table | The rows of files that its log had removed |
+
+A missing bundle shows as a gap, but a missing shard shows as nothing. So the rule is now the other way round: a name must say that a file is something else, or its first bytes decide.
+
 ## What went wrong
 
 The first pattern matcher was `globset`. It turned on a feature of `aho-corasick`, and so rebuilt Arrow and DataFusion for one small function. `glob` was in the tree already (c15a997).

@@ -54,6 +54,28 @@ of checked operators, was not measured. DataFusion's `parse_float_as_decimal` wa
 - Five joins of 1.5 by 1.2 million rows in a 160 MiB slot (left, right, full, anti and mark, each
   with a filter) matched DuckDB.
 
+## A second pass, and Spark
+
+The first pass left out signed uploads, errors about regions, odd keys, and any reader on the JVM.
+
+| Fault | Fix | Commit |
+|---|---|---|
+| S3 answers a wrong region with 301 or 400, and a node or `init` waited for ever | It halts. Tested on a mock of those two answers | 566558a |
+| A signed upload had no deadline, so an import hung on a store that went silent | A minute, and a second for each 4 KiB. Not tested | 0929341 |
+| `object_store` fails a whole listing on a key such as `a//b`, which an import called an outage | A refusal that names the key. From its source; not tested | b84256a |
+
+Spark 3.5.10 with Iceberg 1.10.2 read a local cluster's tables through the REST catalog and
+`S3FileIO`. It was given three tables of 15,000 to 297,000 rows, with every type but `time`. Each had
+the same rows as pyarrow read from its export, and so had 82 filters, which use the files'
+dictionaries and statistics. `min` and `max` of the block column, an added column, an empty table, tags,
+travel by time and seven metadata tables worked too. Nothing needed a fix.
+
+- With vectorization forced on, it does throw on `DELTA_BYTE_ARRAY`, so the table property is needed.
+- It cannot open a table with a `time` column at all, even to read another column.
+- The jars were not Apache's own bundles. The runtime came from the PyPI package
+  `snowpark-connect-deps-iceberg`, which leaves out the HTTP client, so httpclient5 5.3 was put back
+  under its shaded name. The AWS SDK was 2.29. That is why the check is not among the tests.
+
 ## Wrong guesses
 
 - That a 409 on SlateDB's fence could leave a gap for the old writer to fill. The client retries it,
@@ -63,8 +85,7 @@ of checked operators, was not measured. DataFusion's `parse_float_as_decimal` wa
 
 ## What remains
 
-- Nothing has run on Amazon S3. Keys must be static: there are no session tokens or roles. A wrong
-  region that is answered with 301 or 400 makes a node wait with warnings, and not halt.
+- Nothing has run on Amazon S3. Keys must be static: there are no session tokens or roles.
 - `uploads/` is never collected, which the docs now say. Its keys are reused by content, so a late
   delete could hit a new import. It needs keys that are never reused.
 - Damage that only a later read of the state meets ends the term, so the node restarts again and again.

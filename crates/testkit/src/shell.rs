@@ -37,7 +37,7 @@ impl Shell {
     }
 
     /// Moves to a new folder on the RAM disk, if that has `bytes` free. For a test of so many small
-    /// files that it would spend its time waiting for a shared disk to sync and delete them.
+    /// files that it would spend its time waiting for a disk to delete them.
     #[must_use]
     pub fn in_memory(self, bytes: u64) -> Self {
         let room = rustix::fs::statvfs(RAM_DISK).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
