@@ -2,6 +2,7 @@
 
 use foldhash::fast::FixedState;
 use multiversion::multiversion;
+use prefetch_index::prefetch_index;
 
 use super::packing::{changes, index_bytes};
 use super::pages::Size;
@@ -40,6 +41,8 @@ impl Census {
     pub fn extend(&mut self, values: &Values) {
         self.values += values.len();
         self.bytes += values.bytes().len();
+        // The registers have left the cache since the last batch. They return during the hashing.
+        (0..REGISTERS).step_by(32).for_each(|at| prefetch_index(&self.registers[..], at));
         let mut hashes = vec![self.last_hash; 1 + values.len()];
         specialised!(values.width(), WIDTH => hash_all::<WIDTH>(values, &mut hashes[1..]));
         let changes = changes(&hashes) - 1;
