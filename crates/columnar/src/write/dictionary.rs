@@ -11,7 +11,7 @@ use std::ops::Range;
 use foldhash::fast::RandomState;
 use prefetch_index::prefetch_index;
 
-use super::values::{ANY, RUN_VALUES, Values, hash, reserve, specialised};
+use super::values::{ANY, RUN_VALUES, Values, growth, hash, reserve, specialised};
 
 /// A slot is zero, or has an entry's index in its low bits and a tag from its hash in the others.
 const INDEX_BITS: u32 = 20;
@@ -56,6 +56,16 @@ impl Dictionary {
 
     pub fn memory(&self) -> usize {
         self.entries.memory() + 4 * (self.slots.capacity() + self.indices.capacity())
+    }
+
+    /// What its buffers may grow by, beyond the values themselves, if it is given so many more.
+    pub fn growth(&self, values: usize) -> usize {
+        let most = self.entries.len() + values;
+        let slots = match 2 * most > self.slots.len() {
+            true => slots_for(self.slots.len() / 2 + 1) - self.slots.len(),
+            false => 0,
+        };
+        self.entries.growth(values) + 4 * (slots + growth(&self.indices, values))
     }
 
     pub fn extend(&mut self, values: &Values) {
@@ -117,8 +127,7 @@ impl Dictionary {
     }
 
     fn grow<const WIDTH: usize>(&mut self, entries: usize) {
-        let factor = if entries < 1 << 15 { 4 } else { 2 };
-        let size = (factor * entries).next_power_of_two().max(MIN_SLOTS);
+        let size = slots_for(entries);
         self.slots = Vec::new();
         self.slots = vec![0; size];
         for start in (0..self.entries.len()).step_by(RUN_VALUES) {
@@ -134,6 +143,12 @@ impl Dictionary {
             }
         }
     }
+}
+
+/// Small tables grow faster, since each time all entries are hashed again.
+fn slots_for(entries: usize) -> usize {
+    let factor = if entries < 1 << 15 { 4 } else { 2 };
+    (factor * entries).next_power_of_two().max(MIN_SLOTS)
 }
 
 /// Moves each probe on to the first slot that has its tag or is empty, and claims the empty ones.

@@ -212,9 +212,10 @@ impl Encoder {
         Ok(())
     }
 
-    pub fn memory(&self) -> usize {
+    /// With room for the growth that so many more rows may set off.
+    pub fn memory(&self, rows: usize) -> usize {
         let open = match &self.open {
-            Open::Dictionary(dictionary, _) => dictionary.memory(),
+            Open::Dictionary(dictionary, _) => dictionary.memory() + dictionary.growth(rows),
             Open::Direct(direct, _) => direct.memory(),
         };
         self.pages.bytes + self.valid.allocated_size() + open

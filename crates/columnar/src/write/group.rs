@@ -40,6 +40,8 @@ pub(super) struct RowGroup {
     layout: SchemaDescPtr,
     columns: Vec<ColumnWriter>,
     rows: usize,
+    /// The most that one call has added. Like columns all grow in the same call, so that is foreseen.
+    step_rows: usize,
     memory: usize,
 }
 
@@ -52,7 +54,7 @@ enum ColumnWriter {
 impl RowGroup {
     pub fn new(schema: &Schema, layout: SchemaDescPtr, memory: usize) -> Result<Self> {
         let leaves = layout.num_columns();
-        let page_bytes = (memory / 6 / leaves).clamp(MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+        let page_bytes = (open_pages_bytes(memory) / leaves).clamp(MIN_PAGE_BYTES, MAX_PAGE_BYTES);
         let first_leaves = (0..leaves).filter(|&leaf| {
             leaf == 0 || layout.get_column_root_idx(leaf) != layout.get_column_root_idx(leaf - 1)
         });
@@ -62,11 +64,18 @@ impl RowGroup {
                 None => Ok(ColumnWriter::Stock(Box::new(stock_writer(field, page_bytes)?))),
             }
         });
-        Ok(Self { columns: columns.collect::<Result<_>>()?, layout, rows: 0, memory: 0 })
+        Ok(Self {
+            columns: columns.collect::<Result<_>>()?,
+            layout,
+            rows: 0,
+            step_rows: 0,
+            memory: 0,
+        })
     }
 
     pub fn write(&mut self, batch: &RecordBatch, ledger: &mut Ledger) -> Result<()> {
         self.rows += batch.num_rows();
+        self.step_rows = self.step_rows.max(batch.num_rows());
         for (index, column) in self.columns.iter_mut().enumerate() {
             match column {
                 ColumnWriter::Flat(flat) => flat.write(batch.column(index), ledger)?,
@@ -88,7 +97,9 @@ impl RowGroup {
 
     fn count_memory(&self) -> usize {
         let memory = self.columns.iter().map(|column| match column {
-            ColumnWriter::Flat(flat) => (flat.encoder.memory(), flat.encoder.open_bytes()),
+            ColumnWriter::Flat(flat) => {
+                (flat.encoder.memory(self.step_rows), flat.encoder.open_bytes())
+            }
             ColumnWriter::Stock(stock) => (stock.memory_size(), 2 * stock.in_progress_size()),
         });
         // Columns are copied one at a time.
@@ -129,6 +140,11 @@ impl RowGroup {
         }
         group.set_total_byte_size(uncompressed_bytes).build()
     }
+}
+
+/// The part of a writer's `memory` for pages that are not yet full. A row group takes it at once.
+pub(super) fn open_pages_bytes(memory: usize) -> usize {
+    memory / 6
 }
 
 fn stock_writer(field: &FieldRef, page_bytes: usize) -> Result<ArrowWriter<Vec<u8>>> {

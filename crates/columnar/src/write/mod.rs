@@ -31,7 +31,7 @@ use rebundle_model::job::DataFile;
 use rebundle_model::schema::Column;
 use rebundle_model::{BlockRange, Problem};
 
-use self::group::RowGroup;
+use self::group::{RowGroup, open_pages_bytes};
 use self::ledger::Ledger;
 use self::upload::{Upload, Uploaded};
 use crate::{Error, conform, target_schema};
@@ -134,7 +134,7 @@ impl FileWriter {
                 self.close_group()?;
             }
             // Parts on their way use the room that the next row group has not yet filled.
-            let used = self.group.as_ref().map_or(0, RowGroup::memory);
+            let used = self.group.as_ref().map_or(open_pages_bytes(self.memory), RowGroup::memory);
             self.upload.send(self.memory.saturating_sub(used)).await?;
         }
         self.torn = false;

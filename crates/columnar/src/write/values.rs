@@ -130,6 +130,12 @@ impl Values {
         self.bytes.capacity() + 4 * self.offsets.capacity()
     }
 
+    /// See [`growth`]. The values to come are taken to be like these.
+    pub fn growth(&self, values: usize) -> usize {
+        let bytes = values * self.bytes.len().div_ceil(self.len.max(1));
+        growth(&self.bytes, bytes) + 4 * growth(&self.offsets, values)
+    }
+
     /// Here and below, `WIDTH` is [`ANY`] or that of every value.
     #[inline(always)]
     pub fn start<const WIDTH: usize>(&self, index: usize) -> usize {
@@ -181,6 +187,9 @@ impl Values {
         let values = indices.iter().map(|index| source.get::<WIDTH>(*index as usize));
         reserve(&mut self.bytes, values.clone().map(<[u8]>::len).sum());
         if WIDTH == ANY {
+            if !self.offsets.is_empty() {
+                reserve(&mut self.offsets, indices.len());
+            }
             values.for_each(|value| self.push(value));
         } else {
             values.for_each(|value| self.bytes.extend_from_slice(value));
@@ -209,6 +218,11 @@ pub(super) fn reserve<T>(buffer: &mut Vec<T>, more: usize) {
     if buffer.len() + more > buffer.capacity() {
         buffer.reserve_exact(more + buffer.len() / 2);
     }
+}
+
+/// The spare room that [`reserve`] would add.
+pub(super) fn growth<T>(buffer: &Vec<T>, more: usize) -> usize {
+    if buffer.len() + more > buffer.capacity() { buffer.capacity() / 2 } else { 0 }
 }
 
 #[inline(always)]

@@ -57,6 +57,22 @@ async fn wide_rows_come_in_small_batches() {
     assert!(heap < BUDGET + (4 << 20), "{heap}");
 }
 
+/// The most that a writer holds, when its store is slow.
+async fn writer_heap(batch: &RecordBatch, memory: usize) -> usize {
+    let (store, options) =
+        (Watched::with_latency(Duration::from_secs(5)), write_options(batch, memory));
+    let (file, heap) = peak(async {
+        let mut writer = FileWriter::new(store, "file".into(), &options).unwrap();
+        for start in (0..batch.num_rows()).step_by(10_000) {
+            writer.write(&batch.slice(start, 10_000.min(batch.num_rows() - start))).await.unwrap();
+        }
+        writer.finish().await.unwrap().unwrap()
+    })
+    .await;
+    assert_eq!(file.rows as usize, batch.num_rows());
+    heap
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slow_store_holds_a_writer_to_its_budget() {
     let narrow = hashes(2_000_000);
@@ -93,20 +109,26 @@ async fn a_slow_store_holds_a_writer_to_its_budget() {
     let mut batches = vec![skewed, nested, narrow, wide];
     batches.extend(others.map(Result::unwrap));
     for (batch, memory) in batches.iter().flat_map(|batch| [(batch, 12 << 20), (batch, 32 << 20)]) {
-        let (store, options) =
-            (Watched::with_latency(Duration::from_secs(5)), write_options(batch, memory));
-        let (file, heap) = peak(async {
-            let mut writer = FileWriter::new(store, "file".into(), &options).unwrap();
-            for start in (0..batch.num_rows()).step_by(10_000) {
-                writer
-                    .write(&batch.slice(start, 10_000.min(batch.num_rows() - start)))
-                    .await
-                    .unwrap();
-            }
-            writer.finish().await.unwrap().unwrap()
-        })
-        .await;
-        assert_eq!(file.rows as usize, batch.num_rows());
-        assert!(heap < options.memory, "{heap}");
+        let heap = writer_heap(batch, memory).await;
+        assert!(heap < memory, "{heap}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dictionaries_that_all_grow_at_once_stay_in_the_budget() {
+    let narrow = hashes(400_000);
+    let skewed = (0..400_000).map(|row| if row % 3 == 0 { row } else { row % 100 });
+    let skewed = arrow::compute::take(&narrow["hash"], &skewed.collect::<UInt32Array>(), None);
+    let skewed = arrow::compute::cast(&skewed.unwrap(), &DataType::BinaryView).unwrap();
+    let mut heaps = Vec::new();
+    for (count, memory) in
+        [(4, 12), (6, 17), (10, 12), (10, 17), (16, 24), (30, 17), (30, 32), (100, 17)]
+    {
+        let columns = (0..count).map(|at| (format!("c{at}"), skewed.clone()));
+        let columns = columns.chain([("block".to_owned(), narrow["block"].clone())]);
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        let batch = batch.slice(0, batch.num_rows().min(4_000_000 / count));
+        heaps.push(writer_heap(&batch, memory << 20).await as f64 / (memory << 20) as f64);
+    }
+    assert!(heaps.iter().all(|share| *share < 1.0), "{heaps:.2?}");
 }
