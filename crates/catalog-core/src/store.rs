@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use rebundle_model::Problem;
 use rebundle_model::state::Record;
 use serde::de::DeserializeOwned;
 
@@ -16,6 +17,11 @@ pub trait Records {
 
     /// The first `limit` records in `range`, in key order.
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>>;
+
+    /// A record cannot be decoded. No restart would cure that, so a server halts.
+    fn damaged(&self, evidence: String) -> Problem {
+        panic!("the catalog's state is damaged: {evidence}")
+    }
 }
 
 impl Records for BTreeMap<String, Vec<u8>> {
@@ -40,7 +46,9 @@ pub(crate) trait Typed: Records {
     ) -> Result<Vec<Option<T>>> {
         let keys: Vec<String> = keys.into_iter().map(String::from).collect();
         let values = self.get_many(&keys)?;
-        Ok(keys.iter().zip(values).map(|(key, value)| Some(decode(key, &value?))).collect())
+        let decode =
+            |(key, value): (&String, Option<Vec<u8>>)| value.map(|it| self.decode(key, &it));
+        keys.iter().zip(values).map(decode).map(Option::transpose).collect()
     }
 
     /// A record that another one refers to.
@@ -50,17 +58,17 @@ pub(crate) trait Typed: Records {
 
     fn first<T: DeserializeOwned>(&self, keys: Keys<T>, limit: usize) -> Result<Vec<T>> {
         let records = self.scan(keys.into(), limit)?;
-        Ok(records.iter().map(|(key, value)| decode(key, value)).collect())
+        records.iter().map(|(key, value)| self.decode(key, value)).collect()
     }
 
     fn all<T: DeserializeOwned>(&self, keys: Keys<T>) -> Result<Vec<T>> {
         self.first(keys, usize::MAX)
     }
+
+    fn decode<T: DeserializeOwned>(&self, key: &str, value: &[u8]) -> Result<T> {
+        serde_json::from_slice(value)
+            .map_err(|error| self.damaged(format!("record `{key}`: {error}")))
+    }
 }
 
 impl<R: Records + ?Sized> Typed for R {}
-
-fn decode<T: DeserializeOwned>(key: &str, value: &[u8]) -> T {
-    serde_json::from_slice(value)
-        .unwrap_or_else(|error| panic!("the catalog's record {key} is damaged: {error}"))
-}

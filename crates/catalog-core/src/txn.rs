@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use rebundle_model::UnixMillis;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::TableVersion;
+use rebundle_model::{Problem, UnixMillis};
 use serde::Serialize;
 
 use crate::keys::{self, Key, Keys};
@@ -116,5 +116,9 @@ impl Records for Txn<'_> {
         let mut merged: Batch = stored.into_iter().map(|(key, value)| (key, Some(value))).collect();
         merged.extend(newer.into_iter().map(|(key, value)| (key.clone(), value.clone())));
         Ok(merged.into_iter().filter_map(|(key, value)| Some((key, value?))).take(limit).collect())
+    }
+
+    fn damaged(&self, evidence: String) -> Problem {
+        self.stored.damaged(evidence)
     }
 }

@@ -82,7 +82,9 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     tokio::select! {
         biased;
         ended = state.ended() => Err(ended),
-        stopped = tasks.join_next() => anyhow::bail!("a part of the catalog stopped: {stopped:?}"),
+        stopped = tasks.join_next() => {
+            Err(state.explain(anyhow::anyhow!("a part of the catalog stopped: {stopped:?}")))
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use std::ops::Range;
 use lru::LruCache;
 use parking_lot::Mutex;
 use rebundle_catalog_core::{Records, Result};
+use rebundle_model::Problem;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_node::State;
 
@@ -59,6 +60,10 @@ impl Records for Recent {
 
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {
         Stored::Latest(self.state.clone()).scan(range, limit)
+    }
+
+    fn damaged(&self, evidence: String) -> Problem {
+        self.state.undecodable(evidence).into()
     }
 }
 

@@ -61,6 +61,13 @@ impl Records for Stored {
             })
         })
     }
+
+    fn damaged(&self, evidence: String) -> Problem {
+        match self {
+            Self::Latest(state) => state.undecodable(evidence).into(),
+            Self::At(snapshot) => snapshot.undecodable(evidence).into(),
+        }
+    }
 }
 
 /// The state as Iceberg metadata is derived from it.

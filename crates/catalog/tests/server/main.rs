@@ -9,16 +9,18 @@ use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_client::{Client, Error};
-use rebundle_model::api::nodes::Faults;
+use rebundle_model::api::nodes::{Faults, Role};
 use rebundle_model::api::tables::{Collected, Import, JobState, Publish, UploadRequest};
 use rebundle_model::api::users::NewUser;
 use rebundle_model::catalog_link::{Call, CallAnswer, Commit, JobAnswer, RequestBody};
 use rebundle_model::connection::{Connection, StoreAccess};
 use rebundle_model::job::Outcome;
 use rebundle_model::schema::SourceColumn;
+use rebundle_model::state::Change;
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{BundleId, ProblemKind, TableId, layout};
 use rebundle_node::settings::{KeyPair, Settings};
+use rebundle_node::{Halt, Node};
 use rebundle_store::{Config, Server};
 use rebundle_testkit::Minio;
 use tempfile::TempDir;
@@ -297,4 +299,20 @@ async fn gc_takes_garbage_and_spares_open_jobs_on_the_stand_in() {
 async fn gc_takes_garbage_and_spares_open_jobs_on_minio() {
     let minio = tokio::task::spawn_blocking(|| Minio::start(1)).await.unwrap();
     gc_takes_garbage_and_spares_open_jobs(minio.access(0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_that_cannot_be_decoded_halts_the_catalog() {
+    let (store, _running) = stand_in().await;
+    let cluster = Cluster::start(store).await;
+    cluster.node.stop();
+    let start = || Node::start(Role::Catalog, cluster.node.settings().clone());
+    let other_release = start().await.unwrap();
+    let record = Change::put("table/odd".into(), &"not a table");
+    other_release.take_over().await.unwrap().commit(vec![record]).await.unwrap();
+    other_release.stop();
+
+    let ended = rebundle_catalog::serve(start().await.unwrap()).await.unwrap_err();
+    let halt = ended.downcast::<Halt>().unwrap().to_string();
+    assert!(halt.starts_with("the catalog's state is damaged: record `table/odd`"), "{halt}");
 }

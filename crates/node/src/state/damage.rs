@@ -75,6 +75,16 @@ impl Guard {
         self.term.during(persist).await
     }
 
+    /// Ends the term over a record that passed its checksum, but is not what its role wrote there.
+    pub fn undecodable(&self, evidence: impl Display) -> Ended {
+        let ended = Ended::Halted(Halt::new(
+            format!("the {}'s state is damaged: {evidence}", self.role),
+            "run the release that wrote it, or restore the state's bucket",
+        ));
+        self.term.end(ended.clone());
+        ended
+    }
+
     /// Looks for the damage that no read would report, until the term is over.
     pub async fn patrol(self: Arc<Self>, admin: Admin) {
         tokio::select! {

@@ -107,6 +107,11 @@ impl State {
         self.reader.snapshot().await
     }
 
+    /// Halts the node over a record that was read here and makes no sense.
+    pub fn undecodable(&self, evidence: String) -> Ended {
+        self.reader.guard.undecodable(evidence)
+    }
+
     /// How far the durable state has come.
     pub fn version(&self) -> StateVersion {
         *self.progress.version.borrow()

@@ -38,12 +38,17 @@ impl Snapshot {
     ) -> Result<Vec<Record>, Ended> {
         self.reader.scan_range(&*self.view, keys, limit).await
     }
+
+    /// Halts the node over a record that was read here and makes no sense.
+    pub fn undecodable(&self, evidence: String) -> Ended {
+        self.reader.guard.undecodable(evidence)
+    }
 }
 
 /// Makes all of one term's reads, of the latest state or of a snapshot.
 #[derive(Clone)]
 pub(super) struct Reader {
-    guard: Arc<Guard>,
+    pub guard: Arc<Guard>,
     gets: Arc<Semaphore>,
 }
 
