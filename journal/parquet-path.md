@@ -31,9 +31,9 @@ B is bounded by reading, and reading by zstd, which is two thirds of it. What is
 
 A real file of one 4.0 GB row group, copied to 10 million output rows on a running cluster, took a slot to 160 MB resident at most.
 
-## The writer
+## The first writer
 
-Flat columns have their own encoders; nested ones, booleans and short decimals use the stock writer. All choices follow from the data.
+Flat columns have their own encoders; nested ones, booleans and short decimals use the stock writer. All choices follow from the data. "Kept" is as of that time: [the second writer](#the-second-writer) replaced the trials, the probe and the copying aside.
 
 | Lever | Commit | Measured | Kept |
 |---|---|---|---|
@@ -57,6 +57,57 @@ Statistics are null counts, and bounds for integers. Bounds of hashes and amount
 
 Spotting repeats by the identity of views was not built. pyarrow gives up on a column's dictionary after 1 MB, so equal addresses often have different views, and hashing 20 bytes is not where the time goes.
 
+## The second writer
+
+Two things were wrong with the first. It wrote 361 MB for a cross join that the stock writer puts in 14, and 24 against 15 MB for an aggregate. And it was still over a quarter of job A and 40% of the dozen.
+
+### Size
+
+Both faults had one cause: choices were made once, from the start of the data. A dictionary was dropped for good if 512 values showed no repeat, and zstd was judged on a page's first 4 KiB. `tests/columnar/size.rs` now holds 218 shapes of data within 10% of the stock writer (give or take 4 KB). The first writer failed 79 of them, the worst by 39 times.
+
+| Lever | Commit | Measured |
+|---|---|---|
+| A HyperLogLog of each chunk that has no dictionary. When one would pay, the pages are read back and written again. A dictionary whose new values stop repeating is closed, and the chunk goes on without | fabab85 | With the next two, the cross join went from 361 to 5 MB and the aggregate from 24 to 15. The census costs 6% to 8% of the writer's time |
+| Four samples across a page, and a search for long repeats at 16 spots | fabab85 | Not measured alone. It is for wide values that are alike, which were 33 times the stock writer's size |
+| Run-length encode indices that have runs; PLAIN for integers whose deltas compress worse; no prefixes under 4 bytes | fabab85 | Not measured alone |
+| Write the zstd frame of a dictionary of random values by hand: every length after the first is the same match, which takes a few bits at most | fabab85 | 20.1 bytes an address instead of 24, for the price of a copy. With the rest of that commit, A went from 341.9 MB to under 329 |
+| Remember across row groups that a dictionary paid late | f0c354a | Reading back is slow. The cross join took 2.7 to 3.0 CPU seconds without this and 1.2 with it; the first writer took 0.9 to 1.3 |
+| Count on zstd for a double that the next row repeats | 6b7d025 | Such columns had been twice Polars' size |
+| Bytes forgone on suffixes count one and a half times | a37a6ef | A table of only amounts: from 12% to 9% over Polars. Lowering the limit for all columns from 7% to 5% did the same, but cost 7% to 11% of the writer's time |
+
+Against Polars, on 11 bundles: A +1.7%, B +0.7%, and the other ten decoders from -3.0% to +5.7%. On real logs: A +2.2%, B +0.2%. pyarrow, DuckDB and Polars read all 218 shapes equal, once, by hand, and the median was 0.84 of Polars' size.
+
+### Speed
+
+**The aim was a third less time. A came close, and the dozen and B did not.** Both measures are from a machine with a load average of 80 to 180, with the two writers running at the same moment.
+
+| | A | B | The dozen |
+|---|---|---|---|
+| Profile samples in the writer, `memmove` and `memset`, in `cargo bench -p rebundle-engine -- speed`: 3efaab6 against 972417f, means of four pairs | -31% | -3% | -25% |
+| Writing time over reading time in `decode.rs`, three pairs: the first writer | 0.60, 0.64, 0.57 | 0.19, 0.17, 0.18 | 3.12, 2.92, 3.00 |
+| The same at 3fde6f3 | 0.44, 0.44, 0.44 | 0.16, 0.17, 0.15 | 2.36, 2.48, 2.40 |
+
+Figures in nanoseconds are from throwaway benchmarks of one loop. Units are as under [Method](#method); the first writer took 132 on A.
+
+| Lever | Commit | Measured | Kept |
+|---|---|---|---|
+| Gather 512 values end to end, and look them up in passes that take no branch | fabab85 | Ns an address, with 12 dictionaries in turn: 46 to 41 | yes |
+| Read each slot and entry beforehand, in loops that do nothing else | none | To 26 ns. But with the census, the whole writer was no faster than the first: 132 units | no |
+| Prefetch slots while hashing, entries while numbering, and the source before gathering | fabab85 | With 30 dictionaries: 11 ns, against 19 for those loops and 32 for the first writer. With the next two, 132 to 86 units | yes |
+| Pack deltas as they come; AVX2 for them and for bounds, chosen at run time | fabab85 | Deltas 4.8 to 2.6 units | yes |
+| Leave values raw unless zstd saves 25%, not 15%, while that costs under 7% of the file | fabab85 | A's doubles are mostly left raw. The hand-written frames pay for it | yes |
+| Hash for the census in a vectorised pass of its own, and prefetch its registers | fabab85, dace88e | 2.0 to 1.3 ns a double, and 3.1 to 1.8 a word. The prefetch took another quarter off the registers' pass | yes |
+| Find prefixes eight bytes at a time, and copy suffixes in the same pass | 3efaab6 | 4.9 to 3.9 ns a word. A mask of bytes took 5.7 | yes |
+| Copy 13,000 to 60,000 values aside before looking them up | none | Up to 15% faster without prefetching, and slower with it | no |
+| Leave the lengths of hashes raw too | fabab85 | It used up the bytes that may be forgone, so doubles were compressed instead: 11 units in zstd's search, against 6 | removed in 3efaab6 |
+| Other zstd settings for those lengths, or widths of 8 bits | none | 3.6 to 9 ns a row against 5.9, and the one clearly faster was 40% larger | no |
+| Prefetch the end of the page before appending to it | none | No difference | no |
+| Grow small buffers threefold | none | About 1.5% of the writer, for row groups that would hold less | no |
+
+What is left of the dozen's writing is flat: dictionaries 24%, zstd 15%, copying and clearing 11%, gathering 10%, suffixes 9%, the census 8%. The checksum is 2%, and uploads are not signed by content. Source dictionaries were again not carried through: the scan now copies the values that it picks, so a view no longer names an entry. Handing raw pages to the upload without a copy was not tried; that copy is 1.4%.
+
+A new test of memory found that like columns all grow in the same step, which took either writer about 15% past its budget. That growth is now foreseen (3fde6f3), and the same cases peak at 85% to 93%.
+
 ## The reader
 
 A planner task reads footers and starts requests under byte credits. A row group that fits a quarter of the budget is fetched whole, joined with its neighbours; a larger one is fetched in windows for each column. Page headers are parsed here, because the `parquet` crate reads them only from blocking sources. Pages are checked, decompressed once, and queued for the stock decoders.
@@ -72,6 +123,9 @@ A planner task reads footers and starts requests under byte credits. A row group
 - **That a lookup costs about 12 ns.** It cost 60. Decompressing the next batch pushes every table out of the cache, so the cure was to look up less often, not to hash faster.
 - **That a writer's memory could be split in halves.** Buffers and tables took most of the row group's half, which left groups so small that files grew by a tenth.
 - **That a profile shows the program.** The first was 37% kernel time for clearing pages, because the example kept its files in fresh memory. On a running cluster that is under 1%.
+- **That lookups without branches would overlap their own misses.** 86% of the loop's samples were on one load. Loops that only read did better, and only a prefetch instruction hid the wait.
+- **That a trial could compare sizes before compression.** Lengths shrink to a third under zstd and indices do not, so transaction hashes kept a dictionary that was larger as well as slower.
+- **That samples in zstd's decoder are a fixed unit.** Beside the second writer they were 4% to 7% more, for a reason not found. Going by them would have claimed 36% on A instead of 31%.
 
 ## Known limits
 
@@ -79,3 +133,7 @@ A planner task reads footers and starts requests under byte credits. A row group
 - A page is decompressed whole, whatever the budget, up to 256 MiB.
 - Without page checksums, which few writers add, a damaged value cannot be told from a true one. Damaged structure is refused: 180,000 seeded corruptions gave an error, or valid arrays of the right length.
 - DuckDB's `PARQUET_VERSION V2` writes deltas that are too wide for 32-bit integers more than 2^31 apart. Such files are refused, as pyarrow refuses them.
+- Ten of the 218 shapes are more than 10% larger than Polars' files, though not than the stock writer's. Nine are a constant followed by an exact cycle of 20,000 values, at up to twice the size. The other is a constant double with rare exceptions, at 13%.
+- A chunk is written again only if its dictionary fits the memory that is free, so repeats that lie further apart than that are missed.
+- A value whose hash shares another's tag enters a dictionary a little later, and hashes are seeded at random. So the same rows do not always give the same bytes.
+- Spark has not read the second writer's files.
