@@ -10,7 +10,7 @@ use rebundle_catalog_core::{
 use rebundle_model::catalog_link::{CallAnswer, Reply, ReplyBody, RequestId};
 use rebundle_model::state::Record;
 use rebundle_model::table::TablePin;
-use rebundle_model::{Problem, layout};
+use rebundle_model::{Problem, TableId, layout};
 
 use super::collector::{self, Step};
 use crate::coverage::Seen;
@@ -38,6 +38,8 @@ pub struct Server {
     pid: Pid,
     core: Catalog,
     deeds: BTreeMap<Peer, usize>,
+    /// The tables that the collector is expiring, each until the core says that there is no more.
+    expiring: BTreeMap<Peer, TableId>,
     /// The requests that came while this process held the term.
     heard_in_term: BTreeSet<RequestId>,
 }
@@ -72,7 +74,16 @@ impl Server {
         let core = Catalog::recover(env.scenario.catalog, &env.catalog_state.records);
         let core = core.expect("the records can be read");
         env.post(env.scenario.collect_ms, pid, Input::Collector(Step::Begin));
-        (pid, Self { pid, core, deeds: BTreeMap::new(), heard_in_term: BTreeSet::new() })
+        (
+            pid,
+            Self {
+                pid,
+                core,
+                deeds: BTreeMap::new(),
+                expiring: BTreeMap::new(),
+                heard_in_term: BTreeSet::new(),
+            },
+        )
     }
 
     pub fn take(&mut self, env: &mut Env, input: nodes::Input) -> Verdict {
@@ -105,12 +116,19 @@ impl Server {
             }
             nodes::Input::Catalog(Input::Collector(step)) => {
                 let commands = collector::take(env, self.pid, step)?;
-                let mut events = commands.into_iter().map(|it| Event::Command(NOBODY, it));
-                return events.try_for_each(|event| self.step(env, event));
+                return commands.into_iter().try_for_each(|command| self.collect(env, command));
             }
             other => unreachable!("a catalog got {other:?}"),
         };
         self.step(env, event)
+    }
+
+    fn collect(&mut self, env: &mut Env, command: Command) -> Verdict {
+        let peer = Peer(env.next_serial());
+        if let Command::Expire(table) = command {
+            self.expiring.insert(peer, table);
+        }
+        self.step(env, Event::Command(peer, command))
     }
 
     fn step(&mut self, env: &mut Env, event: Event) -> Verdict {
@@ -161,6 +179,10 @@ impl Server {
             Action::Answer(peer, answer) => {
                 if let Some(index) = self.deeds.remove(&peer) {
                     env.answer(index, answer.as_ref().err());
+                } else if let Some(table) = self.expiring.remove(&peer)
+                    && matches!(answer, Ok(core::Answer::Expired { more: true, .. }))
+                {
+                    env.post(1, self.pid, Input::Collector(Step::ExpireMore(table)));
                 }
             }
             Action::Note(Note::Rare(path)) => env.hit(path),

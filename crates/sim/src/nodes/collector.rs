@@ -5,7 +5,7 @@
 
 use rebundle_catalog_core::records::Sweep;
 use rebundle_catalog_core::{Command, collect};
-use rebundle_model::layout;
+use rebundle_model::{TableId, layout};
 
 use super::catalog::Input;
 use crate::coverage::Seen;
@@ -16,6 +16,7 @@ use crate::oracle::Verdict;
 #[derive(Debug)]
 pub enum Step {
     Begin,
+    ExpireMore(TableId),
     Judge(Option<Sweep>, Vec<String>),
     Delete(Option<Sweep>, Vec<String>),
 }
@@ -41,6 +42,7 @@ pub fn take(env: &mut Env, pid: Pid, step: Step) -> Verdict<Vec<Command>> {
             env.post(env.scenario.collect_ms, pid, Input::Collector(Step::Begin));
             Ok(tables.into_iter().map(Command::Expire).collect())
         }
+        Step::ExpireMore(table) => Ok(vec![Command::Expire(table)]),
         Step::Judge(sweep, keys) => {
             let names: Vec<_> = keys.iter().map(String::as_str).collect();
             let verdicts = collect::garbage(records, config.sabotaged, &names).expect(READABLE);
