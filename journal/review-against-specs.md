@@ -68,7 +68,8 @@ Spark 3.5.10 with Iceberg 1.10.2 read a local cluster's tables through the REST 
 `S3FileIO`. It was given three tables of 15,000 to 297,000 rows, with every type but `time`. Each had
 the same rows as pyarrow read from its export, and so had 82 filters, which use the files'
 dictionaries and statistics. `min` and `max` of the block column, an added column, an empty table, tags,
-travel by time and seven metadata tables worked too. Nothing needed a fix.
+travel by time and seven metadata tables worked too. Nothing needed a fix. The rows and filters were
+checked again on the writer of a37a6ef, whose chunks mix dictionary and delta pages.
 
 - With vectorization forced on, it does throw on `DELTA_BYTE_ARRAY`, so the table property is needed.
 - It cannot open a table with a `time` column at all, even to read another column.
@@ -86,8 +87,5 @@ travel by time and seven metadata tables worked too. Nothing needed a fix.
 ## What remains
 
 - Nothing has run on Amazon S3. Keys must be static: there are no session tokens or roles.
-- `uploads/` is never collected, which the docs now say. Its keys are reused by content, so a late
-  delete could hit a new import. It needs keys that are never reused.
-- Damage that only a later read of the state meets ends the term, so the node restarts again and again.
 - A literal with a `.` and over 15 digits is rounded to a double first, and `<<` drops bits.
 - In that 160 MiB slot, an `EXCEPT` and a pair of windows failed for memory and did not spill.
