@@ -67,16 +67,17 @@ impl SqlFunction {
         let filter = prune::first_filter(&plan).filter(|_| sources.len() == 1);
         let skip = filter.as_ref().and_then(|filter| prune::row_groups(filter, &session));
         let sieves = filter.map_or(Vec::new(), |filter| sieve::sieves(&filter, &session));
+        let splitting = classify(&plan, sources.len());
         let executor = match Direct::compile(&plan, &session).map_err(problem)? {
             Some(direct) if sources.len() == 1 => Executor::Direct(Arc::new(direct)),
             _ => {
-                let operators = Operators::compile(plan.clone(), &session).await;
+                let operators = Operators::compile(plan.clone(), &session, splitting).await;
                 Executor::Operators(Arc::new(operators.map_err(problem)?))
             }
         };
         Ok(Self {
             output,
-            splitting: classify(&plan, sources.len()),
+            splitting,
             reads: columns_read(&plan, &schemas),
             plan,
             skip,

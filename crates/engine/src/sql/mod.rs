@@ -8,6 +8,7 @@ mod direct;
 mod errors;
 mod function;
 mod operators;
+mod ordered;
 mod overflow;
 mod pool;
 mod prune;

@@ -14,9 +14,11 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::joins::{HashJoinExec, SortMergeJoinExec};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use rebundle_model::plan::Splitting;
 
 use super::bounded::{BoundMemory, InMemory};
 use super::class::any_node;
+use super::ordered::SortFirst;
 use super::table::{CallInputs, SourceTable, fold_into_scans};
 use crate::Call;
 
@@ -34,11 +36,14 @@ pub struct Operators {
 
 impl Operators {
     /// Takes an optimised plan.
-    pub async fn compile(plan: LogicalPlan, session: &SessionState) -> Result<Self> {
+    pub async fn compile(plan: LogicalPlan, session: &SessionState, splitting: Splitting) -> Result<Self> {
         let plan = fold_into_scans(plan, session)?;
         let mut rules = session.physical_optimizers().to_vec();
         rules.push(Arc::new(BoundMemory));
-        let session = with_rules(session, [&rules[..], &[Arc::new(InMemory)]].concat());
+        let mut quick = rules.clone();
+        quick.push(Arc::new(SortFirst { by_block: splitting == Splitting::Blocks }));
+        quick.push(Arc::new(InMemory));
+        let session = with_rules(session, quick);
         rules.insert(0, Arc::new(SpillingJoins));
         let mut frugal = with_rules(&session, rules);
         let config = session.config().clone().with_batch_size(FRUGAL_BATCH_ROWS);

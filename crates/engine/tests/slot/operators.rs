@@ -1,4 +1,4 @@
-//! Our sort and our window functions give what DataFusion's own give.
+//! Our sorts, windows and ordered aggregates give what DataFusion's own give.
 
 use itertools::{Itertools, iproduct};
 
@@ -39,7 +39,7 @@ fn assert_as_datafusion(rows: usize, memory: u64, texts: impl IntoIterator<Item 
         let run = slot.submit(&text, &[&table]);
         let ours = world.rows(&slot.complete(&run, run.all()).results);
         let theirs = world.runtime.block_on(expected(&text, &[("logs", &batch)]));
-        assert_eq!(ours.len(), rows, "{text}");
+        assert!(!ours.is_empty() && ours.len() == theirs.len(), "{text}");
         assert_eq!(ours.iter().zip(&theirs).find(|(a, b)| a != b), None, "{text}");
     }
 }
@@ -82,6 +82,30 @@ fn a_long_partition_between_short_ones_is_streamed() {
         over("row_number(), lag(id), sum(n)", &format!("PARTITION BY {partition} ORDER BY id"));
     let text = format!("SELECT block_number, id, {columns} FROM logs ORDER BY id");
     assert_as_datafusion(170_000, 512 << 20, [text]);
+}
+
+#[test]
+fn aggregates_with_an_order() {
+    let aggregates = [
+        "array_agg(id ORDER BY data) AS a, count(*) AS b, array_agg(text ORDER BY data) AS c",
+        "string_agg(text, '/' ORDER BY n DESC, id) FILTER (WHERE id % 3 = 0) AS a",
+        "first_value(n ORDER BY id DESC) AS a, first_value(n ORDER BY id DESC) IGNORE NULLS AS b",
+        "first_value(make_array(id) ORDER BY data) AS a, array_agg(n ORDER BY data) IGNORE NULLS AS b",
+        "array_agg(id ORDER BY id) AS a, array_agg(n ORDER BY id DESC) AS b",
+        "array_agg(n ORDER BY data) AS a, last_value(id ORDER BY data) AS b",
+        "array_agg(DISTINCT n ORDER BY n DESC) AS a",
+    ];
+    let keys = ["block_number, text", "block_number, id % 300", "kind", "n > 0, quarters"];
+    let grouped = iproduct!(aggregates, keys).map(|(aggregates, keys)| {
+        let block = if keys.starts_with("block_number") { "block_number" } else { "1000" };
+        format!(
+            "SELECT {block} AS block_number, {aggregates} FROM {INPUT} \
+             GROUP BY {keys} ORDER BY {keys}"
+        )
+    });
+    let latest = "SELECT DISTINCT ON (block_number, n) block_number, id, data FROM logs \
+        ORDER BY block_number, n, id DESC";
+    assert_as_datafusion(30_000, 512 << 20, grouped.chain([latest.into()]));
 }
 
 fn sorts(keys: &[&str]) -> Vec<String> {

@@ -1,0 +1,112 @@
+//! Aggregates with an `ORDER BY`, and so `DISTINCT ON`: one sort of the input in place of one for
+//! each group.
+//!
+//! DataFusion keeps each group's rows and keys as separate values, at microseconds a group. Input
+//! that is sorted by group is aggregated as it comes and never spilled, so its order holds.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::config::ConfigOptions;
+use datafusion::error::Result;
+use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
+use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::aggregates::order::GroupClusteringMode;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::ExecutionPlan;
+use itertools::Itertools;
+
+/// Must follow the rules that put sorts in place, which would take this one's away.
+#[derive(Debug)]
+pub struct SortFirst {
+    /// Whether a call gets only a few blocks, which are cheap to sort.
+    pub by_block: bool,
+}
+
+impl SortFirst {
+    fn rewrite(&self, aggregate: &AggregateExec) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+        let (keys, functions) = (aggregate.group_expr(), aggregate.aggr_expr());
+        let ordered = || functions.iter().filter(|function| !function.order_bys().is_empty());
+        let Ok(order) = ordered().map(|function| function.order_bys()).all_equal_value() else {
+            return Ok(None);
+        };
+        let keeps_rows = |function: &Arc<AggregateFunctionExpr>| {
+            matches!(function.fun().name(), "array_agg" | "string_agg")
+        };
+        let follows_input = |function: &Arc<AggregateFunctionExpr>| {
+            (keeps_rows(function) || function.fun().name() == "first_value")
+                && !(function.is_distinct() || function.is_reversed())
+        };
+        // Sorting a whole bundle would be a poor way to find the first rows of a few groups.
+        let pays = self.by_block || ordered().any(keeps_rows);
+        let is_plain = *aggregate.mode() == AggregateMode::Single
+            && !(keys.is_empty() || keys.has_grouping_set())
+            && aggregate.limit_options().is_none()
+            // The rest of the plan may count on it.
+            && aggregate.cache().output_ordering().is_none();
+        // Not so `random()`, or zero and minus zero.
+        let sorts_as_it_groups = |key: &Arc<dyn PhysicalExpr>| {
+            let ty = key.data_type(&aggregate.input().schema());
+            !is_volatile(key) && ty.is_ok_and(|ty| !(ty.is_floating() || ty.is_nested()))
+        };
+        let is_plain = is_plain && keys.input_exprs().iter().all(sorts_as_it_groups);
+        if !(pays && is_plain && ordered().all(follows_input)) {
+            return Ok(None);
+        }
+
+        let input = match aggregate.input().downcast_ref::<SortExec>() {
+            Some(sort) if sort.fetch().is_none() => sort.input(),
+            _ => aggregate.input(),
+        };
+        let by_group = keys.input_exprs().into_iter().map(PhysicalSortExpr::new_default);
+        let order = LexOrdering::new(by_group.chain(order.iter().cloned()));
+        let sorted = SortExec::new(order.expect("there are keys"), Arc::clone(input));
+        let unordered = |function: &Arc<AggregateFunctionExpr>| {
+            if function.order_bys().is_empty() {
+                return Ok(Arc::clone(function));
+            }
+            AggregateExprBuilder::new(Arc::new(function.fun().clone()), function.expressions())
+                .schema(input.schema())
+                .alias(function.name())
+                .with_ignore_nulls(function.ignore_nulls())
+                .build()
+                .map(Arc::new)
+        };
+        let rewritten = AggregateExec::try_new(
+            AggregateMode::Single,
+            keys.clone(),
+            functions.iter().map(unordered).try_collect()?,
+            aggregate.filter_expr().to_vec(),
+            Arc::new(sorted),
+            aggregate.input_schema(),
+        )?;
+        let never_spills = *rewritten.group_clustering_mode() == GroupClusteringMode::Full;
+        Ok(never_spills.then(|| Arc::new(rewritten) as _))
+    }
+}
+
+impl PhysicalOptimizerRule for SortFirst {
+    fn optimize(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        _config: &ConfigOptions,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        plan.transform_up(|node| {
+            let aggregate = node.downcast_ref::<AggregateExec>();
+            let sorted = aggregate.map(|it| self.rewrite(it)).transpose()?.flatten();
+            Ok(sorted.map_or(Transformed::no(node), Transformed::yes))
+        })
+        .data()
+    }
+
+    fn name(&self) -> &str {
+        "sort_first"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}
