@@ -146,7 +146,12 @@ async fn emit(
     rows: mpsc::Sender<Row>,
 ) -> Result<(), Fault> {
     let call = async |inputs: Vec<Input>| {
-        let call = Call { inputs, frugal: false, print: Arc::new(drop) };
+        let call = Call {
+            rows: vec![SAMPLE_ROWS as u64; inputs.len()],
+            inputs,
+            frugal: false,
+            print: Arc::new(drop),
+        };
         let mut output = Arc::clone(&function).call(call);
         while let Some(batch) = output.try_next().await? {
             for row in 0..batch.num_rows() {

@@ -50,6 +50,8 @@ pub trait Function: Send + Sync {
 pub struct Call {
     /// One for each source, with exactly the columns of [`Function::reads`].
     pub inputs: Vec<Input>,
+    /// How many rows each source's files have. It says only which sources are the larger.
+    pub rows: Vec<u64>,
     /// An earlier call ended in [`Fault::Memory`], so trade speed for memory if that is possible.
     pub frugal: bool,
     pub print: Printer,

@@ -7,6 +7,7 @@ mod decimals;
 mod direct;
 mod errors;
 mod function;
+mod joins;
 mod operators;
 mod ordered;
 mod overflow;

@@ -15,9 +15,11 @@ use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::joins::{HashJoinExec, SortMergeJoinExec};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use rebundle_model::plan::Splitting;
+use tokio::sync::Mutex;
 
 use super::bounded::{BoundMemory, InMemory};
 use super::class::any_node;
+use super::joins::smaller_sides_first;
 use super::ordered::SortFirst;
 use super::table::{CallInputs, SourceTable, fold_into_scans};
 use crate::Call;
@@ -30,14 +32,24 @@ pub struct Operators {
     session: SessionState,
     /// The same session, but all that can spill or stream does, and its batches are small.
     frugal: SessionState,
-    /// Never executed itself, but copied for each call.
-    template: Option<Arc<dyn ExecutionPlan>>,
+    /// `None` if every call must be planned afresh.
+    template: Option<Mutex<Template>>,
+}
+
+/// A physical plan that is never executed itself, but copied for each call.
+struct Template {
+    /// It changes only when the sides of a join do.
+    logical: LogicalPlan,
+    physical: Arc<dyn ExecutionPlan>,
 }
 
 impl Operators {
     /// Takes an optimised plan.
-    pub async fn compile(plan: LogicalPlan, session: &SessionState, splitting: Splitting) -> Result<Self> {
-        let plan = fold_into_scans(plan, session)?;
+    pub async fn compile(
+        plan: LogicalPlan,
+        session: &SessionState,
+        splitting: Splitting,
+    ) -> Result<Self> {
         let mut rules = session.physical_optimizers().to_vec();
         rules.push(Arc::new(BoundMemory));
         let mut quick = rules.clone();
@@ -61,16 +73,17 @@ impl Operators {
             | LogicalPlan::MaterializedCte(_) => true,
             _ => false,
         };
-        let template = (!any_node(&plan, stateful)).then_some(physical);
+        let template = (!any_node(&plan, stateful))
+            .then(|| Mutex::new(Template { logical: plan.clone(), physical }));
 
         Ok(Self { plan, session, frugal, template })
     }
 
     pub async fn execute(&self, call: Call) -> Result<SendableRecordBatchStream> {
         let session = if call.frugal { &self.frugal } else { &self.session };
-        let plan = match self.template.as_ref().filter(|_| !call.frugal) {
-            Some(template) => reset_plan_states(Arc::clone(template))?,
-            None => physical(&self.plan, session).await?,
+        let plan = match call.frugal {
+            true => physical(&self.plan, session).await?,
+            false => self.quick_plan(&call.rows).await?,
         };
         let config = session.config().clone().with_extension(Arc::new(CallInputs(call.inputs)));
         // Functions are bound when planning, so the context needs none.
@@ -86,6 +99,16 @@ impl Operators {
         );
         execute_stream(plan, Arc::new(context))
     }
+
+    async fn quick_plan(&self, rows: &[u64]) -> Result<Arc<dyn ExecutionPlan>> {
+        let logical = smaller_sides_first(self.plan.clone(), rows)?;
+        let Some(template) = &self.template else { return physical(&logical, &self.session).await };
+        let mut template = template.lock().await;
+        if template.logical != logical {
+            *template = Template { physical: physical(&logical, &self.session).await?, logical };
+        }
+        reset_plan_states(Arc::clone(&template.physical))
+    }
 }
 
 fn with_rules(
@@ -100,7 +123,8 @@ fn with_rules(
 
 /// `SessionState::create_physical_plan` would optimise the logical plan a second time.
 async fn physical(plan: &LogicalPlan, session: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
-    session.query_planner().create_physical_plan(plan, session).await
+    let plan = fold_into_scans(plan.clone(), session)?;
+    session.query_planner().create_physical_plan(&plan, session).await
 }
 
 /// Replaces hash joins, which hold one side in memory, with sort-merge joins, which spill.

@@ -98,8 +98,14 @@ impl Member {
     async fn call(&mut self, inputs: &[Input], terms: Terms) -> Result<usize, Fault> {
         let function = Arc::clone(&self.run.function);
         let inputs = inputs.iter().zip(function.reads()).map(|(all, read)| all.select(read));
-        let call =
-            Call { inputs: inputs.collect(), frugal: terms.frugal, print: Arc::clone(&self.print) };
+        let files = self.lease.task.inputs.iter();
+        let rows = files.map(|files| files.iter().map(|file| file.rows).sum()).collect();
+        let call = Call {
+            inputs: inputs.collect(),
+            rows,
+            frugal: terms.frugal,
+            print: Arc::clone(&self.print),
+        };
         let mut output = function.call(call);
         let mut time_left = terms.limits.map(|(time, _)| time);
         let mut output_bytes = 0;

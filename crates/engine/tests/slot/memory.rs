@@ -49,8 +49,30 @@ fn a_join_fits_whether_or_not_its_small_side_is_about_to_spill() {
         let name = format!("small_{rows}");
         let small = logs(&Shape { rows, width: 32, ..Shape::default() });
         let small = world.table(&name, &[small], usize::MAX);
-        let run = slot.submit(&JOIN.replace("logs b", &format!("{name} b")), &[&wide, &small]);
+        // The filter leaves it in doubt which side is the smaller, so the first attempt fails.
+        let text = JOIN.replace("logs b", &format!("{name} b")) + " WHERE a.kind <> ''";
+        let run = slot.submit(&text, &[&wide, &small]);
         assert_eq!(slot.complete(&run, run.all()).row_count(), rows as u64);
+    }
+}
+
+/// Only a join that streams its large side gives that side's rows in their order.
+#[test]
+fn a_join_holds_its_small_side_wherever_that_is_written() {
+    let world = World::new();
+    let (large, mut slot) = cramped(&world, Shape::default());
+    let small = world.table("small", &[logs(&Shape { rows: 50, ..Shape::default() })], 50);
+    for from in [
+        "logs JOIN small ON logs.id % 50 = small.id",
+        "small JOIN logs ON logs.id % 50 = small.id",
+        "logs LEFT JOIN small ON logs.id % 50 = small.id WHERE logs.id >= 0",
+        "logs WHERE id % 50 IN (SELECT id FROM small)",
+    ] {
+        let text = format!("SELECT logs.block_number, logs.id, logs.data FROM {from}");
+        let run = slot.submit(&text, &[&large, &small]);
+        let rows = world.rows(&slot.complete(&run, run.all()).results);
+        let ids = rows.iter().map(|row| row.split('|').nth(1).unwrap().parse::<u64>().unwrap());
+        assert!(ids.eq(0..ROWS), "{text}");
     }
 }
 
