@@ -103,7 +103,6 @@ fn order(keys: &Rows) -> Vec<u32> {
     let mut ties = vec![(0..entries.len(), 0)];
     while let Some((run, agreed)) = ties.pop() {
         let (mut start, tied) = (run.start, &mut entries[run]);
-        let agreed = agreed + common_prefix(tied.iter().map(|(_, row)| &key(*row)[agreed..]));
         for (word, row) in tied.iter_mut() {
             *word = first_word(&key(*row)[agreed..]);
         }
@@ -117,15 +116,6 @@ fn order(keys: &Rows) -> Vec<u32> {
         }
     }
     entries.iter().map(|(_, row)| *row).collect()
-}
-
-fn common_prefix<'a>(keys: impl Iterator<Item = &'a [u8]>) -> usize {
-    let shared =
-        |prefix: &'a [u8], key: &'a [u8]| match prefix.is_empty() || key.starts_with(prefix) {
-            true => prefix,
-            false => &prefix[..prefix.iter().zip(key).take_while(|(a, b)| a == b).count()],
-        };
-    keys.reduce(shared).map_or(0, <[u8]>::len)
 }
 
 /// Padded with zeros.
