@@ -10,27 +10,37 @@ use datafusion::common::JoinType;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Join, LogicalPlan, Projection};
+use rebundle_model::plan::Splitting;
 
 use super::table::SourceTable;
 
 /// A filter or an aggregate is taken to keep at least this share of its input.
 const LEAST_KEPT: f64 = 1.0 / 32.0;
+/// Columns differ in width, and on a whole bundle a wrong choice costs a spill.
+const WHOLE_BUNDLE_MARGIN: f64 = 8.0;
 
 /// Gives the same rows and columns as `plan`. `rows` has a count for each source.
-pub fn smaller_sides_first(plan: LogicalPlan, rows: &[u64]) -> Result<LogicalPlan> {
+pub fn smaller_sides_first(
+    plan: LogicalPlan,
+    rows: &[u64],
+    splitting: Splitting,
+) -> Result<LogicalPlan> {
+    let margin = if splitting == Splitting::Never { WHOLE_BUNDLE_MARGIN } else { 1.0 };
     plan.transform_up_with_subqueries(|node| match node {
-        LogicalPlan::Join(join) if should_swap(&join, rows) => swap(join).map(Transformed::yes),
+        LogicalPlan::Join(join) if should_swap(&join, rows, margin) => {
+            swap(join).map(Transformed::yes)
+        }
         other => Ok(Transformed::no(other)),
     })
     .data()
 }
 
-fn should_swap(join: &Join, rows: &[u64]) -> bool {
+fn should_swap(join: &Join, rows: &[u64], margin: f64) -> bool {
     let marks = matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark);
     let columns = |side: &LogicalPlan| side.schema().fields().len() as f64;
     let left_at_least = likely_rows(&join.left, rows).start() * columns(&join.left);
     let right_at_most = likely_rows(&join.right, rows).end() * columns(&join.right);
-    !(marks || join.null_aware || join.on.is_empty()) && right_at_most < left_at_least
+    !(marks || join.null_aware || join.on.is_empty()) && right_at_most * margin < left_at_least
 }
 
 fn swap(join: Join) -> Result<LogicalPlan> {

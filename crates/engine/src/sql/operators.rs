@@ -29,6 +29,7 @@ const FRUGAL_BATCH_ROWS: usize = 512;
 
 pub struct Operators {
     plan: LogicalPlan,
+    splitting: Splitting,
     session: SessionState,
     /// The same session, but all that can spill or stream does, and its batches are small.
     frugal: SessionState,
@@ -76,7 +77,7 @@ impl Operators {
         let template = (!any_node(&plan, stateful))
             .then(|| Mutex::new(Template { logical: plan.clone(), physical }));
 
-        Ok(Self { plan, session, frugal, template })
+        Ok(Self { plan, splitting, session, frugal, template })
     }
 
     pub async fn execute(&self, call: Call) -> Result<SendableRecordBatchStream> {
@@ -101,7 +102,7 @@ impl Operators {
     }
 
     async fn quick_plan(&self, rows: &[u64]) -> Result<Arc<dyn ExecutionPlan>> {
-        let logical = smaller_sides_first(self.plan.clone(), rows)?;
+        let logical = smaller_sides_first(self.plan.clone(), rows, self.splitting)?;
         let Some(template) = &self.template else { return physical(&logical, &self.session).await };
         let mut template = template.lock().await;
         if template.logical != logical {
