@@ -17,6 +17,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
@@ -46,7 +47,7 @@ def arguments() -> argparse.Namespace:
     add("--work", nargs="+", choices=works, default=works, help="what to time")
     add("--sizes", nargs="+", choices=SIZES, default=list(SIZES), help="of the chain")
     add("--delay-ms", type=int, default=30, help="added to each request to the second store")
-    add("--repeats", type=int, default=3, help="runs, of which the median is shown")
+    add("--repeats", type=int, default=1, help="timed runs, after one that is not")
     add("--seed", type=int, default=1, help="of the chain")
     add("--cores", type=int, default=8, help="how many are measured; the stores get the rest")
     add("--binary", type=Path, default=RELEASE / "rebundle", help="the rebundle to time")
@@ -118,9 +119,9 @@ class Bench:
     ) -> None:
         """Alternates the three, and notes their medians."""
         turns = [lambda: ours(self.near), lambda: ours(self.far), *([peer] if peer else [])]
-        rounds = [[turn() for turn in turns] for _ in range(self.repeats)]
+        rounds = [[turn() for turn in turns] for _ in range(self.repeats + 1)]
         columns = list(zip(*rounds, strict=True))
-        cells = [f"{median(run.wall_s for run in runs):.2f}" for runs in columns]
+        cells = [f"{median(run.wall_s for run in runs[1:]):.2f}" for runs in columns]
         self.table.setdefault(name, []).extend(cells if peer else [*cells, ""])
         each = (" ".join(f"{run.wall_s:.2f}/{run.cpu_s:.1f}" for run in runs) for runs in columns)
         print(f"{self.chain.name} {name}, wall/CPU s: {' | '.join(each)}", flush=True)
@@ -143,11 +144,13 @@ class Bench:
 
         self.row(job.name, run, peer)
         self.near.command("export", targets[self.near.connection][-1], ours)
-        if digest(ours) != digest(theirs):
-            raise SystemExit(f"{job.name}: our rows are not the peer's")
+        with ThreadPoolExecutor() as threads:
+            both = self.near, self.far
+            discards = threads.map(lambda nodes: discard(nodes, *targets[nodes.connection]), both)
+            if digest(ours) != digest(theirs):
+                raise SystemExit(f"{job.name}: our rows are not the peer's")
+            list(discards)
         shutil.rmtree(ours)
-        for nodes in self.near, self.far:
-            discard(nodes, *targets[nodes.connection])
 
     def commands(self) -> None:
         logs, out = self.chain / SOURCES["logs"], self.chain / "out"

@@ -1,1 +1,0 @@
-SELECT DISTINCT block_number, address, topic0 FROM logs
