@@ -114,15 +114,19 @@ impl ColumnReader {
         needed: usize,
     ) -> Result<usize, Error> {
         let mut rows: usize = self.picked.iter().map(|piece| piece.array.len()).sum();
-        let mut bytes: usize = self.picked.iter().map(Piece::weight).sum();
-        // What is left of an earlier piece is held in any case.
-        let room = self.most_bytes + self.picked.front().map_or(0, Piece::weight);
-        let (end, reads_ahead) = (start + wanted.len(), matches!(self.decoder, Decoder::Picker(_)));
         if rows >= needed {
             return Ok(rows);
         }
-        // A dictionary is costly to bring back into the cache, so it serves as many rows as fit.
-        while bytes <= room && (rows < needed || reads_ahead && bytes <= self.most_bytes / 2) {
+        let mut bytes: usize = self.picked.iter().map(Piece::weight).sum();
+        let (end, has_views) = (start + wanted.len(), matches!(self.decoder, Decoder::Picker(_)));
+        loop {
+            // A piece of views may be the end of a large page, and must not cut the batch short.
+            let fits = bytes <= self.most_bytes || has_views && self.picked.len() == 1;
+            // A dictionary is costly to bring back into the cache, so it serves rows ahead of need.
+            let reads_ahead = has_views && bytes <= self.most_bytes / 2;
+            if !(fits && rows < needed || reads_ahead) {
+                break;
+            }
             let from = self.row.clamp(start, end);
             let rest = wanted.slice(from - start, end - from);
             let Some(gap) = rest.set_indices().next() else { break };

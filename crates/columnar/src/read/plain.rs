@@ -14,6 +14,9 @@ use parquet::errors::Result;
 use super::page::invalid;
 
 const LENGTH_BYTES: usize = 4;
+/// The commonest sizes of a value with its length.
+const ADDRESS: usize = LENGTH_BYTES + 20;
+const WORD: usize = LENGTH_BYTES + 32;
 
 pub(super) struct Plain {
     bytes: Buffer,
@@ -85,21 +88,21 @@ impl Plain {
     pub fn compact(&self, picks: &mut Picks, most: usize) -> Option<Self> {
         let (all, count) = (&self.bytes[..], picks.indices.len());
         let indices = picks.indices.iter().map(|index| *index as usize);
-        let (bytes, layout) = match &self.layout {
-            &Layout::Even { stride } if count * stride > most => return None,
-            // With a known size, a copy is two moves and no call.
-            &Layout::Even { stride: stride @ 24 } => {
-                (gather::<24>(all, indices), Layout::Even { stride })
+        let (bytes, layout) = match self.layout {
+            Layout::Even { stride } if count * stride > most => return None,
+            // With a size known to the compiler, a copy is two moves and no call.
+            Layout::Even { stride: ADDRESS } => {
+                (gather::<ADDRESS>(all, indices), Layout::Even { stride: ADDRESS })
             }
-            &Layout::Even { stride: stride @ 36 } => {
-                (gather::<36>(all, indices), Layout::Even { stride })
+            Layout::Even { stride: WORD } => {
+                (gather::<WORD>(all, indices), Layout::Even { stride: WORD })
             }
-            &Layout::Even { stride } => {
+            Layout::Even { stride } => {
                 let mut bytes = Vec::with_capacity(count * stride);
                 indices.for_each(|index| bytes.extend_from_slice(&all[index * stride..][..stride]));
                 (bytes, Layout::Even { stride })
             }
-            Layout::Uneven(starts) => {
+            Layout::Uneven(ref starts) => {
                 let places =
                     indices.map(|index| starts[index] as usize..starts[index + 1] as usize);
                 let size = places.clone().map(|place| place.len()).sum();
