@@ -3,6 +3,8 @@
 //! DataFusion reads it as a double and scales that, which gives 1.100000000000000128. Then
 //! `amount >= 1.1` would leave out an amount of exactly 1.1.
 
+use std::ops::ControlFlow;
+
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue};
@@ -10,9 +12,30 @@ use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{Cast, Expr, TryCast, cast, lit};
+use datafusion::sql::sqlparser::ast;
 
 /// The functions that give their arguments one type.
 const UNIFYING: [&str; 6] = ["coalesce", "greatest", "least", "nullif", "nvl", "nvl2"];
+
+/// Any number with this many digits can be told from the double that is nearest to it.
+const DOUBLE_DIGITS: usize = f64::DIGITS as usize;
+
+/// Writes a longer number as `CAST('...' AS DOUBLE)`, which is the same double and keeps its digits.
+pub fn keep_long_numbers(expr: &mut ast::Expr) -> ControlFlow<()> {
+    if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(text, _), .. }) = expr
+        && text.contains(['.', 'e', 'E'])
+        && text.bytes().filter(u8::is_ascii_digit).count() > DOUBLE_DIGITS
+    {
+        let text = ast::Expr::value(ast::Value::SingleQuotedString(text.replace('_', "")));
+        *expr = ast::Expr::Cast {
+            kind: ast::CastKind::Cast,
+            expr: Box::new(text),
+            data_type: ast::DataType::DoublePrecision,
+            format: None,
+        };
+    }
+    ControlFlow::Continue(())
+}
 
 /// Runs both before type coercion and after it, when it sees the casts that nobody wrote.
 #[derive(Debug)]
@@ -35,14 +58,13 @@ impl FunctionRewrite for DecimalLiterals {
                 if field.data_type().is_decimal()
                     && let Some(number) = double(value) =>
             {
-                // These are the fewest digits that give this double, and so those that were written.
-                **value = lit(number.to_string());
+                **value = lit(number);
             }
             // Coercion converts a bare argument on the spot, and would leave no cast to find.
             Expr::ScalarFunction(call) if UNIFYING.contains(&call.name()) => {
                 for argument in &mut call.args {
-                    if let Some(number) = double(argument) {
-                        *argument = cast(lit(number), DataType::Float64);
+                    if double(argument).is_some() {
+                        *argument = cast(std::mem::take(argument), DataType::Float64);
                     }
                 }
             }
@@ -52,10 +74,21 @@ impl FunctionRewrite for DecimalLiterals {
     }
 }
 
-fn double(expr: &Expr) -> Option<f64> {
+/// The digits of a constant double, as they were written.
+fn double(expr: &Expr) -> Option<String> {
     match expr {
-        Expr::Literal(ScalarValue::Float64(number), _) => *number,
-        Expr::Cast(cast) if *cast.field.data_type() == DataType::Float64 => double(&cast.expr),
+        // These are the fewest digits that give this double.
+        Expr::Literal(ScalarValue::Float64(number), _) => number.map(|number| number.to_string()),
+        Expr::Cast(cast) if *cast.field.data_type() == DataType::Float64 => {
+            match cast.expr.as_literal().and_then(|text| text.try_as_str()?) {
+                Some(text) => Some(text.to_owned()),
+                None => double(&cast.expr),
+            }
+        }
+        Expr::Negative(operand) => {
+            let digits = double(operand)?;
+            Some(digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned))
+        }
         _ => None,
     }
 }

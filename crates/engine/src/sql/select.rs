@@ -21,7 +21,7 @@ use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
-use super::decimals::DecimalLiterals;
+use super::decimals::{DecimalLiterals, keep_long_numbers};
 use super::errors::problem;
 use super::overflow::{CheckedOperators, WideSums};
 use super::survey;
@@ -81,6 +81,7 @@ impl Select {
         let functions = match &mut statement {
             Statement::Statement(inner) if matches!(**inner, ast::Statement::Query(_)) => {
                 let _ = ast::visit_expressions_mut(inner, quote_field_names);
+                let _ = ast::visit_expressions_mut(inner, keep_long_numbers);
                 survey::table_functions(inner)?
             }
             other => {

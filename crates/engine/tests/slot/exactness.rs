@@ -82,6 +82,25 @@ fn a_number_that_meets_a_decimal_is_the_one_that_was_written() {
 }
 
 #[test]
+fn a_number_too_long_for_a_double_is_exact_where_it_meets_a_decimal() {
+    let world = World::new();
+    let logs = world.table("logs", &[logs(&Shape::default())], 500);
+    let mut slot = world.slot();
+    let text = "
+        SELECT 1000 AS block_number, tokens = 1.000000000000000001 AS a,
+            tokens < 1.000000000000000002 AS b, -tokens IN (-1.000000000000000001, 2.5) AS c,
+            tokens = 10.00000000000000001e-1 AS d, greatest(tokens, 1.000000000000000003) AS e,
+            CAST(123456789.123456789123456789 AS DECIMAL(38, 18)) AS f,
+            id * 0.300000000000000044 AS g
+        FROM (SELECT id, concat(id, '.000000000000000001')::DECIMAL(38, 18) AS tokens FROM logs WHERE id = 1)";
+    let run = slot.submit(text, &[&logs]);
+    let results = slot.complete(&run, run.all()).results;
+    let expected = "1000|true|true|true|true|1.000000000000000003|123456789.123456789123456789|\
+                    0.30000000000000004";
+    assert_eq!(world.rows(&results), [expected]);
+}
+
+#[test]
 fn what_would_give_other_rows_than_it_asks_for_is_refused() {
     let world = World::new();
     let logs = world.table("logs", &[logs(&Shape::default())], 500);
