@@ -52,4 +52,4 @@ would help only runs with the same packages.
 
 Job C on 4 cores and 500 MB, in a development build on an overloaded machine: 5.9 s and 16.4 CPU
 seconds from submit to settled, against 3.3 s and 11.8 for a Polars pool that was already started.
-That misses the aim. A release build at full size has not been measured, nor other batch sizes.
+That missed the aim. [python-speed.md](python-speed.md) has what was done about it.
