@@ -42,9 +42,31 @@ Only the chosen design was built. The cost of the first option is what `rebundle
 
 - A pin holds its version and all later ones, though a run needs only the one. That keeps the log a
   plain queue. A cancelled run therefore delays expiry on its sources until it is closed.
-- Files that `import` uploaded are never deleted. Their keys are digests, so a second upload of the
-  same content could race the delete, and another table may have imported them in place.
 - What a worker uploads more than two months after its run ended is found only by `rebundle gc`.
+
+## Files that `import` uploaded (015f066)
+
+At first these were never deleted. Their keys were digests, so that an unchanged file is sent once,
+and so a late delete could have hit a second upload of the same content.
+
+Each now has a record with a count of references, and a key with a serial number. Retained versions
+hold it, and so does the offer of a place to upload it to. At zero the record goes, and the same
+content gets a new serial. An import that names a file with no record is refused, so the clock
+decides only when an unfinished import is given up on, and never whether a table loses a file.
+
+"It has no record" is not a reason that lasts: an old snapshot lacks every newer upload too. So a
+key is garbage only if its serial had been given out in that snapshot. The test judges every listed
+file against every earlier snapshot, over 200 seeded histories.
+
+| Option, not built | Why not |
+|---|---|
+| A new folder for each import | Sends 42,000 files again to add one |
+| Hold an offer for the retention time | With a short retention, a pass of the collector would fail an import under way |
+| Let an import in place release the file as its owner does | Files imported in place are never deleted, so that hold is kept for good |
+
+It costs a record written for each file when it is offered, imported and expired. That was not timed.
+A source that imports its own uploads by their `s3://` address cannot be told from one that has just
+uploaded them, and they are collected as usual.
 
 ## Unfinished uploads
 

@@ -47,14 +47,74 @@ compact. Here the rate fell as far with one takeover, and stayed there for seven
 a larger state explain it without them. With the cache, rewrites ran at 7,400 to 14,800 a second, on
 tables half the size.
 
+## Memory that grew with finished runs
+
+Over 200 runs of 21,000 bundles, the scheduler went from 281 to 719 MiB and the catalog from 489 to
+1,447. To tell what they held from what the allocator kept, a throwaway wrapper around mimalloc counted
+live bytes and kept a stack for about one allocation in each MiB. After 80 runs:
+
+| MiB | Scheduler | Catalog |
+|---|--:|--:|
+| Cached blocks, mostly put there by a flush | 240 | 210 |
+| Connections to the store, and their buffers | 15 | 140, and 220 in another run |
+| All else that was live | 90 | 150 |
+| Resident, but not live | 200 | 380 |
+
+So there were three causes, and none was a map of ours.
+
+- **The cache filled with what nobody would read.** SlateDB caches every block that it flushes, and
+  keeps a table's blocks after compaction has replaced it. The scheduler reads almost nothing.
+- **Reads that missed the cache had no limit.** Eight requests of 1,000 keys could each open a
+  connection for every key. With 256 at once, connections still crept up to 160 MiB: each in turn
+  carried one of compaction's large reads, and kept the buffer. Those now have their own pool.
+- **The allocator.** Blocks that live for minutes share pages with buffers that live for a moment.
+
+Each row is one `history` of 21,000 bundles, two or three side by side on 8 shared cores. The figures
+are resident MiB after 60 runs, and the catalog's CPU seconds by then.
+
+| Variant | Threads | Scheduler | Catalog | CPU |
+|---|--:|--:|--:|--:|
+| As it was | 8 | 550 | 856 | |
+| As it was, without huge pages | 8 | 500 | 852 | |
+| No caching on flush, 32 MiB for the scheduler, 256 reads at once, less read-ahead | 32 | 361 | 948 | 239 |
+| And no huge pages | 32 | 266 | 865 | 252 |
+| That, with mimalloc reclaiming pages across threads | 32 | 190 | 838 | 218 |
+| That, with purging after 25 ms instead | 32 | 208 | 675 | 231 |
+| That, with fewer threads instead | 8 | 197 | 722 | 207 |
+| And evicting replaced tables (686d113) | 8 | 213 | 775 | 190 |
+| **And purging after 100 ms** (b16cb49) | 8 | 195 | 515 | 213 |
+
+Single readings swing by 100 MiB with the compaction under way. Eviction does not show in its row for
+that reason; in the profiles it took the cache from 236 MiB to between 55 and 135.
+
+At the full 42,000 bundles, 200 runs now peak at 309 and 947 MiB (87f5ad8). The limits cost little
+with the store 25 ms away. Side by side, `cargo bench -p rebundle-catalog -- 20000 2 25` gave 12,800 and
+5,709 commits a second before, for new bundles and for a rewrite from cold caches, and 12,943 and 5,367 after.
+
+### Which cache
+
+foyer, SlateDB's default, brings a library that spins before `main`: `rebundle --version` took 28 ms of
+CPU, and takes 7 without it. SlateDB's other cache, on moka, was not tried: it does not share a load
+among those who miss together, and after a takeover 256 reads want the same index. Ours is a thin
+layer on quick_cache (87f5ad8). Over 60 runs of 42,000 bundles the catalog took 351 CPU seconds with
+it and 434 with foyer, one run each.
+
+### Wrong guesses
+
+- That huge pages were most of the slack. Without them the scheduler lost 100 MiB, and the catalog
+  nothing that we could see until purging was quicker too.
+- That cached blocks pinned the larger buffers that they were read in. SlateDB copies them.
+- That limiting reads would settle the connections. It limited their number, and not their size.
+
 ## Still open
 
+- The catalog's memory has a ceiling, but takes 70 runs to come near it, and 230 MiB of it is still the
+  allocator's. The ceiling is a sum of limits and measured parts; nothing enforces the total.
+- Indexes and filters grow with the state, inside the cache. Once they crowd out the partitions, commits
+  will slow. The catalog's CPU for ten runs went from 70 s to 140 s over the 200.
 - Wrong guess: that a 30 s run, with a lease's p99 at 9 ms, settled the matter. Two runs of 60 s on a
   later build gave 100 and 105 ms. A third gave 470 ms, with 24 steps of the core over 51 ms, all after
   the first 35 s. They were not profiled. The state's compaction and the machine's load are suspects.
-- Memory over 200 runs levels off near 0.7 GiB in the scheduler and 1.4 GiB in the catalog, far above
-  their caches. New processes on the same state use half that. Compaction's buffers and the allocator
-  are suspects; no heap profile was taken.
 - When every active run ends at once, slots idle for the length of the last tasks. Admitting the next
   run early would pass `--max-active`, so we left it. Since then, queued runs borrow those slots: see
   [scheduling.md](scheduling.md).

@@ -25,9 +25,9 @@ The same trials found ten ways to misuse SlateDB:
 | A fenced writer serves stale reads | `confirm()` is a real write, shared by concurrent callers |
 | A "fenced" write may have happened | Any error ends the term, and the successor starts from the store |
 | Collecting fences loses writes (5 of 11 trials) | Fences are never collected: one empty object for each takeover |
-| Default scans are slow | 4 MiB of read-ahead |
+| Default scans are slow | Four reads of 1 MiB ahead |
 | Retries have no bound | Kept on purpose, so that an outage only delays. Every wait ends with the term, and clients have deadlines |
-| 1 GiB unflushed, 640 MiB of caches | 128 MiB and 256 MiB (see `commit-protocol.md`) |
+| 1 GiB unflushed, 640 MiB of caches | 128 MiB, and 256 or 32 MiB (see `control-plane.md`) |
 | Racing opens can leave nobody alive (5 of 55) | Only the lease's winner opens, with the epoch that it read before claiming |
 | The store must keep user metadata | Checked at start, with conditional PUT |
 
@@ -93,6 +93,34 @@ halts if an object that no flush has covered stays missing.
 
 This is a best effort. It misses a loss that no running node saw, and one whose version a later
 term has passed at the node that relays it.
+
+## Damage that shows after a takeover (4ba451c, 87f5ad8)
+
+Any error from a read ended the term, so a damaged table restarted its node for ever. SlateDB's source
+showed three more ways for damage to go unreported:
+
+| Damage | What SlateDB does | What we do |
+|---|---|---|
+| A wrong checksum | Reports bad data | Halt after ten tries in a row, a second apart |
+| A missing table | Reports bad data, as it does for a passing 404 | A read tries for ever. Every 30 s a listing is held against the manifest, and ten in a row that lack the table halt |
+| A table cut short | Retries the range for ever, as if the store were down | The same listing has its size |
+| Any, met only by compaction | Logs it and starts the job again, until writes stall | A compaction that has finished no table in 30 s starts a scan of the whole state |
+
+Counting 404s was the first idea. But a long scan of a store that drops some requests can fail ten
+times in a row with nothing missing. Before a halt the manifest is read again, since a deposed process
+may be looking for a table that its successor has rightly deleted.
+
+Wrong guess: that ending the term with a halt was enough. An error during recovery left both servers
+as an ordinary one, with exit code 1, so the loop remained for the damage most likely to be met first.
+A test on real processes now requires code 78 at the first exit. A record that passes its checksum
+and cannot be decoded halts the catalog too, and the scheduler when it recovers.
+
+## Replacing tokens (ec4eb4f)
+
+`rebundle token` writes the file of hashes itself, with the state store's keys. A route in the API
+would have been no help with a lost operator's token, and would have let a stolen one make more. Old and new
+are both valid until the old is revoked, so no node has to stop. Nodes used to trust these tokens for
+good, so as to work through an outage. They still never wait for the store, but read it every 5 s.
 
 ## Wrong guesses
 

@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, default_value_t = 20)]
     waves: usize,
     /// In each run
-    #[arg(long, default_value_t = 21_000)]
+    #[arg(long, default_value_t = 42_000)]
     bundles: u64,
     /// Only one bundle in this many has rows. Millions of staged objects would fill a tmpfs
     #[arg(long, default_value_t = 100)]
