@@ -56,6 +56,8 @@ fn every_function_over_every_frame() {
         (&both, "ORDER BY data"),
         (&both, "ORDER BY n, id ROWS UNBOUNDED PRECEDING"),
         (&both, "ORDER BY id DESC ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING"),
+        (IN_ANY_ORDER, "ORDER BY id ROWS 3 PRECEDING"),
+        (IN_ANY_ORDER, "ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING"),
         (&both, "ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"),
     ];
     let texts = iproduct!(partitions, windows).map(|(partition, (functions, order))| {

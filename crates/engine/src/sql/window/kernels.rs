@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, ArrowNativeTypeOp, AsArray, Int64Array, PrimitiveArray, RecordBatch,
-    UInt32Array, UInt64Array,
+    Array, ArrayRef, ArrowNativeTypeOp, AsArray, BooleanArray, Int64Array, PrimitiveArray,
+    RecordBatch, UInt32Array, UInt64Array,
 };
 use arrow::compute::{interleave, take};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, Float64Type};
@@ -18,11 +18,15 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{EmitTo, WindowFrameBound, WindowFrameUnits};
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::window::{
-    AggregateWindowExpr, PlainAggregateWindowExpr, StandardWindowExpr, StandardWindowFunctionExpr,
+    AggregateWindowExpr, PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr,
+    StandardWindowFunctionExpr,
 };
 use datafusion::physical_plan::windows::{WindowExpr, WindowUDFExpr};
 
 use super::runs;
+
+/// A moving frame costs a pass for each of its rows, so wide ones are left to DataFusion.
+const NEAR_ROWS: u64 = 10;
 
 pub struct Partitions<'a> {
     pub rows: &'a RecordBatch,
@@ -36,6 +40,9 @@ impl Partitions<'_> {
         let any = function.as_any();
         if let Some(aggregate) = any.downcast_ref::<PlainAggregateWindowExpr>() {
             return self.aggregate(aggregate);
+        }
+        if let Some(aggregate) = any.downcast_ref::<SlidingAggregateWindowExpr>() {
+            return self.moving(aggregate);
         }
         let standard = any.downcast_ref::<StandardWindowExpr>();
         let call = standard.map(|standard| standard.get_standard_func_expr().as_any());
@@ -119,6 +126,34 @@ impl Partitions<'_> {
         Ok(interleave(&[&values, &default], &picks)?)
     }
 
+    /// Over a few rows around each row. Each frame is a group, which gets one row in each pass.
+    fn moving(&self, function: &SlidingAggregateWindowExpr) -> Result<Option<ArrayRef>> {
+        let (aggregate, frame) = (function.get_aggregate_expr(), function.get_window_frame());
+        let (Some(first), Some(last)) = (near(&frame.start_bound), near(&frame.end_bound)) else {
+            return Ok(None);
+        };
+        if frame.units != WindowFrameUnits::Rows
+            || !(first..=last).contains(&0)
+            || !matches!(aggregate.fun().name(), "count" | "sum" | "avg" | "min" | "max")
+            || !aggregate.groups_accumulator_supported()
+            || function.filter_expr().is_some()
+            || aggregate.is_distinct()
+        {
+            return Ok(None);
+        }
+        let values = function.evaluate_args(self.rows)?;
+        let mut frames = aggregate.create_groups_accumulator()?;
+        for offset in first..=last {
+            let owners = self.each_row(|partition, row| {
+                row.checked_add_signed(-offset).filter(|owner| partition.contains(owner))
+            });
+            let is_owned = BooleanArray::from_iter(owners.iter().map(Option::is_some));
+            let groups: Vec<usize> = owners.iter().map(|owner| owner.unwrap_or(0)).collect();
+            frames.update_batch(&values, &groups, Some(&is_owned), groups.len())?;
+        }
+        frames.evaluate(EmitTo::All).map(Some)
+    }
+
     fn aggregate(&self, function: &PlainAggregateWindowExpr) -> Result<Option<ArrayRef>> {
         let aggregate = function.get_aggregate_expr();
         if function.filter_expr().is_some() || aggregate.is_distinct() {
@@ -157,6 +192,20 @@ impl Partitions<'_> {
             }
             _ => None,
         })
+    }
+}
+
+/// How many rows after the current one a frame starts or ends, if that is near it.
+fn near(bound: &WindowFrameBound) -> Option<isize> {
+    match bound {
+        WindowFrameBound::Preceding(ScalarValue::UInt64(Some(rows @ ..=NEAR_ROWS))) => {
+            Some(-(*rows as isize))
+        }
+        WindowFrameBound::CurrentRow => Some(0),
+        WindowFrameBound::Following(ScalarValue::UInt64(Some(rows @ ..=NEAR_ROWS))) => {
+            Some(*rows as isize)
+        }
+        _ => None,
     }
 }
 
