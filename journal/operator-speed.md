@@ -1,0 +1,150 @@
+# Joins, aggregates, windows and round trips
+
+The wide table had windows 3.6, aggregates 2 and joins 1.5 times slower than a pool of DuckDB
+processes, and a small run taking 0.6 s on a store that answers in 30 ms.
+
+Unless said, figures are CPU seconds of one slot in a release build, on 1.76 million logs in 16
+bundles. "Hot" is one bundle of 4 million logs. The machine had a load average of 50 to 200 on 32
+cores, and the same run moved by up to 80% from one minute to the next. So a "before" and its "after"
+ran at the same moment, once each. DuckDB's figures are from another minute, and are only a guide.
+
+## Most of the gap was the benchmark's proxy (b155baa)
+
+Both of our columns passed through a proxy in Python, and the peer did not. The stand-in store now
+adds the delay itself (`up --store-delay`), so the first column has no proxy and the second no cap on
+throughput. With no change to the engine, on 9.6 million logs and 4 cores, in medians of three:
+
+| | Wall s | CPU s | DuckDB, wall s | CPU s |
+|---|--:|--:|--:|--:|
+| Aggregate | 0.87 | 1.9 | 0.88 | 2.1 |
+| Join | 2.11 | 4.8 | 1.85 | 5.6 |
+
+A run's fixed cost was 0.11 s. The profiles of these two are flat: apart from the kernel clearing
+pages, no function has 5%. So nothing was done to plain aggregates.
+
+## The first survey
+
+| Query | rebundle | DuckDB |
+|---|--:|--:|
+| Running `sum` and `lag` in a transaction | **6.46** | 1.24 |
+| `row_number` by block and address | **3.01** | 0.75 |
+| `count(*)` over a transaction | **1.57** | 0.42 |
+| Top three addresses, and rows, of each block | 0.48, 0.47 | 0.34, 0.42 |
+| `ORDER BY` address | 1.39 | 1.17 |
+| `GROUP BY` hash, with a `count(DISTINCT)` | 0.82 | 0.55 |
+| `DISTINCT`; `IN` a subquery | 0.31; 0.32 | 0.37; 0.36 |
+| Self-join; `unnest`; string functions | 0.51; 0.78; 0.93 | 0.89; 0.97; 1.71 |
+
+## Windows over many partitions at once (4558cd1)
+
+The window's profile was `malloc`, and the hashing, comparing and dropping of `ScalarValue`s.
+DataFusion keeps a key, a batch and a state for each partition, and these partitions have 1.5 to 3
+rows. Now the common functions run once over a batch of whole partitions (`window/kernels.rs`), and
+the rest are called for each partition without that state. At the first partition of over 131,072
+rows, DataFusion's operator takes over, so whatever streamed before still does.
+
+| | Before | After, with the sort below |
+|---|--:|--:|
+| Running `sum` and `lag` | 6.03 | 1.02 |
+| `row_number` | 4.13 | 0.85 |
+| `count(*)` over a transaction | 0.83 | 0.57 |
+| Top three addresses; rows | 0.59; 0.58 | 0.34; 0.22 |
+| Hot, `row_number` by block and address | 3.30 | 0.82 |
+| Hot, `row_number` by address alone, which is handed over | 2.37 | 2.75 |
+
+## A sort by words of key (4558cd1)
+
+Keys are encoded by Arrow's row format, and sorted eight bytes at a time as integers. Input that does
+not fit goes to DataFusion's sort. User CPU seconds, means of two rounds, all four at once:
+
+| | `row_number` | Running | Count | Top rows | `ORDER BY` |
+|---|--:|--:|--:|--:|--:|
+| DataFusion's sort | 0.47 | 0.62 | 0.43 | 0.29 | 0.53 |
+| **Ours** | 0.32 | 0.46 | 0.37 | 0.19 | 0.48 |
+| And skipping a run's common prefix (removed in 7f16b69) | 0.34 | 0.46 | 0.36 | 0.20 | 0.47 |
+| That, without compacting the output's views | 0.35 | 0.49 | 0.38 | 0.21 | 0.40 |
+
+Compacting stays, since the next operator would be charged for the whole input with every batch. A hot
+`ORDER BY`, which is handed over, took 2.86 s against 2.19, and 293 MiB against 268.
+
+## A second survey, and aggregates with an order (3d37e2b)
+
+Ten more queries found one more cliff. DataFusion keeps an accumulator and keys for each group of an
+ordered aggregate. Now the input is sorted once by group and order, and the aggregate loses its
+`ORDER BY`. For `first_value`, which `DISTINCT ON` becomes, that is done only in `blocks` functions.
+
+| | Before | After | DuckDB |
+|---|--:|--:|--:|
+| `array_agg(... ORDER BY ...)` | 2.70 | 0.56 | 1.24 |
+| `string_agg(... ORDER BY ...)` | 2.18 | 0.55 | 0.66 |
+| `DISTINCT ON` | 2.11 | 1.04 | 1.16 |
+
+The same survey had a moving average at 1.74 s against DuckDB's 0.77. A short frame is now a group
+of an ordinary aggregate, which gets one row in each pass (79be1c8). A moving average went
+from 1.86 to 0.81, and a moving `max` from 2.16 to 0.55.
+
+## The side that a join holds (ba97f1e, c61a7f6)
+
+Without statistics DataFusion holds the left side, which is where people write `logs`. A call now
+knows each source's rows, and the sides change places when the right one is clearly smaller.
+
+| | Before | After |
+|---|--:|--:|
+| Join by block | 0.50 | 0.38 |
+| Hot, `IN` a subquery on transactions | 4.94 | 0.53 |
+| Hot, join by hash alone, where neither side fits | 6.06 | 5.85 |
+
+These are from ba97f1e. **That commit made the memory benchmark's join miss its 10% bound**, at
+232 MiB for a tenth and 364 at full size, because the tenth no longer spilled. A whole bundle's join
+is now swapped only for a side with an eighth of the cells. That join's ratio is under 7, so it runs as
+it did, and the margin was chosen knowing so. A join whose smaller side fits still takes less memory
+than one that spills.
+
+At ab694c4 the join peaks at 341, 349 and 349 MiB (a tenth, full size, slow store), which is flat. **The
+self-join on one key gave 132, 142 and 167, and misses the bound**, where 972417f gave 204, 203 and 206.
+Its plan has not changed, and the writer has. The cause was not traced.
+
+## Round trips
+
+A trace of the store's requests, for 8 small bundles, had 14 in series, after one had been removed:
+
+| | Request | Needed by |
+|---|---|---|
+| 1 | The catalog's write, before it describes the sources | Rule 9 |
+| | A footer, for the share of bytes read | Only a dry run: **removed** (0bef57a) |
+| 2 | A `HEAD` of each source's listing | Nothing, after the first time: **remembered** (e5c056f) |
+| 3, 4, 5 | The run is recorded, opened, and its opening recorded | Rule 1 |
+| 6, 7 | Read and upload | |
+| 8 | The seal | Rule 3 |
+| 9, 10 | The catalog checks the files, and commits | Rule 4 |
+| 11, 12 | The same for the bundles that ended a moment later | Nothing: now **sent without waiting** (efefe77). They still trail by one |
+| 13 | The outcomes and the end are recorded | Rule 7 |
+| 14 | The scheduler confirms its term before it answers | Left: `done` is final, but one rule for all answers is worth 30 ms |
+
+So 15 became 12, and a small run went from 0.62-0.65 s to 0.44-0.50, though under less load. Sending the
+last commits early at first broke a test in which a limit appears between runs, since two requests left
+before either could reveal it. It now applies to at most 64 commits.
+
+A `blocks` task asked for its rows only once it ran, after the count of its blocks, and then waited
+two round trips. It now asks for both while it waits, if its files lie within its blocks (52d6f8b).
+That was not timed by itself.
+
+## Still slower than DuckDB
+
+- **Windows with no kernel**, over tiny partitions: a running `max` took 1.41 s against 0.95.
+- **Small runs**: about 0.1 s, against 0.05 for a process that is already running and commits nothing.
+- **Hot joins without the block in their key** spill, and take 3 to 5 times as long as DuckDB, which
+  had no limit on memory. Hot aggregates and windows by hash take twice as long.
+- **`query`** spends 60% of its 0.6 CPU seconds hashing and comparing 9.6 million addresses, which
+  the reader has just expanded from a dictionary.
+- **Small bundles on a distant store.** A slot holds two tasks, and each waits for a footer, its data
+  and its upload. When a bundle computes in 30 ms, that is most of its time.
+
+## Wrong guesses
+
+- **That joins and aggregates were slow.** It was the proxy.
+- **That the side that a join holds mattered only for speed.** It also decides whether a join spills,
+  and so whether its memory is flat.
+- **That our sort would speed up a plain `ORDER BY`.** It gained a tenth. Moving the rows costs more
+  than ordering them.
+- **That passes over long equal keys were the sort's cost.** Skipping them changed nothing.
