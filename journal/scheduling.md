@@ -125,3 +125,15 @@ that fell free, and an active run's hot bundle would never be split.
 
 Borrowers start a scan of their own. The ending dozen still has 12 of its scan's 16 seats, so the next
 would have been cut into four and eight, and read its source twice.
+
+In virtual time no slot of 50 is ever seen idle while a run has work. On real processes the aim
+is **not shown**: `bench/load fleet --steady 100s` was run twice, on a machine too busy for it.
+
+| Load average | Settled a second | Lease: median, 99th percentile, longest | `status`: the same |
+|---|---|---|---|
+| Before, also loaded | 5,367 | 2.3 s at the 99th, 3.5 s | |
+| 107 | 2,324, so the runs did not end in time | 219 ms, 2.2 s, 3.5 s | 158 ms, 1.3 s, 1.6 s |
+| 60 | 4,843 | 4.9 ms, 830 ms, 1.7 s | 50 ms, 600 ms, 900 ms |
+
+In those runs all twelve borrowers started in one step, as after a takeover, where such a step has
+taken a second. Large runs now begin to borrow one at a time. That was not measured.

@@ -20,6 +20,9 @@ use crate::{Rare, Scheduler};
 const LONG_RUN_BUNDLES: u64 = 1000;
 /// Small runs may take one in this many active places from long runs.
 const PLACES_PER_SMALL_RUN: usize = 8;
+/// Starting a run files each of its bundles, and every lease waits meanwhile. So runs begin to
+/// borrow together only until they have this many, which is also work enough for any cluster.
+const BUNDLES_STARTED_AT_ONCE: u64 = 20_000;
 
 impl Scheduler {
     /// Whether there is room for one more run of this user's.
@@ -81,7 +84,12 @@ impl Scheduler {
         // A rollback needs no slot.
         let could_borrow =
             |id: &RunId| !self.active.contains(id) && self.runs[id].function().is_some();
+        let mut bundles = 0;
         for id in self.queue().into_iter().filter(could_borrow).take(room).collect_vec() {
+            if bundles >= BUNDLES_STARTED_AT_ONCE {
+                break;
+            }
+            bundles += self.runs[&id].unsealed();
             self.out.count(Rare::BorrowedIdleSlots);
             self.runs.get_mut(&id).expect("the queue is made of runs").borrows_slots = true;
             self.active.insert(id.clone());

@@ -139,3 +139,16 @@ fn a_dozen_that_starts_on_borrowed_slots_reads_its_source_once() {
     let read: u64 = second().map(|run| world.status(&run).work.bytes_read).sum();
     assert!(read <= 100 * 50_000 * ROW_BYTES, "{read}");
 }
+
+#[test]
+fn large_runs_begin_to_borrow_one_at_a_time() {
+    let config = Config { max_active: 2, ..Config::default() };
+    let mut world = World::new(config, 4, 1, vec![6_000_000; 20_000]);
+    let ask = |run| Ask::new(run).split(Splitting::Never);
+    ["a", "b"].into_iter().for_each(|run| _ = world.submit(ask(run).only(0..1)));
+    (2..4).for_each(|worker| world.kill_worker(worker));
+    ["c", "d"].into_iter().for_each(|run| _ = world.submit(ask(run)));
+    world.add_worker(2);
+    world.pass(1000);
+    assert_eq!(["c", "d"].map(|run| world.status(run).counts.running), [2, 0]);
+}
