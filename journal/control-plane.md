@@ -91,6 +91,10 @@ At the full 42,000 bundles, 200 runs now peak at 309 and 947 MiB (87f5ad8). The 
 with the store 25 ms away. Side by side, `cargo bench -p rebundle-catalog -- 20000 2 25` gave 12,800 and
 5,709 commits a second before, for new bundles and for a rewrite from cold caches, and 12,943 and 5,367 after.
 
+`fleet`, which needs ten cores, ran three times on 8 shared ones at a load average of 70 to 100. It got
+3.5, 5.0 and 6.3 cores, and settled 2,121, 4,918 and 5,082 bundles a second, with a lease's p99 at 1,514,
+652 and 110 ms. That says nothing of the aims. The scheduler peaked at 468 to 590 MiB, down from 742.
+
 ### Which cache
 
 foyer, SlateDB's default, brings a library that spins before `main`: `rebundle --version` took 28 ms of
