@@ -113,3 +113,11 @@ is that one slot can use only half of a disk.
 - **That a checkpoint's file overlapped the next one, or that parts in flight made the rises.** A
   checkpoint is awaited before the next file opens, and live bytes were level during the rises.
 - **That mimalloc only returned pages too late.** Shorter delays left most of the spread.
+
+## The same rise again, with a new reader
+
+After [the reader](sieves.md) began to open pages late, the row group missed again: 210/234/233 in
+SQL. The slot rose by exactly one arena for about two seconds, in four runs of four at full size (167
+to 199 MiB) and by less in three of four at a tenth. An open page and each dictionary kept their
+compressed bytes, and with them the whole window that they had been fetched in. Letting those go when
+the page is opened gave 162 to 164 MiB at a tenth and 164 to 168 at full size, in four runs each.

@@ -89,7 +89,7 @@ impl BytePage {
         matches!(self.stored.encoding(), PLAIN | PLAIN_DICTIONARY | RLE_DICTIONARY)
     }
 
-    fn decompress(&self) -> Result<Open> {
+    fn decompress(&mut self) -> Result<Open> {
         let (page, rows) = (self.stored.open(&self.column)?, self.stored.values());
         if !self.has_views() {
             let queue = PageQueue::default();

@@ -52,7 +52,7 @@ impl Leaf {
                 return Err(self.pages.too_large("a run of rows"));
             }
             let page = self.pages.next().await?;
-            self.enqueue(&page)?;
+            self.enqueue(page)?;
         }
         Ok(())
     }
@@ -63,13 +63,13 @@ impl Leaf {
             let page = self.pages.next().await?;
             match rows.checked_sub(page.values()) {
                 Some(rest) if !page.is_dictionary() => *rows = rest,
-                _ => self.enqueue(&page)?,
+                _ => self.enqueue(page)?,
             }
         }
         Ok(())
     }
 
-    fn enqueue(&mut self, stored: &StoredPage) -> Result<(), Error> {
+    fn enqueue(&mut self, mut stored: StoredPage) -> Result<(), Error> {
         let column = &self.pages.column;
         let (page, rows) = guarded(self.pages.key(), || {
             let page = stored.open(column)?;

@@ -45,8 +45,9 @@ impl StoredPage {
         self.header.values as usize
     }
 
-    pub fn open(&self, column: &ColumnDescPtr) -> ParquetResult<Page> {
-        page::decode(&self.header, self.body.clone(), self.codec, column)
+    /// Only once: it lets go of the stored bytes, which keep all that was fetched with them alive.
+    pub fn open(&mut self, column: &ColumnDescPtr) -> ParquetResult<Page> {
+        page::decode(&self.header, std::mem::take(&mut self.body), self.codec, column)
     }
 }
 

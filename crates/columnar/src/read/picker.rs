@@ -115,7 +115,7 @@ impl Dictionary {
             Some(entries) => entries,
             entries => {
                 let stored =
-                    self.stored.as_ref().ok_or_else(|| invalid("a dictionary is missing"))?;
+                    self.stored.as_mut().ok_or_else(|| invalid("a dictionary is missing"))?;
                 entries
                     .insert(Plain::parse(stored.open(column)?.buffer().clone(), stored.values())?)
             }
