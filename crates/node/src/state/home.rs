@@ -37,6 +37,16 @@ enum Setback {
     Unreadable(slatedb::Error),
 }
 
+impl Setback {
+    /// SlateDB calls a manifest that is cut short an internal error. A plain read has no other.
+    fn of_plain_read(error: slatedb::Error) -> Self {
+        Self::Unreadable(match error.kind() {
+            ErrorKind::Internal => slatedb::Error::data(error.to_string()),
+            _ => error,
+        })
+    }
+}
+
 /// One role's place on the state store.
 pub struct Home {
     store: Arc<dyn ObjectStore>,
@@ -109,7 +119,7 @@ impl Home {
     }
 
     async fn writer_epoch(&self) -> Result<u64, Setback> {
-        match self.admin().read_manifest(None).await.map_err(Setback::Unreadable)? {
+        match self.admin().read_manifest(None).await.map_err(Setback::of_plain_read)? {
             Some(manifest) => Ok(manifest.writer_epoch()),
             None => Err(Setback::Ended(Ended::Halted(missing(self.role)))),
         }
@@ -118,7 +128,7 @@ impl Home {
     async fn open(&self, last_epoch: u64, term: &Term) -> Result<State, Setback> {
         // Compaction starts as the state opens, so the clock must be set for it by then.
         let (clock, admin) = (Arc::new(Clock::default()), self.admin());
-        clock.pass_files(&admin).await.map_err(Setback::Unreadable)?;
+        clock.pass_files(&admin).await.map_err(Setback::of_plain_read)?;
         let db = self.builder().with_system_clock(clock.clone()).with_expected_epoch(last_epoch);
         let db = Arc::new(db.build().await.map_err(Setback::Unreadable)?);
         let last_write = async {

@@ -80,6 +80,20 @@ async fn a_damaged_state_halts_its_standby() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_manifest_that_is_cut_short_halts_a_standby() {
+    for part in ["/manifest/", "/compactions/"] {
+        let (world, _) = with_an_old_table().await;
+        // The last writer may add a manifest as it closes.
+        sleep(LONG).await;
+        let newest = world.paths(part).await.into_iter().max().unwrap();
+        Damage::Halved.befall(&world, &newest).await;
+        let standby = timeout(LONG, world.standby("b", Fault::None).1);
+        let halt = standby.await.expect(part).unwrap().err().expect(part);
+        assert!(halt.to_string().starts_with("the catalog's state is damaged"), "{halt}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn damage_that_a_read_meets_after_a_takeover_halts_the_node() {
     for damage in Damage::ALL {
         for by_key in [true, false] {
