@@ -8,6 +8,7 @@ use serde_json::json;
 
 use crate::global::Global;
 use crate::output::counted;
+use crate::up::remember_token;
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -42,6 +43,7 @@ pub async fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     match command {
         Command::New(_) => {
             let token = rotation::issue(&settings, *holder).await?;
+            remember_token(config, *holder, &token)?;
             global.show(&json!({ "token": token.expose() }), |_| token.expose().to_owned())
         }
         Command::RevokeOld(_) => {

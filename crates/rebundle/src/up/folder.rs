@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rebundle_model::Problem;
+use rebundle_model::connection::Secret;
 use rebundle_node::init::Cluster;
+use rebundle_node::users::rotation::Holder;
 use serde::{Deserialize, Serialize};
 
 use super::options::Options;
@@ -128,6 +130,23 @@ impl Folder {
 pub fn is_running_beside(file: &Path) -> bool {
     File::open(file.with_file_name(LOCK_FILE))
         .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
+/// If `config` is a node's file in a local cluster's folder, the next `up` there will use `token`.
+/// It could not start with the old one, once that is revoked.
+pub fn remember_token(config: &Path, holder: Holder, token: &Secret) -> anyhow::Result<()> {
+    let config = config.canonicalize()?;
+    let nodes = config.parent().filter(|folder| folder.ends_with("nodes"));
+    let path = nodes.map(|nodes| nodes.with_file_name(SAVED_FILE));
+    let Some(path) = path.filter(|path| path.exists()) else { return Ok(()) };
+    let mut saved: Saved = serde_json::from_slice(&fs::read(&path)?)?;
+    let Some(cluster) = &mut saved.cluster else { return Ok(()) };
+    *match holder {
+        Holder::Operator => &mut cluster.operator_token,
+        Holder::Scheduler => &mut cluster.scheduler_token,
+        Holder::Worker => &mut cluster.worker_token,
+    } = token.clone();
+    write_private(&path, &serde_json::to_string_pretty(&saved)?)
 }
 
 pub fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {

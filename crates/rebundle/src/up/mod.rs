@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use crate::global::Global;
 use crate::output::{self, counted, note};
 use folder::{Folder, Saved};
-pub use folder::{is_running_beside, write_private};
+pub use folder::{is_running_beside, remember_token, write_private};
 use options::Options;
 use rebundle_node::ports::Port;
 use supervisor::Supervisor;

@@ -148,6 +148,28 @@ fn a_revoked_analyst_is_turned_away() {
 }
 
 #[test]
+fn up_brings_a_cluster_back_after_its_tokens_were_replaced() {
+    let mut cluster = Cluster::start("--workers 1");
+    let old = cluster.connection().token;
+    let keys = "--config cluster/nodes/catalog-1.toml";
+    for holder in ["operator", "scheduler", "worker"] {
+        cluster.ok(&format!("token new {holder} {keys}"));
+    }
+    cluster.ok(&format!("token revoke-old operator {keys}"));
+    cluster.kill();
+
+    cluster.up("");
+    assert_ne!(cluster.connection().token.expose(), old.expose());
+    for holder in ["scheduler", "worker"] {
+        cluster.ok(&format!("token revoke-old {holder} {keys}"));
+    }
+    cluster.kill();
+
+    cluster.up("");
+    assert_eq!(cluster.nodes(Role::Worker).len(), 1);
+}
+
+#[test]
 fn the_operators_token_is_replaced_with_the_state_stores_keys_alone() {
     let cluster = Cluster::start("--workers 1");
     cluster
