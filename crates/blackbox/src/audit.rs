@@ -11,7 +11,8 @@ use rebundle_model::{JobId, layout};
 use rebundle_testkit::{DEADLINE, Deployment};
 
 use crate::clients::TABLES;
-use crate::record::{Answer, Call, DONE, Request, Time};
+use crate::oracle::Oracle;
+use crate::record::{Answer, Call, DONE, NOT_DONE, Request, Time, parts};
 use crate::recorder::Recorder;
 
 /// Waits until every run has ended and can't be resumed. None if that does not happen.
@@ -24,12 +25,16 @@ pub fn settle(recorder: &Recorder<'_>) -> Option<Time> {
     closed.ok().map(|()| recorder.now())
 }
 
-pub fn read_everything(recorder: &Recorder<'_>) {
+pub fn read_everything(recorder: &Recorder<'_>, oracle: Option<&Oracle>) {
     recorder.send(Request::Gc);
     for run in recorder.send(Request::Runs).statuses() {
         let call = recorder.send(Request::Status(run.run.clone()));
         let bundles = call.statuses().iter().flat_map(|status| status.bundles.iter().flatten());
         bundles.for_each(|bundle| ask_about(recorder, &bundle.job));
+        if let Some(oracle) = oracle.filter(|_| run.table.name().starts_with('q')) {
+            read_with_a_library(recorder, oracle, run.table.name(), run.seq.0 % 2 == 0);
+            recorder.send(Request::Verify(run.table.name().into()));
+        }
     }
     for table in TABLES {
         for read in [Request::Export, Request::Table, Request::Verify] {
@@ -37,6 +42,18 @@ pub fn read_everything(recorder: &Recorder<'_>) {
         }
         recorder.cluster.of(Role::Catalog).for_each(|node| recorder.read_iceberg(node, table));
     }
+}
+
+fn read_with_a_library(recorder: &Recorder<'_>, oracle: &Oracle, table: &str, polars: bool) {
+    let read = || match oracle.read(recorder.cluster.client().connection(), table, polars) {
+        // A library's batches do not end where files do, so they say nothing about order.
+        Ok(rows) => {
+            let answer = Answer::Rows { version: None, bundles: parts(&rows), in_order: true };
+            ((DONE, String::new()), answer)
+        }
+        Err(error) => ((NOT_DONE, error), Answer::Nothing),
+    };
+    recorder.note(Request::Library(table.into()), read);
 }
 
 /// Over HTTP, since there are thousands.
@@ -59,7 +76,8 @@ fn ask_about(recorder: &Recorder<'_>, job: &JobId) {
     }
 }
 
-/// Once retention has passed, the store must hold the tables' current data files and no others.
+/// Once retention has passed, the store must hold the current files of targets and of
+/// uploaded sources, and no others.
 pub fn leftovers(cluster: &Deployment) -> Option<String> {
     let client = cluster.client();
     let access = &client.connection().store;
@@ -73,14 +91,12 @@ pub fn leftovers(cluster: &Deployment) -> Option<String> {
             }
             let files =
                 client.table_files(&table.pin.name).await?.content.source_files(&access.bucket);
-            needed.extend(
-                files.into_iter().map(|file| file.key).filter(|key| layout::is_managed(key)),
-            );
+            needed.extend(files.into_iter().map(|file| file.key));
         }
-        let listing = store.list(Some(&layout::TABLES.into()));
+        let listing = store.list(None);
         let mut stored: BTreeSet<_> =
             listing.map_ok(|it| it.location.to_string()).try_collect().await?;
-        stored.retain(|key| layout::job_of(key).is_some());
+        stored.retain(|key| layout::job_of(key).is_some() || key.starts_with(layout::UPLOADS));
         match stored.symmetric_difference(&needed).next() {
             Some(key) if needed.contains(key) => Err(format!("{key} is lost").into()),
             Some(key) => Err(format!("{key} is never collected").into()),

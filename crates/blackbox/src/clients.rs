@@ -11,9 +11,10 @@ use rebundle_model::{BundleId, JobId, RunId};
 use rebundle_testkit::Condition;
 
 use crate::function::Function;
+use crate::oracle::{LOGS, Oracle};
 use crate::record::{Call, DONE, INVALID, NOT_DONE, OVERLOADED, Request, UNKNOWN, Work};
 use crate::recorder::Recorder;
-use crate::source::Source;
+use crate::source::{CHURN, CHURN_SOURCE, SOURCE, Source};
 
 /// Tables that everybody writes.
 const SHARED: [&str; 3] = ["t0", "t1", "t2"];
@@ -45,18 +46,20 @@ type Client<'a> = fn(&Clients<'a>, &mut ChaCha8Rng);
 pub struct Clients<'a> {
     recorder: &'a Recorder<'a>,
     source: Source,
-    python: bool,
+    oracle: Option<&'a Oracle>,
     accepted: Mutex<Vec<(RunId, Work)>>,
 }
 
 impl<'a> Clients<'a> {
     /// Each with the number of its copies.
-    pub const ALL: [(Client<'a>, usize); 10] = [
+    pub const ALL: [(Client<'a>, usize); 12] = [
         (Self::analyst, 4),
+        (Self::examiner, 2),
         (Self::meddler, 2),
         (Self::publisher, 1),
         (Self::deriver, 1),
         (Self::importer, 1),
+        (Self::churner, 1),
         (Self::watcher, 2),
         (Self::reader, 2),
         (Self::iceberg_reader, 2),
@@ -64,11 +67,11 @@ impl<'a> Clients<'a> {
         (Self::blunderer, 1),
     ];
 
-    /// Imports the source.
-    pub fn new(recorder: &'a Recorder<'a>, source: Source, python: bool) -> Self {
+    /// Imports the sources.
+    pub fn new(recorder: &'a Recorder<'a>, source: Source, oracle: Option<&'a Oracle>) -> Self {
         FILES.iter().for_each(|(name, text)| recorder.cluster.write(name, text));
-        let clients = Self { recorder, source, python, accepted: Mutex::default() };
-        clients.import();
+        let clients = Self { recorder, source, oracle, accepted: Mutex::default() };
+        clients.import_everything();
         clients
     }
 
@@ -94,25 +97,64 @@ impl<'a> Clients<'a> {
         }
     }
 
+    /// Asks the oracle's questions, and reads each answer.
+    fn examiner(&self, rng: &mut ChaCha8Rng) {
+        while self.recorder.pause(rng.random_range(0..1000)) {
+            self.examine(rng);
+        }
+    }
+
+    /// One question of any kind, or a few at once that share a scan though their filters differ.
+    pub fn examine(&self, rng: &mut ChaCha8Rng) {
+        let Some(oracle) = self.oracle else { return };
+        let count = *[1, 1, 1, 1, 2, 4].choose(rng).unwrap();
+        let question = |_| oracle.question(self.recorder.fresh_name("q"), count > 1);
+        let questions: Vec<_> = (0..count).map(question).collect();
+        std::thread::scope(|scope| {
+            for question in questions {
+                scope.spawn(|| {
+                    let table = question.into.clone();
+                    if self.submit(Work::Question(question), true).is_some() {
+                        self.recorder.send(Request::Export(table));
+                    }
+                });
+            }
+        });
+    }
+
     /// Cancels, resumes, rolls back and repeats other clients' runs.
     fn meddler(&self, rng: &mut ChaCha8Rng) {
         while self.recorder.pause(rng.random_range(200..2500)) {
             let Some((run, work)) = self.recent(rng) else { continue };
             let is_shared = match &work {
                 Work::Function(function) => SHARED.contains(&&*function.into),
+                Work::Question(_) => false,
                 _ => true,
             };
             match rng.random_range(0..10) {
                 0..3 if is_shared => {
                     self.recorder.send(Request::Cancel(run.clone()));
                     if self.recorder.pause(rng.random_range(0..3000)) && rng.random_bool(0.7) {
-                        self.recorder.send(Request::Resume(run));
+                        self.recorder.send(Request::Resume(run.clone()));
                     }
+                    self.come_late(rng, run);
                 }
                 3 if is_shared => drop(self.recorder.send(Request::Resume(run))),
                 4..8 if is_shared => drop(self.submit(Work::Rollback(run), false)),
                 8 => drop(self.recorder.send(Request::ReuseId(run))),
                 _ => drop(self.recorder.send(Request::Submit { run, work, follow: false })),
+            }
+        }
+    }
+
+    /// Sends a cancel and a resume for revisions that have passed.
+    fn come_late(&self, rng: &mut ChaCha8Rng, run: RunId) {
+        let call = self.recorder.send(Request::Status(run.clone()));
+        let Some(status) = call.statuses().first().filter(|it| it.revision > 0) else { return };
+        for verb in ["cancel", "resume"] {
+            for scheduler in self.recorder.cluster.of(Role::Scheduler) {
+                let revision = rng.random_range(0..status.revision);
+                self.recorder.send_outdated(scheduler, &run, verb, revision);
             }
         }
     }
@@ -156,7 +198,23 @@ impl<'a> Clients<'a> {
 
     fn importer(&self, rng: &mut ChaCha8Rng) {
         while self.recorder.pause(rng.random_range(10_000..30_000)) {
-            self.import();
+            self.import_everything();
+        }
+    }
+
+    /// Imports files again just as collection may be deleting them, and reads them back.
+    fn churner(&self, rng: &mut ChaCha8Rng) {
+        while self.recorder.pause(rng.random_range(0..600)) {
+            let letters: String = (0..3).map(|_| rng.random_range('a'..='d')).collect();
+            let lead = rng.random_range(0..60);
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    self.recorder.pause(lead);
+                    self.recorder.send(Request::Gc);
+                });
+                self.import_churn(letters);
+            });
+            self.recorder.send(Request::ExportChurn);
         }
     }
 
@@ -199,13 +257,34 @@ impl<'a> Clients<'a> {
     }
 
     fn function(&self, rng: &mut ChaCha8Rng, into: &str) -> Function {
-        Function::random(rng, self.source, into, self.python)
+        Function::random(rng, self.source, into, self.oracle.is_some())
     }
 
-    fn import(&self) {
+    pub fn import_everything(&self) {
         let label = self.recorder.fresh_name("import-");
-        self.source.write(&self.recorder.cluster.path(&label), &label);
-        self.until_known(&Request::Import(label));
+        self.source.write(&self.recorder.cluster.path(&label), |_| &label);
+        self.import(SOURCE, label);
+        if let Some(oracle) = self.oracle {
+            let label = self.recorder.fresh_name("edition-");
+            oracle.write_edition(&self.recorder.cluster.path(&label));
+            self.import(LOGS, label);
+        }
+    }
+
+    fn import_churn(&self, letters: String) {
+        CHURN_SOURCE.write(&self.recorder.cluster.path(&letters), |file| &letters[file..=file]);
+        self.import(CHURN, letters);
+    }
+
+    /// Gives each source a new version, which ends the hold of any import that never finished.
+    pub fn import_for_the_last_time(&self) {
+        self.import_everything();
+        self.import_churn("xyz".into());
+        self.recorder.send(Request::ExportChurn);
+    }
+
+    fn import(&self, source: &str, label: String) {
+        self.until_known(&Request::Import { source: source.into(), label });
     }
 
     /// Returns the run if it was accepted. With `follow`, it has ended by then.

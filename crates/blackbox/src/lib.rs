@@ -14,6 +14,7 @@ mod coverage;
 mod faults;
 mod function;
 mod iceberg;
+mod oracle;
 pub mod record;
 mod recorder;
 mod source;
@@ -35,12 +36,14 @@ pub use check::{Promise, Violation, check};
 use clients::Clients;
 use coverage::Coverage;
 use faults::Faults;
+use oracle::Oracle;
 use record::Record;
 use recorder::Recorder;
 use source::Source;
 
 const MAX_ACTIVE: u32 = 5;
 const MAX_QUEUED: u32 = 3;
+const ROUNDS_PER_EDITION: usize = 8;
 const VIOLATIONS_SHOWN: usize = 20;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -59,7 +62,11 @@ pub struct Options {
     /// Workers, of two slots each
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..))]
     pub workers: u16,
-    /// An interpreter with pyarrow. Without one, no client uses Python
+    /// Rounds of the oracle's questions before the faults begin
+    #[arg(long, default_value_t = 40)]
+    pub rounds: usize,
+    /// An interpreter with the packages in scripts/requirements.txt. Without one, no client uses
+    /// Python or the oracle
     #[arg(long, env = "REBUNDLE_TEST_PYTHON")]
     pub python: Option<PathBuf>,
 }
@@ -107,12 +114,20 @@ fn exercise(
 ) -> Record {
     let source = Source { bundles: options.bundles };
     let recorder = Recorder::new(cluster);
-    let clients = Clients::new(&recorder, source, options.python.is_some());
+    let oracle = (options.python.as_ref())
+        .map(|python| Oracle::start(python, cluster.path("oracle"), options.seed, source));
+    let clients = Clients::new(&recorder, source, oracle.as_ref());
     let faults = Faults::new(&recorder);
     let mut coverage = Coverage::default();
     let mut incidents = Vec::new();
 
     clients.run_past_a_stalled_worker(rng);
+    for round in 1..=options.rounds {
+        clients.examine(rng);
+        if round % ROUNDS_PER_EDITION == 0 {
+            clients.import_everything();
+        }
+    }
     coverage.sample(cluster);
     thread::scope(|scope| {
         let (clients, faults) = (&clients, &faults);
@@ -148,7 +163,10 @@ fn exercise(
         incidents.push("a command still hung long after everything had healed".into());
     }
     let settled_at = audit::settle(&recorder);
-    audit::read_everything(&recorder);
+    audit::read_everything(&recorder, oracle.as_ref());
+    if settled_at.is_some() {
+        clients.import_for_the_last_time();
+    }
     incidents.extend(settled_at.and_then(|_| audit::leftovers(cluster)));
     incidents.extend(audit::crashes(cluster));
     coverage.sample(cluster);
@@ -158,6 +176,7 @@ fn exercise(
     Record {
         seed: options.seed,
         source,
+        max_active: MAX_ACTIVE as usize,
         max_unfinished: (MAX_ACTIVE + MAX_QUEUED) as usize,
         retention: retention.as_micros() as record::Time,
         calls,

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, new_null_array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::DataType;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 use rebundle_model::api::runs::RunStatus;
 use rebundle_model::api::tables::JobStatus;
 use rebundle_model::{BUNDLE_BLOCKS, JobId, RunId};
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::function::Function;
+use crate::oracle::Question;
 use crate::source::{Row, Source};
 
 /// Microseconds since the test began, on one monotonic clock.
@@ -23,10 +25,14 @@ pub const INVALID: i32 = 2;
 pub const OVERLOADED: i32 = 3;
 pub const UNKNOWN: i32 = 4;
 
+/// The columns that say which run made a row, and from what.
+const LABELS: [&str; 2] = ["run", "input"];
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     pub seed: u64,
     pub source: Source,
+    pub max_active: usize,
     /// The most runs that may be active and queued together.
     pub max_unfinished: usize,
     /// How long the catalog keeps what was replaced.
@@ -34,7 +40,7 @@ pub struct Record {
     /// In the order in which they ended.
     pub calls: Vec<Call>,
     pub faults: Vec<Fault>,
-    /// From here on nothing was broken, no run was unfinished, and clients only read.
+    /// From here on nothing was broken, no run was unfinished, and no target changed.
     pub settled_at: Option<Time>,
     /// What went wrong outside any call, such as a node's panic or a file left behind.
     pub incidents: Vec<String>,
@@ -74,9 +80,20 @@ pub enum Request {
     Runs,
     Cancel(RunId),
     Resume(RunId),
+    /// A cancel or resume over HTTP that names a revision which the run has left behind.
+    Outdated {
+        run: RunId,
+        verb: String,
+        revision: u64,
+    },
     Job(JobId),
-    /// A new version of the source, with this label on its rows.
-    Import(String),
+    /// A new version of a source, from the folder that is named after its label.
+    Import {
+        source: String,
+        label: String,
+    },
+    /// An export of the source whose files come and go.
+    ExportChurn,
     Publish {
         table: String,
         name: String,
@@ -84,6 +101,8 @@ pub enum Request {
     Export(String),
     Table(String),
     Iceberg(String),
+    /// A read by Polars or pyiceberg, once everything has healed.
+    Library(String),
     Verify(String),
     Gc,
 }
@@ -91,6 +110,7 @@ pub enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Work {
     Function(Function),
+    Question(Question),
     Rollback(RunId),
     /// Arguments of `run` that must be refused.
     Invalid(String),
@@ -105,6 +125,8 @@ pub enum Answer {
     Rows {
         version: Option<u64>,
         bundles: BTreeMap<u64, Vec<Part>>,
+        /// Whether the column `place`, if there is one, ascends in each file.
+        in_order: bool,
     },
     /// The run that holds each bundle.
     Holders {
@@ -140,31 +162,60 @@ impl Content {
 }
 
 impl Answer {
+    /// No batch may have rows of two files.
     pub fn rows(version: Option<u64>, batches: &[RecordBatch]) -> Self {
-        let mut bundles = BTreeMap::<u64, Vec<Part>>::new();
-        for batch in batches {
-            let numbers = |name: &str| batch[name].as_primitive::<Int64Type>().iter();
-            let [runs, inputs] =
-                ["run", "input"].map(|name| cast(&batch[name], &DataType::Utf8).unwrap());
-            let labels = runs.as_string::<i32>().iter().zip(inputs.as_string::<i32>());
-            for ((block, n), (run, input)) in numbers("block_number").zip(numbers("n")).zip(labels)
-            {
-                // No expected row has these in place of a null.
-                let row = (block.unwrap_or(-1), n.unwrap_or(-1));
-                let (run, input) = (run.unwrap_or_default(), input.unwrap_or_default());
-                let parts = bundles.entry(row.0.cast_unsigned() / BUNDLE_BLOCKS).or_default();
-                match parts.iter_mut().find(|part| part.run == run && part.input == input) {
-                    Some(part) => part.content = part.content.with(row),
-                    None => parts.push(Part {
-                        run: run.into(),
-                        input: input.into(),
-                        content: Content::of(vec![row]),
-                    }),
-                }
+        let mut places = batches.iter().filter_map(|batch| batch.column_by_name("place"));
+        let in_order = places.all(|places| integers(places).values().is_sorted());
+        Self::Rows { version, bundles: parts(batches), in_order }
+    }
+}
+
+pub fn parts(batches: &[RecordBatch]) -> BTreeMap<u64, Vec<Part>> {
+    let mut bundles = BTreeMap::<u64, Vec<Part>>::new();
+    for batch in batches {
+        let [runs, inputs] = LABELS.map(|name| match batch.column_by_name(name) {
+            Some(labels) => cast(labels, &DataType::Utf8).unwrap(),
+            None => new_null_array(&DataType::Utf8, batch.num_rows()),
+        });
+        let labels = runs.as_string::<i32>().iter().zip(inputs.as_string::<i32>());
+        let n = batch.column_by_name("n").map_or_else(|| fingerprints(batch), integers);
+        for ((block, n), (run, input)) in
+            integers(&batch["block_number"]).iter().zip(&n).zip(labels)
+        {
+            // No expected row has these in place of a null.
+            let row = (block.unwrap_or(-1), n.unwrap_or(-1));
+            let (run, input) = (run.unwrap_or_default(), input.unwrap_or_default());
+            let parts = bundles.entry(row.0.cast_unsigned() / BUNDLE_BLOCKS).or_default();
+            match parts.iter_mut().find(|part| part.run == run && part.input == input) {
+                Some(part) => part.content = part.content.with(row),
+                None => parts.push(Part {
+                    run: run.into(),
+                    input: input.into(),
+                    content: Content::of(vec![row]),
+                }),
             }
         }
-        Self::Rows { version, bundles }
     }
+    bundles
+}
+
+fn integers(column: &ArrayRef) -> Int64Array {
+    cast(column, &DataType::Int64).unwrap().as_primitive().clone()
+}
+
+/// Stands in for `n`: a hash of each row as text, which is the same whatever its types' widths.
+fn fingerprints(batch: &RecordBatch) -> Int64Array {
+    let options = FormatOptions::new().with_null("\0");
+    let columns = batch.schema_ref().fields().iter().zip(batch.columns());
+    let columns: Vec<_> = columns
+        .filter(|(field, _)| !LABELS.contains(&field.name().as_str()))
+        .map(|(_, column)| ArrayFormatter::try_new(column, &options).unwrap())
+        .collect();
+    let fingerprint = |row| {
+        let values = columns.iter().map(|column| column.value(row).to_string());
+        values.fold(0, |hash, value| xxh3_64_with_seed(value.as_bytes(), hash)).cast_signed()
+    };
+    (0..batch.num_rows()).map(fingerprint).collect()
 }
 
 impl Call {

@@ -6,12 +6,15 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rebundle_client::http_client;
+use rebundle_model::RunId;
 use rebundle_model::api::tables::TableDetail;
 use rebundle_testkit::{Deployment, Node, Output, Signal, read_parquet};
 
 use crate::iceberg;
-use crate::record::{Answer, Call, DONE, Fault, NOT_DONE, Request, Time, Work};
-use crate::source::SOURCE;
+use crate::oracle::LOGS;
+use crate::record::{Answer, Call, DONE, Fault, INVALID, NOT_DONE, Request, Time, UNKNOWN, Work};
+use crate::source::CHURN;
 
 pub struct Recorder<'a> {
     pub cluster: &'a Deployment,
@@ -57,11 +60,39 @@ impl<'a> Recorder<'a> {
 
     /// Loads a table from one catalog process, past the proxies.
     pub fn read_iceberg(&self, catalog: &Node, table: &str) {
-        let (begin, url) = (self.now(), catalog.url());
-        let read = iceberg::read(self.cluster.client().connection(), &url, table);
-        let ((code, said), answer) = self.cluster.block_on(read);
-        let (end, request) = (self.now(), Request::Iceberg(table.into()));
-        self.calls.lock().push(Call { begin, end, request, code, said, answer });
+        let (connection, url) = (self.cluster.client().connection(), catalog.url());
+        let read = || self.cluster.block_on(iceberg::read(connection, &url, table));
+        self.note(Request::Iceberg(table.into()), read);
+    }
+
+    /// Sends one scheduler process what a late copy of a cancel or resume would hold.
+    pub fn send_outdated(&self, scheduler: &Node, run: &RunId, verb: &str, revision: u64) {
+        let url = scheduler.url();
+        let post = (http_client(&url, None).unwrap())
+            .post(format!("{url}/api/v1/runs/{run}/{verb}?revision={revision}"))
+            .bearer_auth(self.cluster.client().connection().token.expose())
+            .timeout(Duration::from_secs(20));
+        let exchange = async {
+            let response = post.send().await?;
+            reqwest::Result::Ok((response.status().as_u16(), response.text().await?))
+        };
+        let request = Request::Outdated { run: run.clone(), verb: verb.into(), revision };
+        self.note(request, || match self.cluster.block_on(exchange) {
+            Ok((200, body)) => {
+                ((DONE, String::new()), Answer::Runs(vec![serde_json::from_str(&body).unwrap()]))
+            }
+            Ok((409, body)) => ((INVALID, body), Answer::Nothing),
+            Ok((503, body)) => ((UNKNOWN, body), Answer::Nothing),
+            Ok((_, body)) => ((NOT_DONE, body), Answer::Nothing),
+            Err(error) => ((UNKNOWN, error.to_string()), Answer::Nothing),
+        });
+    }
+
+    /// Writes down a call that is no command, with the exit code and message that one would give.
+    pub fn note(&self, request: Request, call: impl FnOnce() -> ((i32, String), Answer)) {
+        let begin = self.now();
+        let ((code, said), answer) = call();
+        self.calls.lock().push(Call { begin, end: self.now(), request, code, said, answer });
     }
 
     pub fn send(&self, request: Request) -> Call {
@@ -93,14 +124,18 @@ impl<'a> Recorder<'a> {
     fn command_line(&self, request: &Request, folder: &str) -> String {
         match request {
             Request::Submit { run, work, follow } => {
+                let run_file = |(name, text): (String, String), arguments: String| {
+                    // Another client may be submitting the same run, so each has its own copy.
+                    fs::create_dir(self.cluster.path(folder)).unwrap();
+                    self.cluster.write(&format!("{folder}/{name}"), text);
+                    format!("run {folder}/{name} {arguments}")
+                };
                 let command = match work {
-                    Work::Function(function) => {
-                        let (name, text) = function.file(run);
-                        // Another client may be submitting the same run, so each has its own copy.
-                        fs::create_dir(self.cluster.path(folder)).unwrap();
-                        self.cluster.write(&format!("{folder}/{name}"), text);
-                        format!("run {folder}/{name} {}", function.arguments())
-                    }
+                    Work::Function(function) => run_file(function.file(run), function.arguments()),
+                    Work::Question(it) => run_file(
+                        (format!("{run}.{}", it.extension), it.text.replace("$RUN", run.as_str())),
+                        format!("--from {LOGS} --into {}", it.into),
+                    ),
                     Work::Rollback(earlier) => format!("rollback {earlier}"),
                     Work::Invalid(arguments) => format!("run {arguments}"),
                 };
@@ -113,11 +148,14 @@ impl<'a> Recorder<'a> {
             Request::Cancel(run) => format!("cancel {run}"),
             Request::Resume(run) => format!("resume {run}"),
             Request::Job(job) => format!("job {job}"),
-            Request::Import(label) => format!("import {SOURCE} {label}"),
+            Request::Import { source, label } => format!("import {source} {label}"),
+            Request::ExportChurn => format!("export {CHURN} {folder}"),
             Request::Publish { table, name } => format!("publish {table} --as {name}"),
             Request::Export(table) => format!("export {table} {folder}"),
             Request::Table(table) => format!("table {table}"),
-            Request::Iceberg(_) => unreachable!("Iceberg readers use no command"),
+            Request::Iceberg(_) | Request::Library(_) | Request::Outdated { .. } => {
+                unreachable!("{request:?} is no command")
+            }
             Request::Verify(table) => format!("verify {table}"),
             Request::Gc => "gc".into(),
         }
@@ -135,7 +173,7 @@ impl<'a> Recorder<'a> {
             | Request::Resume(_) => Answer::Runs(vec![output.json()]),
             Request::Runs => Answer::Runs(output.json()),
             Request::Job(_) => Answer::Job(output.json()),
-            Request::Export(_) => {
+            Request::Export(_) | Request::ExportChurn => {
                 let version = output.json::<serde_json::Value>()["version"].as_u64();
                 Answer::rows(version, &read_parquet(&self.cluster.path(folder)))
             }

@@ -9,6 +9,10 @@ use rebundle_testkit::write_parquet;
 use serde::{Deserialize, Serialize};
 
 pub const SOURCE: &str = "events";
+/// A source that is imported again and again, with files that it had before.
+pub const CHURN: &str = "churn";
+/// Its label has a letter for each of its three files, and the file's rows have that letter.
+pub const CHURN_SOURCE: Source = Source { bundles: 6 };
 const ORDINARY_ROWS: u64 = 600;
 const HOT_ROWS: u64 = 40 * ORDINARY_ROWS;
 
@@ -32,14 +36,16 @@ impl Source {
         (0..count).map(|row| (block(row) as i64, (bundle * HOT_ROWS + row) as i64)).collect()
     }
 
-    /// Writes files of two bundles each, every third in reverse, with `label` in the `run` column.
-    pub fn write(self, folder: &Path, label: &str) {
+    /// Writes files of two bundles each, every third in reverse, with the label of the file's
+    /// number in the `run` column.
+    pub fn write<'a>(self, folder: &Path, label: impl Fn(usize) -> &'a str) {
         for first in (0..self.bundles).step_by(2) {
             let end = (first + 2).min(self.bundles);
             let mut rows: Vec<Row> = (first..end).flat_map(|bundle| self.rows(bundle)).collect();
             if first % 3 == 1 {
                 rows.reverse();
             }
+            let label = label(first as usize / 2);
             let labels: ArrayRef = Arc::new(StringArray::from(vec![label; rows.len()]));
             let (blocks, n): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
             let numbers = |values| Arc::new(Int64Array::from(values)) as ArrayRef;

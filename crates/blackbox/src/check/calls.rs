@@ -21,6 +21,9 @@ pub(super) fn check(history: &History<'_>, found: &mut Found) {
         let unfinished = call.statuses().iter().filter(|run| !run.state.has_ended()).count();
         let within = unfinished <= history.record.max_unfinished;
         require!(found, WholeAdmission, within, "{} has {unfinished} unfinished runs", at(call));
+        let running = call.statuses().iter().filter(|run| run.state == RunState::Running).count();
+        let within = running <= history.record.max_active;
+        require!(found, WholeAdmission, within, "{} has {running} running runs", at(call));
     }
 }
 
@@ -36,12 +39,19 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
         Request::Submit { run, .. } if history.runs[run].accepted_by() < call.begin => {
             one_of(&[DONE])
         }
-        Request::Submit { work: Work::Function(_), .. } => one_of(&[DONE, OVERLOADED]),
+        Request::Submit { work: Work::Function(_) | Work::Question(_), .. } => {
+            one_of(&[DONE, OVERLOADED])
+        }
         Request::Submit { work: Work::Rollback(_), .. } => one_of(&[DONE, INVALID, OVERLOADED]),
         Request::Submit { work: Work::Invalid(_), .. } => one_of(&[INVALID, OVERLOADED]),
         Request::ReuseId(_) => one_of(&[INVALID]),
-        Request::Status(_) | Request::Runs | Request::Import(_) | Request::Gc => one_of(&[DONE]),
-        Request::Cancel(_) | Request::Publish { .. } => one_of(&[DONE, INVALID]),
+        Request::Status(_) | Request::Runs | Request::Import { .. } | Request::Gc => {
+            one_of(&[DONE])
+        }
+        Request::ExportChurn | Request::Library(_) => one_of(&[DONE]),
+        Request::Cancel(_) | Request::Outdated { .. } | Request::Publish { .. } => {
+            one_of(&[DONE, INVALID])
+        }
         Request::Resume(_) => one_of(&[DONE, INVALID, OVERLOADED]),
         Request::Job(job) => {
             let mut listed = history.runs[&job.run].last().into_iter().flat_map(bundles);

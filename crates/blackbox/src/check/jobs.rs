@@ -76,7 +76,7 @@ fn words<'a>(
             let replaced = job.generation > 0 || word == Word::Catalog(JobState::Failed);
             require!(found, SettledCommits, !replaced, "{} shows {job} as {word:?}", at(call));
             let work = history.runs.get(&job.run).map(|run| run.work);
-            if word.is_committed() && matches!(work, Some(Work::Function(_))) {
+            if word.is_committed() && matches!(work, Some(Work::Function(_) | Work::Question(_))) {
                 let right = *expected
                     .entry(job)
                     .or_insert_with(|| history.output(&job.run, job.bundle.0).rows);

@@ -8,6 +8,7 @@ mod calls;
 mod jobs;
 mod reads;
 mod runs;
+mod sources;
 
 use std::collections::BTreeMap;
 
@@ -31,6 +32,8 @@ pub enum Promise {
     WholeAdmission,
     /// Rule 9: a read sees one version, with all that was reported before it began.
     FreshReads,
+    /// A cancel or resume acts at most once, and never after a later one.
+    Revisions,
     /// Exit codes, counts and states mean what the manual says.
     Contract,
     /// Faults cost only time: once they end, everything settles.
@@ -56,6 +59,7 @@ pub fn check(record: &Record) -> Vec<Violation> {
     runs::check(&history, &mut found);
     let commits = jobs::check(&history, &mut found);
     reads::check(&history, commits, &mut found);
+    sources::check(&history, &mut found);
     found.0
 }
 
@@ -126,6 +130,7 @@ impl<'a> History<'a> {
     fn table_of(&self, run: &RunId) -> &'a str {
         match self.runs[run].work {
             Work::Function(function) => &function.table,
+            Work::Question(question) => &question.into,
             Work::Rollback(earlier) => self.table_of(earlier),
             Work::Invalid(_) => "refused",
         }
@@ -133,7 +138,10 @@ impl<'a> History<'a> {
 
     /// What a function must make of a bundle.
     fn output(&self, run: &RunId, bundle: u64) -> Content {
-        Content::of(self.rows(run, bundle))
+        match self.runs[run].work {
+            Work::Question(question) => question.answers.get(&bundle).copied().unwrap_or_default(),
+            _ => Content::of(self.rows(run, bundle)),
+        }
     }
 
     fn rows(&self, run: &RunId, bundle: u64) -> Vec<Row> {

@@ -10,7 +10,9 @@ use rebundle_model::RunId;
 
 use super::jobs::{Commit, Commits};
 use super::{Found, History, Promise, at, require};
+use crate::oracle::LOGS;
 use crate::record::{Answer, Call, Content, DONE, INVALID, Part, Request, Time, Work};
+use crate::source::SOURCE;
 
 /// A span in which a name may have meant a table, or the source may have had a label.
 struct Tenure<'a> {
@@ -37,24 +39,30 @@ pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut
     let outputs = made.map(|(run, bundle)| ((run, bundle), history.output(run, bundle))).collect();
     let mut reads = Reads { history, commits, outputs, inputs: BTreeMap::new() };
     for call in &history.record.calls {
-        if let Request::Export(name) | Request::Table(name) | Request::Iceberg(name) = &call.request
+        if let Request::Export(name)
+        | Request::Table(name)
+        | Request::Iceberg(name)
+        | Request::Library(name) = &call.request
         {
             reads.check(call, name, found);
         }
     }
-    let imports = tenures(history, |request| match request {
-        Request::Import(label) => Some(label),
-        _ => None,
+    let [events, logs] = [SOURCE, LOGS].map(|name| {
+        tenures(history, |request| match request {
+            Request::Import { source, label } if source == name => Some(label),
+            _ => None,
+        })
     });
     for (run, _) in history.accepted() {
-        let (Work::Function(function), Some(&input)) =
-            (run.work, reads.inputs.get(run.id.as_str()))
-        else {
-            continue;
+        let Some(&input) = reads.inputs.get(run.id.as_str()) else { continue };
+        let (imports, reads_run) = match run.work {
+            Work::Function(function) => (&events, function.reads_run.as_ref()),
+            Work::Question(_) => (&logs, None),
+            Work::Rollback(_) | Work::Invalid(_) => continue,
         };
         let was_current =
             |it: &Tenure<'_>| it.from < run.accepted_by() && run.submitted_at() < it.until;
-        let pinned = match &function.reads_run {
+        let pinned = match reads_run {
             Some(earlier) => earlier.as_str() == input,
             None => imports.iter().any(|import| import.value == input && was_current(import)),
         };
@@ -85,7 +93,8 @@ impl<'a> Reads<'a, '_> {
         if call.code != DONE {
             return;
         }
-        if let Answer::Rows { bundles, .. } = &call.answer {
+        if let Answer::Rows { bundles, in_order, .. } = &call.answer {
+            require!(found, ExactRows, *in_order, "{}: a file of {name} is not sorted", at(call));
             for Part { run, input, .. } in bundles.values().flatten() {
                 let first = *self.inputs.entry(run).or_insert(input);
                 require!(found, ExactRows, first == input, "{run} read both {first} and {input}");
@@ -134,7 +143,7 @@ impl<'a> Reads<'a, '_> {
 
     fn explain(&self, call: &Call, table: &'a str) -> Result<Explanation, (Promise, String)> {
         let (version, last) = match &call.answer {
-            Answer::Rows { version, bundles } => (*version, bundles.keys().last()),
+            Answer::Rows { version, bundles, .. } => (*version, bundles.keys().last()),
             Answer::Holders { version, bundles } => (Some(*version), bundles.keys().last()),
             _ => return Err((Promise::Contract, "it has no answer".into())),
         };

@@ -54,6 +54,7 @@ fn covers_what_was_asked(
         Work::Function(function) => {
             (covered.iter().copied().eq(function.bundles.clone()), function.poison)
         }
+        Work::Question(_) => (covered.iter().copied().eq(0..history.record.source.bundles), None),
         Work::Rollback(earlier) => {
             let committed = |before| -> BTreeSet<u64> {
                 let seen = history.runs[earlier].seen.iter().filter(|(call, _)| call.end < before);
@@ -96,6 +97,13 @@ fn moves_only_as_asked(history: &History<'_>, run: &Run<'_>, found: &mut Found) 
         let asked = cancels.iter().any(|cancel| cancel.begin < call.end);
         let fits = asked || status.state != RunState::Cancelled;
         require!(found, Contract, fits, "{} shows {id} cancelled, by nobody", at(call));
+        // However often a command is repeated or arrives, it acts once. An outdated one never does.
+        let may_have_acted = |it: &&&Call| it.begin < call.end && matches!(it.code, DONE | UNKNOWN);
+        let most = cancels.iter().chain(&resumes).filter(may_have_acted).count() as u64;
+        let least = u64::from(status.state == RunState::Cancelled);
+        let (revision, shown) = (status.revision, at(call));
+        let fits = (least..=most).contains(&revision);
+        require!(found, Revisions, fits, "{shown}: {id} is at {revision}, not {least} to {most}");
     }
     let broken = in_order(&run.seen).find_map(|((first, was), (second, is))| {
         let sealed = |it: &RunStatus| {
@@ -105,6 +113,8 @@ fn moves_only_as_asked(history: &History<'_>, run: &Run<'_>, found: &mut Found) 
         let was_cancelled = matches!(first.request, Request::Cancel(_));
         let broken = if is.counts.committed < was.counts.committed {
             (Promise::NothingLost, "has fewer committed bundles")
+        } else if is.revision < was.revision {
+            (Promise::Revisions, "has an earlier revision")
         } else if was.state == RunState::Done && is.state != RunState::Done {
             (Promise::NothingLost, "is no longer done")
         } else if was.state.has_ended() && !is.state.has_ended() && stays_stopped {

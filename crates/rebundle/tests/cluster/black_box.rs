@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rebundle_blackbox::record::{
-    Answer, Call, DONE, INVALID, OVERLOADED, Part, Record, Request, UNKNOWN,
+    Answer, Call, DONE, INVALID, NOT_DONE, OVERLOADED, Part, Record, Request, UNKNOWN, Work,
 };
 use rebundle_blackbox::{Options, Promise, check, report, run};
 use rebundle_model::api::runs::{BundleState, RunState, RunStatus};
@@ -13,10 +13,20 @@ use rebundle_testkit::python;
 type Forge = fn(&mut Record);
 
 /// What is done to a true record, and the promise that must then be found broken.
-const FORGERIES: [(&str, Forge, Promise); 13] = [
+const FORGERIES: [(&str, Forge, Promise); 23] = [
     ("a row doubled", |it| parts(it)[0].content.rows += 1, Promise::ExactRows),
     ("a value changed", |it| parts(it)[0].content.digest ^= 1, Promise::ExactRows),
     ("two runs mixed", mix_two_runs, Promise::ExactRows),
+    ("another answer than the oracle's", change_an_answer, Promise::ExactRows),
+    ("a library that reads other rows", misread_with_a_library, Promise::ExactRows),
+    ("a sorted file out of order", unsort_a_file, Promise::ExactRows),
+    ("an answer from another edition", rename_the_editions, Promise::ExactRows),
+    ("an import that lacks a file", lose_an_imported_file, Promise::ExactRows),
+    ("an imported file collected", |it| last(it, is_churn).code = NOT_DONE, Promise::Contract),
+    ("a cancel that acted twice", |it| done(it).revision += 1000, Promise::Revisions),
+    ("a revision that goes back", take_back_a_revision, Promise::Revisions),
+    ("an outdated cancel that acted", obey_an_outdated_cancel, Promise::Revisions),
+    ("too many runs running", |it| it.max_active = 0, Promise::WholeAdmission),
     ("done with a commit in doubt", end_in_doubt, Promise::SettledCommits),
     ("the order of runs reversed", reverse_the_order, Promise::RunOrder),
     ("a table emptied", empty_a_table, Promise::NothingLost),
@@ -41,6 +51,7 @@ fn every_promise_holds_under_faults_and_a_forged_record_is_caught() {
         duration: Duration::from_secs(60),
         bundles: 16,
         workers: 3,
+        rounds: 16,
         python: Some(python().into()),
     };
     let record = run(&options).unwrap_or_else(|failure| panic!("{failure}"));
@@ -54,10 +65,10 @@ fn every_promise_holds_under_faults_and_a_forged_record_is_caught() {
     }
 }
 
-/// A bundle of the last read that has rows.
+/// A bundle of the last read of a target that has rows.
 fn parts(record: &mut Record) -> &mut Vec<Part> {
     let bundle = record.calls.iter_mut().rev().find_map(|call| match &mut call.answer {
-        Answer::Rows { bundles, .. } => bundles.values_mut().next(),
+        Answer::Rows { bundles, .. } if !is_churn(&call.request) => bundles.values_mut().next(),
         _ => None,
     });
     bundle.expect("some read has rows")
@@ -83,6 +94,68 @@ fn repeat_at_the_end(record: &mut Record, wanted: impl Fn(&Call) -> bool) {
     let begin = record.calls.last().unwrap().end + 1;
     let copy = record.calls.iter().find(|call| wanted(call)).expect("there is such a call").clone();
     record.calls.push(Call { begin, end: begin + 1, ..copy });
+}
+
+fn is_churn(request: &Request) -> bool {
+    matches!(request, Request::ExportChurn)
+}
+
+fn last(record: &mut Record, wanted: fn(&Request) -> bool) -> &mut Call {
+    record.calls.iter_mut().rfind(|call| wanted(&call.request)).expect("there is such a call")
+}
+
+fn change_an_answer(record: &mut Record) {
+    for call in &mut record.calls {
+        if let Request::Submit { work: Work::Question(question), .. } = &mut call.request {
+            question.answers.entry(0).and_modify(|content| content.digest ^= 1);
+        }
+    }
+}
+
+fn misread_with_a_library(record: &mut Record) {
+    for call in &mut record.calls {
+        if let (Request::Library(_), Answer::Rows { bundles, .. }) =
+            (&call.request, &mut call.answer)
+        {
+            bundles.values_mut().flatten().for_each(|part| part.content.digest ^= 1);
+        }
+    }
+}
+
+fn unsort_a_file(record: &mut Record) {
+    let export = last(record, |it| matches!(it, Request::Export(table) if table == "t0"));
+    if let Answer::Rows { in_order, .. } = &mut export.answer {
+        *in_order = false;
+    }
+}
+
+fn rename_the_editions(record: &mut Record) {
+    for call in &mut record.calls {
+        if let Request::Import { label, .. } = &mut call.request {
+            *label = label.replace("edition", "another");
+        }
+    }
+}
+
+fn lose_an_imported_file(record: &mut Record) {
+    if let Answer::Rows { bundles, .. } = &mut last(record, is_churn).answer {
+        bundles.pop_last();
+    }
+}
+
+fn take_back_a_revision(record: &mut Record) {
+    let is_revised = |it: &RunStatus| it.revision > 0 && it.bundles.is_some();
+    repeat_at_the_end(record, |call| call.statuses().iter().any(is_revised));
+    statuses(record).next_back().unwrap().revision -= 1;
+}
+
+/// Every cancel and resume that acted is passed off as one that named an old revision.
+fn obey_an_outdated_cancel(record: &mut Record) {
+    for call in &mut record.calls {
+        if let Request::Cancel(run) | Request::Resume(run) = call.request.clone() {
+            call.request = Request::Outdated { run, verb: "cancel".into(), revision: 0 };
+        }
+    }
 }
 
 fn mix_two_runs(record: &mut Record) {
