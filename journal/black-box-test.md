@@ -26,6 +26,23 @@ late request.
 unresolved and superseded bundles. Backups need idle slots, and five minutes under load gave as few
 as two. So one run now comes first, on an idle cluster with a worker whose store does not answer.
 
+## The second check
+
+The reader, the writer, the filters in scans and the window and sort operators were all replaced
+after the first check, whose functions read three columns without nulls. A second list of promises
+was drawn from the manual, again before reading any test.
+
+**An oracle in Python, not more functions in Rust.** A Rust twin of each function would have covered a
+dozen fixed queries. `crates/blackbox/oracle` makes them up, and DuckDB answers them with its
+optimiser off. Its answers go into the record as digests, so all the older checks apply to them too.
+
+**One set of rows, many layouts.** Each import of `logs` has other cuts, writers, encodings and
+widths, so an answer holds whichever version a run pinned, and its rows still name that version.
+
+By hand, once: time travel by tag, `version-hint.text`, `--evolve-schema`, `now()`, overflow, gaps,
+a changed source file, `verify` on a flipped bit, UTF-16, permissions, the sandbox, token rotation,
+and twelve ways of damaging the catalog's state. That found the last two faults below.
+
 ## Faults found
 
 | Fault | Found by | Fix | Kept as |
@@ -33,13 +50,19 @@ as two. So one run now comes first, on an idle cluster with a worker whose store
 | A deposed scheduler panicked on its way out: its thread polled a timer while the runtime shut down. No data was at risk | Seed 2, three times in two minutes | d5e9732 | Any panic in a log fails the test |
 | A submit exited 3, "nothing was started", and its run was accepted afterwards: the first try arrived after the second was refused. This broke P5 | Reading the client's retries, then a proxy that strands a request | 9a2763d | `a_submit_is_not_called_refused_while_an_earlier_try_may_yet_be_accepted` |
 | A late copy of a repeated import undid a newer import. The next run read the old files, and was reported done | The same | fcefd6b | `a_late_copy_of_an_import_does_not_undo_a_newer_one` |
+| After `token revoke-old`, `up` could not start again: `up.json` had the old token | By hand | `token new` updates it | `up_brings_a_cluster_back_after_its_tokens_were_replaced` |
+| With SlateDB's manifest cut short, a node tried to take over for ever and did not halt | By hand | That error counts as damage | `a_manifest_that_is_cut_short_halts_a_standby` |
 
 The first fix for the submit gave exit 4 after any unanswered try at the same address. The test of
 300 submits failed, rightly: a restarted scheduler cannot receive what was sent to its predecessor.
 The client now remembers processes, not addresses.
 
-Left as it is: a late copy of `cancel` can stop a run that has since been resumed. No row is wrong,
-and `resume` mends it.
+Left as they are:
+
+- SlateDB's manifest has no checksum. With one byte changed in it, the catalog panicked at start
+  (exit 101) where it should have halted with 78.
+- After `--evolve-schema`, the `redo` that `verify` suggests for an older bundle is refused, since
+  that function lacks the new columns. The manual now says so.
 
 ## Runs
 
@@ -60,6 +83,12 @@ and `resume` mends it.
   second run, 91 bundles were uploaded twice under one scheduler, which also counted tasks taken
   back and losers revoked. For 22 more, the second upload came under a later scheduler, but no first
   upload was from the last 200 tasks of its term. Taking back a task that has just started wastes it.
+- I expected at most `max_active` runs to show `running`, and seeds 311, 312 and 314 showed one more.
+  Each time one had been cancelled: a queued run then shows `running` until its commits settle. It
+  takes no place, so the check was wrong, and the manual now says what happens.
+- The client that re-imports files first waited for a `gc` of its own. With 170 tables and faults, a
+  `gc` took 10 to 70 s, so it imported about ten times in five minutes. It now runs beside the background
+  collection, and each random function's table is dropped once it has been read.
 
 ## Not explained
 

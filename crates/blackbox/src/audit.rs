@@ -12,7 +12,7 @@ use rebundle_testkit::{DEADLINE, Deployment};
 
 use crate::clients::TABLES;
 use crate::oracle::Oracle;
-use crate::record::{Answer, Call, DONE, NOT_DONE, Request, Time, parts};
+use crate::record::{Answer, Call, DONE, Request, Time};
 use crate::recorder::Recorder;
 
 /// Waits until every run has ended and can't be resumed. None if that does not happen.
@@ -31,29 +31,15 @@ pub fn read_everything(recorder: &Recorder<'_>, oracle: Option<&Oracle>) {
         let call = recorder.send(Request::Status(run.run.clone()));
         let bundles = call.statuses().iter().flat_map(|status| status.bundles.iter().flatten());
         bundles.for_each(|bundle| ask_about(recorder, &bundle.job));
-        if let Some(oracle) = oracle.filter(|_| run.table.name().starts_with('q')) {
-            read_with_a_library(recorder, oracle, run.table.name(), run.seq.0 % 2 == 0);
-            recorder.send(Request::Verify(run.table.name().into()));
-        }
     }
     for table in TABLES {
-        for read in [Request::Export, Request::Table, Request::Verify] {
+        for read in [Request::Export, Request::Verify] {
             recorder.send(read(table.into()));
         }
         recorder.cluster.of(Role::Catalog).for_each(|node| recorder.read_iceberg(node, table));
+        let exists = recorder.send(Request::Table(table.into())).code == DONE;
+        oracle.filter(|_| exists).inspect(|oracle| recorder.read_with_a_library(oracle, table));
     }
-}
-
-fn read_with_a_library(recorder: &Recorder<'_>, oracle: &Oracle, table: &str, polars: bool) {
-    let read = || match oracle.read(recorder.cluster.client().connection(), table, polars) {
-        // A library's batches do not end where files do, so they say nothing about order.
-        Ok(rows) => {
-            let answer = Answer::Rows { version: None, bundles: parts(&rows), in_order: true };
-            ((DONE, String::new()), answer)
-        }
-        Err(error) => ((NOT_DONE, error), Answer::Nothing),
-    };
-    recorder.note(Request::Library(table.into()), read);
 }
 
 /// Over HTTP, since there are thousands.

@@ -100,12 +100,13 @@ impl<'a> Clients<'a> {
     /// Asks the oracle's questions, and reads each answer.
     fn examiner(&self, rng: &mut ChaCha8Rng) {
         while self.recorder.pause(rng.random_range(0..1000)) {
-            self.examine(rng);
+            self.examine(rng, false);
         }
     }
 
     /// One question of any kind, or a few at once that share a scan though their filters differ.
-    pub fn examine(&self, rng: &mut ChaCha8Rng) {
+    /// Each table is dropped once it has been read, since `gc` takes longer with every table.
+    pub fn examine(&self, rng: &mut ChaCha8Rng, is_calm: bool) {
         let Some(oracle) = self.oracle else { return };
         let count = *[1, 1, 1, 1, 2, 4].choose(rng).unwrap();
         let question = |_| oracle.question(self.recorder.fresh_name("q"), count > 1);
@@ -114,8 +115,15 @@ impl<'a> Clients<'a> {
             for question in questions {
                 scope.spawn(|| {
                     let table = question.into.clone();
-                    if self.submit(Work::Question(question), true).is_some() {
-                        self.recorder.send(Request::Export(table));
+                    if self.submit(Work::Question(question), true).is_none() {
+                        return;
+                    }
+                    if is_calm {
+                        self.recorder.read_with_a_library(oracle, &table);
+                    }
+                    for request in [Request::Export, Request::Verify, Request::Drop, Request::Table]
+                    {
+                        self.until_known(&request(table.clone()));
                     }
                 });
             }
@@ -206,14 +214,7 @@ impl<'a> Clients<'a> {
     fn churner(&self, rng: &mut ChaCha8Rng) {
         while self.recorder.pause(rng.random_range(0..600)) {
             let letters: String = (0..3).map(|_| rng.random_range('a'..='d')).collect();
-            let lead = rng.random_range(0..60);
-            std::thread::scope(|scope| {
-                scope.spawn(|| {
-                    self.recorder.pause(lead);
-                    self.recorder.send(Request::Gc);
-                });
-                self.import_churn(letters);
-            });
+            self.import_churn(letters);
             self.recorder.send(Request::ExportChurn);
         }
     }

@@ -123,7 +123,7 @@ fn exercise(
 
     clients.run_past_a_stalled_worker(rng);
     for round in 1..=options.rounds {
-        clients.examine(rng);
+        clients.examine(rng, true);
         if round % ROUNDS_PER_EDITION == 0 {
             clients.import_everything();
         }

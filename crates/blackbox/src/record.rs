@@ -98,10 +98,11 @@ pub enum Request {
         table: String,
         name: String,
     },
+    Drop(String),
     Export(String),
     Table(String),
     Iceberg(String),
-    /// A read by Polars or pyiceberg, once everything has healed.
+    /// A read by Polars or pyiceberg, while nothing is broken.
     Library(String),
     Verify(String),
     Gc,

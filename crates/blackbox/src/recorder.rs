@@ -12,8 +12,10 @@ use rebundle_model::api::tables::TableDetail;
 use rebundle_testkit::{Deployment, Node, Output, Signal, read_parquet};
 
 use crate::iceberg;
-use crate::oracle::LOGS;
-use crate::record::{Answer, Call, DONE, Fault, INVALID, NOT_DONE, Request, Time, UNKNOWN, Work};
+use crate::oracle::{LOGS, Oracle};
+use crate::record::{
+    Answer, Call, DONE, Fault, INVALID, NOT_DONE, Request, Time, UNKNOWN, Work, parts,
+};
 use crate::source::CHURN;
 
 pub struct Recorder<'a> {
@@ -65,6 +67,19 @@ impl<'a> Recorder<'a> {
         self.note(Request::Iceberg(table.into()), read);
     }
 
+    pub fn read_with_a_library(&self, oracle: &Oracle, table: &str) {
+        let polars = table.ends_with(['0', '2', '4', '6', '8']);
+        let read = || match oracle.read(self.cluster.client().connection(), table, polars) {
+            // A library's batches do not end where files do, so they say nothing about order.
+            Ok(rows) => {
+                let answer = Answer::Rows { version: None, bundles: parts(&rows), in_order: true };
+                ((DONE, String::new()), answer)
+            }
+            Err(error) => ((NOT_DONE, error), Answer::Nothing),
+        };
+        self.note(Request::Library(table.into()), read);
+    }
+
     /// Sends one scheduler process what a late copy of a cancel or resume would hold.
     pub fn send_outdated(&self, scheduler: &Node, run: &RunId, verb: &str, revision: u64) {
         let url = scheduler.url();
@@ -89,7 +104,7 @@ impl<'a> Recorder<'a> {
     }
 
     /// Writes down a call that is no command, with the exit code and message that one would give.
-    pub fn note(&self, request: Request, call: impl FnOnce() -> ((i32, String), Answer)) {
+    fn note(&self, request: Request, call: impl FnOnce() -> ((i32, String), Answer)) {
         let begin = self.now();
         let ((code, said), answer) = call();
         self.calls.lock().push(Call { begin, end: self.now(), request, code, said, answer });
@@ -151,6 +166,7 @@ impl<'a> Recorder<'a> {
             Request::Import { source, label } => format!("import {source} {label}"),
             Request::ExportChurn => format!("export {CHURN} {folder}"),
             Request::Publish { table, name } => format!("publish {table} --as {name}"),
+            Request::Drop(table) => format!("drop {table}"),
             Request::Export(table) => format!("export {table} {folder}"),
             Request::Table(table) => format!("table {table}"),
             Request::Iceberg(_) | Request::Library(_) | Request::Outdated { .. } => {

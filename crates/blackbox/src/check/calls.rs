@@ -21,7 +21,14 @@ pub(super) fn check(history: &History<'_>, found: &mut Found) {
         let unfinished = call.statuses().iter().filter(|run| !run.state.has_ended()).count();
         let within = unfinished <= history.record.max_unfinished;
         require!(found, WholeAdmission, within, "{} has {unfinished} unfinished runs", at(call));
-        let running = call.statuses().iter().filter(|run| run.state == RunState::Running).count();
+        // A queued run that is cancelled shows `running`, without a place, until it has settled.
+        let is_cancelled = |run: &RunStatus| {
+            let mut cancels =
+                history.calls(|it| matches!(it, Request::Cancel(id) if *id == run.run));
+            run.revision > 0 && cancels.any(|cancel| cancel.begin < call.end)
+        };
+        let running = call.statuses().iter().filter(|run| run.state == RunState::Running);
+        let running = running.filter(|run| !is_cancelled(run)).count();
         let within = running <= history.record.max_active;
         require!(found, WholeAdmission, within, "{} has {running} running runs", at(call));
     }
@@ -49,9 +56,10 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
             one_of(&[DONE])
         }
         Request::ExportChurn | Request::Library(_) => one_of(&[DONE]),
-        Request::Cancel(_) | Request::Outdated { .. } | Request::Publish { .. } => {
-            one_of(&[DONE, INVALID])
-        }
+        Request::Cancel(_)
+        | Request::Drop(_)
+        | Request::Outdated { .. }
+        | Request::Publish { .. } => one_of(&[DONE, INVALID]),
         Request::Resume(_) => one_of(&[DONE, INVALID, OVERLOADED]),
         Request::Job(job) => {
             let mut listed = history.runs[&job.run].last().into_iter().flat_map(bundles);

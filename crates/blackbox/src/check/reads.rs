@@ -128,6 +128,8 @@ impl<'a> Reads<'a, '_> {
         let writers =
             || self.history.accepted().filter(|(run, _)| self.history.table_of(run.id) == name);
         let moves = |it: &Request| matches!(it, Request::Publish { table, .. } if table == name);
+        let mut drops =
+            self.history.calls(|it| matches!(it, Request::Drop(table) if table == name));
         let own = writers().map(|(run, _)| run.submitted_at()).min().map(|from| Tenure {
             value: name,
             from,
@@ -136,7 +138,8 @@ impl<'a> Reads<'a, '_> {
                 Some(_) => Time::MAX,
                 None => writers().map(|(run, _)| run.accepted_by()).min().unwrap_or(Time::MAX),
             },
-            until: Time::MAX,
+            // Whoever drops a table reads it next only once the drop is known to have happened.
+            until: drops.next().map_or(Time::MAX, |call| call.end),
         });
         own.into_iter().chain(published).collect()
     }

@@ -13,7 +13,7 @@ use rebundle_testkit::python;
 type Forge = fn(&mut Record);
 
 /// What is done to a true record, and the promise that must then be found broken.
-const FORGERIES: [(&str, Forge, Promise); 23] = [
+const FORGERIES: [(&str, Forge, Promise); 24] = [
     ("a row doubled", |it| parts(it)[0].content.rows += 1, Promise::ExactRows),
     ("a value changed", |it| parts(it)[0].content.digest ^= 1, Promise::ExactRows),
     ("two runs mixed", mix_two_runs, Promise::ExactRows),
@@ -26,6 +26,7 @@ const FORGERIES: [(&str, Forge, Promise); 23] = [
     ("a cancel that acted twice", |it| done(it).revision += 1000, Promise::Revisions),
     ("a revision that goes back", take_back_a_revision, Promise::Revisions),
     ("an outdated cancel that acted", obey_an_outdated_cancel, Promise::Revisions),
+    ("a dropped table that lives on", outlive_a_drop, Promise::WholeAdmission),
     ("too many runs running", |it| it.max_active = 0, Promise::WholeAdmission),
     ("done with a commit in doubt", end_in_doubt, Promise::SettledCommits),
     ("the order of runs reversed", reverse_the_order, Promise::RunOrder),
@@ -141,6 +142,10 @@ fn lose_an_imported_file(record: &mut Record) {
     if let Answer::Rows { bundles, .. } = &mut last(record, is_churn).answer {
         bundles.pop_last();
     }
+}
+
+fn outlive_a_drop(record: &mut Record) {
+    repeat_at_the_end(record, |call| matches!(call.request, Request::Library(_)));
 }
 
 fn take_back_a_revision(record: &mut Record) {
