@@ -41,7 +41,8 @@ widths, so an answer holds whichever version a run pinned, and its rows still na
 
 By hand, once: time travel by tag, `version-hint.text`, `--evolve-schema`, `now()`, overflow, gaps,
 a changed source file, `verify` on a flipped bit, UTF-16, permissions, the sandbox, token rotation,
-and twelve ways of damaging the catalog's state. That found the last two faults below.
+and twelve ways of damaging the catalog's state. That found the last two faults below. A window, a sort
+and a join over one bundle of 767,000 logs, in slots of 256 MiB, gave the same rows as DuckDB.
 
 ## Faults found
 
@@ -71,6 +72,10 @@ Left as they are:
 | b06401d | 11 to 14 | 20 minutes | 0 |
 | With stranded requests, and the first fix for the submit | 21 to 26 | 36 minutes | 0 |
 | With the final fix | 31, 32 | 12 minutes | 0 |
+| 0d3bf52 | 201 to 206 | 30 minutes | 0 |
+| With the oracle | 311 to 314 | 20 minutes | 4, all from the wrong check below |
+| The same, with `--rounds 350 --bundles 8` | 321, 322 | A few seconds | 0 |
+| bb621af, with the two fixes and that check corrected | 311, 312, 331 to 334 | 30 minutes | 0 |
 
 ## Wrong guesses
 
