@@ -44,6 +44,7 @@ on_every_store!(
     a_read_with_an_old_etag_fails,
     listings_are_ordered_and_paged,
     a_multipart_upload_appears_whole_or_not_at_all,
+    an_object_has_just_the_parts_that_its_completion_names,
     keys_are_text,
 );
 
@@ -148,6 +149,19 @@ async fn a_multipart_upload_appears_whole_or_not_at_all(store: AmazonS3) {
     let done = store.complete_multipart(&path, &id, vec![first, last]).await.unwrap();
     assert!(read(&store, &path).await == content);
     store.get_opts(&path, GetOptions::new().with_if_match(done.e_tag)).await.unwrap();
+}
+
+async fn an_object_has_just_the_parts_that_its_completion_names(store: AmazonS3) {
+    let (path, content) = (Path::from("parts"), pattern(6 << 20));
+    let (head, tail) = (content.slice(..5 << 20), content.slice(5 << 20..));
+    for stray in [0, 1, 2] {
+        let id = store.create_multipart(&path).await.unwrap();
+        let put = |index, part: Bytes| store.put_part(&path, &id, index, part.into());
+        put(stray, vec![7; 5 << 20].into()).await.unwrap();
+        let parts = vec![put(0, head.clone()).await.unwrap(), put(1, tail.clone()).await.unwrap()];
+        store.complete_multipart(&path, &id, parts).await.unwrap();
+        assert!(read(&store, &path).await == content, "after a stray part {stray}");
+    }
 }
 
 async fn keys_are_text(store: AmazonS3) {
