@@ -58,10 +58,13 @@ The first fix for the submit gave exit 4 after any unanswered try at the same ad
 300 submits failed, rightly: a restarted scheduler cannot receive what was sent to its predecessor.
 The client now remembers processes, not addresses.
 
-Left as they are:
+SlateDB's manifest has no checksum. With one byte changed in it, the catalog panicked at start, where
+it should have halted. Catching the panic was tried first, and a test that changed each byte in turn
+then found one that made a standby wait for ever. Manifests now carry a checksum in their object's
+metadata, and any changed byte halts the node.
 
-- SlateDB's manifest has no checksum. With one byte changed in it, the catalog panicked at start
-  (exit 101) where it should have halted with 78.
+Left as it is:
+
 - After `--evolve-schema`, the `redo` that `verify` suggests for an older bundle is refused, since
   that function lacks the new columns. The manual now says so.
 

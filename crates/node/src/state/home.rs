@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
 use super::audit::Audit;
+use super::checksum::Checksummed;
 use super::clock::Clock;
 use super::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
 use super::lease::{Lease, Sighting};
@@ -56,6 +57,7 @@ pub struct Home {
 
 impl Home {
     pub fn new(store: Arc<dyn ObjectStore>, cluster: Uuid, role: Role) -> Self {
+        let store = Arc::new(Checksummed(store));
         Self { store, role, folder: format!("state/{cluster}/{role}").into() }
     }
 

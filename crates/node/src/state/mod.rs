@@ -8,6 +8,7 @@
 
 mod audit;
 mod cache;
+mod checksum;
 mod clock;
 mod damage;
 mod home;

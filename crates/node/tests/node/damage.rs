@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_node::{Halt, State};
 use tokio::time::{sleep, timeout};
 
@@ -89,6 +89,24 @@ async fn a_manifest_that_is_cut_short_halts_a_standby() {
         Damage::Halved.befall(&world, &newest).await;
         let standby = timeout(LONG, world.standby("b", Fault::None).1);
         let halt = standby.await.expect(part).unwrap().err().expect(part);
+        assert!(halt.to_string().starts_with("the catalog's state is damaged"), "{halt}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_changed_byte_in_a_manifest_halts_a_standby() {
+    for at in 0.. {
+        let world = World::new().await;
+        let newest = world.paths("/manifest/").await.into_iter().max().unwrap();
+        let stored = world.0.get(&newest).await.unwrap();
+        let metadata = stored.attributes.clone();
+        let mut bytes = stored.bytes().await.unwrap().to_vec();
+        let Some(byte) = bytes.get_mut(at) else { return assert!(at > 100) };
+        *byte ^= 4;
+        world.0.put_opts(&newest, bytes.into(), metadata.into()).await.unwrap();
+        let standby = timeout(LONG, world.standby("b", Fault::None).1).await;
+        let halt = standby.ok().and_then(|joined| joined.unwrap().err());
+        let halt = halt.unwrap_or_else(|| panic!("byte {at} does not halt it"));
         assert!(halt.to_string().starts_with("the catalog's state is damaged"), "{halt}");
     }
 }
