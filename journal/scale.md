@@ -52,6 +52,37 @@ limits the damage and does not remove the cause. A likely one is that a small pi
 learnt as its bundle's heat, which then predicts a long time for every piece. It was one of four:
 see [splitting.md](splitting.md).
 
+## At 100 MB a bundle, slots wait for the store
+
+The plan was 200 and then 800 worker cores, over a store of 240. The machines' provider refused two
+requests and met 60% of a third, which left 112 and 150. All of this is 3b34f05.
+
+| The dozen over 208 GB | Time | Workers' CPU | A small run |
+|---|---|---|---|
+| A slot for each core | 133 s | 53% | 10.4 s |
+| Two for each core | 105 s | 70% | 16.6 s |
+
+The default stays at one, since two take twice the memory and make small runs wait. More reading ahead
+or uploading behind in a slot might gain the same without that, and was not tried.
+
+The grinding did not come back. On 112 slots the most files in a bundle were 62, for one of 4 GB, and
+8 for an ordinary one. It had needed 200 dedicated slots to show, so this is weak evidence.
+
+Two more runs are left out of the docs, because MinIO's drives filled: earlier tables were still there,
+and deleted ones may not have been freed yet. One on 96 slots was meant as a closer baseline for the
+failing machines. It had 99% of its bundles at 132 s, met the full drives, and ended at 171 s with the
+right number of rows. One on 192 slots was abandoned unfinished after three minutes, with no bundle
+failed at its last sample. Neither was checked against the oracle.
+
+## Replaced figures
+
+From 289d684. The failing machines were first measured on 9 workers of 5 cores and MinIO on 6 machines
+of 4, over 2,000 bundles (22 GB), with eleven of the dozen and the costly function. The run took
+195.5 s, against 165.8 s without faults and 192.7 s explained. It redid 97 of 6,149 slot seconds, the
+longest unresolved was 11.4 s, and all 24,000 bundles were right.
+
+From the 42,000 small bundles, a mean of 100 MB was extrapolated to take 16 to 43 minutes on 328 cores.
+
 ## Wrong guesses
 
 - **"No promise depends on a clock, so skew is harmless."** The promises held, and the cluster stood
@@ -60,3 +91,7 @@ see [splitting.md](splitting.md).
   cores. On the large one, bundles small enough to fit its disks made commits the limit.
 - **"What spreads rebundle over the store will spread the checker."** curl takes a name's first
   address. Fifty checkers hit one node, which refused them.
+- **"The costly function is still costly."** The scan now picks out swaps before the hashing, so it
+  hashed a twentieth of the logs, and ran for 9 s. Hashing transfers kept the workers 95% busy.
+- **"The run with faults was so quick because its baseline ran on cold machines."** A late run without
+  faults took as much slot time as the first: 10,721 s against 10,983, though its end met full drives.

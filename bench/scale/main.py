@@ -78,7 +78,7 @@ def generate(cluster: Cluster, options: argparse.Namespace) -> None:
 
 
 def costly(sql: str) -> str:
-    """Makes a function bound by CPU: it first hashes each log, for a condition that is true."""
+    """Makes a function bound by CPU: it hashes each log of its event, for a true condition."""
     hashed = "keccak256(" * COSTLY_HASHES + "transaction_hash" + ")" * COSTLY_HASHES
     before, after = sql.split("FROM logs\n")
     return f"{before}FROM logs WHERE {hashed} <> transaction_hash\n{after}"
