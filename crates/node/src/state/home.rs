@@ -39,10 +39,11 @@ enum Setback {
 }
 
 impl Setback {
-    /// SlateDB calls a manifest that is cut short an internal error. A plain read has no other.
+    /// SlateDB calls a manifest that is cut short an internal error, and an empty list of
+    /// compactions an invalid request. A plain read has no other cause for either.
     fn of_plain_read(error: slatedb::Error) -> Self {
         Self::Unreadable(match error.kind() {
-            ErrorKind::Internal => slatedb::Error::data(error.to_string()),
+            ErrorKind::Internal | ErrorKind::Invalid => slatedb::Error::data(error.to_string()),
             _ => error,
         })
     }

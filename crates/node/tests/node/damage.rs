@@ -95,19 +95,28 @@ async fn a_manifest_that_is_cut_short_halts_a_standby() {
 
 #[tokio::test(start_paused = true)]
 async fn any_changed_byte_in_a_manifest_halts_a_standby() {
-    for at in 0.. {
-        let world = World::new().await;
-        let newest = world.paths("/manifest/").await.into_iter().max().unwrap();
-        let stored = world.0.get(&newest).await.unwrap();
-        let metadata = stored.attributes.clone();
-        let mut bytes = stored.bytes().await.unwrap().to_vec();
-        let Some(byte) = bytes.get_mut(at) else { return assert!(at > 100) };
-        *byte ^= 4;
-        world.0.put_opts(&newest, bytes.into(), metadata.into()).await.unwrap();
-        let standby = timeout(LONG, world.standby("b", Fault::None).1).await;
-        let halt = standby.ok().and_then(|joined| joined.unwrap().err());
-        let halt = halt.unwrap_or_else(|| panic!("byte {at} does not halt it"));
-        assert!(halt.to_string().starts_with("the catalog's state is damaged"), "{halt}");
+    for part in ["/manifest/", "/compactions/"] {
+        for at in 0.. {
+            let world = World::new().await;
+            drop(world.active("a").await);
+            sleep(LONG).await;
+            let newest = world.paths(part).await.into_iter().max().expect(part);
+            let stored = world.0.get(&newest).await.unwrap();
+            let metadata = stored.attributes.clone();
+            let mut bytes = stored.bytes().await.unwrap().to_vec();
+            let is_changed = bytes.get_mut(at).map(|byte| *byte ^= 4).is_some();
+            world.0.put_opts(&newest, bytes.into(), metadata.into()).await.unwrap();
+            let standby = timeout(LONG, world.standby("b", Fault::None).1).await;
+            let halt = standby.unwrap_or_else(|_| panic!("byte {at} of {newest} hangs it"));
+            let halt = halt.unwrap().err().map(|halt| halt.to_string());
+            // Past the last byte the object is stored again as it was, which must do no harm.
+            if !is_changed {
+                assert!(at > 10 && halt.is_none(), "{newest} of {at} bytes: {halt:?}");
+                break;
+            }
+            let halt = halt.unwrap_or_else(|| panic!("byte {at} of {newest} does not halt it"));
+            assert!(halt.starts_with("the catalog's state is damaged"), "{halt}");
+        }
     }
 }
 
