@@ -12,3 +12,20 @@ again, apart from the work that made it. The repairs are in f7e4e6c.
 | The black-box checker's job histories | It reports every broken promise, not the first (22160d4) | Yes. It finds all that it did | Unchanged |
 | The black-box checker's reads | It excused any missing file during the faults | No. Collecting a retained file would have passed | Only a read that outlasted the retention time is excused, and a forgery shows it |
 | The memory benchmark's Python join | It holds 2 MiB of its input, not a 128th (030388f) | Yes. Input, output and bounds are the same, and growth is now the system's alone | Unchanged |
+
+## The second review
+
+It covered every line of a test that was removed or changed between 972417f and c723dce. No test was
+deleted or switched off.
+
+| Test | Change | As strict? | Now |
+|---|---|---|---|
+| The black-box check of `max_active` | It stopped counting cancelled runs (b75ce6c) | No. A queued run that is cancelled does show `running` without a place, but every run that had ever been cancelled was excused, and the test resumes most of those | A resume ends the excuse, and a forgery shows it. A client cannot see whether a cancelled run had a place, so a test of the scheduler's core checks that |
+| The simulator's collector | It expires a table until there is no more (e427857) | Yes. The real collector has that loop, and the oracle and its limit of four passes are the same. But the simulator now assumes the loop | `one_gc_expires_every_replaced_version_of_a_source` fails without the real one |
+| Any changed byte in a manifest | It keeps the object's metadata, and requires a halt (c723dce) | Stricter than its draft, and decay does leave metadata alone. But it left out the compactor's manifest, which has the checksum too | It changes both, and stores each unchanged as a control. That found [a standby that never halted](black-box-test.md#faults-found) |
+| A store that takes nothing | The shared proxy replaced its own (4134c3b) | Yes. But neither version required that the function was ever suspended | It does |
+| The black-box test's random functions | Their tables are read, verified and dropped at once, not at the end (b75ce6c) | Nearly. Libraries read them only before the faults, and read the shared tables after | Unchanged |
+| 42,000 bundles | On a RAM disk where there is room (023afbb) | Yes. Bundles, faults and assertions are the same | Unchanged |
+| A function in UTF-16 is refused | Only without a byte-order mark (4b7c16a) | Yes. With one it is now read, and must equal the clean file | Unchanged |
+| The writer's memory | Its body became a function, with four more inputs | Yes. The bound is the same | Unchanged |
+| The wide benchmark's comparison of rows | Decimals and doubles are compared as integers (b155baa) | Yes, for today's queries, where only sums of integers have those types. It would hide a wrong fraction | Unchanged |

@@ -21,17 +21,23 @@ pub(super) fn check(history: &History<'_>, found: &mut Found) {
         let unfinished = call.statuses().iter().filter(|run| !run.state.has_ended()).count();
         let within = unfinished <= history.record.max_unfinished;
         require!(found, WholeAdmission, within, "{} has {unfinished} unfinished runs", at(call));
-        // A queued run that is cancelled shows `running`, without a place, until it has settled.
-        let is_cancelled = |run: &RunStatus| {
-            let mut cancels =
-                history.calls(|it| matches!(it, Request::Cancel(id) if *id == run.run));
-            run.revision > 0 && cancels.any(|cancel| cancel.begin < call.end)
-        };
         let running = call.statuses().iter().filter(|run| run.state == RunState::Running);
-        let running = running.filter(|run| !is_cancelled(run)).count();
+        let running = running.filter(|run| !may_be_stopping(history, run, call)).count();
         let within = running <= history.record.max_active;
         require!(found, WholeAdmission, within, "{} has {running} running runs", at(call));
     }
+}
+
+/// A queued run that is cancelled shows `running`, without a place, until it settles or is resumed.
+fn may_be_stopping(history: &History<'_>, run: &RunStatus, seen: &Call) -> bool {
+    let is_undone = |cancel: &Call| {
+        let mut resumes = history.calls(|it| matches!(it, Request::Resume(id) if *id == run.run));
+        resumes.any(|it| it.code == DONE && cancel.end < it.begin && it.end < seen.begin)
+    };
+    let mut cancels = history.calls(|it| matches!(it, Request::Cancel(id) if *id == run.run));
+    run.revision > 0
+        && cancels
+            .any(|it| matches!(it.code, DONE | UNKNOWN) && it.begin < seen.end && !is_undone(it))
 }
 
 fn code_fits(history: &History<'_>, call: &Call) -> bool {

@@ -188,6 +188,18 @@ async fn describing_stores_the_listing_of_a_large_import_and_of_a_target() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn one_gc_expires_every_replaced_version_of_a_source() {
+    let (store, _running) = stand_in().await;
+    let cluster = Cluster::start(store).await;
+    for edition in 0..5 {
+        let import = import_of("chain", [format!("{edition}.parquet")]);
+        cluster.client.import(&id("logs"), &import).await.unwrap();
+    }
+    assert!(cluster.client.gc().await.unwrap().versions >= 4);
+    assert_eq!(cluster.client.gc().await.unwrap().versions, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_upload_needs_no_key_and_a_digest_cannot_choose_its_place() {
     let (store, _running) = stand_in().await;
     let cluster = Cluster::start(store).await;

@@ -152,5 +152,6 @@ fn a_store_that_takes_nothing_suspends_the_function_and_is_no_hang() {
             assert!(progress.position < ROWS * 2 / 3 && progress.store_wait_ms > 0, "{progress:?}");
         }
     });
+    assert!(!is_cut, "the function was never suspended");
     assert_eq!((&attempts[0].ending, attempts[0].row_count()), (&Ending::Finished, ROWS));
 }

@@ -13,7 +13,7 @@ use rebundle_testkit::python;
 type Forge = fn(&mut Record);
 
 /// What is done to a true record, and the promise that must then be found broken.
-const FORGERIES: [(&str, Forge, Promise); 24] = [
+const FORGERIES: [(&str, Forge, Promise); 25] = [
     ("a row doubled", |it| parts(it)[0].content.rows += 1, Promise::ExactRows),
     ("a value changed", |it| parts(it)[0].content.digest ^= 1, Promise::ExactRows),
     ("two runs mixed", mix_two_runs, Promise::ExactRows),
@@ -28,6 +28,7 @@ const FORGERIES: [(&str, Forge, Promise); 24] = [
     ("an outdated cancel that acted", obey_an_outdated_cancel, Promise::Revisions),
     ("a dropped table that lives on", outlive_a_drop, Promise::WholeAdmission),
     ("too many runs running", |it| it.max_active = 0, Promise::WholeAdmission),
+    ("a resumed run that runs without a place", resume_without_a_place, Promise::WholeAdmission),
     ("done with a commit in doubt", end_in_doubt, Promise::SettledCommits),
     ("the order of runs reversed", reverse_the_order, Promise::RunOrder),
     ("a table emptied", empty_a_table, Promise::NothingLost),
@@ -146,6 +147,22 @@ fn lose_an_imported_file(record: &mut Record) {
 
 fn outlive_a_drop(record: &mut Record) {
     repeat_at_the_end(record, |call| matches!(call.request, Request::Library(_)));
+}
+
+/// One run more than there are places is shown running, after one was cancelled and resumed.
+fn resume_without_a_place(record: &mut Record) {
+    let mut list = last(record, |it| matches!(it, Request::Runs)).clone();
+    let Answer::Runs(statuses) = &mut list.answer else { panic!("the last list failed") };
+    let untouched = statuses.iter_mut().filter(|it| it.revision == 0);
+    let mut running: Vec<_> = untouched.take(record.max_active + 1).collect();
+    running.iter_mut().for_each(|it| it.state = RunState::Running);
+    running[0].revision = 2;
+    let orders = [Request::Cancel, Request::Resume].map(|order| order(running[0].run.clone()));
+    let orders = orders.map(|request| Call { request, answer: Answer::Nothing, ..list.clone() });
+    for call in orders.into_iter().chain([list]) {
+        let begin = record.calls.last().unwrap().end + 1;
+        record.calls.push(Call { begin, end: begin + 1, ..call });
+    }
 }
 
 fn take_back_a_revision(record: &mut Record) {

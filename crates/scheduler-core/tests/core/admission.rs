@@ -1,4 +1,5 @@
 use rebundle_model::ProblemKind;
+use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::{RunState, WaitingFor};
 use rebundle_model::plan::Splitting;
 use rebundle_scheduler_core::{Config, Rare};
@@ -101,6 +102,31 @@ fn no_more_runs_borrow_slots_than_there_are_places() {
     }
     runs.into_iter().for_each(|run| _ = world.finish(run));
     assert_eq!(world.leases.len(), 5);
+}
+
+#[test]
+fn a_cancelled_run_neither_gains_nor_frees_a_place_while_it_settles() {
+    use RunState::{Queued, Running};
+    let config = Config { max_active: 1, ..Config::default() };
+    let mut world = World::new(config, 0, 0, vec![20_000]);
+    let runs = ["placed", "borrower", "last"];
+    runs.into_iter().for_each(|run| _ = world.submit(Ask::new(run)));
+    world.set_faults(Faults { drop_reply: 1.0, ..Faults::NONE });
+    world.add_worker(4);
+    world.until(|world| world.status("borrower").counts.unresolved > 0);
+    let assert_states = |world: &mut World, states| {
+        world.pass(1000);
+        assert_eq!(runs.map(|run| world.status(run).state), states);
+    };
+    assert_states(&mut world, [Running, Queued, Queued]);
+    world.cancel("borrower").unwrap();
+    assert_states(&mut world, [Running, Running, Queued]);
+    world.resume("borrower").unwrap();
+    assert_states(&mut world, [Running, Queued, Queued]);
+    world.cancel("placed").unwrap();
+    assert_states(&mut world, [Running, Queued, Queued]);
+    world.set_faults(Faults::NONE);
+    runs.into_iter().for_each(|run| _ = world.finish(run));
 }
 
 #[test]
