@@ -61,10 +61,14 @@ The client now remembers processes, not addresses.
 SlateDB's manifest has no checksum. With one byte changed in it, the catalog panicked at start, where
 it should have halted. Catching the panic was tried first, and a test that changed each byte in turn
 then found one that made a standby wait for ever. Manifests now carry a checksum in their object's
-metadata, and any changed byte halts the node.
+metadata, and any changed byte halts the node. At first that was false of the compactor's own
+manifest, which the test left out: SlateDB calls an empty one an invalid request, not bad data, so a
+standby tried for ever. That error now counts as damage too.
 
 Left as it is:
 
+- A manifest without its metadata is read unchecked, as those written before the checksum must be.
+  The manual says to keep metadata when the bucket is copied.
 - After `--evolve-schema`, the `redo` that `verify` suggests for an older bundle is refused, since
   that function lacks the new columns. The manual now says so.
 
@@ -79,6 +83,11 @@ Left as it is:
 | With the oracle | 311 to 314 | 20 minutes | 4, all from the wrong check below |
 | The same, with `--rounds 350 --bundles 8` | 321, 322 | A few seconds | 0 |
 | bb621af, with the two fixes and that check corrected | 311, 312, 331 to 334 | 30 minutes | 0 |
+| c723dce: 79,120 calls and 448 faults | 314, 401 to 406 | 35 minutes | 0 |
+| c723dce, with that check [narrowed](changed-tests.md): 25,571 calls and 122 faults | 311, 312 | 10 minutes | 0 |
+
+The last nine ran side by side, once each. The second fix for manifests came after them, and has had
+only CI's seed.
 
 ## Wrong guesses
 

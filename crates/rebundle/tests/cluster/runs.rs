@@ -127,6 +127,21 @@ fn a_resumed_run_keeps_its_first_sources() {
 }
 
 #[test]
+fn now_is_the_time_of_the_submit_in_every_bundle_even_after_a_resume() {
+    let cluster = with_numbers("", 3);
+    let millis = "round(date_part('epoch', now()) * 1000)::bigint";
+    cluster.write("now.sql", format!("select block_number, {millis} as n from numbers"));
+    let submitted: RunStatus = cluster.with_workers_paused(|| {
+        cluster.ok("run now.sql --into t --id r --detach");
+        cluster.json("cancel r")
+    });
+    cluster.ok("resume r");
+    cluster.ok("wait r");
+    let then = submitted.submitted_at.0.try_into().unwrap();
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |_| then));
+}
+
+#[test]
 fn a_committed_bundle_names_the_run_that_replaced_it() {
     let cluster = with_numbers("", 3);
     cluster.ok("run double.sql --into t --id first");
