@@ -121,3 +121,9 @@ SQL. The slot rose by exactly one arena for about two seconds, in four runs of f
 to 199 MiB) and by less in three of four at a tenth. An open page and each dictionary kept their
 compressed bytes, and with them the whole window that they had been fetched in. Letting those go when
 the page is opened gave 162 to 164 MiB at a tenth and 164 to 168 at full size, in four runs each.
+
+The whole benchmark then still missed in three cases of ten. The Python row group gave 274/305/283,
+which was not traced. The self-join gave 163/176/205 in SQL and 230/245/271 in Python. Its output now
+has a dictionary and is far smaller, so parts probably no longer wait unless the store is slow. Suspending
+the function once a part is half a second old would flatten that. It was not built, since it would
+give up concurrent parts on just the slow connections that need them.
