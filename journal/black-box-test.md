@@ -85,9 +85,10 @@ Left as it is:
 | bb621af, with the two fixes and that check corrected | 311, 312, 331 to 334 | 30 minutes | 0 |
 | c723dce: 79,120 calls and 448 faults | 314, 401 to 406 | 35 minutes | 0 |
 | c723dce, with that check [narrowed](changed-tests.md): 25,571 calls and 122 faults | 311, 312 | 10 minutes | 0 |
+| d621b46, with the second fix for manifests: 57,101 calls and 275 faults | 501 to 504 | 20 minutes | 0 |
 
-The last nine ran side by side, once each. The second fix for manifests came after them, and has had
-only CI's seed.
+The nine at c723dce ran side by side, once each. So did the last four, on a development build,
+while the same machine compiled the project and ran its tests.
 
 ## Wrong guesses
 
