@@ -6,7 +6,10 @@ in [parquet-path.md](parquet-path.md), [slot-speed.md](slot-speed.md),
 the first measurements of all of them together, in release builds, and about five more levers.
 **None of the five was kept.**
 
-Everything but the replaced figures was measured on bceb564. The levers were switches in a trial
+A second round followed, in [sieves.md](sieves.md), [python-speed.md](python-speed.md) and
+[operator-speed.md](operator-speed.md). [Its results](#the-second-round) are near the end.
+
+Everything else but the replaced figures was measured on bceb564. The levers were switches in a trial
 build, chosen at run time on one running cluster, and were never merged.
 
 ## Where the wall time goes
@@ -107,6 +110,11 @@ At the default size on the quiet machine (57af0cb, seed 4711), the dozen held at
 too, by 13% to 18%. The machine, size, seed and commit all changed at once, so the causes were not
 told apart.
 
+On that quiet machine the dozen took 9.72 s against Polars' 25.78, A 3.32 against 3.82, B 2.41 against
+2.04, and C 7.94 against 5.92. On the loaded one, A and B were 5.39 and 4.28 times as fast as Spark, and
+the dozen 2.63 times as fast as Polars reading once. Without shared scans, one run of the dozen there
+took 16.55 s and 115.8 CPU seconds, and read 26,146 MB: sharing made it 2.5 times as fast.
+
 ## The commands
 
 `query` and `import` were the worst in the wide table, so they were profiled without the proxy, on 8.5
@@ -123,14 +131,34 @@ million logs in 450 MiB.
   off cut kernel time there by two thirds, but was slower on a quiet machine (0.16 to 0.20 s), so it
   was left alone.
 
+## The second round
+
+The code before it (972417f) and most of the way through (5742e5e), in turn on a quiet machine, on
+seed 902. Each figure is the median of two runs, beside Polars. The third turn had a busy host.
+
+| Times as fast as Polars | Before | After |
+|---|---|---|
+| A | 1.37, 1.29, 1.27 | 1.35, 1.12, 1.37 |
+| B | 1.02, 0.91, 0.94 | 1.13, 1.24, 1.24 |
+| C | 0.82, 0.78, 1.03 | 1.04, 1.06, 1.14 |
+
+**A did not gain here**, although the reader and the writer had each shown a gain of a tenth or more
+where they were developed. That machine has a newer processor, and its caches were fought over by other
+work. Both changes spend instructions to save misses, so they probably gain least where misses are
+cheap. Three later sets of three runs of bb621af gave 1.48, 1.37 and 1.45, and the final one 1.38. The
+dozen did not gain either: 2.65 before and 2.53 after, on different seeds and not in turn.
+
+One more lever failed. The stand-in copies an upload's parts into one file when it is completed, at the
+very end of a run. Joining them as they come gave 1.63 s for A against 1.64, and 1.08 s for one hot
+bundle against 1.06, so it was not merged.
+
 ## Not tried
 
-- Making views only for rows that pass the filter. The view decoders were 19% of job B on the
-  loaded machine.
 - Evaluating a match or a field once for all the functions of a shared scan. Three of the dozen
   decode the same event.
-- Splitting a hot bundle before slots fall idle.
-- Anything for windows, aggregates and joins, which are the widest gaps. They have not been profiled.
+- Splitting a hot bundle before slots fall idle. Alone, one of 400 MB takes 1.06 s for 2 CPU seconds on
+  8 slots.
+- Keeping a reply's pieces as they arrive, which would spare one copy of the source: 1.5% of B.
 
 ## Wrong guesses
 
@@ -142,3 +170,5 @@ million logs in 450 MiB.
   cache.
 - **That variants can be compared one after another on an idle virtual machine.** Its speed drifted
   by 60% in a quarter of an hour. Only variants that run at the same moment can be told apart.
+- **That a gain on a loaded machine carries over to a quiet one.** The same mistake twice: job A's
+  quarter shrank to nothing that the quiet machine could show.
