@@ -65,6 +65,10 @@ metadata, and any changed byte halts the node. At first that was false of the co
 manifest, which the test left out: SlateDB calls an empty one an invalid request, not bad data, so a
 standby tried for ever. That error now counts as damage too.
 
+CI's own seed later refused a valid submit with exit 2. Under faults its check took 8 s, and meanwhile
+the source was imported again and the checked version collected. Nothing was left behind, but the user
+had done nothing wrong. The scheduler now checks such a submit again, up to eight times in all.
+
 Left as it is:
 
 - A manifest without its metadata is read unchecked, as those written before the checksum must be.

@@ -133,8 +133,7 @@ fn check_pin(txn: &Txn, pin: &TablePin) -> Result<()> {
     if table.is_some_and(|table| table.retired.is_none() && table.retains(pin.version)) {
         return Ok(());
     }
-    Err(Problem::conflict(format!("`{}` changed while the run was being checked", pin.name))
-        .hint("submit the run again"))
+    Err(Problem::outdated_check(&pin.name))
 }
 
 fn create_target(

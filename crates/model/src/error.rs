@@ -3,6 +3,10 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::TableName;
+
+const OUTDATED_CHECK: &str = " changed while the run was being checked";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ProblemKind {
@@ -51,6 +55,15 @@ impl Problem {
 
     pub fn unavailable(message: impl Into<String>) -> Self {
         Self::new(ProblemKind::Unavailable, message)
+    }
+
+    /// The version of `source` that a submit was checked against went before its run was opened.
+    pub fn outdated_check(source: &TableName) -> Self {
+        Self::conflict(format!("`{source}`{OUTDATED_CHECK}")).hint("submit the run again")
+    }
+
+    pub fn is_outdated_check(&self) -> bool {
+        self.kind == ProblemKind::Conflict && self.message.ends_with(OUTDATED_CHECK)
     }
 
     #[must_use]

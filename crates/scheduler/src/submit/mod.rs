@@ -37,6 +37,8 @@ use crate::listings::Listings;
 const PREVIEW_ROWS: usize = 10;
 /// Submits and dry runs that are being checked or wait to be. More are refused for load.
 const MAX_UNCHECKED: usize = 1000;
+/// A source may be replaced and collected during a check, which is no fault of the submit.
+const MAX_CHECKS: u32 = 8;
 
 pub struct Submitter {
     core: Core,
@@ -73,7 +75,16 @@ impl Submitter {
             // Otherwise a retry could be told "refused, nothing left behind" while the first try
             // goes on to be accepted.
             let _turn = self.turn(&run).lock_owned().await;
-            let outcome = self.attach_or_start(&run, &user, submit).await;
+            let mut checks = 1;
+            let outcome = loop {
+                match self.attach_or_start(&run, &user, submit.clone()).await {
+                    Err(problem) if problem.is_outdated_check() && checks < MAX_CHECKS => {
+                        tracing::info!(%run, %problem, "checking a submit again");
+                        checks += 1;
+                    }
+                    outcome => break outcome,
+                }
+            };
             match &outcome {
                 Ok(status) => {
                     tracing::info!(%run, %user, table = %status.table, "accepted a submit")
