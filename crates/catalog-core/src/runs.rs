@@ -38,9 +38,7 @@ pub fn load_many<'r>(
 }
 
 pub fn load(records: &dyn Records, id: &RunId) -> Result<(Run, Progress)> {
-    load_many(records, [id].into_iter())?.remove(id).ok_or_else(|| {
-        Problem::not_found(format!("there is no run `{id}`")).hint("`rebundle runs` lists them")
-    })
+    load_many(records, [id].into_iter())?.remove(id).ok_or_else(|| Problem::unknown_run(id))
 }
 
 fn describe(txn: &Txn, sources: &[TableName], target: &TableName) -> Result<CallAnswer> {
@@ -133,7 +131,7 @@ fn check_pin(txn: &Txn, pin: &TablePin) -> Result<()> {
     if table.is_some_and(|table| table.retired.is_none() && table.retains(pin.version)) {
         return Ok(());
     }
-    Err(Problem::outdated_check(&pin.name))
+    Err(Problem::outdated(&pin.name))
 }
 
 fn create_target(

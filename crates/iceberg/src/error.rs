@@ -30,7 +30,7 @@ impl From<Problem> for RestError {
         let exception = match problem.kind {
             ProblemKind::Invalid => "BadRequestException",
             ProblemKind::NotFound => "NoSuchTableException",
-            ProblemKind::Conflict => "ValidationException",
+            ProblemKind::Conflict | ProblemKind::Outdated => "ValidationException",
             ProblemKind::Unauthenticated => "NotAuthorizedException",
             ProblemKind::Forbidden => "ForbiddenException",
             ProblemKind::Overloaded | ProblemKind::Unavailable => "ServiceUnavailableException",

@@ -3,9 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::TableName;
-
-const OUTDATED_CHECK: &str = " changed while the run was being checked";
+use crate::{RunId, TableName};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -16,6 +14,8 @@ pub enum ProblemKind {
     NotFound,
     /// The request is well formed, but the cluster's state forbids it.
     Conflict,
+    /// A source changed under a submit's check. Only nodes see it: the scheduler checks again.
+    Outdated,
     /// The token is missing, unknown or revoked.
     Unauthenticated,
     /// The token's owner may not do this.
@@ -57,13 +57,14 @@ impl Problem {
         Self::new(ProblemKind::Unavailable, message)
     }
 
-    /// The version of `source` that a submit was checked against went before its run was opened.
-    pub fn outdated_check(source: &TableName) -> Self {
-        Self::conflict(format!("`{source}`{OUTDATED_CHECK}")).hint("submit the run again")
+    /// The version of `source` that a submit is being checked against is no longer fit to read.
+    pub fn outdated(source: &TableName) -> Self {
+        let message = format!("`{source}` changed while the run was being checked");
+        Self::new(ProblemKind::Outdated, message)
     }
 
-    pub fn is_outdated_check(&self) -> bool {
-        self.kind == ProblemKind::Conflict && self.message.ends_with(OUTDATED_CHECK)
+    pub fn unknown_run(run: &RunId) -> Self {
+        Self::not_found(format!("there is no run `{run}`")).hint("`rebundle runs` lists them")
     }
 
     #[must_use]

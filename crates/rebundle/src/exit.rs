@@ -78,7 +78,7 @@ impl From<&Problem> for Exit {
             | ProblemKind::Conflict
             | ProblemKind::Unauthenticated
             | ProblemKind::Forbidden => Code::Invalid,
-            ProblemKind::Overloaded => Code::Overloaded,
+            ProblemKind::Overloaded | ProblemKind::Outdated => Code::Overloaded,
             ProblemKind::Unavailable => Code::Unknown,
         };
         Self { code, message: problem.message.clone(), hint: problem.hint.clone() }

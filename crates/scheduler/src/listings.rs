@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use backon::{ExponentialBuilder, Retryable};
 use moka::future::Cache;
 use object_store::{ObjectStore, ObjectStoreExt};
-use rebundle_model::table::{Listing, TableVersion};
+use rebundle_model::table::{Listing, TablePin, TableVersion};
 use rebundle_model::{Problem, TableId, layout};
 
 /// About 200 MB. An unfinished run holds its own listings whatever the cache does.
@@ -31,16 +32,12 @@ impl Listings {
         Self { store, cache }
     }
 
-    /// Callers that want the same one at once share a single read.
-    pub async fn get(
-        &self,
-        table: TableId,
-        version: TableVersion,
-    ) -> Result<Arc<Listing>, Problem> {
-        let key = layout::listing(table, version);
-        self.cache.try_get_with((table, version), self.read(&key)).await.map_err(|error| {
-            Problem::unavailable(format!("cannot read the list of files at `{key}`: {error}"))
-                .hint("check that the store is up, then try again")
+    /// For a submit. Until its run is open, nothing keeps the version from being collected.
+    pub async fn of(&self, source: &TablePin) -> Result<Arc<Listing>, Problem> {
+        self.get(source.id, source.version).await.map_err(|error| match error.downcast_ref() {
+            Some(object_store::Error::NotFound { .. }) => Problem::outdated(&source.name),
+            _ => Problem::unavailable(format!("{error:#}"))
+                .hint("check that the store is up, then try again"),
         })
     }
 
@@ -53,13 +50,50 @@ impl Listings {
             .without_max_times();
         (|| self.get(table, version))
             .retry(backoff)
-            .notify(|problem, _| tracing::warn!("{problem}"))
+            .notify(|error, _| tracing::warn!("{error:#}"))
             .await
             .expect("it is retried without end")
+    }
+
+    /// Callers that want the same one at once share a single read.
+    async fn get(
+        &self,
+        table: TableId,
+        version: TableVersion,
+    ) -> Result<Arc<Listing>, Arc<anyhow::Error>> {
+        let key = layout::listing(table, version);
+        let failed = || format!("cannot read the list of files at `{key}`");
+        let read = async { self.read(&key).await.with_context(failed) };
+        self.cache.try_get_with((table, version), read).await
     }
 
     async fn read(&self, key: &str) -> anyhow::Result<Arc<Listing>> {
         let json = self.store.get(&key.into()).await?.bytes().await?;
         Ok(tokio::task::spawn_blocking(move || serde_json::from_slice(&json)).await??)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use rebundle_model::ProblemKind;
+    use rebundle_model::schema::Columns;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_listing_that_is_gone_is_outdated_and_a_damaged_one_is_not() {
+        let store = Arc::new(InMemory::new());
+        let listings = Listings::new(store.clone());
+        let source = TablePin {
+            name: "logs".parse().unwrap(),
+            id: TableId(uuid::Uuid::nil()),
+            version: TableVersion(1),
+            columns: Columns::Imported(Vec::new()),
+            block_column: "block_number".into(),
+        };
+        assert_eq!(listings.of(&source).await.unwrap_err().kind, ProblemKind::Outdated);
+        store.put(&layout::listing(source.id, source.version).into(), "{".into()).await.unwrap();
+        assert_eq!(listings.of(&source).await.unwrap_err().kind, ProblemKind::Unavailable);
     }
 }

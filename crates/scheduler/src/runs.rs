@@ -40,8 +40,7 @@ impl Runs {
             return decode(move || stored::status(&record)).await;
         }
         let recent = self.core.query(|core, now| core.runs(now)).await?;
-        Err(Problem::not_found(format!("there is no run `{run}`"))
-            .hint("`rebundle runs` lists them")
+        Err(Problem::unknown_run(run)
             .suggest(run.as_str(), recent.iter().map(|status| status.run.as_str())))
     }
 

@@ -37,7 +37,7 @@ pub fn status_of(kind: ProblemKind) -> StatusCode {
     match kind {
         ProblemKind::Invalid => StatusCode::BAD_REQUEST,
         ProblemKind::NotFound => StatusCode::NOT_FOUND,
-        ProblemKind::Conflict => StatusCode::CONFLICT,
+        ProblemKind::Conflict | ProblemKind::Outdated => StatusCode::CONFLICT,
         ProblemKind::Unauthenticated => StatusCode::UNAUTHORIZED,
         ProblemKind::Forbidden => StatusCode::FORBIDDEN,
         ProblemKind::Overloaded => StatusCode::TOO_MANY_REQUESTS,

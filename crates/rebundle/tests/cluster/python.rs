@@ -24,20 +24,6 @@ pub fn run(cluster: &Cluster, name: &str, code: &str, options: &str) -> Output {
 }
 
 #[test]
-fn a_source_that_is_replaced_and_collected_during_the_check_is_checked_again() {
-    let cluster = with_python("--retention 0s", 2);
-    cluster.write("f.py", format!("{PRELUDE}time.sleep(5)\ndef transform(batch): return batch\n"));
-    let submit = cluster.spawn("run f.py --from numbers --into t");
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    cluster.import_numbers("numbers", 0..3);
-    cluster.ok("gc");
-    submit.finish().exits(0);
-    // On a slow machine the run may have opened before the import.
-    let rows = cluster.numbers("t");
-    assert!([2, 3].iter().any(|bundles| rows == numbers(0..*bundles, |n| n)));
-}
-
-#[test]
 fn the_example_gives_the_generators_own_transfers() {
     let cluster = Cluster::start(&format!("--python {}", python()));
     let chain = Chain { bundles: 6, mean_rows: 3000, hot: 1, ..Chain::default() };

@@ -142,7 +142,8 @@ impl Scheduler {
             Wish::Order { order: Order::Cancel, .. } => Ok(()),
             Wish::Order { order: Order::Resume, .. } => header.resume_after_close(),
         };
-        let status = allowed.and_then(|()| header.status().ok_or_else(|| unknown(&call.run)));
+        let status =
+            allowed.and_then(|()| header.status().ok_or_else(|| Problem::unknown_run(&call.run)));
         self.out.answer(call.id, status.map(|status| Answer::Run(Box::new(status))));
     }
 
@@ -156,7 +157,7 @@ impl Scheduler {
             return self.read(lookup, Reading::Undone(call, undone));
         }
         let Wish::Submit { fingerprint, submission, undone } = call.wish else {
-            return self.out.answer(call.id, Err(unknown(&call.run)));
+            return self.out.answer(call.id, Err(Problem::unknown_run(&call.run)));
         };
         if let Err(problem) = self.record(call.id, *submission, fingerprint, undone.as_deref()) {
             self.out.answer(call.id, Err(problem));
@@ -199,7 +200,7 @@ impl Scheduler {
                     *undone = Some(Box::new(header));
                     self.serve(call, Archive::Unread);
                 }
-                (Ok(_), _) => self.out.answer(call.id, Err(unknown(&run))),
+                (Ok(_), _) => self.out.answer(call.id, Err(Problem::unknown_run(&run))),
                 (Err(corrupt), _) => self.answer_corrupt(call.id, &corrupt),
             },
             Some(Reading::Resumed(call, run)) => {
@@ -219,7 +220,7 @@ impl Scheduler {
 
     pub(crate) fn answer_with_status(&mut self, call: CallId, run: &RunId) {
         self.review_queue();
-        let status = self.status(self.now, run).ok_or_else(|| unknown(run));
+        let status = self.status(self.now, run).ok_or_else(|| Problem::unknown_run(run));
         self.out.answer(call, status.map(|status| Answer::Run(Box::new(status))));
     }
 
@@ -231,10 +232,6 @@ impl Scheduler {
 
 fn fingerprint(submit: &Submit) -> String {
     const_hex::encode(Sha256::digest(serde_json::to_vec(submit).expect("a submit came as JSON")))
-}
-
-pub(super) fn unknown(run: &RunId) -> Problem {
-    Problem::not_found(format!("there is no run `{run}`")).hint("`rebundle runs` lists them")
 }
 
 fn taken(run: &RunId) -> Problem {

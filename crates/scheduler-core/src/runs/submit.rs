@@ -11,7 +11,6 @@ use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, Tick};
 
-use super::calls::unknown;
 use crate::outbox::Then;
 use crate::run::{Phase, Run};
 use crate::stored::{self, Cost, FunctionSpec, Header, Purpose, Spec};
@@ -56,7 +55,8 @@ impl Scheduler {
         let Particulars { target, digest, priority, spec } = match work {
             Submitted::Function(checked) => self.check_function(*checked)?,
             Submitted::Rollback(run) => {
-                self.check_rollback(self.header(&run).or(undone).ok_or_else(|| unknown(&run))?)?
+                let undone = self.header(&run).or(undone);
+                self.check_rollback(undone.ok_or_else(|| Problem::unknown_run(&run))?)?
             }
         };
         self.admits(&user).inspect_err(|_| self.out.count(Rare::RefusedForLoad))?;
@@ -136,8 +136,7 @@ impl Scheduler {
             *ended > pinned_at && *table == source.id && written.intersects(bundles)
         });
         if changed || recent.forgotten_until.is_some_and(|until| until > pinned_at) {
-            let message = format!("`{name}` was rewritten while this run was being checked");
-            return Err(Problem::conflict(message).hint("submit the run again"));
+            return Err(Problem::outdated(name));
         }
         Ok(())
     }

@@ -143,7 +143,7 @@ fn a_source_is_refused_where_and_while_another_run_rewrites_it() {
     world.submit(reader("beside").only(20..40));
 
     world.finish("again");
-    assert_eq!(world.command(pinned_midway).unwrap_err().kind, ProblemKind::Conflict);
+    assert_eq!(world.command(pinned_midway).unwrap_err().kind, ProblemKind::Outdated);
     world.submit(reader("in-place").table("swaps"));
     world.finish("in-place");
     assert_eq!(world.count(Rare::RefusedForRewrite), 2);

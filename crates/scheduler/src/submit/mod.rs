@@ -2,6 +2,9 @@
 //!
 //! Nothing is written before the last step, so a refusal leaves no run, table or file behind. The
 //! cheapest refusals come first.
+//!
+//! Until the run is open, its sources may be rewritten, replaced or collected. Whoever notices says
+//! [`ProblemKind::Outdated`], and the check starts again from their new versions.
 
 mod bundles;
 mod checker;
@@ -10,7 +13,9 @@ mod sample;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use backon::{ConstantBuilder, Retryable};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -31,18 +36,20 @@ use uuid::Uuid;
 
 use self::bundles::Chosen;
 pub use self::checker::Checker;
+pub use self::sample::DataBucket;
 use crate::driver::{Core, stopping};
 use crate::listings::Listings;
 
 const PREVIEW_ROWS: usize = 10;
 /// Submits and dry runs that are being checked or wait to be. More are refused for load.
 const MAX_UNCHECKED: usize = 1000;
-/// A source may be replaced and collected during a check, which is no fault of the submit.
-const MAX_CHECKS: u32 = 8;
+/// For one request, however often its sources change.
+const MAX_CHECKS: usize = 8;
 
 pub struct Submitter {
     core: Core,
     listings: Listings,
+    data: DataBucket,
     checker: Checker,
     unchecked: Semaphore,
     /// One lock for each run ID that is being submitted.
@@ -59,9 +66,9 @@ struct Examined {
 }
 
 impl Submitter {
-    pub fn new(core: Core, listings: Listings, checker: Checker) -> Arc<Self> {
+    pub fn new(core: Core, listings: Listings, data: DataBucket, checker: Checker) -> Arc<Self> {
         let unchecked = Semaphore::new(MAX_UNCHECKED);
-        Arc::new(Self { core, listings, checker, unchecked, turns: Mutex::default() })
+        Arc::new(Self { core, listings, data, checker, unchecked, turns: Mutex::default() })
     }
 
     /// Goes on if the client goes away, whose next try then attaches instead of starting over.
@@ -75,16 +82,7 @@ impl Submitter {
             // Otherwise a retry could be told "refused, nothing left behind" while the first try
             // goes on to be accepted.
             let _turn = self.turn(&run).lock_owned().await;
-            let mut checks = 1;
-            let outcome = loop {
-                match self.attach_or_start(&run, &user, submit.clone()).await {
-                    Err(problem) if problem.is_outdated_check() && checks < MAX_CHECKS => {
-                        tracing::info!(%run, %problem, "checking a submit again");
-                        checks += 1;
-                    }
-                    outcome => break outcome,
-                }
-            };
+            let outcome = until_current(|| self.attach_or_start(&run, &user, submit.clone())).await;
             match &outcome {
                 Ok(status) => {
                     tracing::info!(%run, %user, table = %status.table, "accepted a submit")
@@ -99,7 +97,7 @@ impl Submitter {
     pub async fn dry_run(&self, request: &FunctionRun) -> Result<DryRun, Problem> {
         limits::check_request(request)?;
         let Examined { described, listings, chosen, block_column, checked } =
-            self.examine(request, now().wall, PREVIEW_ROWS).await?;
+            until_current(|| self.examine(request, now().wall, PREVIEW_ROWS)).await?;
         // What the catalog would refuse when the run opened.
         columns::check(&checked.columns, &block_column)?;
         if let Some(target) = &described.target {
@@ -187,23 +185,28 @@ impl Submitter {
             .to_owned();
 
         let pins = &described.sources;
-        let listings =
-            try_join_all(pins.iter().map(|pin| self.listings.get(pin.id, pin.version))).await?;
+        let listings = try_join_all(pins.iter().map(|pin| self.listings.of(pin))).await?;
         let covered =
             pins.iter().zip(&listings).map(|(pin, listing)| (&pin.name, &listing.covered));
         let chosen = bundles::choose(&request.blocks, request.skip_gaps, &covered.collect_vec())?;
 
+        let samples = sample::pick(&chosen.bundles, &listings);
         let check = Check {
             function: request.function.clone(),
             sources: pins.clone(),
             target: target_columns,
             block_column: block_column.clone(),
             submitted_at,
-            samples: sample::pick(&chosen.bundles, &listings),
+            samples: samples.clone(),
             preview_rows,
         };
-        let checked = self.checker.check(check).await?;
-        Ok(Examined { described, listings, chosen, block_column, checked })
+        tracing::info!(table = %request.into, "trying a function");
+        let checked = self.checker.check(check).await;
+        // Python's columns may come from its sample, so it is refused if that cannot be read.
+        if checked.is_err() && request.function.language == Language::Python {
+            self.data.still_has(samples, pins).await?;
+        }
+        Ok(Examined { described, listings, chosen, block_column, checked: checked? })
     }
 
     async fn sources(&self, request: &FunctionRun) -> Result<Vec<TableName>, Problem> {
@@ -214,6 +217,24 @@ impl Submitter {
             }
         }
     }
+}
+
+/// Repeats a check whose sources changed under it, which is no fault of the request.
+async fn until_current<T, F>(check: impl Fn() -> F) -> Result<T, Problem>
+where
+    F: Future<Output = Result<T, Problem>>,
+{
+    let is_outdated = |problem: &Problem| problem.kind == ProblemKind::Outdated;
+    let at_once = ConstantBuilder::new().with_delay(Duration::ZERO).with_max_times(MAX_CHECKS - 1);
+    let checks = check.retry(at_once).when(is_outdated);
+    let outcome = checks.notify(|problem, _| tracing::info!(%problem, "checking again")).await;
+    outcome.map_err(|problem| {
+        if !is_outdated(&problem) {
+            return problem;
+        }
+        Problem::new(ProblemKind::Overloaded, format!("{problem}, {MAX_CHECKS} times in a row"))
+            .hint("nothing was started; submit it again when that source is at rest")
+    })
 }
 
 fn target_columns(target: &TablePin) -> Result<Vec<Column>, Problem> {
@@ -230,4 +251,22 @@ fn target_columns(target: &TablePin) -> Result<Vec<Column>, Problem> {
 fn digest(request: &FunctionRun, checked: &Checked) -> String {
     let pinned = serde_json::to_vec(&(&request.function, &checked.lock)).expect("only strings");
     const_hex::encode(Sha256::digest(pinned))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_source_that_never_rests_is_not_the_requests_fault() {
+        let checks = Cell::new(0);
+        let check = || async {
+            checks.set(checks.get() + 1);
+            Err::<(), _>(Problem::outdated(&"logs".parse().unwrap()))
+        };
+        let refusal = until_current(check).await.unwrap_err();
+        assert_eq!((refusal.kind, checks.get()), (ProblemKind::Overloaded, MAX_CHECKS));
+    }
 }
