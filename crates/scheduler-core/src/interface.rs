@@ -101,8 +101,8 @@ pub enum Command {
     Describe { sources: Vec<TableName>, target: TableName },
     /// Answered once the run is accepted, or once nothing is left of it.
     Submit(Box<Submission>),
-    /// With a `revision`, it does nothing if another order has been recorded since that one.
-    Order { run: RunId, order: Order, revision: Option<u64> },
+    /// It does nothing if another order has been recorded since `revision`.
+    Order { run: RunId, order: Order, revision: u64 },
 }
 
 /// What its owner can tell a run.

@@ -69,7 +69,6 @@ pub(crate) struct Header {
     pub stop: Option<Stop>,
     /// How many orders it has been given, and the last. One that changed nothing counts too, or a
     /// resume that was on its way could undo a later cancel of a run that had already stopped.
-    #[serde(default)]
     pub revision: u64,
     pub last_order: Option<Order>,
     /// Bundles that newer runs, since ended, committed in the same table.

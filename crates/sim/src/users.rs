@@ -21,7 +21,7 @@ pub struct Users {
     deeds: Vec<Option<Deed>>,
     tried: Vec<bool>,
     /// The revision that each cancel and resume names.
-    revisions: BTreeMap<usize, Option<u64>>,
+    revisions: BTreeMap<usize, u64>,
 }
 
 impl Users {
@@ -29,7 +29,7 @@ impl Users {
         self.deeds.iter().any(Option::is_some)
     }
 
-    pub fn first_revision(&mut self, deed: usize, seen: Option<u64>) -> Option<u64> {
+    pub fn first_revision(&mut self, deed: usize, seen: u64) -> u64 {
         *self.revisions.entry(deed).or_insert(seen)
     }
 

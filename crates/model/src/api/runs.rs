@@ -92,11 +92,10 @@ pub struct StatusQuery {
 }
 
 /// The condition on a `cancel` or a `resume`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
-#[serde(default)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 pub struct OrderQuery {
-    /// Act only if the run still has this `revision`, so that a late copy can undo nothing.
-    pub revision: Option<u64>,
+    /// From the run's status. It acts only if that is unchanged, so a late copy can undo nothing.
+    pub revision: u64,
 }
 
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

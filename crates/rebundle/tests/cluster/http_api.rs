@@ -69,6 +69,23 @@ fn the_python_example_rides_out_a_takeover_and_is_safe_to_retry() {
 }
 
 #[test]
+fn an_order_without_a_revision_is_refused_and_told_where_to_find_it() {
+    let cluster = Cluster::start("--workers 0");
+    cluster.import_numbers("numbers", 0..1);
+    cluster.write("f.sql", "select block_number, n from numbers");
+    cluster.ok("run f.sql --into t --id r --detach");
+    let order = |path| ask(&cluster, Method::POST, &format!("/api/v1/runs/r/{path}"), &Value::Null);
+    for path in ["cancel", "resume", "cancel?revision=", "cancel?revision=last"] {
+        let (status, body) = order(path);
+        assert_eq!(status, StatusCode::BAD_REQUEST);
+        assert!(body.contains("the `revision` that `GET /api/v1/runs/r` shows"), "{body}");
+    }
+    assert_eq!(cluster.status("r").revision, 0);
+    assert_eq!(order("cancel?revision=0").0, StatusCode::OK);
+    assert_eq!(cluster.status("r").state, RunState::Cancelled);
+}
+
+#[test]
 fn requests_past_a_limit_are_refused_with_the_limit() {
     let cluster = Cluster::start("--workers 1");
     cluster.import_numbers("numbers", 0..1);

@@ -144,9 +144,9 @@ fn a_paused_scheduler_that_wakes_after_a_takeover_acknowledges_nothing() {
         ("GET /api/v1/runs/old?bundles=true", String::new()),
         ("GET /api/v1/runs/old/bundles/0", String::new()),
         ("GET /api/v1/runs/new", String::new()),
-        ("POST /api/v1/runs/old/cancel", String::new()),
-        ("POST /api/v1/runs/old/resume", String::new()),
-        ("POST /api/v1/runs/new/cancel", String::new()),
+        ("POST /api/v1/runs/old/cancel?revision=0", String::new()),
+        ("POST /api/v1/runs/old/resume?revision=0", String::new()),
+        ("POST /api/v1/runs/new/cancel?revision=0", String::new()),
         ("PUT /api/v1/runs/old", submit.clone()),
         ("PUT /api/v1/runs/late", submit),
     ];

@@ -42,7 +42,7 @@ enum Wish {
     },
     Order {
         order: Order,
-        revision: Option<u64>,
+        revision: u64,
     },
 }
 

@@ -24,9 +24,9 @@ use crate::{Action, CallId, Lookup, Order, Rare, Scheduler};
 const MAX_RESUMABLE: usize = 10_000;
 
 impl Scheduler {
-    pub(super) fn obey(&mut self, call: CallId, id: &RunId, order: Order, revision: Option<u64>) {
+    pub(super) fn obey(&mut self, call: CallId, id: &RunId, order: Order, revision: u64) {
         let header = self.header(id).expect("only a run in memory takes orders");
-        if header.closing || revision.is_none_or(|seen| seen == header.revision) {
+        if header.closing || revision == header.revision {
             return match order {
                 Order::Cancel => self.cancel(call, id),
                 Order::Resume => self.resume(call, id),

@@ -111,10 +111,10 @@ fn no_takeover_takes_back_a_committed_bundle_or_an_end() {
 #[test]
 fn a_late_copy_of_a_cancel_does_not_stop_a_run_that_was_resumed() {
     let mut world = world();
-    let seen = Some(world.submit(Ask::new("fix")).revision);
+    let seen = world.submit(Ask::new("fix")).revision;
     let cancelled = world.order("fix", Order::Cancel, seen).unwrap();
     assert_eq!(world.order("fix", Order::Cancel, seen).unwrap(), cancelled);
-    world.order("fix", Order::Resume, Some(cancelled.revision)).unwrap();
+    world.order("fix", Order::Resume, cancelled.revision).unwrap();
     world.take_over(0);
     assert_eq!(world.order("fix", Order::Cancel, seen).unwrap_err().kind, ProblemKind::Conflict);
     world.finish("fix");
@@ -129,7 +129,7 @@ fn a_late_resume_does_not_undo_a_cancel_even_of_a_run_that_had_stopped() {
         if had_stopped {
             world.cancel("fix").unwrap();
         }
-        let seen = Some(world.status("fix").revision);
+        let seen = world.status("fix").revision;
         world.order("fix", Order::Cancel, seen).unwrap();
         world.take_over(0);
         let late = world.order("fix", Order::Resume, seen);
@@ -143,7 +143,7 @@ fn a_repeated_resume_does_not_restart_a_run_that_has_failed_again() {
     let mut world = world();
     world.functions.fate = Box::new(|job, _| failure("bad").filter(|_| job.bundle.0 == 3));
     world.submit(Ask::new("fix"));
-    let seen = Some(world.wait("fix").revision);
+    let seen = world.wait("fix").revision;
     world.order("fix", Order::Resume, seen).unwrap();
     let failed = world.wait("fix");
     assert_eq!(world.order("fix", Order::Resume, seen).unwrap(), failed);

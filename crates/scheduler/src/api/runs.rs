@@ -10,8 +10,8 @@ use rebundle_model::api::runs::{
     RunLogs, RunStatus, StatusQuery, Stretch, Submit,
 };
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId};
-use rebundle_node::Caller;
 use rebundle_node::http::{ApiResult, Json, Path, Query};
+use rebundle_node::{ApiError, Caller};
 use rebundle_scheduler_core::{Command, Order};
 use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
@@ -167,8 +167,9 @@ async fn cancel(
     app: Shared,
     caller: Caller,
     Path(run): Path<RunId>,
-    Query(OrderQuery { revision }): Query<OrderQuery>,
+    query: Result<Query<OrderQuery>, ApiError>,
 ) -> ApiResult<RunStatus> {
+    let revision = revision(&run, query)?;
     owned(&app, &caller, &run, "cancel it").await?;
     tracing::info!(%run, user = %caller.name(), "asked to cancel");
     Ok(Json(app.core.call_on_run(Command::Order { run, order: Order::Cancel, revision }).await?))
@@ -182,11 +183,21 @@ async fn resume(
     app: Shared,
     caller: Caller,
     Path(run): Path<RunId>,
-    Query(OrderQuery { revision }): Query<OrderQuery>,
+    query: Result<Query<OrderQuery>, ApiError>,
 ) -> ApiResult<RunStatus> {
+    let revision = revision(&run, query)?;
     caller.require_write(&owned(&app, &caller, &run, "resume it").await?.table)?;
     tracing::info!(%run, user = %caller.name(), "asked to resume");
     Ok(Json(app.core.call_on_run(Command::Order { run, order: Order::Resume, revision }).await?))
+}
+
+fn revision(run: &RunId, query: Result<Query<OrderQuery>, ApiError>) -> Result<u64, Problem> {
+    query.map(|Query(query)| query.revision).map_err(|ApiError(problem)| {
+        problem.hint(format!(
+            "add `?revision=N`, with the `revision` that `GET /api/v1/runs/{run}` shows; \
+             it keeps a request that arrives late from undoing a later one"
+        ))
+    })
 }
 
 async fn owned(app: &App, caller: &Caller, run: &RunId, deed: &str) -> Result<RunStatus, Problem> {

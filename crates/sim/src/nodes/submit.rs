@@ -64,11 +64,11 @@ impl Server {
         }
     }
 
-    /// Half the users name the revision that they first saw, in every try.
+    /// A user names the revision that they first saw, in every try.
     fn order(&self, env: &mut Env, deed: usize, run: RunId, order: Order) -> Command {
         let status = self.core.status(env.clock(self.pid), &run);
-        let seen = status.filter(|_| deed.is_multiple_of(2) && env.holds_term(self.pid));
-        let revision = env.users.first_revision(deed, seen.map(|status| status.revision));
+        let seen = status.map_or(0, |status| status.revision);
+        let revision = env.users.first_revision(deed, seen);
         Command::Order { run, order, revision }
     }
 

@@ -127,21 +127,16 @@ impl World {
         self.status_answer(call)
     }
 
-    pub fn order(
-        &mut self,
-        run: &str,
-        order: Order,
-        revision: Option<u64>,
-    ) -> Result<RunStatus, Problem> {
+    pub fn order(&mut self, run: &str, order: Order, revision: u64) -> Result<RunStatus, Problem> {
         self.command(Command::Order { run: id(run), order, revision })
     }
 
     pub fn cancel(&mut self, run: &str) -> Result<RunStatus, Problem> {
-        self.order(run, Order::Cancel, None)
+        self.order(run, Order::Cancel, self.status(run).revision)
     }
 
     pub fn resume(&mut self, run: &str) -> Result<RunStatus, Problem> {
-        self.order(run, Order::Resume, None)
+        self.order(run, Order::Resume, self.status(run).revision)
     }
 
     pub fn describe(&mut self, ask: &Ask) -> CallId {
