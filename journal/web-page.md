@@ -9,9 +9,10 @@ Every API needs a token, keys must never reach the page, and local use should ne
 | The token in the link or in the browser's storage | Not built. The operator's token would sit in a history file, and in the log of anyone who redirects `up`. |
 | The token in an `HttpOnly` cookie | Not built. It would survive takeovers, but cookies ignore ports, so every other server on `127.0.0.1` would receive it. |
 | Sessions in the scheduler's durable state | Not built. A session must yield the token for requests that are passed on to the catalog, and the store holds only hashes of tokens. |
-| **Sessions in memory, sent in a header** (ea25b79) | The browser holds a value that can only look, cancel and resume. No cookie, so no forged requests from other sites. |
+| Sessions in memory, sent in a header (ea25b79) | The browser holds a value that can only look, cancel and resume. No cookie, so no forged requests from other sites. But a takeover signed everyone out, just when they might be watching. |
+| **The same, with the token sealed inside the session** | AES-GCM, under a key made from the schedulers' token. Nothing is stored, so there is no table to bound, and any scheduler can open it. Whoever has that token also has the state store's keys, and could issue any token already. |
 
-The price is that a takeover signs everyone out, just when they may be watching. `rebundle web` prints a new link.
+The link grew from 32 characters of session to 220. A browser keeps storage for each address, so the session alone would not have followed a takeover. The page learns the schedulers' addresses while it can, and links to them during an outage.
 
 ## The map
 

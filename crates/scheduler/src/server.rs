@@ -14,6 +14,7 @@ use crate::driver::Core;
 use crate::listings::Listings;
 use crate::runs::Runs;
 use crate::submit::{Checker, DataBucket, Submitter};
+use crate::web::sessions::Sessions;
 use crate::{links, metrics, web};
 
 #[derive(Debug, clap::Args)]
@@ -31,6 +32,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let launcher = Launcher::from_settings(node.settings())?;
     let catalogs = Catalogs::new(node.settings())?;
     let dialer = node.dialer(Role::Catalog)?;
+    let sessions = Sessions::new(node.settings().token.as_ref().expect("the dialer needs it too"));
 
     let state = node.take_over().await?;
     let scheduler = recover(node.settings(), &state).await.map_err(|error| state.explain(error))?;
@@ -47,8 +49,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         runs,
         submitter,
         catalogs,
-        sessions: Default::default(),
+        sessions,
         url: node.url().into(),
+        schedulers: node.settings().schedulers.clone(),
     });
     node.activate(api::router(app).merge(links::worker_routes(core.clone())).merge(web::routes()));
 

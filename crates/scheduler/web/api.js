@@ -33,6 +33,9 @@ export const order = ({ run, revision }, verb) =>
 
 export const keepSession = (id) => localStorage.setItem(SESSION, id);
 
+// Opens this page at another scheduler, which has storage of its own.
+export const linkTo = (scheduler) => new URL(`/#session=${localStorage.getItem(SESSION)}`, scheduler).href;
+
 export async function signIn(token) {
   keepSession((await request("POST", ["sessions"], `Bearer ${token}`)).session);
 }

@@ -1,6 +1,6 @@
 // Picks the view that the address names, and keeps it current.
 
-import { keepSession, signIn } from "./api.js";
+import { get, keepSession, linkTo, signIn } from "./api.js";
 import { clusterView } from "./cluster.js";
 import { h, update } from "./dom.js";
 import { runView, runsView } from "./runs.js";
@@ -12,6 +12,8 @@ const trouble = document.querySelector("#trouble");
 
 let latest = 0;
 let timer;
+// Learnt while this scheduler answers, for when it does not.
+let schedulers;
 
 function view(section, name, detail) {
   if (section === "cluster") return clusterView();
@@ -41,6 +43,12 @@ function signInView() {
   );
 }
 
+function outOfDate({ message }) {
+  const others = (schedulers ?? []).filter((url) => new URL(url).origin !== location.origin);
+  const links = others.map((url) => [" ", h("a", { href: linkTo(url) }, url)]);
+  return h("span", {}, `This page is out of date: ${message}.`, others.length > 0 && [" After a takeover, try", links]);
+}
+
 async function refresh() {
   clearTimeout(timer);
   const turn = ++latest;
@@ -56,6 +64,7 @@ async function refresh() {
 
   let content, problem;
   try {
+    schedulers ??= await get("schedulers");
     content = await view(section, ...rest.map(decodeURIComponent));
   } catch (error) {
     problem = error;
@@ -68,7 +77,7 @@ async function refresh() {
     main.replaceChildren(signInView());
     return;
   } else if (!trouble.hidden) {
-    trouble.textContent = `This page is out of date: ${problem.message}`;
+    update(trouble, [outOfDate(problem)]);
   } else {
     update(main, [content ?? h("p", { role: "alert" }, problem.message)]);
   }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use rebundle_client::http_client;
+use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::RunState;
-use rebundle_testkit::{Browser, Cluster, numbers, write_parquet};
+use rebundle_testkit::{Browser, Cluster, Signal, numbers, write_parquet};
 
 fn signed_in(cluster: &Cluster) -> Browser {
     let browser = Browser::start();
@@ -102,6 +103,24 @@ fn a_browser_without_a_session_sees_nothing_until_it_signs_in() {
     browser.until_it_shows("numbers");
     let held = browser.evaluate("JSON.stringify(localStorage) + document.body.outerHTML");
     assert!(!held.to_string().contains(connection.token.expose()));
+}
+
+#[test]
+fn a_browser_follows_a_takeover_without_signing_in_again() {
+    let cluster = Cluster::start("--schedulers 2");
+    let browser = signed_in(&cluster);
+    browser.until_it_shows("No runs yet");
+    // Paused, it cannot come back and win the takeover itself.
+    let old = cluster.active(Role::Scheduler);
+    cluster.signal(old, Signal::STOP);
+    cluster.node(Role::Scheduler, |node| node.active && node.pid != old);
+    cluster.signal(old, Signal::KILL);
+    cluster.import_numbers("numbers", 0..1);
+
+    browser.until_it_shows("After a takeover");
+    browser.click("#trouble a");
+    browser.click("a[href='#/tables']");
+    browser.until_it_shows("numbers");
 }
 
 #[test]

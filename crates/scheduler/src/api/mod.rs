@@ -19,7 +19,7 @@ use axum::{Json, Router};
 use rebundle_model::Problem;
 use rebundle_model::api::users::WebSession;
 use rebundle_node::http::Catalogs;
-use rebundle_node::{ApiError, Caller};
+use rebundle_node::{ApiError, Caller, now};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
@@ -42,6 +42,8 @@ pub struct App {
     pub sessions: Sessions,
     /// Where users reach this scheduler.
     pub url: String,
+    /// Where they reach each scheduler.
+    pub schedulers: Vec<String>,
 }
 
 type Shared = State<Arc<App>>;
@@ -95,12 +97,12 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
 
 /// Begin a session for the web page
 ///
-/// For 12 hours, or until a takeover, `Authorization: Session <session>` can look, cancel and
-/// resume as the caller.
+/// For 12 hours, at any scheduler, `Authorization: Session <session>` can look, cancel and resume
+/// as the caller.
 #[utoipa::path(post, path = "/api/v1/sessions", tag = "users",
     responses((status = OK, body = WebSession), (status = "default", body = Problem)))]
 async fn begin_session(app: Shared, headers: HeaderMap) -> Json<WebSession> {
-    let session = app.sessions.begin(headers[AUTHORIZATION].clone());
+    let session = app.sessions.begin(&headers[AUTHORIZATION], now().wall);
     Json(WebSession { link: format!("{}/#session={}", app.url, session.expose()).into(), session })
 }
 

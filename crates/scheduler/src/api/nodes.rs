@@ -1,4 +1,4 @@
-//! The workers and the catalog, as the scheduler sees them.
+//! The other nodes, as the scheduler sees them.
 
 use std::sync::Arc;
 
@@ -10,7 +10,10 @@ use utoipa_axum::routes;
 use super::{App, Shared};
 
 pub fn routes() -> OpenApiRouter<Arc<App>> {
-    OpenApiRouter::new().routes(routes!(workers)).routes(routes!(pressure))
+    OpenApiRouter::new()
+        .routes(routes!(workers))
+        .routes(routes!(pressure))
+        .routes(routes!(schedulers))
 }
 
 /// List the workers, with the jobs that each is on
@@ -23,4 +26,10 @@ async fn workers(app: Shared) -> ApiResult<Vec<NodeStatus>> {
 #[utoipa::path(get, path = "/api/v1/pressure", tag = "nodes", responses((status = OK, body = CatalogPressure)))]
 async fn pressure(app: Shared) -> ApiResult<CatalogPressure> {
     Ok(Json(app.core.query(|core, now| core.pressure(now)).await?))
+}
+
+/// List the schedulers' addresses, one of which will be active after a takeover
+#[utoipa::path(get, path = "/api/v1/schedulers", tag = "nodes", responses((status = OK, body = [String])))]
+async fn schedulers(app: Shared) -> Json<Vec<String>> {
+    Json(app.schedulers.clone())
 }

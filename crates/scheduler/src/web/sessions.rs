@@ -1,52 +1,51 @@
 //! Lets a browser act for a user without holding the user's token.
 //!
-//! A session can look, cancel and resume, and nothing else. It stands for the token that made it,
-//! which is checked on every request as usual, so revoking the user ends the session too.
+//! A session can look, cancel and resume, and nothing else. It is the token that made it, sealed
+//! with a key that only schedulers have. So nothing is stored, and any scheduler can open it. The
+//! token is checked on every request as usual, so revoking the user ends the session too.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::Response;
-use parking_lot::Mutex;
 use rebundle_model::connection::Secret;
-use rebundle_model::{Problem, ProblemKind};
-use rebundle_node::ApiError;
-use subtle::ConstantTimeEq;
-use uuid::Uuid;
+use rebundle_model::{Problem, ProblemKind, UnixMillis};
+use rebundle_node::{ApiError, now};
+use sha2::{Digest, Sha256};
 
 const SCHEME: &[u8] = b"Session ";
-const LIFETIME: Duration = Duration::from_secs(12 * 60 * 60);
-/// Past this, the oldest session ends early.
-const MAX_SESSIONS: usize = 4096;
+const LIFETIME: Duration = Duration::from_hours(12);
 
-struct Session {
-    id: String,
-    authorization: HeaderValue,
-    began: Instant,
-}
-
-/// In memory only, so that no token is ever stored. A takeover ends them all.
-#[derive(Clone, Default)]
-pub struct Sessions(Arc<Mutex<VecDeque<Session>>>);
+#[derive(Clone)]
+pub struct Sessions(Arc<RandomizedNonceKey>);
 
 impl Sessions {
-    pub fn begin(&self, authorization: HeaderValue) -> Secret {
-        let id = Uuid::new_v4().simple().to_string();
-        let mut sessions = self.0.lock();
-        sessions.truncate(MAX_SESSIONS - 1);
-        sessions.push_front(Session { id: id.clone(), authorization, began: Instant::now() });
-        id.into()
+    /// Replacing the schedulers' token therefore ends every session.
+    pub fn new(schedulers_token: &Secret) -> Self {
+        // The store holds the token's plain hash, which must not be the key.
+        let key = Sha256::digest(format!("the key to web sessions: {}", schedulers_token.expose()));
+        Self(Arc::new(RandomizedNonceKey::new(&AES_256_GCM, &key).expect("it has 256 bits")))
     }
 
-    fn authorization(&self, id: &[u8]) -> Option<HeaderValue> {
-        let sessions = self.0.lock();
-        let session = sessions.iter().find(|session| session.id.as_bytes().ct_eq(id).into())?;
-        (session.began.elapsed() < LIFETIME).then(|| session.authorization.clone())
+    pub fn begin(&self, authorization: &HeaderValue, now: UnixMillis) -> Secret {
+        let mut sealed = [&(now + LIFETIME).0.to_be_bytes(), authorization.as_bytes()].concat();
+        let nonce = self.0.seal_in_place_append_tag(Aad::empty(), &mut sealed);
+        sealed.extend(nonce.expect("a header is short enough to seal").as_ref());
+        const_hex::encode(sealed).into()
+    }
+
+    /// None if the session has run out, or no scheduler of this cluster began it.
+    fn authorization(&self, session: &[u8], now: UnixMillis) -> Option<HeaderValue> {
+        let mut session = const_hex::decode(session).ok()?;
+        let (sealed, nonce) = session.split_last_chunk_mut::<NONCE_LEN>()?;
+        let opened = self.0.open_in_place(Nonce::from(&*nonce), Aad::empty(), sealed).ok()?;
+        let (end, authorization) = opened.split_first_chunk()?;
+        HeaderValue::from_bytes(authorization).ok().filter(|_| now.0 < u64::from_be_bytes(*end))
     }
 }
 
@@ -57,8 +56,8 @@ pub async fn resolve(
     next: Next,
 ) -> Result<Response, ApiError> {
     let given = request.headers().get(AUTHORIZATION).map(HeaderValue::as_bytes);
-    if let Some(id) = given.and_then(|given| given.strip_prefix(SCHEME)) {
-        let authorization = sessions.authorization(id).ok_or_else(|| {
+    if let Some(session) = given.and_then(|given| given.strip_prefix(SCHEME)) {
+        let authorization = sessions.authorization(session, now().wall).ok_or_else(|| {
             Problem::new(ProblemKind::Unauthenticated, "this session has ended")
                 .hint("`rebundle web` prints a new link")
         })?;
@@ -72,4 +71,26 @@ pub async fn resolve(
         request.headers_mut().insert(AUTHORIZATION, authorization);
     }
     Ok(next.run(request).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_session_opens_only_whole_in_time_and_under_the_same_schedulers_token() {
+        let scheduler = |token: &str| Sessions::new(&token.to_owned().into());
+        let (bearer, began) = (HeaderValue::from_static("Bearer rb_analyst"), UnixMillis(1));
+        let session = scheduler("rb_ours").begin(&bearer, began);
+        let session = session.expose();
+        assert!(!session.contains(&const_hex::encode("rb_analyst")));
+        let open = |token, text: &str, now| scheduler(token).authorization(text.as_bytes(), now);
+
+        assert_eq!(open("rb_ours", session, began + LIFETIME / 2), Some(bearer));
+        assert_eq!(open("rb_ours", session, began + LIFETIME), None);
+        assert_eq!(open("rb_theirs", session, began), None);
+        for length in 0..session.len() {
+            assert_eq!(open("rb_ours", &session[..length], began), None);
+        }
+    }
 }
