@@ -28,6 +28,8 @@ struct Args {
 enum Benchmark {
     /// One run in which 1% of the bundles cost 40 times the mean
     Hot(real::hot::Args),
+    /// One large bundle on an idle cluster
+    LoneBundle(real::lone_bundle::Args),
     /// The work redone when a worker dies nine tenths of the way through a long bundle
     LostWorker,
     /// Twelve runs of small bundles under the standard faults
@@ -36,6 +38,8 @@ enum Benchmark {
     SwapLimit(real::swap_limit::Args),
     /// Another user's 20 bundles, while a dozen runs fill the cluster
     SmallRun(real::small_run::Args),
+    /// 20 bundles from the user whose dozen fills the cluster
+    OwnSmallRun(real::own_small_run::Args),
     /// Rate, latency, memory and takeovers with many simulated workers
     Fleet(simulated::fleet::Args),
     /// Memory and takeover time as finished runs pile up, with simulated workers
@@ -49,10 +53,12 @@ fn main() {
     let seed = seed.unwrap_or_else(|| rand::random_range(0..1_000_000));
     match benchmark {
         Benchmark::Hot(args) => real::hot::run(&args, seed),
+        Benchmark::LoneBundle(args) => real::lone_bundle::run(&args, seed),
         Benchmark::LostWorker => real::lost_worker::run(seed),
         Benchmark::Dozen(args) => real::dozen::run(&args, seed),
         Benchmark::SwapLimit(args) => real::swap_limit::run(&args, seed),
         Benchmark::SmallRun(args) => real::small_run::run(&args, seed),
+        Benchmark::OwnSmallRun(args) => real::own_small_run::run(&args, seed),
         Benchmark::Fleet(args) => simulated::fleet::run(&args, seed),
         Benchmark::History(args) => simulated::history::run(&args, seed),
         Benchmark::Workers(args) => simulated::workers::run(&args),

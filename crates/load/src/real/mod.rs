@@ -2,7 +2,9 @@
 
 pub mod dozen;
 pub mod hot;
+pub mod lone_bundle;
 pub mod lost_worker;
+pub mod own_small_run;
 pub mod small_run;
 pub mod swap_limit;
 
