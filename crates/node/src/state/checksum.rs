@@ -1,8 +1,8 @@
 //! Gives SlateDB's manifests the checksum that its tables and logs have, and they lack.
 //!
 //! With one byte changed in a manifest, SlateDB may panic, wait for ever, or go on with a wrong
-//! state. So the checksum travels in the object's metadata, and one that fails it is handed over as
-//! cut short. A store's error would not do: SlateDB retries those without end.
+//! state. The checksum follows the manifest's own bytes. There it survives any copy of the bucket,
+//! as user metadata would not, and SlateDB's own tools can still read the manifest.
 
 use std::sync::Arc;
 
@@ -12,20 +12,34 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use object_store::path::Path;
 use object_store::{
-    Attribute, AttributeValue, CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult,
-    MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload,
-    PutResult, Result,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use sha2::{Digest, Sha256};
+use slatedb_common::retry::NonRetryable;
 
-const KEY: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("rebundlesum"));
+const CHECKSUM_BYTES: usize = 32;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0} fails its checksum")]
+pub(super) struct Corrupt(Path);
+
+impl Corrupt {
+    /// SlateDB passes it on as if the store were unavailable.
+    pub fn behind(error: &slatedb::Error) -> Option<&Self> {
+        NonRetryable::find(error)?.0.downcast_ref()
+    }
+}
 
 #[derive(Debug, derive_more::Display)]
 pub(super) struct Checksummed(pub Arc<dyn ObjectStore>);
 
-fn checksum<'a>(content: impl IntoIterator<Item = &'a Bytes>) -> AttributeValue {
-    let hasher = content.into_iter().fold(Sha256::new(), Digest::chain_update);
-    const_hex::encode(hasher.finalize()).into()
+fn is_manifest(path: &Path) -> bool {
+    matches!(path.extension(), Some("manifest" | "compactions"))
+}
+
+fn checksum(content: &[Bytes]) -> Bytes {
+    content.iter().fold(Sha256::new(), Digest::chain_update).finalize().to_vec().into()
 }
 
 #[async_trait]
@@ -33,37 +47,38 @@ impl ObjectStore for Checksummed {
     async fn put_opts(
         &self,
         path: &Path,
-        body: PutPayload,
-        mut options: PutOptions,
+        mut body: PutPayload,
+        options: PutOptions,
     ) -> Result<PutResult> {
-        if matches!(path.extension(), Some("manifest" | "compactions")) {
-            options.attributes.insert(KEY, checksum(&body));
+        if is_manifest(path) {
+            let checksum = checksum(body.as_ref());
+            body = body.into_iter().chain([checksum]).collect();
         }
         self.0.put_opts(path, body, options).await
     }
 
+    /// SlateDB never reads a part of a manifest.
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let is_whole = options.range.is_none() && !options.head;
-        let mut reply = self.0.get_opts(path, options).await?;
-        let Some(expected) = reply.attributes.get(&KEY).filter(|_| is_whole) else {
+        let has_checksum = is_manifest(path) && !options.head;
+        let reply = self.0.get_opts(path, options).await?;
+        if !has_checksum {
             return Ok(reply);
-        };
-        let as_stream = |bytes| GetResultPayload::Stream(stream::iter([Ok(bytes)]).boxed());
-        let body = GetResult {
-            payload: std::mem::replace(&mut reply.payload, as_stream(Bytes::new())),
-            meta: reply.meta.clone(),
-            range: reply.range.clone(),
-            attributes: Default::default(),
-            extensions: Default::default(),
-        };
-        let content = body.bytes().await?;
-        if checksum([&content]) == *expected {
-            reply.payload = as_stream(content);
-        } else {
-            tracing::warn!(%path, "an object of the state fails its checksum");
-            (reply.range, reply.meta.size) = (0..0, 0);
         }
-        Ok(reply)
+        let (meta, attributes) = (reply.meta.clone(), reply.attributes.clone());
+        let mut content = reply.bytes().await?;
+        let size = content.len().saturating_sub(CHECKSUM_BYTES);
+        if content.split_off(size) != checksum(std::slice::from_ref(&content)) {
+            // SlateDB would retry any other error without end.
+            let source = Box::new(NonRetryable(Box::new(Corrupt(path.clone()))));
+            return Err(Error::Generic { store: "state", source });
+        }
+        Ok(GetResult {
+            payload: GetResultPayload::Stream(stream::iter([Ok(content)]).boxed()),
+            meta: ObjectMeta { size: size as u64, ..meta },
+            range: 0..size as u64,
+            attributes,
+            extensions: Default::default(),
+        })
     }
 
     async fn put_multipart_opts(

@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
 use super::audit::Audit;
-use super::checksum::Checksummed;
+use super::checksum::{Checksummed, Corrupt};
 use super::clock::Clock;
 use super::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
 use super::lease::{Lease, Sighting};
@@ -38,14 +38,10 @@ enum Setback {
     Unreadable(slatedb::Error),
 }
 
-impl Setback {
-    /// SlateDB calls a manifest that is cut short an internal error, and an empty list of
-    /// compactions an invalid request. A plain read has no other cause for either.
-    fn of_plain_read(error: slatedb::Error) -> Self {
-        Self::Unreadable(match error.kind() {
-            ErrorKind::Internal | ErrorKind::Invalid => slatedb::Error::data(error.to_string()),
-            _ => error,
-        })
+impl From<slatedb::Error> for Setback {
+    fn from(error: slatedb::Error) -> Self {
+        let corrupt = Corrupt::behind(&error).map(|it| slatedb::Error::data(it.to_string()));
+        Self::Unreadable(corrupt.unwrap_or(error))
     }
 }
 
@@ -122,7 +118,7 @@ impl Home {
     }
 
     async fn writer_epoch(&self) -> Result<u64, Setback> {
-        match self.admin().read_manifest(None).await.map_err(Setback::of_plain_read)? {
+        match self.admin().read_manifest(None).await? {
             Some(manifest) => Ok(manifest.writer_epoch()),
             None => Err(Setback::Ended(Ended::Halted(missing(self.role)))),
         }
@@ -131,21 +127,20 @@ impl Home {
     async fn open(&self, last_epoch: u64, term: &Term) -> Result<State, Setback> {
         // Compaction starts as the state opens, so the clock must be set for it by then.
         let (clock, admin) = (Arc::new(Clock::default()), self.admin());
-        clock.pass_files(&admin).await.map_err(Setback::of_plain_read)?;
+        clock.pass_files(&admin).await?;
         let db = self.builder().with_system_clock(clock.clone()).with_expected_epoch(last_epoch);
-        let db = Arc::new(db.build().await.map_err(Setback::Unreadable)?);
+        let db = Arc::new(db.build().await?);
         let last_write = async {
             // Only now is the old writer fenced, and its last stamps known.
             clock.pass_files(&admin).await?;
             let last = db.get_key_value(VERSION_KEY).await?;
-            Ok(last.inspect(|last| clock.pass(last.create_ts)).map(|last| last.value))
+            let last = last.inspect(|last| clock.pass(last.create_ts));
+            let version = last.and_then(|last| serde_json::from_slice(&last.value).ok());
+            version.ok_or_else(|| Setback::Ended(Ended::Halted(missing(self.role))))
         };
         let inherited = tokio::select! {
             ended = term.over() => Err(Setback::Ended(ended)),
-            stored = last_write => stored.map_err(Setback::Unreadable).and_then(|stored| {
-                let version = stored.and_then(|text| serde_json::from_slice(&text).ok());
-                version.ok_or_else(|| Setback::Ended(Ended::Halted(missing(self.role))))
-            }),
+            version = last_write => version,
         };
         let inherited: StateVersion = match inherited {
             Ok(version) => version,

@@ -1,5 +1,6 @@
 //! A damaged state halts its node, and a passing error does not. Time is simulated.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -48,7 +49,7 @@ impl Damage {
             Self::Deleted => return world.0.delete(path).await.unwrap(),
             Self::Halved => bytes.truncate(bytes.len() / 2),
             Self::Zeroed => bytes.fill(0),
-            Self::OneBit => bytes[100] ^= 1,
+            Self::OneBit => *bytes.iter_mut().take(101).last().unwrap() ^= 1,
         }
         world.0.put(path, bytes.into()).await.unwrap();
     }
@@ -116,6 +117,36 @@ async fn any_changed_byte_in_a_manifest_halts_a_standby() {
             }
             let halt = halt.unwrap_or_else(|| panic!("byte {at} of {newest} does not halt it"));
             assert!(halt.starts_with("the catalog's state is damaged"), "{halt}");
+        }
+    }
+}
+
+/// As by a copy to a disk and back, which keeps each object's bytes and nothing else.
+async fn restored_from_a_plain_copy(world: &World) -> World {
+    let restored = World(Arc::default());
+    for path in world.paths("").await {
+        let bytes = world.0.get(&path).await.unwrap().bytes().await.unwrap();
+        restored.0.put(&path, bytes.into()).await.unwrap();
+    }
+    restored
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_without_metadata_opens_and_its_manifests_are_still_checked() {
+    let (world, _) = with_an_old_table().await;
+    sleep(LONG).await;
+    let (_, state) = restored_from_a_plain_copy(&world).await.active("b").await;
+    assert_eq!(state.scan("old/").await.unwrap().len(), 5000);
+    state.confirm().await.unwrap();
+
+    for part in ["/manifest/", "/compactions/"] {
+        for damage in [Damage::Halved, Damage::Zeroed, Damage::OneBit] {
+            let restored = restored_from_a_plain_copy(&world).await;
+            let newest = restored.paths(part).await.into_iter().max().unwrap();
+            damage.befall(&restored, &newest).await;
+            let standby = timeout(LONG, restored.standby("b", Fault::None).1);
+            let halt = standby.await.expect(part).unwrap().err().expect(part).to_string();
+            assert!(halt.ends_with(&format!("{newest} fails its checksum")), "{halt}");
         }
     }
 }
