@@ -7,7 +7,7 @@
 //! One pass of the collector:
 //! 1. [`crate::Command::Expire`] each of [`expiring_tables`], until there is no more;
 //! 2. [`crate::Command::WithdrawOffers`] for the [`lapsed_offers`];
-//! 3. for each of [`due_sweeps`], list its area, delete what [`garbage`] names, and report
+//! 3. list the areas of the [`due_sweeps`], delete what [`garbage`] names, and report
 //!    [`crate::Command::Swept`].
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,12 +63,12 @@ pub fn garbage(
     object_keys: &[&str],
 ) -> Result<Vec<bool>> {
     let places: Vec<_> = object_keys.iter().map(|key| layout::place(key)).collect();
-    let mut purged = BTreeSet::new();
-    let mut oldest = BTreeMap::new();
-    for id in places.iter().flatten().map(|(id, _)| *id).collect::<BTreeSet<_>>() {
-        purged.extend(records.find(&keys::purged(id))?.map(|_| id));
-        oldest.extend(records.find(&keys::table(id))?.map(|table| (id, table.oldest)));
-    }
+    let tables: BTreeSet<_> = places.iter().flatten().map(|(id, _)| *id).collect();
+    let purges = records.find_many(tables.iter().map(|id| keys::purged(*id)))?;
+    let purged: BTreeSet<_> =
+        tables.iter().zip(purges).filter_map(|(id, at)| at.and(Some(id))).collect();
+    let tables = records.find_many(tables.iter().map(|id| keys::table(*id)))?;
+    let oldest: BTreeMap<_, _> = tables.iter().flatten().map(|it| (it.id, it.oldest)).collect();
     let jobs = places.iter().flatten().filter_map(|(_, place)| match place {
         Place::Job(job) => Some(job),
         Place::Listing(_) | Place::Other => None,
@@ -116,18 +116,20 @@ pub(crate) fn schedule(txn: &mut Txn, area: Area) {
     txn.put(keys::sweep(&area), &Sweep { area, due: txn.now, round: 0 });
 }
 
-pub(crate) fn swept(txn: &mut Txn, sweep: Sweep) -> Result<()> {
-    let key = keys::sweep(&sweep.area);
-    if txn.find(&key)?.as_ref() != Some(&sweep) {
-        // It was scheduled anew during the sweep, for garbage that the sweep may have missed.
-        return Ok(());
-    }
-    let round = sweep.round + 1;
-    if round < ROUNDS {
-        let due = txn.now + FIRST_WAIT * (1 << sweep.round);
-        txn.put(key, &Sweep { due, round, ..sweep });
-    } else {
-        txn.delete(key);
+pub(crate) fn swept(txn: &mut Txn, sweeps: Vec<Sweep>) -> Result<()> {
+    let stored = txn.find_many(sweeps.iter().map(|sweep| keys::sweep(&sweep.area)))?;
+    for (sweep, stored) in sweeps.into_iter().zip(stored) {
+        if stored.as_ref() != Some(&sweep) {
+            // It was scheduled anew during the sweep, for garbage that the sweep may have missed.
+            continue;
+        }
+        let (key, round) = (keys::sweep(&sweep.area), sweep.round + 1);
+        if round < ROUNDS {
+            let due = txn.now + FIRST_WAIT * (1 << sweep.round);
+            txn.put(key, &Sweep { due, round, ..sweep });
+        } else {
+            txn.delete(key);
+        }
     }
     Ok(())
 }

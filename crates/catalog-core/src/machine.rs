@@ -258,7 +258,7 @@ impl Catalog {
                 Command::WithdrawOffers(offers) => {
                     uploads::withdraw(txn, &offers).map(|()| Answer::Done)
                 }
-                Command::Swept(sweep) => collect::swept(txn, sweep).map(|()| Answer::Done),
+                Command::Swept(sweeps) => collect::swept(txn, sweeps).map(|()| Answer::Done),
                 Command::SetFaults(faults) => faults::check(&faults, config.testing).map(|()| {
                     txn.put(keys::faults(), &faults);
                     new_faults = Some(faults);

@@ -54,8 +54,8 @@ pub enum Command {
     Expire(TableId),
     /// Gives up on the imports that these were made for.
     WithdrawOffers(Vec<Offer>),
-    /// The collector has been through this area.
-    Swept(Sweep),
+    /// The collector has been through these areas.
+    Swept(Vec<Sweep>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use http::Method;
 use object_store::aws::AmazonS3;
-use object_store::list::{PaginatedListOptions, PaginatedListResult, PaginatedListStore};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::signer::Signer;
-use object_store::{Error, ObjectStore, ObjectStoreExt};
+use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_catalog_core::{Result, Sighting};
 use rebundle_model::Problem;
 use rebundle_node::Node;
@@ -77,10 +78,23 @@ impl Bucket {
         url.map(String::from).map_err(failed)
     }
 
-    /// One page of the keys that start with `prefix`, which need not end at a `/`.
-    pub async fn list(&self, prefix: &str, page: Option<String>) -> Result<PaginatedListResult> {
-        let options = PaginatedListOptions { page_token: page, ..Default::default() };
-        self.store.list_paginated(Some(prefix), options).await.map_err(failed)
+    /// The objects whose keys start with `prefix`, which need not end at a `/`.
+    pub fn list(&self, prefix: String) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (store, first) = (self.store.clone(), Some(PaginatedListOptions::default()));
+        let pages = stream::try_unfold(first, move |page| {
+            let (store, prefix) = (store.clone(), prefix.clone());
+            async move {
+                let Some(page) = page else { return Result::Ok(None) };
+                let listed = store.list_paginated(Some(&prefix), page).await.map_err(failed)?;
+                let after =
+                    |it| PaginatedListOptions { page_token: Some(it), ..Default::default() };
+                Ok(Some((
+                    stream::iter(listed.result.objects).map(Ok),
+                    listed.page_token.map(after),
+                )))
+            }
+        });
+        pages.try_flatten().boxed()
     }
 
     pub async fn delete(&self, paths: Vec<Path>) -> Result<()> {

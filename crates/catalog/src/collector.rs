@@ -1,8 +1,11 @@
 //! Deletes what the core has judged to be garbage. One pass runs at a time.
+//!
+//! A pass waits for the store once for many tables and areas, not once for each.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use rebundle_catalog_core::{Answer, Command, Result, Sabotaged, collect};
@@ -14,8 +17,9 @@ use tokio::sync::Mutex;
 use crate::bucket::unless_gone;
 use crate::{Shared, multipart, stored};
 
-/// Keeps one transaction short, since commits wait behind it.
-const OFFERS_AT_ONCE: usize = 1000;
+/// Keeps each transaction and each read of the state short, since commits wait behind them.
+const RECORDS_AT_ONCE: usize = 1000;
+const LISTINGS_AT_ONCE: usize = 16;
 
 #[derive(Clone, Copy)]
 pub enum Reach {
@@ -61,14 +65,13 @@ impl Collector {
         let now = rebundle_node::now().wall;
         let sweeps = self.shared.read(move |records| collect::due_sweeps(records, now)).await?;
         if matches!(reach, Reach::Everything) {
-            self.sweep(layout::TABLES, collected).await?;
-            self.sweep(layout::UPLOADS, collected).await?;
+            self.sweep(vec![layout::TABLES.into(), layout::UPLOADS.into()], collected).await?;
         }
-        for sweep in sweeps {
+        for sweeps in sweeps.chunks(RECORDS_AT_ONCE) {
             if matches!(reach, Reach::Due) {
-                self.sweep(&sweep.area.prefix(), collected).await?;
+                self.sweep(sweeps.iter().map(|it| it.area.prefix()).collect(), collected).await?;
             }
-            self.shared.inbox.command(Command::Swept(sweep)).await?;
+            self.shared.inbox.command(Command::Swept(sweeps.to_vec())).await?;
         }
         self.abort_uploads(collected).await
     }
@@ -93,26 +96,26 @@ impl Collector {
     async fn withdraw_offers(&self) -> Result<()> {
         let now = rebundle_node::now().wall;
         let lapsed = self.shared.read(move |records| collect::lapsed_offers(records, now)).await?;
-        for offers in lapsed.chunks(OFFERS_AT_ONCE) {
+        for offers in lapsed.chunks(RECORDS_AT_ONCE) {
             self.shared.inbox.command(Command::WithdrawOffers(offers.to_vec())).await?;
         }
         Ok(())
     }
 
-    async fn sweep(&self, prefix: &str, collected: &mut Collected) -> Result<()> {
+    async fn sweep(&self, prefixes: Vec<String>, collected: &mut Collected) -> Result<()> {
         let bucket = &self.shared.bucket;
-        let mut page = None;
-        loop {
-            let listed = bucket.list(prefix, page).await?;
-            let garbage = self.garbage(listed.result.objects, |it| it.location.as_ref()).await?;
+        let mut batches = stream::iter(prefixes)
+            .flat_map_unordered(LISTINGS_AT_ONCE, |prefix| bucket.list(prefix))
+            .chunks(RECORDS_AT_ONCE)
+            .boxed();
+        while let Some(objects) = batches.next().await {
+            let objects = objects.into_iter().collect::<Result<_>>()?;
+            let garbage = self.garbage(objects, |it| it.location.as_ref()).await?;
             bucket.delete(garbage.iter().map(|object| object.location.clone()).collect()).await?;
             collected.files += garbage.len() as u64;
             collected.bytes += garbage.iter().map(|object| object.size).sum::<u64>();
-            page = listed.page_token;
-            if page.is_none() {
-                return Ok(());
-            }
         }
+        Ok(())
     }
 
     async fn abort_uploads(&self, collected: &mut Collected) -> Result<()> {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{FutureExt, StreamExt, stream};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rebundle_catalog_core::records::{Table, TableKind};
@@ -18,6 +19,7 @@ use crate::{Moment, Source, failed};
 
 /// Tables share these locks, which bounds the memory of writers too.
 const WRITERS: usize = 16;
+const TABLES_AT_ONCE: usize = 32;
 /// How long a replaced `metadata.json` stays usable, unless its data files go sooner.
 const GRACE: Duration = Duration::from_secs(3600);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -63,19 +65,19 @@ impl Warehouse {
     /// Writes the metadata of each table that a run finishes. Returns only when the term is over.
     pub async fn follow_runs(self) -> Result<()> {
         // The last catalog may have died between a run's last commit and its metadata.
-        let targets = self.targets().await?;
+        let targets = targets(&self.moment().await?).await?;
         self.0.due.lock().extend(targets);
         loop {
             let due = std::mem::take(&mut *self.0.due.lock());
-            let mut has_failed = false;
-            for table in due {
-                if let Err(problem) = self.catch_up(table).await {
-                    tracing::warn!(%table, %problem, "the metadata will be tried again");
-                    self.run_finished(table);
-                    has_failed = true;
-                }
+            let moment = self.moment().await?;
+            let failures = for_each(due, |table| self.catch_up(&moment, table)).await;
+            // A snapshot that is held keeps old records from being compacted away.
+            drop(moment);
+            for (table, problem) in &failures {
+                tracing::warn!(%table, %problem, "the metadata will be tried again");
+                self.run_finished(*table);
             }
-            if has_failed {
+            if !failures.is_empty() {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
             self.0.became_due.notified().await;
@@ -84,24 +86,24 @@ impl Warehouse {
 
     /// Unlists expired snapshots and deletes old metadata. Call it between expiry and the sweep.
     pub async fn tidy(&self) -> Result<()> {
-        for table in self.targets().await? {
-            let tidied = async {
-                self.catch_up(table).await?;
-                self.folder(table).tidy(rebundle_node::now().wall, self.0.grace).await
-            };
-            // One table's trouble must not keep the store from being collected.
-            if let Err(problem) = tidied.await {
-                tracing::warn!(%table, %problem, "cannot tidy the metadata");
-            }
+        let moment = &self.moment().await?;
+        let tidy = |table| async move {
+            self.catch_up(moment, table).await?;
+            self.folder(table).tidy(rebundle_node::now().wall, self.0.grace).await
+        };
+        // One table's trouble must not keep the store from being collected.
+        for (table, problem) in for_each(targets(moment).await?, tidy).await {
+            tracing::warn!(%table, %problem, "cannot tidy the metadata");
         }
         Ok(())
     }
 
     /// Where a reader finds a target without the catalog, once every finished run is there.
     pub async fn locate(&self, table: TableId) -> Result<IcebergLocation> {
+        let stored = self.catch_up(&self.moment().await?, table).await?;
         Ok(IcebergLocation {
             location: self.folder(table).table_location(),
-            metadata_location: self.catch_up(table).await?.map(|stored| stored.url),
+            metadata_location: stored.map(|stored| stored.url),
         })
     }
 
@@ -115,8 +117,8 @@ impl Warehouse {
         stored.ok_or_else(|| Problem::not_found("the table has just been dropped"))
     }
 
-    async fn catch_up(&self, table: TableId) -> Result<Option<Stored>> {
-        match history_of(&self.moment().await?, table).await? {
+    async fn catch_up(&self, moment: &Moment, table: TableId) -> Result<Option<Stored>> {
+        match history_of(moment, table).await? {
             Some(history) => self.update(history, Need::FinishedRuns).await,
             None => Ok(None),
         }
@@ -155,15 +157,25 @@ impl Warehouse {
         Err(failed("another process keeps writing it"))
     }
 
-    /// Those that were dropped or replaced too, since their files stay readable for a while.
-    async fn targets(&self) -> Result<Vec<TableId>> {
-        let tables = self.moment().await?.read(read::every_table).await?;
-        Ok(tables.iter().filter(|table| has_metadata(table)).map(|table| table.id).collect())
-    }
-
     fn folder(&self, table: TableId) -> Folder {
         Folder::new(self.0.store.clone(), &self.0.bucket, table)
     }
+}
+
+/// Returns the tables for which `work` failed.
+async fn for_each<T, F: Future<Output = Result<T>>>(
+    tables: BTreeSet<TableId>,
+    work: impl Fn(TableId) -> F,
+) -> Vec<(TableId, Problem)> {
+    let failure = |table| work(table).map(move |outcome| outcome.err().map(|it| (table, it)));
+    let outcomes = stream::iter(tables).map(failure).buffer_unordered(TABLES_AT_ONCE);
+    outcomes.filter_map(std::future::ready).collect().await
+}
+
+/// Those that were dropped or replaced too, since their files stay readable for a while.
+async fn targets(moment: &Moment) -> Result<BTreeSet<TableId>> {
+    let tables = moment.read(read::every_table).await?;
+    Ok(tables.iter().filter(|table| has_metadata(table)).map(|table| table.id).collect())
 }
 
 /// A table that is being purged retains no version.

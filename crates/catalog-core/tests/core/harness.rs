@@ -358,7 +358,7 @@ impl Harness {
             for (key, _) in keys.iter().zip(verdicts).filter(|(_, garbage)| *garbage) {
                 self.bucket.remove(*key);
             }
-            self.command(Command::Swept(sweep)).unwrap();
+            self.command(Command::Swept(vec![sweep])).unwrap();
         }
         looked_at
     }

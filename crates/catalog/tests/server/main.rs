@@ -200,6 +200,31 @@ async fn one_gc_expires_every_replaced_version_of_a_source() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn gc_does_not_wait_for_a_write_for_each_table() {
+    const TABLES: u64 = 40;
+    let (store, _running) = stand_in().await;
+    let keep = |settings: &mut Settings| settings.catalog.retention = Duration::from_hours(1);
+    let mut cluster = Cluster::start_with(store, keep).await;
+    for table in 0..TABLES {
+        let name = format!("t{table}");
+        cluster.write(&name, &name).await;
+        // This waits for the table's metadata.
+        cluster.client.table(&id(&name)).await.unwrap();
+    }
+    let writes = async || -> u64 {
+        let request = reqwest::Client::new().get(format!("{}/metrics", cluster.node.url()));
+        let request = request.bearer_auth(cluster.identity.operator_token.expose());
+        let metrics = request.send().await.unwrap().text().await.unwrap();
+        let (_, rest) = metrics.split_once("state_write_seconds_count ").unwrap();
+        rest.lines().next().unwrap().parse().unwrap()
+    };
+    let before = writes().await;
+    cluster.client.gc().await.unwrap();
+    let made = writes().await - before;
+    assert!(made < TABLES / 2, "{made} writes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_upload_needs_no_key_and_a_digest_cannot_choose_its_place() {
     let (store, _running) = stand_in().await;
     let cluster = Cluster::start(store).await;

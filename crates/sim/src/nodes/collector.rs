@@ -60,7 +60,7 @@ pub fn take(env: &mut Env, pid: Pid, step: Step) -> Verdict<Vec<Command>> {
                 }
                 env.delete(&key)?;
             }
-            Ok(Vec::from_iter(sweep.map(Command::Swept)))
+            Ok(Vec::from_iter(sweep.map(|sweep| Command::Swept(vec![sweep]))))
         }
     }
 }
