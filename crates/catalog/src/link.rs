@@ -1,7 +1,7 @@
 //! The scheduler's link: requests go to the core, and replies come back as they are released.
 
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::extract::State;
@@ -26,13 +26,15 @@ use crate::stored;
 /// Requests whose records are being read before the core sees them.
 const READ_AHEAD: usize = 4;
 
-/// The keys of listings that are known to be stored, which saves each submit a request for each
-/// source. The listing of a table's current version is never collected.
-pub type Listed = Cache<String, ()>;
+/// A listing that somebody deletes by hand is stored again after this long.
+const LISTING_TRUSTED_FOR: Duration = Duration::from_mins(10);
+
+/// The listings that this process has stored, and when it last saw each. That saves each submit a
+/// request for each source. The listing of a table's current version is never collected.
+pub type Listed = Cache<String, Instant>;
 
 pub fn listed() -> Listed {
-    // One that somebody deletes by hand is stored again once it is forgotten.
-    Cache::builder().max_capacity(10_000).time_to_live(Duration::from_secs(10 * 60)).build()
+    Cache::new(10_000)
 }
 
 pub fn routes(shared: Shared) -> Router {
@@ -107,10 +109,13 @@ async fn with_listings(shared: &Shared, mut reply: Reply) -> Reply {
 pub async fn store_listing(shared: &Shared, source: &TablePin) -> Result<()> {
     let (table, version) = (source.id, source.version);
     let key = layout::listing(table, version);
-    if shared.listed.contains_key(&key) {
-        return Ok(());
-    }
-    if !shared.bucket.has(&key).await? {
+    let is_stored = match shared.listed.get(&key).await {
+        Some(seen) if seen.elapsed() < LISTING_TRUSTED_FOR => return Ok(()),
+        Some(_) => shared.bucket.has(&key).await?,
+        // Once the state has been restored, what is there may be of a version that was forgotten.
+        None => false,
+    };
+    if !is_stored {
         let bucket = shared.bucket.name.clone();
         let json = stored::read(&shared.state, move |records| {
             let listing = read::listing(records, table, version, &bucket)?;
@@ -118,6 +123,6 @@ pub async fn store_listing(shared: &Shared, source: &TablePin) -> Result<()> {
         });
         shared.bucket.put(&key, json.await?).await?;
     }
-    shared.listed.insert(key, ()).await;
+    shared.listed.insert(key, Instant::now()).await;
     Ok(())
 }

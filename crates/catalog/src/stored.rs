@@ -79,6 +79,10 @@ impl rebundle_iceberg::Source for Confirmed {
         self.0.confirm().await?;
         Ok(Moment(Arc::new(Stored::At(self.0.snapshot().await?))))
     }
+
+    fn state(&self) -> &State {
+        &self.0
+    }
 }
 
 /// Answers from one snapshot. The term is not confirmed, so a successor may know more.

@@ -9,12 +9,15 @@ use iceberg::spec::{PartitionSpec, Schema, SnapshotReference, SnapshotRetention,
 use rebundle_catalog_core::records::{FinishedRun, Table};
 use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
+use rebundle_node::State;
 use serde::{Deserialize, Serialize};
 
 use crate::schema::Shape;
 
 /// The summary's key for the run that finished at a snapshot.
 pub const RUN: &str = "rebundle.run";
+/// The property that says how far the catalog's state had come when the document was written.
+const STATE: &str = "rebundle.state";
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -114,5 +117,18 @@ impl Document {
             refs: tags.chain(main).collect(),
             snapshots,
         }
+    }
+
+    pub fn derived_from(mut self, state: &State) -> Self {
+        let mark = serde_json::to_string(&state.mark()).expect("a mark has a JSON form");
+        self.properties.insert(STATE.into(), mark);
+        self
+    }
+
+    /// Whether it may show commits that a restore of the state has undone. Their versions are
+    /// given out again, so none of its snapshots can be trusted.
+    pub fn is_forgotten_by(&self, state: &State) -> bool {
+        let mark = self.properties.get(STATE).and_then(|mark| serde_json::from_str(mark).ok());
+        mark.is_some_and(|mark| state.lacks(mark))
     }
 }

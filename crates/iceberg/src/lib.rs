@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use rebundle_catalog_core::{Records, Result};
 use rebundle_model::Problem;
+use rebundle_node::State;
 
 pub use crate::rest::routes;
 pub use crate::standby::standby_routes;
@@ -29,6 +30,8 @@ pub use crate::warehouse::Warehouse;
 pub trait Source: Send + Sync + 'static {
     /// A moment that holds every commit reported before the call. A deposed process has none.
     async fn moment(&self) -> Result<Moment>;
+
+    fn state(&self) -> &State;
 }
 
 /// One snapshot of the catalog's records.

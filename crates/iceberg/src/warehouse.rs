@@ -126,7 +126,7 @@ impl Warehouse {
 
     async fn update(&self, wanted: History, need: Need) -> Result<Option<Stored>> {
         let (_, newest) = self.folder(wanted.table.id).newest().await?;
-        if wanted.is_told_by(newest.as_ref().map(|it| &it.document), need) {
+        if self.tells(newest.as_ref(), &wanted, need) {
             return Ok(newest);
         }
         // A reader who gives up must not throw away the work that the next one needs.
@@ -142,19 +142,28 @@ impl Warehouse {
         for _ in 0..3 {
             let (generation, newest) = folder.newest().await?;
             // Loads that waited together share one write.
-            if wanted.is_told_by(newest.as_ref().map(|it| &it.document), need) {
+            if self.tells(newest.as_ref(), &wanted, need) {
                 return Ok(newest);
             }
             // Taken after the document was read, so that no generation is older than the last.
             let moment = self.moment().await?;
             let Some(history) = history_of(&moment, table).await? else { return Ok(None) };
-            let previous = newest.map(|it| it.document);
+            let state = self.0.source.state();
+            let previous = newest.map(|it| it.document).filter(|it| !it.is_forgotten_by(state));
             let document = history.tell(&moment, &folder, generation.next(), previous).await?;
-            if let Some(stored) = folder.append(generation.next(), document).await? {
+            if let Some(stored) =
+                folder.append(generation.next(), document.derived_from(state)).await?
+            {
                 return Ok(Some(stored));
             }
         }
         Err(failed("another process keeps writing it"))
+    }
+
+    fn tells(&self, stored: Option<&Stored>, wanted: &History, need: Need) -> bool {
+        let document = stored.map(|it| &it.document);
+        wanted.is_told_by(document, need)
+            && !document.is_some_and(|it| it.is_forgotten_by(self.0.source.state()))
     }
 
     fn folder(&self, table: TableId) -> Folder {

@@ -9,17 +9,10 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use rebundle_model::api::nodes::Role;
-use rebundle_model::state::StateVersion;
 use serde::{Deserialize, Serialize};
-use uuid::Uuid;
 
+use crate::state::Mark;
 use crate::{Ended, Halt, State};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Mark {
-    version: StateVersion,
-    term: Uuid,
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Seen {
@@ -67,7 +60,7 @@ impl Witness {
     pub fn seen(&self) -> Seen {
         let mut seen = *self.heard.lock();
         if let Some((role, state)) = self.own.get() {
-            *seen.of(*role) = Some(Mark { version: state.version(), term: state.term().id });
+            *seen.of(*role) = Some(state.mark());
         }
         seen
     }
@@ -80,17 +73,13 @@ impl Witness {
             heard.scheduler = heard.scheduler.max(told.scheduler);
         }
         let Some((role, state)) = self.own.get() else { return Ok(()) };
-        let (term, inherited) = (state.term(), state.inherited());
-        // Not the current version: by now, new writes may have passed the ones that were lost.
-        let Some(lost) = told.of(*role).filter(|it| it.term != term.id && it.version > inherited)
-        else {
-            return Ok(());
-        };
+        let Some(lost) = told.of(*role).filter(|it| state.lacks(*it)) else { return Ok(()) };
         state.confirm().await?;
-        term.end(Ended::Halted(Halt::gone_back(format_args!(
+        state.term().end(Ended::Halted(Halt::gone_back(format_args!(
             "another node saw the {role}'s state at version {}, but the store held version {}",
-            lost.version.0, inherited.0
+            lost.version.0,
+            state.inherited().0
         ))));
-        Err(term.over().await)
+        Err(state.term().over().await)
     }
 }

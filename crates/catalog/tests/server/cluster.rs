@@ -62,7 +62,7 @@ impl Cluster {
         Self::launch(self.identity, self.node.settings().clone()).await
     }
 
-    async fn launch(identity: init::Cluster, settings: Settings) -> Self {
+    pub async fn launch(identity: init::Cluster, settings: Settings) -> Self {
         let node = Node::start(Role::Catalog, settings).await.unwrap();
         tokio::spawn(rebundle_catalog::serve(node.clone()));
         let urls = [node.url().to_owned()];

@@ -68,6 +68,16 @@ impl Cluster {
         serde_json::from_slice(&json).unwrap()
     }
 
+    /// The run of each snapshot that an Iceberg reader is given.
+    async fn iceberg_runs(&self, table: &str) -> Vec<String> {
+        let url = format!("{}/iceberg/v1/namespaces/default/tables/{table}", self.node.url());
+        let load =
+            reqwest::Client::new().get(url).bearer_auth(self.identity.operator_token.expose());
+        let loaded: serde_json::Value = load.send().await.unwrap().json().await.unwrap();
+        let snapshots = loaded["metadata"]["snapshots"].as_array().unwrap().iter();
+        snapshots.map(|it| it["summary"]["rebundle.run"].as_str().unwrap().to_owned()).collect()
+    }
+
     /// The keys in a table's location, from there on.
     async fn objects(&self, table: TableId) -> Vec<String> {
         let folder = layout::table(table);
@@ -336,6 +346,35 @@ async fn gc_takes_garbage_and_spares_open_jobs_on_the_stand_in() {
 async fn gc_takes_garbage_and_spares_open_jobs_on_minio() {
     let minio = tokio::task::spawn_blocking(|| Minio::start(1)).await.unwrap();
     gc_takes_garbage_and_spares_open_jobs(minio.access(0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_derived_from_forgotten_commits_outlasts_a_restore_of_the_state() {
+    let (store, _running) = stand_in().await;
+    let keep = |settings: &mut Settings| settings.catalog.retention = Duration::from_hours(1);
+    let mut cluster = Cluster::start_with(store, keep).await;
+    cluster.write("kept", "swaps").await;
+    let backup = StoreAccess { bucket: "rebundle-state".into(), ..cluster.identity.store.clone() };
+    let copy = rebundle_s3::connect(&backup).unwrap();
+    let state = cluster.bucket.list(Some(&"state".into())).map_ok(|it| it.location);
+    for path in state.try_collect::<Vec<_>>().await.unwrap().iter().chain([&"identity.json".into()])
+    {
+        let bytes = cluster.bucket.get(path).await.unwrap().bytes().await.unwrap();
+        copy.put(path, bytes.into()).await.unwrap();
+    }
+    cluster.write("lost", "swaps").await;
+    cluster.listing("swaps").await;
+    assert_eq!(cluster.iceberg_runs("swaps").await, ["kept", "lost"]);
+
+    cluster.node.stop();
+    let restored = Settings { state_store: Some(backup), ..cluster.node.settings().clone() };
+    let mut cluster = Cluster::launch(cluster.identity, restored).await;
+    assert_eq!(cluster.iceberg_runs("swaps").await, ["kept"]);
+    // This makes the same version of the table as the lost run did.
+    cluster.write("new", "swaps").await;
+    assert_eq!(cluster.iceberg_runs("swaps").await, ["kept", "new"]);
+    let listed = cluster.listing("swaps").await.files.remove(0).key;
+    assert!(listed.contains("/new.0.0/"), "{listed}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,8 +22,10 @@ use std::sync::Arc;
 
 use rebundle_model::Epoch;
 use rebundle_model::state::{Change, Record, StateVersion, Ticket};
+use serde::{Deserialize, Serialize};
 use slatedb::Db;
 use tokio::sync::{mpsc, oneshot, watch};
+use uuid::Uuid;
 
 pub use self::home::Home;
 use self::read::Reader;
@@ -38,6 +40,13 @@ const VERSION_KEY: &str = "version";
 
 fn stored_key(key: &str) -> String {
     format!("{RECORDS}{key}")
+}
+
+/// A durable version of a role's state, and the term that had it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    pub(crate) version: StateVersion,
+    term: Uuid,
 }
 
 /// One term's handle on a role's state. Dropping the last clone ends the term.
@@ -116,6 +125,17 @@ impl State {
     /// How far the durable state has come.
     pub fn version(&self) -> StateVersion {
         *self.progress.version.borrow()
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { version: self.version(), term: self.term.id }
+    }
+
+    /// Whether another term made writes that this one did not inherit: either this process has
+    /// been deposed, or the store has lost them.
+    pub fn lacks(&self, mark: Mark) -> bool {
+        // Not the current version: by now, new writes may have passed the ones that were lost.
+        mark.term != self.term.id && mark.version > self.inherited
     }
 
     /// Resolves when the term is over, with the error that the process should exit with.
