@@ -78,6 +78,7 @@ fn client(urls: &[&str]) -> Client {
         endpoint: urls[0].clone(),
         access_key: "key".into(),
         secret_key: secret(),
+        session_token: None,
         region: "us-east-1".into(),
         bucket: "bucket".into(),
     };

@@ -67,6 +67,8 @@ fn store_config(settings: &Settings) -> BTreeMap<&'static str, String> {
     if let Some(keys) = &settings.read_only_store {
         config.insert("s3.access-key-id", keys.access_key.clone());
         config.insert("s3.secret-access-key", keys.secret_key.expose().into());
+        config
+            .extend(keys.session_token.as_ref().map(|it| ("s3.session-token", it.expose().into())));
     }
     config
 }

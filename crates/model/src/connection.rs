@@ -27,13 +27,16 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// A bucket behind an S3 API. Every field is required, so no client goes looking for credentials.
+/// A bucket behind an S3 API. The keys are required, so no client goes looking for credentials.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StoreAccess {
     pub endpoint: String,
     pub access_key: String,
     pub secret_key: Secret,
+    /// Comes with temporary keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session_token: Option<Secret>,
     pub region: String,
     pub bucket: String,
 }

@@ -177,11 +177,11 @@ impl<'a> Bucket<'a> {
             };
             match outcome {
                 Ok(value) => return Ok(value),
-                Err(Error::PermissionDenied { .. } | Error::Unauthenticated { .. }) => {
+                Err(error) if is_refusal_of_keys(&error) => {
                     return Err(Halt::new(
                         format!("{name} refused this node's keys"),
-                        "check `access_key`, `secret_key` and `region`, and this machine's clock. \
-                         A node's keys must be able to read, write, list and delete",
+                        "check `access_key`, `secret_key`, `session_token` and `region`, and this \
+                         machine's clock. A node's keys must be able to read, write, list and delete",
                     ));
                 }
                 Err(error) if is_wrong_region(&error) => {
@@ -199,6 +199,12 @@ impl<'a> Bucket<'a> {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+/// S3 answers a bad session token with a 400.
+fn is_refusal_of_keys(error: &Error) -> bool {
+    matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
+        || ["ExpiredToken", "InvalidToken"].iter().any(|code| error.to_string().contains(code))
 }
 
 /// S3 answers another region's endpoint with a 301 that leads nowhere, and a signature for another

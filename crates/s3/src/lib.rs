@@ -5,17 +5,18 @@
 
 mod transport;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use object_store::aws::{AmazonS3, AmazonS3Builder, S3ConditionalPut};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, S3ConditionalPut};
 use object_store::path::Path;
 use object_store::{
     Attribute, AttributeValue, Attributes, BackoffConfig, ClientOptions, Error, GetOptions,
-    ObjectStore, PutMode, PutOptions, RetryConfig,
+    ObjectStore, PutMode, PutOptions, RetryConfig, StaticCredentialProvider,
 };
 use rebundle_model::Problem;
-use rebundle_model::connection::{StoreAccess, is_loopback};
+use rebundle_model::connection::{Secret, StoreAccess, is_loopback};
 use url::Url;
 use uuid::Uuid;
 
@@ -54,10 +55,22 @@ pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Pr
                 .hint("use letters, digits, `-`, `.` and `_`"));
         }
     }
-    if !access.access_key.bytes().all(|byte| byte.is_ascii_graphic()) {
-        return Err(Problem::invalid("the store's access key has a space or a line break in it")
-            .hint("copy the key again, with nothing around it"));
+    let token = access.session_token.as_ref().map(Secret::expose);
+    for (field, text) in
+        [("access key", &*access.access_key), ("session token", token.unwrap_or(""))]
+    {
+        if !text.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(Problem::invalid(format!(
+                "the store's {field} has a space or a line break in it"
+            ))
+            .hint("copy it again, with nothing around it"));
+        }
     }
+    let keys = AwsCredential {
+        key_id: access.access_key.clone(),
+        secret_key: access.secret_key.expose().into(),
+        token: token.map(str::to_owned),
+    };
 
     let plaintext = endpoint.scheme() == "http";
     let mut options = ClientOptions::new()
@@ -77,8 +90,7 @@ pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Pr
         .with_virtual_hosted_style_request(false)
         .with_bucket_name(bucket)
         .with_region(&access.region)
-        .with_access_key_id(&access.access_key)
-        .with_secret_access_key(access.secret_key.expose())
+        .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
         // Data files carry their own checksums, so hashing each upload again only costs CPU.
         .with_unsigned_payload(true)
         .with_conditional_put(S3ConditionalPut::ETagMatch)

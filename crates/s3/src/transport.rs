@@ -82,6 +82,7 @@ mod tests {
             endpoint: format!("http://{}", listener.local_addr().unwrap()),
             access_key: "key".into(),
             secret_key: String::from("secret").into(),
+            session_token: None,
             region: "us-east-1".into(),
             bucket: "bucket".into(),
         });

@@ -21,6 +21,7 @@ fn launcher(root: &TempDir) -> Launcher {
         endpoint: "http://127.0.0.1:1".into(),
         access_key: "access".into(),
         secret_key: "secret".to_owned().into(),
+        session_token: None,
         region: "local".into(),
         bucket: "rebundle".into(),
     };

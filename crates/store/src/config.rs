@@ -53,6 +53,7 @@ impl Config {
             endpoint: format!("http://{}", self.listen),
             access_key: self.access_key.clone(),
             secret_key: self.secret_key.clone(),
+            session_token: None,
             region: "us-east-1".into(),
             bucket: self.buckets.first().cloned().unwrap_or_default(),
         }

@@ -19,6 +19,7 @@ mod minio;
 pub mod processes;
 mod proxy;
 mod shell;
+mod signed;
 mod supervisor;
 
 use std::fmt::Debug;
@@ -34,6 +35,7 @@ pub use minio::Minio;
 pub use proxy::{Condition, Proxy};
 pub use rustix::process::Signal;
 pub use shell::{Output, Running, Shell};
+pub use signed::signed_request;
 pub use supervisor::Supervised;
 
 /// The command that makes the catalog as bad as the one that the users have.

@@ -7,9 +7,10 @@ use std::process::{Child, Command};
 use object_store::ObjectStoreExt;
 use rebundle_model::connection::StoreAccess;
 use rebundle_node::ports::Port;
+use reqwest::Method;
 use tempfile::TempDir;
 
-use crate::eventually;
+use crate::{eventually, signed_request};
 
 const BUCKET: &str = "rebundle";
 const USER: &str = "rebundle-test";
@@ -43,8 +44,26 @@ impl Minio {
             endpoint: self.ports[node].url(),
             access_key: USER.into(),
             secret_key: PASSWORD.to_owned().into(),
+            session_token: None,
             region: "us-east-1".into(),
             bucket: BUCKET.into(),
+        }
+    }
+
+    /// The same, with keys that work only beside their session token.
+    pub fn temporary_access(&self, node: usize) -> StoreAccess {
+        let access = self.access(node);
+        let form = "Action=AssumeRole&Version=2011-06-15";
+        let xml = signed_request(&access, "sts", Method::POST, "", form);
+        let field = |name: &str| {
+            let (_, rest) = xml.split_once(&format!("<{name}>")).expect(name);
+            rest.split('<').next().unwrap().to_owned()
+        };
+        StoreAccess {
+            access_key: field("AccessKeyId"),
+            secret_key: field("SecretAccessKey").into(),
+            session_token: Some(field("SessionToken").into()),
+            ..access
         }
     }
 

@@ -19,7 +19,7 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::state::Change;
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{BundleId, ProblemKind, TableId, layout};
-use rebundle_node::settings::{KeyPair, Settings};
+use rebundle_node::settings::Settings;
 use rebundle_node::{Halt, Node};
 use rebundle_store::{Config, Server};
 use rebundle_testkit::Minio;
@@ -250,10 +250,8 @@ async fn an_upload_needs_no_key_and_a_digest_cannot_choose_its_place() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_analyst_reads_everything_and_changes_only_their_own_tables() {
     let (store, (server, _dir)) = stand_in().await;
-    let StoreAccess { access_key, secret_key, .. } = server.read_only_access();
-    let for_analysts = |settings: &mut Settings| {
-        settings.read_only_store = Some(KeyPair { access_key, secret_key });
-    };
+    let keys = server.read_only_access().into();
+    let for_analysts = |settings: &mut Settings| settings.read_only_store = Some(keys);
     let mut cluster = Cluster::start_with(store, for_analysts).await;
     cluster.write("theirs", "swaps").await;
     cluster.write("hers", "ada.swaps").await;

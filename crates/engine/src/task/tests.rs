@@ -63,6 +63,7 @@ async fn a_member_that_panics_or_never_answers_leaves_the_others_to_finish() {
         endpoint: "http://127.0.0.1:1".into(),
         access_key: "unused".into(),
         secret_key: String::from("unused").into(),
+        session_token: None,
         region: "unused".into(),
         bucket: "unused".into(),
     };

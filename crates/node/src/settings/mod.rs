@@ -69,6 +69,13 @@ fn is_default<T: Default + PartialEq>(section: &T) -> bool {
 pub struct KeyPair {
     pub access_key: String,
     pub secret_key: Secret,
+    pub session_token: Option<Secret>,
+}
+
+impl From<StoreAccess> for KeyPair {
+    fn from(StoreAccess { access_key, secret_key, session_token, .. }: StoreAccess) -> Self {
+        Self { access_key, secret_key, session_token }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -42,11 +42,12 @@ async fn add(
 ) -> ApiResult<Connection> {
     caller.require_operator()?;
     let settings = node.settings();
-    let KeyPair { access_key, secret_key } = settings.read_only_store.clone().ok_or_else(|| {
-        Problem::conflict("the catalog has no read-only store keys to give to analysts")
-            .hint("put a pair under `[read_only_store]` in its settings, and restart it")
-    })?;
-    let store = StoreAccess { access_key, secret_key, ..settings.store.clone() };
+    let KeyPair { access_key, secret_key, session_token } =
+        settings.read_only_store.clone().ok_or_else(|| {
+            Problem::conflict("the catalog has no read-only store keys to give to analysts")
+                .hint("put a pair under `[read_only_store]` in its settings, and restart it")
+        })?;
+    let store = StoreAccess { access_key, secret_key, session_token, ..settings.store.clone() };
     let ca_certificate = (settings.tls.ca_certificate.as_ref().map(std::fs::read_to_string))
         .transpose()
         .map_err(|error| Problem::conflict(format!("cannot read `tls.ca_certificate`: {error}")))?;

@@ -27,6 +27,7 @@ fn in_memory(fault: Fault) -> (Arc<Faulty>, StoreAccess) {
         endpoint: "memory".into(),
         access_key: String::new(),
         secret_key: String::new().into(),
+        session_token: None,
         region: String::new(),
         bucket: "b".into(),
     };
@@ -103,18 +104,19 @@ async fn another_clusters_store_and_wrong_keys_are_refused() {
 }
 
 #[tokio::test]
-async fn a_bucket_in_another_region_is_refused() {
+async fn a_bucket_in_another_region_and_an_expired_session_are_refused() {
     let fixture = Fixture::new().await;
-    for (status, code) in [
-        (StatusCode::MOVED_PERMANENTLY, "PermanentRedirect"),
-        (StatusCode::BAD_REQUEST, "AuthorizationHeaderMalformed"),
+    for (status, code, why) in [
+        (StatusCode::MOVED_PERMANENTLY, "PermanentRedirect", "is in another region"),
+        (StatusCode::BAD_REQUEST, "AuthorizationHeaderMalformed", "is in another region"),
+        (StatusCode::BAD_REQUEST, "ExpiredToken", "refused this node's keys"),
     ] {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut settings = fixture.settings(Role::Catalog);
         settings.store.endpoint = format!("http://{}", listener.local_addr().unwrap());
         let answer = async move || (status, format!("<Error><Code>{code}</Code></Error>"));
         tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
-        assert!(refusal(settings).await.ends_with("is in another region"));
+        assert!(refusal(settings).await.ends_with(why));
     }
 }
 

@@ -8,7 +8,6 @@ use axum::routing::get;
 use rebundle_model::api::nodes::Role;
 use rebundle_node::init::{self, Cluster, NewCluster};
 use rebundle_node::link::{self, Dialer};
-use rebundle_node::settings::KeyPair;
 use rebundle_node::{ApiError, Caller, Link, Node, Settings, State};
 use rebundle_store::{Config, Server};
 use tempfile::TempDir;
@@ -27,8 +26,7 @@ pub async fn empty_store() -> (Server, TempDir) {
 impl Fixture {
     pub async fn new() -> Self {
         let (store, dir) = empty_store().await;
-        let reader = store.read_only_access();
-        let keys = KeyPair { access_key: reader.access_key, secret_key: reader.secret_key };
+        let keys = store.read_only_access().into();
         let new =
             NewCluster { store: store.access(), state_store: None, read_only_store: Some(keys) };
         Self { cluster: init::create(new).await.unwrap(), store, dir }

@@ -14,7 +14,6 @@ use rebundle_client::{Client, http_client};
 use rebundle_model::api::nodes::{NodeStatus, Role};
 use rebundle_model::connection::Connection;
 use rebundle_node::init::{self, Cluster, NewCluster};
-use rebundle_node::settings::KeyPair;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
@@ -133,8 +132,7 @@ impl LocalCluster {
             while http.get(format!("{}/api/v1/node", store.endpoint)).send().await.is_err() {
                 sleep(READY_CHECK).await;
             }
-            let keys =
-                KeyPair { access_key: read_only.access_key, secret_key: read_only.secret_key };
+            let keys = read_only.into();
             anyhow::Ok(match known {
                 Some(cluster) => Cluster { store, state_store, ..cluster },
                 None => {

@@ -229,6 +229,17 @@ fn a_parquet_file_counts_whatever_its_name_and_nothing_else_does() {
 }
 
 #[test]
+fn a_key_that_cannot_be_listed_is_named_and_is_no_outage() {
+    let cluster = Cluster::start("");
+    write_parquet(&cluster.path("logs/2024/a.parquet"), &blocks([Some(0)]));
+    upload_folder(&cluster, "logs");
+    let store = cluster.connection().store;
+    rebundle_testkit::signed_request(&store, "s3", reqwest::Method::PUT, "rebundle/logs/a//b", "");
+    cluster.run("import logs s3://rebundle/logs").exits(2).says("logs/a//b");
+    cluster.ok("import logs s3://rebundle/logs/2024");
+}
+
+#[test]
 fn a_source_with_an_absurd_block_number_can_be_replaced() {
     let cluster = Cluster::start("");
     write_parquet(&cluster.path("wrong.parquet"), &blocks([Some(0), Some(i64::MAX)]));

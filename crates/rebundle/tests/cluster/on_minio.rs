@@ -1,9 +1,15 @@
 //! The main job on an S3 server that we did not write: fix a decoder, and rerun it under faults.
 
+use std::fs;
+use std::process::Command;
+
 use rebundle_corvid::{Chain, ERC20_TRANSFERS, digest_dir};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{RunState, RunStatus};
-use rebundle_testkit::{Deployment, Layout, Minio, STANDARD_FAULTS, Shell, eventually};
+use rebundle_model::connection::Connection;
+use rebundle_testkit::{
+    Deployment, Layout, Minio, STANDARD_FAULTS, Shell, eventually, numbers, python,
+};
 
 const BUNDLES: u64 = 40;
 const MEAN_ROWS: u64 = 2000;
@@ -73,4 +79,43 @@ fn the_main_job_passes_on_four_minio_nodes_while_one_dies_and_returns_empty() {
     cluster.active(Role::Catalog).kill();
     cluster.ok(STANDARD_FAULTS);
     ends_right(&cluster);
+}
+
+#[test]
+fn temporary_keys_serve_nodes_slots_uploads_analysts_and_iceberg_readers() {
+    let minio = Minio::start(1);
+    let (for_nodes, for_readers) = (minio.temporary_access(0), minio.temporary_access(0));
+    let layout = Layout { store: Some(for_nodes), ..Layout::default() };
+    let cluster = Deployment::start(Shell::default(), layout, |settings| {
+        settings.read_only_store = Some(for_readers.clone().into());
+    });
+    cluster.import_numbers("numbers", 0..2);
+    cluster.write("f.sql", "select block_number, n * 2 as n from numbers");
+    cluster.ok("run f.sql --into t");
+    cluster.ok("gc");
+    let expected = numbers(0..2, |n| n * 2);
+    assert_eq!(cluster.numbers("t"), expected);
+
+    cluster.ok("user add ada --out ada.json");
+    cluster.ok("verify t --cluster ada.json");
+    // This reader has no keys but those that the catalog gives it.
+    let script = "
+import json
+from pyiceberg.catalog.rest import RestCatalog
+ada = json.load(open('ada.json'))
+catalog = RestCatalog('rebundle', uri=ada['iceberg_uri'], token=ada['iceberg_token'])
+table = catalog.load_table('default.t')
+assert table.config['s3.session-token'] == ada['store']['session_token']
+print(table.scan().to_arrow().num_rows)";
+    let mut reader = Command::new(python());
+    reader.args(["-c", script]).current_dir(cluster.path(""));
+    let read = reader.env("AWS_EC2_METADATA_DISABLED", "true").output().unwrap();
+    let (rows, errors) = (String::from_utf8(read.stdout), String::from_utf8(read.stderr));
+    assert_eq!(rows.unwrap().trim(), expected.len().to_string(), "{errors:?}");
+
+    let mut ada: Connection =
+        serde_json::from_slice(&fs::read(cluster.path("ada.json")).unwrap()).unwrap();
+    ada.store.session_token = None;
+    cluster.write("no-token.json", serde_json::to_string(&ada).unwrap());
+    cluster.run("export t out --cluster no-token.json").exits(2).says("403");
 }

@@ -48,7 +48,7 @@ pub async fn place_in_store(
     let access = &connection.store;
     let uploader = Arc::new(Uploader {
         http: rebundle_client::http_client(&access.endpoint, connection.ca_certificate.as_deref())?,
-        store: rebundle_s3::connect(access)?,
+        store: Box::new(rebundle_s3::connect(access)?),
         bucket: access.bucket.clone(),
     });
     progress.begin("uploading", local.len());
@@ -75,7 +75,7 @@ pub async fn place_in_store(
 
 struct Uploader {
     http: reqwest::Client,
-    store: object_store::aws::AmazonS3,
+    store: Box<dyn ObjectStore>,
     bucket: String,
 }
 
@@ -116,5 +116,44 @@ impl Uploader {
         let etag = reply.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
         let no_etag = || Problem::unavailable(format!("the store gave no ETag for /{path}"));
         etag.map(str::to_owned).ok_or_else(no_etag)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use rebundle_model::BundleId;
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpListener;
+    use tokio::time::{Instant, timeout};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_upload_to_a_silent_store_fails_after_a_time_that_grows_with_its_size() {
+        let (disk, bytes) = (Arc::new(InMemory::new()), 600 * SLOWEST_UPLOAD);
+        let put = disk.put(&"a".into(), vec![0; bytes as usize].into()).await.unwrap();
+        let (etag, blocks) = (put.e_tag.unwrap(), BundleId(0).blocks());
+        let file = SourceFile { bucket: "".into(), key: "a".into(), bytes, rows: 1, etag, blocks };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let uploader = Uploader {
+            http: rebundle_client::http_client(&url, None).unwrap(),
+            store: Box::new(InMemory::new()),
+            bucket: String::new(),
+        };
+        let (local, to) = (Input { store: disk, file }, Upload { url, key: "a".into() });
+
+        let silent_store = async {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            socket.read_u8().await.unwrap();
+            tokio::time::pause();
+            socket
+        };
+        let began = Instant::now();
+        let upload = timeout(Duration::from_hours(1), uploader.ensure(&local, &to));
+        let (outcome, _still_open) = tokio::join!(upload, silent_store);
+        assert_eq!(outcome.expect("it has a deadline").unwrap_err().kind, ProblemKind::Unavailable);
+        assert!(began.elapsed() >= ANSWER_TIME + Duration::from_secs(600));
     }
 }
