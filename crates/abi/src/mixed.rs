@@ -9,15 +9,19 @@ use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::logical_expr::type_coercion::functions::{UDFCoercionExt, fields_with_udf};
+use datafusion::logical_expr::{
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast,
+};
 use datafusion::optimizer::AnalyzerRule;
 use rebundle_model::Problem;
 
 use crate::bytes::{holds_bytes, is_text};
 use crate::refuse;
 
-/// These would read bytes as UTF-8, which fails for most values and miscounts the rest.
-const COUNT_CHARACTERS: [&str; 4] = ["character_length", "left", "right", "strpos"];
+const COMPARING: [&str; 3] = ["greatest", "least", "nullif"];
+const HEX_HINT: &str =
+    "write hex without quotes, as in `address = 0xa0b8`, or put the text in `unhex(...)`";
 
 /// A function rewrite, because only those see operands before they are coerced to one type.
 #[derive(Debug)]
@@ -35,6 +39,7 @@ impl FunctionRewrite for RefuseMixedComparisons {
         _: &ConfigOptions,
     ) -> Result<Transformed<Expr>> {
         use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+        check_conversions(&expr, schema)?;
         let operands: Vec<&Expr> = match &expr {
             Expr::BinaryExpr(BinaryExpr {
                 left,
@@ -45,18 +50,8 @@ impl FunctionRewrite for RefuseMixedComparisons {
             }
             Expr::Between(test) => vec![&test.expr, &test.low, &test.high],
             Expr::InList(test) => test.list.iter().chain([test.expr.as_ref()]).collect(),
-            Expr::ScalarFunction(call) if call.name() == "nullif" => call.args.iter().collect(),
-            Expr::ScalarFunction(call)
-                if COUNT_CHARACTERS.contains(&call.name())
-                    && call
-                        .args
-                        .iter()
-                        .any(|it| it.get_type(schema).is_ok_and(|ty| ty.is_binary())) =>
-            {
-                let cause = format!("`{}` counts characters, but is given binary", call.name());
-                let hint =
-                    "`octet_length` counts bytes; to look inside them, take `hex(...)` first";
-                return Err(refuse(Problem::invalid(cause).hint(hint)));
+            Expr::ScalarFunction(call) if COMPARING.contains(&call.name()) => {
+                call.args.iter().collect()
             }
             Expr::Like(test) => vec![&test.expr, &test.pattern],
             Expr::Case(case) => {
@@ -79,6 +74,49 @@ impl FunctionRewrite for RefuseMixedComparisons {
         check_tuples(&operands, schema)?;
         Ok(Transformed::no(expr))
     }
+}
+
+/// Bytes would be read as UTF-8, which fails for most values and garbles the rest.
+fn check_conversions(expr: &Expr, schema: &DFSchema) -> Result<()> {
+    let is_binary = |expr: &Expr| expr.get_type(schema).is_ok_and(|ty| ty.is_binary());
+    let gives_text = || expr.get_type(schema).is_ok_and(|ty| is_text(&ty));
+    let reader = match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => {
+            ((is_binary(left) || is_binary(right)) && gives_text()).then_some("||")
+        }
+        Expr::ScalarFunction(call) if call.args.iter().any(is_binary) => {
+            let joins_as_text = call.name().starts_with("concat") && gives_text();
+            (joins_as_text || takes_as_text(&*call.func, &call.args, schema)).then(|| call.name())
+        }
+        Expr::AggregateFunction(call) if call.params.args.iter().any(is_binary) => {
+            takes_as_text(&*call.func, &call.params.args, schema).then(|| call.func.name())
+        }
+        Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })
+            if field.data_type().is_binary()
+                && let Some(text) = value.as_literal().and_then(|value| value.try_as_str()?)
+                && (text.starts_with("0x") || text.starts_with("\\x")) =>
+        {
+            let cause = format!("a cast of '{text:.80}' gives the bytes of its characters");
+            return Err(refuse(Problem::invalid(cause).hint(HEX_HINT)));
+        }
+        _ => None,
+    };
+    reader.map_or(Ok(()), |name| {
+        let problem = Problem::invalid(format!("`{name}` takes text, but is given binary"));
+        Err(refuse(problem.hint("take `hex(...)` first; `octet_length` counts bytes")))
+    })
+}
+
+/// Whether coercion would turn a binary argument of `function` into text.
+fn takes_as_text(function: &impl UDFCoercionExt, arguments: &[Expr], schema: &DFSchema) -> bool {
+    let given = arguments.iter().map(|argument| Ok(argument.to_field(schema)?.1));
+    // Whatever else is wrong with the call is reported by coercion itself.
+    let Ok(given) = given.collect::<Result<Vec<_>>>() else { return false };
+    let taken = fields_with_udf(&given, function).unwrap_or_default();
+    given
+        .iter()
+        .zip(taken)
+        .any(|(from, to)| from.data_type().is_binary() && is_text(to.data_type()))
 }
 
 /// Tuples, as in `(a, b) IN ((1, 2))`, are compared place by place.
@@ -151,7 +189,5 @@ fn check<'a>(operands: impl IntoIterator<Item = (&'a Expr, &'a DFSchema)>) -> Re
     let (Some(binary), Some(text)) = (binary, text) else { return Ok(()) };
     let [binary, text] = [binary, text].map(|operand| operand.human_display().to_string());
     let cause = format!("`{binary:.80}` is binary, but is compared with the text `{text:.80}`");
-    Err(refuse(Problem::invalid(cause).hint(
-        "write hex without quotes, as in `address = 0xa0b8`, or put the text in `unhex(...)`",
-    )))
+    Err(refuse(Problem::invalid(cause).hint(HEX_HINT)))
 }

@@ -19,6 +19,8 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
 
+use super::window::LISTING;
+
 /// Must follow the rules that put sorts in place, which would take this one's away.
 #[derive(Debug)]
 pub struct SortFirst {
@@ -33,9 +35,8 @@ impl SortFirst {
         let Ok(order) = ordered().map(|function| function.order_bys()).all_equal_value() else {
             return Ok(None);
         };
-        let keeps_rows = |function: &Arc<AggregateFunctionExpr>| {
-            matches!(function.fun().name(), "array_agg" | "string_agg")
-        };
+        let keeps_rows =
+            |function: &Arc<AggregateFunctionExpr>| LISTING.contains(&function.fun().name());
         let follows_input = |function: &Arc<AggregateFunctionExpr>| {
             (keeps_rows(function) || function.fun().name() == "first_value")
                 && !(function.is_distinct() || function.is_reversed())

@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Datum};
+use arrow::array::{ArrayRef, AsArray, Datum, Decimal128Array};
 use arrow::compute::kernels::numeric;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use arrow::compute::try_binary;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type};
 use arrow::error::ArrowError;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, ScalarValue};
@@ -25,7 +26,7 @@ use datafusion::physical_expr_common::datum::apply;
 /// The digits that DataFusion adds to a decimal's type when it sums it.
 const SUM_DIGITS: u8 = 10;
 
-/// Replaces `+`, `-` and `*` on integers. On decimals they are checked already.
+/// Replaces `+`, `-`, `*`, `<<` and `>>` on integers. On decimals the first three are checked already.
 #[derive(Debug)]
 pub struct CheckedOperators;
 
@@ -125,6 +126,8 @@ enum Operation {
     Add,
     Subtract,
     Multiply,
+    ShiftLeft,
+    ShiftRight,
     /// Casts a wide sum to its declared type.
     Narrow(DataType),
 }
@@ -135,6 +138,8 @@ impl Operation {
             Operator::Plus => Some(Self::Add),
             Operator::Minus => Some(Self::Subtract),
             Operator::Multiply => Some(Self::Multiply),
+            Operator::BitwiseShiftLeft => Some(Self::ShiftLeft),
+            Operator::BitwiseShiftRight => Some(Self::ShiftRight),
             _ => None,
         }
     }
@@ -157,6 +162,8 @@ impl ScalarUDFImpl for Checked {
             Operation::Add => "add",
             Operation::Subtract => "subtract",
             Operation::Multiply => "multiply",
+            Operation::ShiftLeft => "shift_left",
+            Operation::ShiftRight => "shift_right",
             Operation::Narrow(_) => "narrow_sum",
         }
     }
@@ -168,7 +175,7 @@ impl ScalarUDFImpl for Checked {
     fn return_type(&self, operands: &[DataType]) -> Result<DataType> {
         Ok(match &self.operation {
             Operation::Narrow(ty) => ty.clone(),
-            Operation::Add | Operation::Subtract | Operation::Multiply => operands[0].clone(),
+            _ => operands[0].clone(),
         })
     }
 
@@ -179,10 +186,18 @@ impl ScalarUDFImpl for Checked {
             Operation::Add => (on_both(numeric::add), "an addition"),
             Operation::Subtract => (on_both(numeric::sub), "a subtraction"),
             Operation::Multiply => (on_both(numeric::mul), "a multiplication"),
+            Operation::ShiftLeft => (shift(&call, |value, by| value << by), "a shift"),
+            Operation::ShiftRight => (shift(&call, |value, by| value >> by), "a shift"),
             Operation::Narrow(ty) => (call.args[0].cast_to(ty, None), "a sum"),
         };
         let ty = call.return_type();
-        let wider = if ty.is_integer() { "DECIMAL(38, 0)" } else { "DOUBLE" };
+        let wider = match self.operation {
+            Operation::ShiftLeft | Operation::ShiftRight => {
+                "DECIMAL(38, 0), and multiply or divide by a power of two"
+            }
+            _ if ty.is_integer() => "DECIMAL(38, 0)",
+            _ => "DOUBLE",
+        };
         result.map_err(|error| {
             let cause = error.message();
             DataFusionError::Execution(format!(
@@ -190,4 +205,19 @@ impl ScalarUDFImpl for Checked {
             ))
         })
     }
+}
+
+/// Shifts in 128 bits, where none is lost, and casts back.
+fn shift(call: &ScalarFunctionArgs, by: fn(i128, i128) -> i128) -> Result<ColumnarValue> {
+    let (ty, wide) = (call.return_type(), DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0));
+    let bits = 8 * ty.primitive_width().expect("only integers are shifted") as i128;
+    let widened = |at: usize| call.args[at].cast_to(&wide, None)?.into_array(call.number_rows);
+    let (values, counts) = (widened(0)?, widened(1)?);
+    let [values, counts] = [&values, &counts].map(|it| it.as_primitive::<Decimal128Type>());
+    let shifted: Decimal128Array = try_binary(values, counts, |value, count| {
+        (0..bits).contains(&count).then(|| by(value, count)).ok_or_else(|| {
+            ArrowError::ComputeError(format!("the count is {count}, not 0 to {}", bits - 1))
+        })
+    })?;
+    ColumnarValue::Array(Arc::new(shifted.with_data_type(wide))).cast_to(ty, None)
 }

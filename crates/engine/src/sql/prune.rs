@@ -9,9 +9,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::pruning::PruningStatistics;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, ScalarValue};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Filter, LogicalPlan};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{Cast, Expr, Filter, LogicalPlan, TryCast};
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use parquet::basic::{ConvertedType, SortOrder};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
@@ -44,7 +46,8 @@ pub fn first_filter(plan: &LogicalPlan) -> Option<Filter> {
 /// `None` unless statistics can say something about the [`first_filter`].
 pub fn row_groups(filter: &Filter, session: &SessionState) -> Option<Prune> {
     let schema = filter.input.schema();
-    let predicate = session.create_physical_expr(filter.predicate.clone(), schema).ok()?;
+    let conditions = split_conjunction(&filter.predicate).into_iter().filter(|it| keeps_order(it));
+    let predicate = session.create_physical_expr(conjunction(conditions.cloned())?, schema).ok()?;
     let predicate = PruningPredicateBuilder::new()
         .with_file_schema(Arc::clone(schema.inner()))
         .try_build(predicate)
@@ -56,6 +59,16 @@ pub fn row_groups(filter: &Filter, session: &SessionState) -> Option<Prune> {
         let may_match = predicate.prune(&Group { group, schema: predicate.schema() });
         may_match.is_ok_and(|answers| answers == [false])
     }))
+}
+
+/// DataFusion casts a group's bounds as it would cast its values. But -1 and 1 are both true, and
+/// the 0 between them is not.
+fn keeps_order(condition: &Expr) -> bool {
+    let reorders = condition.exists(|expr| {
+        Ok(matches!(expr, Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. })
+            if !field.data_type().is_numeric()))
+    });
+    reorders.is_ok_and(|reorders| !reorders)
 }
 
 struct Group<'a> {

@@ -22,9 +22,14 @@ use datafusion::sql::sqlparser::ast;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
 use super::decimals::{DecimalLiterals, keep_long_numbers};
+use super::division::WholeQuotients;
 use super::errors::problem;
+use super::floats::OneOrder;
+use super::grouping::NamedGroupingKeys;
 use super::overflow::{CheckedOperators, WideSums};
+use super::subqueries::{drop_unused_sorts, refuse_second_draws};
 use super::survey;
+use super::window::ExactFrames;
 
 const CATALOG: &str = "rebundle";
 /// They compute their rows. Any other table function is refused.
@@ -39,6 +44,7 @@ pub fn session(
 ) -> Result<SessionState, Problem> {
     config = config.with_default_catalog_and_schema(CATALOG, TableName::DEFAULT_NAMESPACE);
     config.options_mut().sql_parser.collect_spans = true;
+    config.options_mut().sql_parser.enable_subquery_sort_elimination = false;
     let runtime = RuntimeEnvBuilder::from_runtime_env(runtime)
         .with_object_store_registry(Arc::new(DefaultObjectStoreRegistry::new()))
         .build_arc()
@@ -47,11 +53,17 @@ pub fn session(
     runtime.deregister_object_store(local_files.as_ref()).map_err(problem)?;
     let context = SessionContext::new_with_config_rt(config, runtime);
     rebundle_abi::register(&context, abis)?;
+    context.add_analyzer_rule(Arc::new(NamedGroupingKeys));
     let exact =
         ApplyFunctionRewrites::new(vec![Arc::new(CheckedOperators), Arc::new(DecimalLiterals)]);
     context.add_analyzer_rule(Arc::new(exact));
     context.add_analyzer_rule(Arc::new(WideSums));
+    // These tell exact sums from others by the types that they were just given.
+    let floats = ApplyFunctionRewrites::new(vec![Arc::new(OneOrder), Arc::new(ExactFrames)]);
+    context.add_analyzer_rule(Arc::new(floats));
+    context.add_analyzer_rule(Arc::new(OneOrder));
     let mut state = context.state();
+    state.register_expr_planner(Arc::new(WholeQuotients)).map_err(problem)?;
     state.register_function_rewrite(Arc::new(DecimalLiterals)).map_err(problem)?;
     let options = Arc::clone(state.config_options());
     let props = state.execution_props_mut();
@@ -152,7 +164,8 @@ impl Select {
             .with_allow_statements(false)
             .verify_plan(&plan)
             .map_err(|_| only_select("the SQL writes a table"))?;
-        Ok(plan)
+        refuse_second_draws(&plan)?;
+        drop_unused_sorts(plan).map_err(problem)
     }
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, JoinConstraint, JoinOperator, SetExpr, SetOperator, SetQuantifier, TableFactor, Visit,
-    Visitor,
+    self, BinaryOperator, GroupByExpr, JoinConstraint, JoinOperator, SelectItem, SetExpr,
+    SetOperator, SetQuantifier, TableFactor, Visit, Visitor,
 };
 use rebundle_model::Problem;
 
@@ -41,18 +41,27 @@ impl Visitor for Survey {
         refuse(select.prewhere.is_some(), "PREWHERE", "put the condition in WHERE")?;
         refuse(!select.connect_by.is_empty(), "CONNECT BY", "use WITH RECURSIVE")?;
         refuse(select.exclude.is_some(), "EXCLUDE after a list", "write `* EXCLUDE (...)`")?;
-        let star = select.projection.iter().any(|it| matches!(it, ast::SelectItem::Wildcard(_)));
+        let (GroupByExpr::All(modifiers) | GroupByExpr::Expressions(_, modifiers)) =
+            &select.group_by;
+        refuse(!modifiers.is_empty(), "WITH after GROUP BY", "write `GROUP BY ROLLUP (...)`")?;
+        let by_pattern = select.projection.iter().any(|item| {
+            matches!(item, SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options)
+                if options.opt_ilike.is_some())
+        });
+        refuse(by_pattern, "`* ILIKE`", "name the columns")?;
+        let star = select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_)));
         select.from.iter().try_for_each(|tables| check_joins(tables, star))
     }
 
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Problem> {
         // It is a power in DuckDB and PostgreSQL, but here `10^18` would be 24.
-        let caret = matches!(expr, ast::Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. });
+        let caret = matches!(expr, ast::Expr::BinaryOp { op: BinaryOperator::BitwiseXor, .. });
         refuse(
             caret,
             "`^`",
             "write `power(10, 18)` or `1e18` for a power, and `a XOR b` for bits",
         )?;
+        check_shift(expr)?;
         check_number(expr)
     }
 
@@ -113,6 +122,15 @@ fn check_joins(tables: &ast::TableWithJoins, star: bool) -> ControlFlow<Problem>
         TableFactor::NestedJoin { table_with_joins, .. } => check_joins(table_with_joins, star),
         _ => ControlFlow::Continue(()),
     })
+}
+
+/// `x >> 8 & 255` would be read as `x >> (8 & 255)`, as it is in no other language.
+fn check_shift(expr: &ast::Expr) -> ControlFlow<Problem> {
+    use BinaryOperator::{BitwiseAnd, PGBitwiseShiftLeft, PGBitwiseShiftRight, Xor};
+    let is_unclear = matches!(expr,
+        ast::Expr::BinaryOp { op: PGBitwiseShiftLeft | PGBitwiseShiftRight, right, .. }
+            if matches!(**right, ast::Expr::BinaryOp { op: BitwiseAnd | Xor, .. }));
+    refuse(is_unclear, "`&` or XOR right after a shift", "add brackets, as in `(x >> 8) & 255`")
 }
 
 /// DataFusion reads a whole number that fits no 64-bit type as the nearest double.

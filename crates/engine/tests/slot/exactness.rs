@@ -23,6 +23,11 @@ fn a_result_that_overflows_fails_its_bundle() {
         ),
         (format!("id * {MAX}"), "", "a multiplication overflows Int64"),
         (format!("-(id - {MAX} - 1)"), "", "a subtraction overflows Int64"),
+        ("id << 60".into(), "", "a shift overflows Int64"),
+        ("block_number << 31::INT UNSIGNED".into(), "", "a shift overflows UInt32"),
+        ("1 << (id + 64)".into(), "WHERE id < 9", "a shift overflows Int64"),
+        ("id >> 64".into(), "", "a shift overflows Int64"),
+        ("id >> -1".into(), "", "a shift overflows Int64"),
         (format!("sum({MAX} - id)"), "GROUP BY 1", "a sum overflows Int64"),
         (format!("sum(DISTINCT {MAX} - id)"), "GROUP BY 1", "a sum overflows Int64"),
         (format!("sum({MAX} - id) OVER ()"), "", "a sum overflows Int64"),
@@ -47,6 +52,7 @@ fn arithmetic_that_fits_is_exact_however_large_its_steps() {
     for (value, rest, expected) in [
         (format!("sum({swing})"), "WHERE id < 3".to_owned(), MAX),
         (format!("max(id) * 3 - -max(id) + {MAX} / 2"), "WHERE id < 3".into(), 8 + MAX / 2),
+        ("(id << 61) + (-id << 62 >> 63)".into(), "WHERE id = 2".into(), (1 << 62) - 1),
         (
             "count(*)".into(),
             "l WHERE id < 3 AND id = (SELECT sum(id) FROM logs o WHERE o.id = l.id)".into(),
@@ -58,6 +64,77 @@ fn arithmetic_that_fits_is_exact_however_large_its_steps() {
         let results = slot.complete(&run, run.all()).results;
         assert_eq!(world.rows(&results), [format!("1000|{expected}")], "{text}");
     }
+}
+
+/// Each query's only column, in its order, must be the list beside it.
+fn assert_columns(cases: &[(&str, &str)]) {
+    let world = World::new();
+    let logs = world.table("logs", &[logs(&Shape::default())], 500);
+    let mut slot = world.slot();
+    for (query, expected) in cases {
+        let text = format!("SELECT 1000 AS block_number, * FROM ({query}) t(x)");
+        let run = slot.submit(&text, &[&logs]);
+        let rows = world.rows(&slot.complete(&run, run.all()).results);
+        assert_eq!(rows.join(" ").replace("1000|", ""), *expected, "{query}");
+    }
+}
+
+#[test]
+fn integers_of_any_two_types_divide_without_a_fraction() {
+    assert_columns(&[
+        ("SELECT id::BIGINT UNSIGNED / 2 FROM logs WHERE id < 4", "0 0 1 1"),
+        ("SELECT id::BIGINT UNSIGNED / 2 * 7 / 2 FROM logs WHERE id < 4", "0 0 3 3"),
+        ("SELECT (row_number() OVER (ORDER BY id) - 4) / 2 FROM logs WHERE id < 3", "-1 -1 0"),
+        ("SELECT id::DECIMAL(20, 0) / 2 FROM logs WHERE id = 1", "0.5000"),
+    ]);
+}
+
+#[test]
+fn minus_zero_is_zero_and_any_nan_is_above_every_number() {
+    let over = |select: &str, order: &str| {
+        format!(
+            "SELECT {select} FROM (SELECT id, CASE id WHEN 0 THEN 0.0 WHEN 1 THEN -'NaN'::DOUBLE \
+             WHEN 2 THEN -0.0 ELSE 1.5 END AS f FROM logs WHERE id < 4) {order}"
+        )
+    };
+    assert_columns(&[
+        (&over("f", "ORDER BY f, id"), "0.0 -0.0 1.5 NaN"),
+        (&over("f < 1", ""), "true false true false"),
+        (&over("nullif(f, 0)", ""), "null NaN null 1.5"),
+        (&over("CASE f WHEN 0 THEN 1 END", ""), "1 null 1 null"),
+        (&over("rank() OVER (ORDER BY f)", "ORDER BY id"), "1 4 1 3"),
+        (&over("count(*) OVER (PARTITION BY f)", "ORDER BY id"), "2 1 2 1"),
+        (&over("concat(min(f), '/', max(f), '/', count(DISTINCT f))", ""), "0.0/NaN/3"),
+    ]);
+}
+
+#[test]
+fn a_window_depends_only_on_the_rows_of_its_frame() {
+    let over = |value: &str, frame: &str, rows: &str| {
+        format!(
+            "SELECT x FROM (SELECT id, lag(id) OVER (ORDER BY id DESC) AS next, \
+             {value} OVER (ORDER BY id {frame}) AS x FROM (SELECT id, CASE id WHEN 3 THEN 1e30 \
+             WHEN 4 THEN 'inf'::DOUBLE ELSE id END AS f FROM logs)) \
+             WHERE id IN ({rows}) AND next > 0 ORDER BY id"
+        )
+    };
+    assert_columns(&[
+        (&over("sum(f)", "ROWS 11 PRECEDING", "2, 15, 16"), "3.0 inf 126.0"),
+        (&over("avg(f)", "RANGE 1500 PRECEDING", "1505, 1998"), "755.0 1248.0"),
+        (&over("sum(f)", "ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING", "0, 7"), "null 11.0"),
+        (&over("stddev(f)", "ROWS 2 PRECEDING", "7"), "1.0"),
+        (&over("bool_or(f > 1e9)", "ROWS 1 PRECEDING", "5, 6"), "true false"),
+        (&over("sum(f)", "", "1, 2"), "1.0 3.0"),
+        (&over("array_agg(id)", "", "2"), "[0, 1, 2]"),
+    ]);
+}
+
+#[test]
+fn a_subquerys_order_reaches_a_limit_and_grouping_sets_take_arithmetic() {
+    assert_columns(&[
+        ("WITH s AS (SELECT id FROM logs ORDER BY id DESC) SELECT * FROM s LIMIT 2", "1999 1998"),
+        ("SELECT id + 1 FROM logs WHERE id < 2 GROUP BY ROLLUP (id + 1) ORDER BY 1", "1 2 null"),
+    ]);
 }
 
 #[test]
@@ -107,6 +184,8 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
     let mut slot = world.slot();
     let blocks = "SELECT block_number FROM logs";
     let texts = "(VALUES ('0x22')) t(data)";
+    let sorted = "(SELECT * FROM logs ORDER BY id DESC)";
+    let sample = format!("WITH s AS ({blocks} WHERE random() < 0.5)");
     for (text, cause) in [
         (format!("{blocks} EXCEPT ALL {blocks} WHERE n = 1"), "EXCEPT ALL"),
         (format!("{blocks} UNION ALL {blocks} INTERSECT ALL {blocks}"), "INTERSECT ALL"),
@@ -117,7 +196,20 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
         (format!("{blocks} WHERE id < 100000000000000000001"), "100000000000000000001"),
         (format!("{blocks} WHERE id > -9223372036854775809"), "9223372036854775809"),
         (format!("{blocks} WHERE id / 10^18 > 1"), "`^`"),
-        (format!("{blocks} WHERE length(data) = 32"), "counts characters"),
+        (format!("{blocks} WHERE length(data) = 32"), "takes text"),
+        (format!("{blocks} WHERE lpad(data, 32) = ''"), "takes text"),
+        (format!("{blocks} WHERE '0x' || data = kind"), "takes text"),
+        (format!("{blocks} WHERE concat('0x', data) = kind"), "takes text"),
+        (format!("{blocks} GROUP BY 1 HAVING string_agg(data, ',') = ''"), "takes text"),
+        (format!("{blocks} WHERE data = '\\x22'::BYTEA"), "bytes of its characters"),
+        (format!("{blocks} WHERE greatest(data, '0x22') = data"), "is binary"),
+        (format!("{blocks} WHERE id >> 8 & 255 = 1"), "after a shift"),
+        (format!("{blocks} GROUP BY 1 WITH ROLLUP"), "WITH after GROUP BY"),
+        ("SELECT * ILIKE 'block%' FROM logs".into(), "ILIKE"),
+        (format!("SELECT block_number, array_agg(id) AS a FROM {sorted} GROUP BY 1"), "ORDER BY"),
+        (format!("SELECT block_number, row_number() OVER () AS r FROM {sorted}"), "ORDER BY"),
+        (format!("SELECT DISTINCT ON (n) block_number FROM {sorted}"), "ORDER BY"),
+        (format!("{sample} SELECT * FROM s UNION ALL SELECT * FROM s AS t"), "`s` twice"),
         (format!("{blocks} WHERE data LIKE '0x22%'"), "is binary"),
         (
             "SELECT block_number, CASE n WHEN 1 THEN data ELSE '0x' END AS d FROM logs".into(),
@@ -135,6 +227,8 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
     for text in [
         "SELECT logs.*, a.m FROM logs LEFT JOIN (VALUES (1, 2)) a(n, m) USING (n)".into(),
         format!("{blocks} WHERE (id XOR 3) = octet_length(data) + length(kind)"),
+        format!("{blocks} WHERE ((id >> 8) & 255) = octet_length(data || data)"),
+        format!("{sample} SELECT * FROM s AS t"),
         format!("{blocks} WHERE id BETWEEN -9223372036854775808 AND 18446744073709551615"),
     ] {
         slot.check(&text, &[&logs], None, 0).expect(&text);

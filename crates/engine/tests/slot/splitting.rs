@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{BooleanArray, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch, UInt32Array};
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::DataType;
 use datafusion::prelude::SessionContext;
@@ -38,6 +38,7 @@ const BLOCKS: &[&str] = &[
     "SELECT block_number, k, one, sum(m) AS s FROM (SELECT block_number, upper(kind) AS k, 1 AS one, \
      coalesce(n, 0) AS m FROM logs WHERE n IS NULL OR n > 2) GROUP BY 1, 2, 3",
     "SELECT DISTINCT block_number, kind FROM logs",
+    "SELECT block_number, count(*) AS c FROM (SELECT * FROM logs l ORDER BY id) GROUP BY 1",
     "SELECT DISTINCT ON (block_number) block_number, id FROM logs ORDER BY block_number, id DESC",
     "SELECT block_number, id, lag(id) OVER (PARTITION BY block_number ORDER BY id) AS p FROM logs",
     "SELECT block_number, id, sum(n) OVER (PARTITION BY kind, block_number) AS s FROM logs",
@@ -219,4 +220,16 @@ fn row_groups_that_statistics_rule_out_are_not_read() {
         assert!(world.rows(&results) == world.runtime.block_on(expected(&text, &tables)), "{text}");
         assert!(results[0].bytes_read < logs.files[0].bytes / 3, "{text}: {results:?}");
     }
+}
+
+#[test]
+fn bounds_say_nothing_about_a_cast_that_changes_the_order() {
+    let world = World::new();
+    let blocks: ArrayRef = Arc::new(UInt32Array::from(vec![1000; 3]));
+    let signs = Arc::new(arrow::array::Int64Array::from(vec![-1, 0, 1]));
+    let rows = RecordBatch::try_from_iter([("block_number", blocks), ("n", signs)]).unwrap();
+    let logs = world.table("logs", &[rows], 3);
+    let mut slot = world.slot();
+    let run = slot.submit("SELECT * FROM logs WHERE n::BOOLEAN::INT = 0", &[&logs]);
+    assert_eq!(world.rows(&slot.complete(&run, run.all()).results), ["1000|0"]);
 }

@@ -3,6 +3,7 @@
 //! DataFusion has two operators. One keeps all of its input, uncounted. The other streams, but
 //! spends microseconds on each partition, and most partitions on a chain have a few rows.
 
+mod frames;
 mod kernels;
 
 use std::ops::Range;
@@ -21,6 +22,7 @@ use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
+pub use self::frames::{ExactFrames, LISTING};
 use self::kernels::Partitions;
 use super::bounded::{Operator, hand_over};
 use crate::batches::{slices, visible_bytes};

@@ -1,0 +1,94 @@
+//! Keeps what a subquery or a `WITH` seems to promise, or refuses the query.
+//!
+//! DataFusion drops an inner `ORDER BY` whatever reads it, and runs a `WITH` again wherever it is
+//! named. Both take a plan that has not been optimised.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::error::{DataFusionError, Result};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, WindowFunctionDefinition};
+use rebundle_model::Problem;
+
+use super::class::any_node;
+use super::window::LISTING;
+
+/// What the order of a node's rows is to the nodes above it.
+#[derive(Clone, Copy)]
+enum Order {
+    Unused,
+    /// It reaches the output, or a `LIMIT`.
+    Shown,
+    /// An operator's result depends on it, but that operator may reorder its input.
+    Assumed,
+}
+
+/// Drops only the sorts that can make no difference, since any other forbids splitting.
+pub fn drop_unused_sorts(plan: LogicalPlan) -> Result<LogicalPlan> {
+    sorts(plan, Order::Shown).data()
+}
+
+fn sorts(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
+    use LogicalPlan::{Aggregate, Filter, Limit, Projection, Sort, SubqueryAlias, Unnest, Window};
+    let below = match (&plan, order) {
+        (Sort(sort), Order::Unused) => {
+            return sorts(Arc::unwrap_or_clone(Arc::clone(&sort.input)), order)
+                .map(|input| Transformed::yes(input.data));
+        }
+        (Sort(_), Order::Assumed) => {
+            let problem = Problem::invalid("not supported: relying on a subquery's ORDER BY").hint(
+                "give the order where it is used, as in `array_agg(x ORDER BY y)`, \
+                 `OVER (ORDER BY y)` or `DISTINCT ON (k) ... ORDER BY k, y`",
+            );
+            return Err(DataFusionError::External(Box::new(problem)));
+        }
+        (Projection(_) | Filter(_) | SubqueryAlias(_) | Unnest(_), _) => order,
+        (Limit(_), _) => Order::Shown,
+        (Aggregate(_) | Window(_), _) if plan.expressions().iter().any(assumes_order) => {
+            Order::Assumed
+        }
+        (LogicalPlan::Distinct(Distinct::On(on)), _) if on.sort_expr.is_none() => Order::Assumed,
+        _ => Order::Unused,
+    };
+    plan.map_subqueries(|subquery| sorts(subquery, Order::Unused))?
+        .transform_sibling(|plan| plan.map_children(|input| sorts(input, below)))
+}
+
+/// Whether its value depends on an order of rows that it does not name.
+fn assumes_order(expr: &Expr) -> bool {
+    match expr {
+        Expr::Alias(alias) => assumes_order(&alias.expr),
+        Expr::AggregateFunction(call) if call.params.order_by.is_empty() => {
+            let name = call.func.name();
+            LISTING.contains(&name) || matches!(name, "first_value" | "last_value" | "nth_value")
+        }
+        Expr::WindowFunction(call) if call.params.order_by.is_empty() => {
+            let frame = &call.params.window_frame;
+            matches!(call.fun, WindowFunctionDefinition::WindowUDF(_))
+                || LISTING.contains(&call.fun.name())
+                || !(frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded())
+        }
+        _ => false,
+    }
+}
+
+/// Each use of a `WITH` that calls `random()` or `uuid()` would see other rows.
+pub fn refuse_second_draws(plan: &LogicalPlan) -> Result<(), Problem> {
+    let draws = |node: &LogicalPlan| node.expressions().iter().any(Expr::is_volatile);
+    let (mut seen, mut name) = (HashSet::new(), String::new());
+    let is_repeated = any_node(plan, draws)
+        && any_node(plan, |node| match node {
+            LogicalPlan::SubqueryAlias(alias) if any_node(node, draws) => {
+                name = alias.alias.to_string();
+                !seen.insert(alias.clone())
+            }
+            _ => false,
+        });
+    if is_repeated {
+        let cause = format!("not supported: reading `{name}` twice, since its values are random");
+        return Err(Problem::invalid(cause)
+            .hint("read it once, or derive the values from the row, as with `md5(...)`"));
+    }
+    Ok(())
+}
