@@ -24,7 +24,7 @@ mod supervisor;
 
 use std::fmt::Debug;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 pub use browser::Browser;
@@ -72,15 +72,6 @@ pub fn eventually<T, E: Debug>(what: &str, mut check: impl FnMut() -> Result<T, 
         let pause = began.elapsed() / 10;
         std::thread::sleep(pause.clamp(Duration::from_millis(2), Duration::from_millis(50)));
     }
-}
-
-/// The folder of real chain data, which is not part of the repository. Says so if there is none.
-pub fn real_data() -> Option<PathBuf> {
-    let folder = std::env::var_os("REBUNDLE_REAL_DATA").map(PathBuf::from);
-    if folder.is_none() {
-        eprintln!("skipped: REBUNDLE_REAL_DATA does not name a folder of real chain data");
-    }
-    folder
 }
 
 /// An interpreter with pyarrow, polars, duckdb and pyiceberg.

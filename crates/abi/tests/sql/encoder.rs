@@ -167,8 +167,8 @@ fn to_json(value: &DynSolValue) -> Value {
 }
 
 #[tokio::test]
-async fn all_512_vectors_decode_to_their_values() {
-    let Some(real) = real_data() else { return };
+async fn all_512_vectors_of_the_real_data_decode_to_their_values() {
+    let real = real_data();
     let vectors = std::fs::read_to_string(real.join("abi/abi_vectors.jsonl")).unwrap();
     assert_eq!(vectors.lines().count(), 512);
     let session = session();

@@ -7,12 +7,9 @@ use datafusion::prelude::ParquetReadOptions;
 
 use crate::support::{TRANSFERS, rows, session};
 
-pub fn real_data() -> Option<PathBuf> {
-    let folder = std::env::var_os("REBUNDLE_REAL_DATA").map(PathBuf::from);
-    if folder.is_none() {
-        eprintln!("skipped: REBUNDLE_REAL_DATA does not name a folder of real chain data");
-    }
-    folder
+pub fn real_data() -> PathBuf {
+    let folder = std::env::var_os("REBUNDLE_REAL_DATA");
+    folder.expect("REBUNDLE_REAL_DATA names a folder of real chain data").into()
 }
 
 /// Rows laid out as the expected files' are, without their last column.
@@ -39,8 +36,8 @@ fn expected(files: impl IntoIterator<Item = PathBuf>, topics: u8) -> Vec<String>
 }
 
 #[tokio::test]
-async fn real_logs_give_their_expected_erc20_transfers() {
-    let Some(real) = real_data() else { return };
+async fn real_data_gives_its_expected_erc20_transfers() {
+    let real = real_data();
     for (chain, count) in [("ethereum", 472), ("base", 25), ("arbitrum", 10)] {
         let files = fs::read_dir(real.join(chain).join("expected_transfers")).unwrap();
         let expected = expected(files.map(|file| file.unwrap().path()), 3);
@@ -50,8 +47,8 @@ async fn real_logs_give_their_expected_erc20_transfers() {
 }
 
 #[tokio::test]
-async fn an_original_file_gives_its_7800_transfers() {
-    let Some(real) = real_data() else { return };
+async fn an_original_file_of_real_data_gives_its_7800_transfers() {
+    let real = real_data();
     let logs = real.join("original/ethereum__logs__blocks__18426253_to_18426303_example.parquet");
     let answers = real.join("original/computed_transfers_18426253_to_18426303.csv");
     let erc721 = TRANSFERS.replace("uint256 value", "uint256 indexed value");

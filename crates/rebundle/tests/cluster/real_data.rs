@@ -1,10 +1,10 @@
 //! Real logs decode to what other projects' decoders made of them.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use alloy_primitives::U256;
-use rebundle_testkit::{Cluster, STANDARD_FAULTS, real_data};
+use rebundle_testkit::{Cluster, STANDARD_FAULTS};
 
 const COLUMNS: [&str; 7] =
     ["block_number", "log_index", "transaction_hash", "token", "sender", "recipient", "amount"];
@@ -29,7 +29,8 @@ fn expected_transfers(folder: &Path) -> Vec<Vec<String>> {
 
 #[test]
 fn real_logs_decode_to_exactly_the_expected_transfers_under_the_standard_faults() {
-    let Some(real) = real_data() else { return };
+    let real = std::env::var_os("REBUNDLE_REAL_DATA");
+    let real = PathBuf::from(real.expect("REBUNDLE_REAL_DATA names a folder of real chain data"));
     let cluster = Cluster::start("");
     cluster.ok(STANDARD_FAULTS);
     cluster.write("transfers.sql", include_str!("../../../../examples/erc20_transfers.sql"));
