@@ -22,6 +22,7 @@ use rebundle_model::api::tables::{
 };
 use rebundle_model::api::users::{NewUser, User, WebSession};
 use rebundle_model::connection::Connection;
+use rebundle_model::schema::Column;
 use rebundle_model::{BundleId, JobId, RunId, TableName, UserName};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
@@ -97,6 +98,11 @@ impl Client {
 
     pub async fn function(&self, run: &RunId) -> Result<FunctionRun> {
         self.scheduler(Request::get(format!("runs/{run}/function"))).await
+    }
+
+    /// What the run's function returns.
+    pub async fn columns(&self, run: &RunId) -> Result<Vec<Column>> {
+        self.scheduler(Request::get(format!("runs/{run}/columns"))).await
     }
 
     pub async fn logs(&self, run: &RunId) -> Result<RunLogs> {

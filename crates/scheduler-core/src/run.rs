@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rangemap::RangeSet;
 use rebundle_model::api::runs::{BundleState, Counts, ErrorGroup};
 use rebundle_model::plan::{Language, RunPlan};
+use rebundle_model::schema::Column;
 use rebundle_model::state::Change;
 use rebundle_model::worker_link::{Failure, SpanResult};
 use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId, TableId, Tick, WorkerId};
@@ -157,6 +158,7 @@ impl Run {
         else {
             panic!("{} was leased, but has no open function", self.id());
         };
+        let is_written = |column: &&Column| spec.left_null.iter().all(|it| it.name != column.name);
         Arc::clone(self.plan.get_or_insert_with(|| {
             Arc::new(RunPlan {
                 run: self.header.run.clone(),
@@ -165,7 +167,7 @@ impl Run {
                 splitting: spec.splitting,
                 sources: spec.sources.clone(),
                 target: opened.table,
-                columns: opened.columns.clone(),
+                columns: opened.columns.iter().filter(is_written).cloned().collect(),
                 block_column: spec.block_column.clone(),
                 submitted_at: self.header.submitted_at,
                 task_timeout: spec.task_timeout,

@@ -127,6 +127,9 @@ pub(crate) struct FunctionSpec {
     pub splitting: Splitting,
     pub sources: Vec<TablePin>,
     pub columns: Vec<Column>,
+    /// The target's other columns. The run's files leave them out, so they read as null.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_null: Vec<Column>,
     pub block_column: String,
     pub evolve_schema: bool,
     pub new_table: TableId,
@@ -306,10 +309,19 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
         blocks: ranges.map(|r| BlockBounds { start: Some(r.start), end: Some(r.end) }).collect(),
         skip_gaps: false,
         evolve_schema: false,
+        null_if_missing: Vec::new(),
         block_column: Some(spec.block_column),
         priority: 0,
         task_timeout: Some(spec.task_timeout),
     }))
+}
+
+/// What a run's function returns, from the record at a [`spec_key`]. A rollback returns nothing.
+pub fn columns(run: &RunId, records: &[Record]) -> Result<Vec<Column>, Corrupt> {
+    Ok(match decode_run(run, records)?.0.purpose {
+        Purpose::Function(spec) => spec.columns,
+        Purpose::Rollback(_) => Vec::new(),
+    })
 }
 
 /// From the records under a [`logs_prefix`], in key order.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use rebundle_model::api::runs::{BundleDetail, BundleStatus, FunctionRun, RunLogs, RunStatus};
+use rebundle_model::schema::Column;
 use rebundle_model::{BundleId, Problem, RunId};
 use rebundle_node::State;
 use rebundle_scheduler_core::{Lookup, stored};
@@ -92,6 +93,12 @@ impl Runs {
         decode(move || stored::function(&status, &records)).await?.ok_or_else(|| {
             Problem::invalid(format!("run `{run}` is a rollback, which has no function"))
         })
+    }
+
+    pub async fn columns(&self, run: &RunId) -> Result<Vec<Column>, Problem> {
+        let run = self.status(run).await?.run;
+        let records = look_up(&self.state, Lookup::Key(stored::spec_key(&run))).await?;
+        decode(move || stored::columns(&run, &records)).await
     }
 
     pub async fn logs(&self, run: &RunId) -> Result<RunLogs, Problem> {

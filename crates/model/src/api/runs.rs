@@ -9,6 +9,7 @@
 //! | `GET /api/v1/runs/{run}/bundles/{first_block}` | | [`BundleDetail`] |
 //! | `GET /api/v1/runs/{run}/map` | | a list of [`Stretch`] |
 //! | `GET /api/v1/runs/{run}/function` | | a [`FunctionRun`] that would run it again |
+//! | `GET /api/v1/runs/{run}/columns` | | a list of [`Column`]: what its function returns |
 //! | `GET /api/v1/runs/{run}/logs` | | [`RunLogs`] |
 //! | `POST /api/v1/runs/{run}/cancel`, `/resume` | [`OrderQuery`] | [`RunStatus`], once recorded |
 
@@ -51,6 +52,9 @@ pub struct FunctionRun {
     pub skip_gaps: bool,
     #[serde(default)]
     pub evolve_schema: bool,
+    /// Columns of the target that the function need not return. They are then null in its bundles.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub null_if_missing: Vec<String>,
     /// The output's block column. Defaults to the target's, or to `block_number`.
     #[serde(default)]
     pub block_column: Option<String>,
@@ -60,6 +64,16 @@ pub struct FunctionRun {
     #[serde(default, with = "humantime_serde")]
     #[schema(value_type = Option<String>, example = "10m")]
     pub task_timeout: Option<Duration>,
+}
+
+impl FunctionRun {
+    /// The columns of `target` that `output` lacks, and may.
+    pub fn left_null(&self, mut target: Vec<Column>, output: &[Column]) -> Vec<Column> {
+        target.retain(|Column { name, .. }| {
+            self.null_if_missing.contains(name) && output.iter().all(|given| given.name != *name)
+        });
+        target
+    }
 }
 
 /// Blocks `[start, end)`. A missing bound is the source's own.

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use rebundle_client::Client;
+use rebundle_model::schema::Columns;
 use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
 
@@ -108,25 +110,45 @@ pub async fn export(global: &Global, args: ExportArgs) -> anyhow::Result<()> {
 }
 
 pub async fn verify(global: &Global, table: &TableName) -> anyhow::Result<()> {
-    let verified = rebundle_tables::verify(&global.client()?, table, &Bar::new()).await?;
+    let client = global.client()?;
+    let verified = rebundle_tables::verify(&client, table, &Bar::new()).await?;
     global.show(&verified, describe_verified)?;
     if verified.damaged.is_empty() {
         return Ok(());
     }
+    let bundles: BundleSet = verified.damaged.iter().map(|damage| damage.job.bundle).collect();
+    let message = format!("{table} has {}", counted(bundles.len(), "damaged bundle"));
+    let hint = match repairs(&client, table, &verified.damaged).await {
+        Ok(commands) => {
+            format!("to redo only those, from the sources as they are now, run:{commands}")
+        }
+        Err(error) => format!("verify it again for the command that repairs them: {error}"),
+    };
+    Err(Exit::new(Code::Failed, message, hint).into())
+}
+
+/// A `redo` for each run that made damaged files, each after a line break.
+async fn repairs(client: &Client, table: &TableName, damaged: &[Damage]) -> anyhow::Result<String> {
+    let Columns::Target(columns) = client.table(table).await?.summary.pin.columns else {
+        anyhow::bail!("`{table}` is no longer a target");
+    };
     let mut by_run: BTreeMap<&RunId, Vec<BundleId>> = BTreeMap::new();
-    for damage in &verified.damaged {
+    for damage in damaged {
         by_run.entry(&damage.made_by).or_default().push(damage.job.bundle);
     }
-    let bundles: BundleSet = by_run.values().flatten().copied().collect();
-    let mut hint = "to redo only those, run:".to_owned();
+    let mut commands = String::new();
     for (run, bundles) in by_run {
-        hint += &format!("\n  rebundle redo {run} --into {table}");
+        commands += &format!("\n  rebundle redo {run} --into {table}");
         for blocks in BundleSet::from_iter(bundles).ranges() {
-            hint += &format!(" --blocks {blocks}");
+            commands += &format!(" --blocks {blocks}");
+        }
+        // The damaged files lacked these columns too, so no value is lost.
+        let made = client.columns(run).await?;
+        for added in columns.iter().filter(|column| made.iter().all(|it| it.name != column.name)) {
+            commands += &format!(" --null-if-missing {}", shlex::try_quote(&added.name)?);
         }
     }
-    let message = format!("{table} has {}", counted(bundles.len(), "damaged bundle"));
-    Err(Exit::new(Code::Failed, message, hint).into())
+    Ok(commands)
 }
 
 fn describe_verified(verified: &Verified) -> String {

@@ -85,6 +85,15 @@ pub struct RedoArgs {
     /// Blocks from A up to but not including B; repeat for several [default: that run's]
     #[arg(long, value_name = "A:B", value_parser = parse_bounds)]
     blocks: Vec<BlockBounds>,
+    /// Leave out bundles that a source has no file for, and keep their old rows
+    #[arg(long)]
+    skip_gaps: bool,
+    /// Add the function's new columns to the table
+    #[arg(long)]
+    evolve_schema: bool,
+    /// A column that was added since, and becomes null in these blocks; repeat for several
+    #[arg(long, value_name = "COLUMN", allow_hyphen_values = true)]
+    null_if_missing: Vec<String>,
     #[command(flatten)]
     start: StartArgs,
 }
@@ -109,6 +118,7 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         blocks: args.blocks,
         skip_gaps: args.skip_gaps,
         evolve_schema: args.evolve_schema,
+        null_if_missing: Vec::new(),
         block_column: args.block_column,
         priority: args.priority,
         task_timeout: args.task_timeout,
@@ -120,11 +130,15 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
 }
 
 pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
-    let mut run = global.client()?.function(&args.run).await?;
-    run.into = args.into.unwrap_or(run.into);
-    if !args.blocks.is_empty() {
-        run.blocks = args.blocks;
-    }
+    let earlier = global.client()?.function(&args.run).await?;
+    let run = FunctionRun {
+        into: args.into.unwrap_or(earlier.into),
+        blocks: if args.blocks.is_empty() { earlier.blocks } else { args.blocks },
+        skip_gaps: args.skip_gaps,
+        evolve_schema: args.evolve_schema,
+        null_if_missing: args.null_if_missing,
+        ..earlier
+    };
     start(global, new_id(run.into.name()), Submit::Function(run), args.start).await
 }
 

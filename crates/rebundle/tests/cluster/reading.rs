@@ -5,6 +5,8 @@ use rebundle_model::api::runs::RunStatus;
 use rebundle_testkit::{Cluster, numbers};
 use serde_json::{Value, json};
 
+use crate::iceberg_readers::Readers;
+
 fn with_table() -> Cluster {
     let cluster = Cluster::start("");
     cluster.import_numbers("numbers", 0..5);
@@ -88,6 +90,42 @@ fn verify_names_damaged_bundles_and_its_command_redoes_only_those() {
     assert_eq!(cluster.json::<RunStatus>(command).counts.total, 2);
     cluster.ok("verify t");
     assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * 2));
+}
+
+#[test]
+fn damage_is_repaired_after_a_column_was_added_and_no_value_of_it_is_lost() {
+    let cluster = with_table();
+    cluster.write("wider.sql", r#"select 'new' as "a tag", block_number, n * 2 as n from numbers"#);
+    cluster.ok("run wider.sql --into t --blocks 3k: --evolve-schema --id wider");
+    let rows = || cluster.rows("t", &["block_number", "n", "a tag"]);
+    let before = rows();
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let damage_and_repair = |job: &str, id: &str| {
+        cluster.block_on(store.delete(&file_of(&cluster, job))).unwrap();
+        let said = cluster.run("verify t").exits(1).stderr;
+        let command = said.rsplit_once("rebundle ").unwrap().1.trim().to_owned();
+        cluster.ok(&format!("{command} --id {id}"));
+        cluster.ok("verify t");
+        assert_eq!(rows(), before);
+        command
+    };
+    assert_eq!(
+        damage_and_repair("first.1000.0", "once"),
+        "redo first --into t --blocks 1000:2000 --null-if-missing 'a tag'"
+    );
+    damage_and_repair("once.1000.0", "twice");
+    assert_eq!(damage_and_repair("wider.3000.0", "wide"), "redo wider --into t --blocks 3000:4000");
+    let tagged = json!({ "table": "default.t", "blocks": [1000, 2000] });
+    assert_eq!(
+        Readers::start(&cluster).rows(tagged)[0],
+        json!({ "block_number": 1000, "n": 20, "a tag": null })
+    );
+
+    for unasked in ["first", "once --blocks 3k:", "first --null-if-missing other"] {
+        cluster.run(&format!("redo {unasked}")).exits(2).says("a tag: string (missing");
+    }
+    cluster.ok("redo wider --null-if-missing 'a tag'");
+    assert_eq!(rows(), before);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rebundle_model::api::runs::MAX_RUN_BUNDLES;
 use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId};
+use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, Tick};
@@ -103,12 +104,17 @@ impl Scheduler {
             self.check_source(source, &bundles, described.asked_at)
                 .inspect_err(|_| self.out.count(Rare::RefusedForRewrite))?;
         }
+        let left_null = match described.target.map(|target| target.columns) {
+            Some(Columns::Target(columns)) => request.left_null(columns, &checked.columns),
+            Some(Columns::Imported(_)) | None => Vec::new(),
+        };
         let function = FunctionSpec {
             function: request.function,
             lock: checked.lock,
             splitting: checked.splitting,
             sources: described.sources,
             columns: checked.columns,
+            left_null,
             block_column,
             evolve_schema: request.evolve_schema,
             new_table,
@@ -199,7 +205,7 @@ impl Scheduler {
             kind: match &spec.purpose {
                 Purpose::Function(function) => OpenKind::Function {
                     sources: function.sources.clone(),
-                    columns: function.columns.clone(),
+                    columns: [&function.columns[..], &function.left_null].concat(),
                     block_column: function.block_column.clone(),
                     evolve_schema: function.evolve_schema,
                     new_table: function.new_table,

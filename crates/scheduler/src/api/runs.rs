@@ -9,6 +9,7 @@ use rebundle_model::api::runs::{
     BundleDetail, BundleState, BundleStatus, DryRun, FunctionRun, MAX_FUNCTION_BYTES, OrderQuery,
     RunLogs, RunStatus, StatusQuery, Stretch, Submit,
 };
+use rebundle_model::schema::Column;
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId};
 use rebundle_node::http::{ApiResult, Json, Path, Query};
 use rebundle_node::{ApiError, Caller};
@@ -34,6 +35,7 @@ pub fn routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(bundle))
         .routes(routes!(map))
         .routes(routes!(function))
+        .routes(routes!(columns))
         .routes(routes!(logs))
         .routes(routes!(cancel))
         .routes(routes!(resume))
@@ -150,6 +152,14 @@ async fn map(app: Shared, Path(run): Path<RunId>) -> ApiResult<Vec<Stretch>> {
     responses((status = OK, body = FunctionRun), (status = "default", body = Problem)))]
 async fn function(app: Shared, Path(run): Path<RunId>) -> ApiResult<FunctionRun> {
     Ok(Json(app.runs.function(&run).await?))
+}
+
+/// List the columns that a run's function returns
+#[utoipa::path(get, path = "/api/v1/runs/{run}/columns", tag = "runs",
+    params(("run" = RunId, Path)),
+    responses((status = OK, body = Vec<Column>), (status = "default", body = Problem)))]
+async fn columns(app: Shared, Path(run): Path<RunId>) -> ApiResult<Vec<Column>> {
+    Ok(Json(app.runs.columns(&run).await?))
 }
 
 /// Show what a run's function printed

@@ -103,7 +103,9 @@ impl Submitter {
         if let Some(target) = &described.target {
             columns::same_block_column(&target.name, &target.block_column, &block_column)?;
             let theirs = target_columns(target)?;
-            columns::added(&target.name, &theirs, &checked.columns, request.evolve_schema)?;
+            let mut ours = request.left_null(theirs.clone(), &checked.columns);
+            ours.extend_from_slice(&checked.columns);
+            columns::added(&target.name, &theirs, &ours, request.evolve_schema)?;
         }
         let files = listings.iter().flat_map(|listing| &listing.files);
         let bytes: u64 =
@@ -178,7 +180,11 @@ impl Submitter {
         let described =
             self.core.describe(self.sources(request).await?, request.into.clone()).await?;
         let target = described.target.as_ref();
-        let target_columns = target.map(target_columns).transpose()?;
+        let mut target_columns = target.map(target_columns).transpose()?;
+        // A Python function that gives no sample rows is taken to return just these.
+        if let Some(columns) = &mut target_columns {
+            columns.retain(|column| !request.null_if_missing.contains(&column.name));
+        }
         let block_column = (request.block_column.as_deref())
             .or(target.map(|target| target.block_column.as_str()))
             .unwrap_or(DEFAULT_BLOCK_COLUMN)

@@ -204,6 +204,7 @@ fn as_sent(request: &Request) -> FunctionRun {
         }],
         skip_gaps: true,
         evolve_schema: request.function.salt.is_multiple_of(2),
+        null_if_missing: Vec::new(),
         block_column: None,
         priority: request.priority,
         task_timeout: None,

@@ -163,6 +163,7 @@ impl World {
             }],
             skip_gaps: false,
             evolve_schema: false,
+            null_if_missing: Vec::new(),
             block_column: None,
             priority: ask.priority,
             task_timeout: None,
