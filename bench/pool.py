@@ -8,8 +8,11 @@ from collections.abc import Callable, Iterable, Iterator
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 from work import Timing, cpu_seconds
+
+ONE_THREAD = {"POLARS_MAX_THREADS": "1", "TOKIO_WORKER_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 
 Timed = Callable[[Callable[..., None], Iterable[tuple[Any, ...]]], Timing]
 """Calls a function with each tuple of arguments, starting them in order."""
@@ -27,10 +30,12 @@ def start_worker(cores: set[int], ready: Barrier) -> None:
 
 @contextlib.contextmanager
 def running(cores: set[int]) -> Iterator[Timed]:
-    os.environ.update(POLARS_MAX_THREADS="1", TOKIO_WORKER_THREADS="1", OPENBLAS_NUM_THREADS="1")
     context = multiprocessing.get_context("spawn")
     ready, others = context.Barrier(len(cores) + 1), set(multiprocessing.active_children())
-    with context.Pool(len(cores), start_worker, (cores, ready)) as pool:
+    # Only the pool may inherit these: rebundle obeys Tokio's too.
+    with mock.patch.dict(os.environ, ONE_THREAD):
+        pool = context.Pool(len(cores), start_worker, (cores, ready))
+    with pool:
         ready.wait(120)
         pids = [child.pid for child in set(multiprocessing.active_children()) - others if child.pid]
 
