@@ -83,13 +83,18 @@ def peer_file(job: Job, chain: Path, logs: Path, out: Path) -> None:
 
 
 def digest(folder: Path) -> object:
-    """The count and a checksum of the rows. Their order and the types of integers don't count."""
+    """The columns' names, and the count and a checksum of the rows. Order and types don't count."""
     rows = duckdb.read_parquet(f"{folder}/**/*.parquet", hive_partitioning=False)
-    columns = [
-        f"{name}::BIGINT" if re.search("INT|DECIMAL|DOUBLE", str(kind)) else name
-        for name, kind in sorted(zip(rows.columns, rows.types, strict=True))
-    ]
-    return rows.aggregate(f"count(*), sum(hash({', '.join(columns)}))").fetchall()
+    columns = sorted(zip(rows.columns, map(str, rows.types), strict=True))
+    values = ", ".join(comparable(name, kind) for name, kind in columns)
+    return sorted(rows.columns), rows.aggregate(f"count(*), sum(hash({values}))").fetchall()
+
+
+def comparable(name: str, kind: str) -> str:
+    """A number becomes text with all its digits, since DuckDB writes a sum of integers as a double."""
+    if re.search("INT|DECIMAL|FLOAT|DOUBLE", kind):
+        return rf"regexp_replace({name}::VARCHAR, '(\.[0-9]*[1-9])0*$|\.0*$', '\1')"
+    return name
 
 
 def timing(action: Callable[[], object], pids: list[int]) -> Timing:
