@@ -140,3 +140,27 @@ taken a second. Large runs now begin to borrow one at a time. That was not measu
 
 On an idle machine, at c723dce, the same command settled 5,492 bundles a second, with a lease's 99th
 percentile at 13.6 ms and the longest at 422 ms. So the aim is met.
+
+## A small run beside its own user's dozen
+
+On real machines 20 bundles took 8 to 21 s beside the dozen, and 2 s on a nearly idle cluster. No
+benchmark here had shown it, since `small-run` always gave them to another user, who is due half of the
+slots. The same user's thirteenth run was due a thirteenth: 8.6 of 112 slots, so three waves of tasks,
+each slowed by a saturated store. On 8 slots it had one.
+
+| Option | |
+|---|---|
+| Let the small run pre-empt up to its user's whole share | Not built. Cuts cost files and second reads, and stopping an unsplittable task loses work |
+| **It gets its user's slots as they fall free, and may keep them** | The same work is done in another order. Nothing is queued ahead meanwhile, or its tasks would wait behind long ones |
+
+`bench/load own-small-run --bundles 170`, in development builds of d6940ba and of this change, side by
+side on 24 cores at a load average of 70 to 100. Three seeds:
+
+| | The small run, s | Until all were done, s | The dozen read, GB |
+|---|---|---|---|
+| A thirteenth of the slots | 3.87, 4.29, 4.87 | 13.6, 13.5, 13.6 | 5.07, 4.39, 4.41 |
+| **First** | 0.69, 0.96, 1.22 | 11.6, 12.2, 12.7 | 5.03, 4.58, 4.34 |
+
+Idle, it took 0.3 to 1.3 s. In virtual time, on 112 slots, it went from 2.9 s to 1.3, and the dozen
+from 78.07 s to 78.27, against 78.01 alone. The change was not
+tried on many machines, where the one wave that is left still waits for the store.

@@ -87,3 +87,24 @@ Wrong guesses:
 - **That heat was the one cause.** In the first column the splits start before any piece has reported.
 - **That the bound would then be needless.** Without it, a bundle that really is 400 times as costly
   becomes 424 files on 400 idle slots. It stays, to limit files.
+
+## A lone large bundle
+
+One bundle of 400 MB took over a second on 8 idle slots, for 2 s of work. With no results to predict
+from, a task was split only on its own progress. That takes up to 550 ms to reach the scheduler, again
+for each new piece, and had to foretell 2 s in all. So some runs never split it.
+
+Now a row-wise task of which nothing is known is split by its bytes: a bundle from 256 MB, and its
+pieces from 64 MB. Ordinary bundles of 100 MB still stay whole. Sending progress more often was not
+built, since every busy worker would pay for it.
+
+`bench/load lone-bundle`, in development builds of d6940ba and of this change, in turn at a load
+average of 60 on 24 cores. Medians of seven, for two seeds:
+
+| | Submit to done, s | Slot time, s | Pieces |
+|---|---|---|---|
+| By progress | 1.13, 1.79 | 1.88, 1.74 | 1 to 20; whole in 6 of the 14 runs |
+| **By bytes, until there is progress** | 0.41, 0.52 | 2.22, 2.53 | 8 to 14 |
+
+The extra slot time is spent only on slots that were idle. A function that reads one narrow column of
+such a bundle now writes eight files where it wrote one.

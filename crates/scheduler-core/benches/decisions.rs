@@ -57,6 +57,12 @@ fn sharing() {
 
 fn small_runs() {
     println!("20 bundles, idle: {} ms", scenes::small_run(None).0);
+    let [(alone_ms, _), (beside_ms, world)] = [false, true].map(scenes::own_small_run);
+    let small = world.status("small");
+    println!(
+        "20 bundles, beside their user's dozen: {:?}; the dozen {beside_ms} ms, and {alone_ms} alone",
+        small.ended_at.unwrap() - small.submitted_at,
+    );
     for splitting in [Splitting::Rows, Splitting::Blocks, Splitting::Never] {
         for users in [1, 12] {
             let (ms, _) = scenes::small_run(Some((splitting, users)));

@@ -1,7 +1,8 @@
 //! Gives each free slot to the user who holds the fewest, and to that user's most urgent run.
 //!
 //! Slots held, and not tasks started, are what is evened out, so long tasks buy no larger share.
-//! The runs in a shared task each hold a part of its slot.
+//! The runs in a shared task each hold a part of its slot. Among one user's runs of equal priority a
+//! small one goes first: the others end no later for it, since its work is done either way.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -98,7 +99,7 @@ impl Scheduler {
         self.wanting_runs().min_by_key(|run| {
             let (header, (held, time)) = (&run.header, users[&run.header.user]);
             let user = (held, !waited_for.contains(&&header.user), time, &header.user);
-            (user, Reverse(header.priority), usage(run), header.submit)
+            (user, Reverse(header.priority), !run.is_small(), usage(run), header.submit)
         })
     }
 
@@ -106,16 +107,17 @@ impl Scheduler {
     /// shared it anyway.
     fn may_prefetch(&self) -> bool {
         let wanting = self.wanting_runs();
-        // A lone worker moves tasks between its slots by itself. A small run keeps its few tasks free
-        // for the next run to share.
-        let is_alone = self.fleet.workers.len() == 1 && !wanting.clone().any(Run::is_small);
+        // A small run keeps its few tasks free for the next run to share, and from behind long ones.
+        let any_small = wanting.clone().any(Run::is_small);
+        // A lone worker moves tasks between its slots by itself.
+        let is_alone = self.fleet.workers.len() == 1 && !any_small;
         let plenty = if is_alone { 0 } else { self.fleet.slots * PLENTY_PER_SLOT };
         let one_user = wanting.clone().map(|run| &run.header.user).all_equal();
         let one_scan = wanting.clone().map(|run| run.seat.map(|seat| seat.group)).all_equal();
         // A queued task may go to any slot, and so away from its run's interpreter.
         let any_python = wanting.clone().any(Run::is_python);
         let mut wanting = wanting;
-        (one_user && !any_python || one_scan)
+        (one_user && !any_python && !any_small || one_scan)
             && wanting.clone().any(|run| self.scans.needed_by(run) > plenty)
             && wanting.all(|run| one_scan || self.scans.needed_by(run) > plenty)
     }

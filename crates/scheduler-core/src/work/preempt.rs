@@ -112,7 +112,8 @@ impl Scheduler {
         }
     }
 
-    /// Each user is due an equal part of the slots, for the runs of their highest priority.
+    /// Each user is due an equal part of the slots, for the runs of their highest priority. A small
+    /// run may hold more than its part, which its user's other runs then cannot claim back.
     fn shares(&self) -> BTreeMap<u64, Share> {
         let held = |run: &Run| run.held as f64 / WHOLE_SLOT as f64;
         let mut shares = BTreeMap::<u64, Share>::new();
@@ -134,10 +135,18 @@ impl Scheduler {
         for runs in users.into_values() {
             let urgent = runs.into_iter().max_set_by_key(|(run, ..)| run.header.priority);
             let each_run = each_user / urgent.len() as f64;
-            for (run, group, demand) in urgent {
+            let (small, long): (Vec<_>, Vec<_>) =
+                urgent.into_iter().partition(|it| it.0.is_small());
+            let mut left = each_user;
+            for (run, group, demand) in small {
                 // However many users there are, somebody is waiting for a small run.
-                let due = if run.is_small() { each_run.max(1.0) } else { each_run };
-                shares.entry(group).and_modify(|share| share.due += due.min(demand));
+                let due = each_run.max(1.0).min(demand);
+                left -= due.max(held(run));
+                shares.entry(group).and_modify(|share| share.due += due);
+            }
+            let each_long = left.max(0.0) / long.len() as f64;
+            for (_, group, demand) in long {
+                shares.entry(group).and_modify(|share| share.due += each_long.min(demand));
             }
         }
         shares

@@ -28,6 +28,10 @@ const ORDINARY_FACTOR: f64 = 3.0;
 const ALWAYS_WORTH_SPLITTING_MS: f64 = 10_000.0;
 /// Stands in for the above while nothing is known of the run's cost.
 const UNKNOWN_WORTH_SPLITTING_MS: f64 = 2000.0;
+/// Until a task has shown its pace, only its bytes tell. These are enough for a bundle to be split,
+/// and for a piece of it to be split again.
+const LARGE_BUNDLE_WEIGHT: f64 = 256e6;
+const LARGE_PIECE_WEIGHT: f64 = 64e6;
 /// Once a bundle has had this many attempts, a piece of about a row group or less is left whole.
 /// Otherwise a very costly bundle would become a small file for every idle slot.
 const MANY_ATTEMPTS: u32 = 48;
@@ -171,7 +175,14 @@ impl Scheduler {
 
     fn is_worth_splitting(&self, id: TaskId, task: &Task, outlook: &Outlook) -> bool {
         let inputs = self.leased_runs(id, task).next().and_then(|run| run.inputs.as_ref());
-        let is_whole = inputs.is_some_and(|inputs| inputs.extent(task.bundle) == task.span.len());
+        let Some(inputs) = inputs else { return false };
+        let is_whole = inputs.extent(task.bundle) == task.span.len();
+        if !outlook.is_known() {
+            // Pieces that end between blocks may each have to read all of an unsorted file.
+            let large = if is_whole { LARGE_BUNDLE_WEIGHT } else { LARGE_PIECE_WEIGHT };
+            return inputs.splitting == Splitting::Rows
+                && inputs.weight_of(task.bundle, task.span) >= large;
+        }
         let long = outlook.predicted.map_or(UNKNOWN_WORTH_SPLITTING_MS, |predicted| {
             (predicted.ordinary * ORDINARY_FACTOR).clamp(LEAST_SPLIT_MS, ALWAYS_WORTH_SPLITTING_MS)
         });
@@ -181,9 +192,8 @@ impl Scheduler {
         // Only progress and bytes show work that halves. Being late, or of a bundle that was slow
         // before, may come of a cost that each half would have again.
         let divisible = match outlook.predicted {
-            _ if outlook.measured => outlook.left,
-            Some(predicted) => predicted.by_size - outlook.elapsed,
-            None => 0.0,
+            Some(predicted) if !outlook.measured => predicted.by_size - outlook.elapsed,
+            Some(_) | None => outlook.left,
         };
         divisible >= least.max(2.0 * outlook.lead_in)
             && (!is_whole || outlook.elapsed - outlook.lead_in + divisible >= long)

@@ -1,7 +1,7 @@
 use rebundle_model::plan::Splitting;
 use rebundle_scheduler_core::{Config, Rare};
 
-use crate::harness::scenes::{dozen_names, small_run};
+use crate::harness::scenes::{dozen_names, own_small_run, small_run};
 use crate::harness::{Ask, World};
 
 #[test]
@@ -41,6 +41,18 @@ fn a_small_run_is_served_at_once_while_long_tasks_fill_every_slot() {
             assert!(first.unwrap().0 - world.status("small").submitted_at.0 <= 2000);
         }
     }
+}
+
+#[test]
+fn a_small_run_goes_ahead_of_its_users_long_ones_and_costs_them_only_its_work() {
+    let (alone_ms, _) = own_small_run(false);
+    let (dozen_ms, world) = own_small_run(true);
+    let small = world.status("small");
+    let took = small.ended_at.unwrap() - small.submitted_at;
+    // Each of its bundles takes a second, and each of the dozen's tasks four.
+    assert!(took.as_millis() < 2000, "{took:?}");
+    assert!(dozen_ms < alone_ms + 1000, "{dozen_ms} ms, and {alone_ms} alone");
+    assert!(world.partitions("small").iter().all(|partition| partition.files.len() == 1));
 }
 
 #[test]

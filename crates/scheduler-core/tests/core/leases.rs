@@ -23,6 +23,17 @@ fn hot_bundles_cost_little_more_than_their_work_and_ordinary_ones_stay_one_file(
 }
 
 #[test]
+fn a_large_bundle_is_spread_before_its_cost_is_known_and_an_ordinary_one_is_not() {
+    for (rows, pieces) in [(400_000, 8), (100_000, 1)] {
+        let mut world = World::new(Config::default(), 4, 8, vec![rows]);
+        world.submit(Ask::new("lone"));
+        world.pass(100);
+        assert_eq!(world.leases.len(), pieces);
+        world.finish("lone");
+    }
+}
+
+#[test]
 fn a_free_slot_drains_the_rest_while_one_bundle_is_slow() {
     // Forty bundles of a second each, behind one of forty that nothing foretold.
     let mut world = World::new(Config::default(), 1, 2, vec![MINUTE / 60; 41]);

@@ -114,6 +114,19 @@ pub fn small_run(busy: Option<(Splitting, usize)>) -> (u64, World) {
     (world.finish("small"), world)
 }
 
+/// The dozen's time on 112 slots and bundles of 100 MB, with or without 20 more from the same user.
+pub fn own_small_run(with_small: bool) -> (u64, World) {
+    let mut world = World::new(Config::default(), 0, 0, uneven(2000, 100_000, 1));
+    dozen_names().for_each(|run| _ = world.submit(Ask::new(&run)));
+    (0..14).for_each(|_| world.add_worker(8));
+    world.pass(30_000);
+    if with_small {
+        world.submit(Ask::new("small").only(25..45));
+        world.finish("small");
+    }
+    (dozen_names().map(|run| world.finish(&run)).max().unwrap(), world)
+}
+
 /// The time from the dozen's last result until all of it is done, under the standard faults.
 pub fn last_commit(seed: u64) -> u64 {
     let mut world = many_commits(Faults { seed, ..Faults::STANDARD }, 200, 200);
