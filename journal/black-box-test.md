@@ -67,7 +67,9 @@ standby tried for ever. That error now counts as damage too.
 
 CI's own seed later refused a valid submit with exit 2. Under faults its check took 8 s, and meanwhile
 the source was imported again and the checked version collected. Nothing was left behind, but the user
-had done nothing wrong. The scheduler now checks such a submit again, up to eight times in all.
+had done nothing wrong. The scheduler now checks such a submit again, up to eight times in all. At first
+it knew that one case by its message, and missed a rewrite that ends during the check and a sample that
+is collected. All are now one kind of problem, `outdated`.
 
 Left as it is:
 

@@ -74,6 +74,14 @@ failing machines. It had 99% of its bundles at 132 s, met the full drives, and e
 right number of rows. One on 192 slots was abandoned unfinished after three minutes, with no bundle
 failed at its last sample. Neither was checked against the oracle.
 
+## Two active schedulers in one scrape
+
+A scheduler that had been cut off for 20 s still showed `rebundle_active 1` just after healing. That is
+no fault. Only the store can tell it of its successor, and it confirms with the store before every
+answer, as `a_paused_scheduler_that_wakes_after_a_takeover_acknowledges_nothing` shows. The gauge could
+fall after some seconds without a renewal, but then an outage of the store would read as "no node is
+active" while one is. So it stays the node's own belief, and the operations page says so.
+
 ## Replaced figures
 
 From 289d684. The failing machines were first measured on 9 workers of 5 cores and MinIO on 6 machines

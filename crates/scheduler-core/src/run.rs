@@ -14,7 +14,7 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId, TableId, Tic
 use crate::job::{Job, Stage, Verdict, Working};
 use crate::meter::Meter;
 use crate::stored::{self, FunctionSpec, Header, Purpose, Spec};
-use crate::work::{Inputs, Record, Seat};
+use crate::work::{Inputs, Seat, TrackRecord};
 use crate::{CallId, LinkId};
 
 /// A run of at most this many bundles is one that somebody is sitting and waiting for.
@@ -66,7 +66,7 @@ pub(crate) struct Run {
     pub seat: Option<Seat>,
     /// Slots leased to it, in parts of [`crate::job::WHOLE_SLOT`].
     pub held: u64,
-    pub record: Record,
+    pub record: TrackRecord,
     pub settling: Meter,
 }
 
@@ -94,7 +94,7 @@ impl Run {
             early: Vec::new(),
             seat: None,
             held: 0,
-            record: Record::new(now),
+            record: TrackRecord::new(now),
             settling: Meter::new(now),
         };
         for bundle in run.jobs.keys().copied().collect::<Vec<_>>() {

@@ -19,6 +19,6 @@ mod workers;
 
 pub(crate) use fleet::Fleet;
 pub(crate) use heat::Heat;
-pub(crate) use outlook::Record;
+pub(crate) use outlook::TrackRecord;
 pub(crate) use sharing::{Scans, Seat};
 pub(crate) use sources::{Inputs, Sources};

@@ -32,8 +32,8 @@ pub(super) enum Blame {
     Collective,
 }
 
-/// A run's track record in this term.
-pub(crate) struct Record {
+/// What this term has seen of a run. None of it is stored.
+pub(crate) struct TrackRecord {
     results: u64,
     cost_ms: f64,
     weight: f64,
@@ -54,7 +54,7 @@ pub(crate) struct Record {
     pub(super) alone: bool,
 }
 
-impl Record {
+impl TrackRecord {
     pub fn new(now: Tick) -> Self {
         Self {
             results: 0,

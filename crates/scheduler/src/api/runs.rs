@@ -177,12 +177,10 @@ async fn cancel(
     app: Shared,
     caller: Caller,
     Path(run): Path<RunId>,
-    query: Result<Query<OrderQuery>, ApiError>,
+    query: MaybeRevision,
 ) -> ApiResult<RunStatus> {
-    let revision = revision(&run, query)?;
     owned(&app, &caller, &run, "cancel it").await?;
-    tracing::info!(%run, user = %caller.name(), "asked to cancel");
-    Ok(Json(app.core.call_on_run(Command::Order { run, order: Order::Cancel, revision }).await?))
+    give(Order::Cancel, &app, &caller, run, query).await
 }
 
 /// Go on with a failed or cancelled run
@@ -193,21 +191,29 @@ async fn resume(
     app: Shared,
     caller: Caller,
     Path(run): Path<RunId>,
-    query: Result<Query<OrderQuery>, ApiError>,
+    query: MaybeRevision,
 ) -> ApiResult<RunStatus> {
-    let revision = revision(&run, query)?;
     caller.require_write(&owned(&app, &caller, &run, "resume it").await?.table)?;
-    tracing::info!(%run, user = %caller.name(), "asked to resume");
-    Ok(Json(app.core.call_on_run(Command::Order { run, order: Order::Resume, revision }).await?))
+    give(Order::Resume, &app, &caller, run, query).await
 }
 
-fn revision(run: &RunId, query: Result<Query<OrderQuery>, ApiError>) -> Result<u64, Problem> {
-    query.map(|Query(query)| query.revision).map_err(|ApiError(problem)| {
+type MaybeRevision = Result<Query<OrderQuery>, ApiError>;
+
+async fn give(
+    order: Order,
+    app: &App,
+    caller: &Caller,
+    run: RunId,
+    query: MaybeRevision,
+) -> ApiResult<RunStatus> {
+    let Query(OrderQuery { revision }) = query.map_err(|ApiError(problem)| {
         problem.hint(format!(
             "add `?revision=N`, with the `revision` that `GET /api/v1/runs/{run}` shows; \
              it keeps a request that arrives late from undoing a later one"
         ))
-    })
+    })?;
+    tracing::info!(%run, user = %caller.name(), ?order, revision, "took an order");
+    Ok(Json(app.core.call_on_run(Command::Order { run, order, revision }).await?))
 }
 
 async fn owned(app: &App, caller: &Caller, run: &RunId, deed: &str) -> Result<RunStatus, Problem> {

@@ -1,6 +1,7 @@
 //! A worker in virtual time, whose function copies every row.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::{RunPlan, Splitting};
@@ -9,7 +10,6 @@ use rebundle_model::worker_link::{
 };
 use rebundle_model::{AttemptId, JobId, RunId, Span, WorkerId, layout};
 use rebundle_scheduler_core::LinkId;
-use std::sync::Arc;
 
 use super::ROW_BYTES;
 
