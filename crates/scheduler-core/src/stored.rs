@@ -9,11 +9,13 @@
 //! | `run/<run>/job/<bundle>` | a job that has a result, a failure or an outcome |
 //! | `logs/<run>/…` | what its function printed |
 //! | `closed/<run>` | the header of a closed run |
+//! | `history/<place>` | the same again, newest first, so that a listing can stop early |
 //!
 //! A takeover reads `live/` and the unfinished runs, so finished ones cost it nothing.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -27,7 +29,8 @@ use rebundle_model::schema::Column;
 use rebundle_model::state::{Change, Record};
 use rebundle_model::table::TablePin;
 use rebundle_model::{
-    BundleId, BundleSet, Epoch, Problem, RunId, TableId, TableName, UnixMillis, UserName, WorkerId,
+    BundleId, BundleSet, Epoch, Problem, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
+    WorkerId,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -37,7 +40,9 @@ use crate::job::Job;
 use crate::meter::Histogram;
 
 pub const LIVE: &str = "live/";
-pub const CLOSED: &str = "closed/";
+pub(crate) const CLOSED: &str = "closed/";
+/// The keys that hold closed runs, newest first.
+pub const HISTORY: Range<&str> = "history/".."history0";
 pub(crate) const LIVE_RUNS: &str = "live/run/";
 pub(crate) const WORKERS: &str = "live/worker/";
 pub(crate) const HEAT: &str = "live/heat/";
@@ -194,6 +199,10 @@ pub fn closed_key(run: &RunId) -> String {
     format!("{CLOSED}{run}")
 }
 
+pub(crate) fn history_key(RunSeq(seq): RunSeq) -> String {
+    format!("{}{:020}", HISTORY.start, u64::MAX - seq)
+}
+
 pub fn run_prefix(run: &RunId) -> String {
     format!("run/{run}/")
 }
@@ -270,13 +279,19 @@ pub fn status(value: &[u8]) -> Result<RunStatus, Corrupt> {
     decode::<Header>(CLOSED, value)?.status().ok_or_else(|| corrupt(CLOSED, "it never opened"))
 }
 
-/// Every run, newest first. Take `in_memory` before reading `closed`, or a run that closes in
-/// between is missed.
-pub fn list(in_memory: Vec<RunStatus>, closed: &[Record]) -> Result<Vec<RunStatus>, Corrupt> {
+/// The `newest` runs and all unfinished ones, newest first, given that many records of [`HISTORY`].
+/// Take `in_memory` before reading those, or a run that closes in between is missed.
+pub fn list(
+    in_memory: Vec<RunStatus>,
+    closed: &[Record],
+    newest: usize,
+) -> Result<Vec<RunStatus>, Corrupt> {
     let mut runs: Vec<_> = closed.iter().map(|(_, value)| status(value)).try_collect()?;
     runs.extend(in_memory);
     runs.sort_by_key(|status| Reverse(status.seq));
     runs.dedup_by(|a, b| a.run == b.run);
+    let older = runs.split_off(newest.min(runs.len()));
+    runs.extend(older.into_iter().filter(|status| !status.state.has_ended()));
     Ok(runs)
 }
 

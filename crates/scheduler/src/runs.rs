@@ -25,11 +25,12 @@ impl Runs {
         Self { core, state }
     }
 
-    /// Newest first.
-    pub async fn list(&self) -> Result<Vec<RunStatus>, Problem> {
+    /// The `newest` runs and all unfinished ones, newest first.
+    pub async fn list(&self, newest: usize) -> Result<Vec<RunStatus>, Problem> {
         let in_memory = self.core.query(|core, now| core.runs(now)).await?;
-        let closed = self.state.scan(stored::CLOSED).await?;
-        decode(move || stored::list(in_memory, &closed)).await
+        let history = stored::HISTORY.start.into()..stored::HISTORY.end.into();
+        let closed = self.state.scan_range(history, newest).await?;
+        decode(move || stored::list(in_memory, &closed, newest)).await
     }
 
     pub async fn status(&self, run: &RunId) -> Result<RunStatus, Problem> {

@@ -27,6 +27,8 @@ const session = () => `Session ${localStorage.getItem(SESSION)}`;
 
 export const get = (...path) => request("GET", path, session());
 
+export const newestRuns = (count) => request("GET", ["runs"], session(), `?newest=${count}`);
+
 // The revision keeps a request that arrives late from undoing a later one.
 export const order = ({ run, revision }, verb) =>
   request("POST", ["runs", run, verb], session(), `?revision=${revision}`);

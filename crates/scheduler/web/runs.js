@@ -1,12 +1,14 @@
 // The list of runs, one run, and one of its bundles.
 
-import { get, order } from "./api.js";
+import { get, newestRuns, order } from "./api.js";
 import { badge, facts, faint, h, link, table } from "./dom.js";
 import { blocks, duration, number, size, time } from "./format.js";
 import { bundleMap } from "./map.js";
 
 const STATES = ["committed", "superseded", "committing", "unresolved", "running", "failed", "pending"];
 const LINKS_SHOWN = 20;
+// The list is fetched every second, so it must not grow with the cluster's history.
+const RUNS_SHOWN = 200;
 
 const hasEnded = (run) => !["queued", "running"].includes(run.state);
 const settled = ({ counts }) => `${number(counts.committed + counts.superseded)} of ${number(counts.total)}`;
@@ -34,7 +36,7 @@ function attention({ counts }) {
 }
 
 export async function runsView() {
-  const runs = await get("runs");
+  const runs = await newestRuns(RUNS_SHOWN);
   const columns = {
     Run: (run) => link(run.run, "runs", run.run),
     State: (run) => badge(run.state),
@@ -48,7 +50,8 @@ export async function runsView() {
   };
   // A long run must not slip off the list behind newer, finished ones.
   runs.sort((a, b) => hasEnded(a) - hasEnded(b));
-  return h("div", {}, h("h1", {}, "Runs"), table(runs, columns, "No runs yet. `rebundle run` starts one."));
+  const older = runs.length >= RUNS_SHOWN && h("p", {}, faint("`rebundle runs` lists older ones too."));
+  return h("div", {}, h("h1", {}, "Runs"), table(runs, columns, "No runs yet. `rebundle run` starts one."), older);
 }
 
 function bundleLinks(id, ranges) {

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `PUT /api/v1/runs/{run}` | [`Submit`] | [`RunStatus`], once the run is accepted |
 //! | `POST /api/v1/dry-run` | [`FunctionRun`] | [`DryRun`] |
-//! | `GET /api/v1/runs` | | a list of [`RunStatus`], newest first |
+//! | `GET /api/v1/runs` | [`ListQuery`] | a list of [`RunStatus`], newest first |
 //! | `GET /api/v1/runs/{run}` | [`StatusQuery`] | [`RunStatus`] |
 //! | `GET /api/v1/runs/{run}/bundles/{first_block}` | | [`BundleDetail`] |
 //! | `GET /api/v1/runs/{run}/map` | | a list of [`Stretch`] |
@@ -103,6 +103,12 @@ pub struct StatusQuery {
     pub bundles: bool,
     /// Hold the answer until the run ends, for at most this long.
     pub wait_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, IntoParams)]
+pub struct ListQuery {
+    /// Only this many of the newest runs, and any older one that has not ended.
+    pub newest: Option<usize>,
 }
 
 /// The condition on a `cancel` or a `resume`.

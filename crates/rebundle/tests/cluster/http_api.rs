@@ -86,6 +86,27 @@ fn an_order_without_a_revision_is_refused_and_told_where_to_find_it() {
 }
 
 #[test]
+fn a_listing_can_stop_at_the_newest_runs_but_keeps_every_unfinished_one() {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("numbers", 0..1);
+    cluster.write("f.sql", "select block_number, n from numbers");
+    ["b", "c", "a"].iter().for_each(|id| _ = cluster.ok(&format!("run f.sql --into t --id {id}")));
+    let listed = |query: &str| -> String {
+        let runs: Vec<RunStatus> = serde_json::from_str(&get(&cluster, query)).unwrap();
+        runs.iter().map(|status| status.run.as_str()).collect()
+    };
+    assert_eq!(listed("/api/v1/runs?newest=2"), "ac");
+    cluster.with_workers_paused(|| {
+        cluster.ok("run f.sql --into u --id u --detach");
+        cluster.ok("run f.sql --into v --id v --detach");
+        cluster.ok("cancel v");
+        assert_eq!(listed("/api/v1/runs?newest=0"), "u");
+        assert_eq!(listed("/api/v1/runs?newest=1"), "vu");
+        assert_eq!(listed("/api/v1/runs"), "vuacb");
+    });
+}
+
+#[test]
 fn requests_past_a_limit_are_refused_with_the_limit() {
     let cluster = Cluster::start("--workers 1");
     cluster.import_numbers("numbers", 0..1);

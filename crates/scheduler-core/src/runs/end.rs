@@ -224,7 +224,10 @@ impl Scheduler {
     /// The run leaves memory once its record can be read from where closed runs are kept.
     pub(crate) fn on_closed(&mut self, id: &RunId) {
         self.out.write(Change::delete(stored::live_key(id)));
-        self.out.write(Change::put(stored::closed_key(id), &self.ended[id]));
+        let header = &self.ended[id];
+        let seq = header.opened.as_ref().expect("an ended run was opened").seq;
+        self.out.write(Change::put(stored::closed_key(id), header));
+        self.out.write(Change::put(stored::history_key(seq), header));
         self.out.when_durable(Then::Forget(id.clone()));
     }
 }

@@ -88,7 +88,10 @@ fn done_does_not_wait_for_the_close_and_a_closed_run_costs_a_takeover_nothing() 
     let bundles = world.bundles("fix");
     assert_eq!(bundles.len(), 40);
     assert!(bundles.iter().all(|it| (it.state, it.rows) == (BundleState::Committed, Some(20_000))));
-    assert_eq!(stored::list(Vec::new(), &world.records(stored::CLOSED)).unwrap().len(), 1);
+    assert_eq!(
+        stored::list(Vec::new(), &world.records(stored::HISTORY.start), 9).unwrap().len(),
+        1
+    );
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::time::Duration;
 use axum::extract::DefaultBodyLimit;
 use axum::http::HeaderMap;
 use rebundle_model::api::runs::{
-    BundleDetail, BundleState, BundleStatus, DryRun, FunctionRun, MAX_FUNCTION_BYTES, OrderQuery,
-    RunLogs, RunStatus, StatusQuery, Stretch, Submit,
+    BundleDetail, BundleState, BundleStatus, DryRun, FunctionRun, ListQuery, MAX_FUNCTION_BYTES,
+    OrderQuery, RunLogs, RunStatus, StatusQuery, Stretch, Submit,
 };
 use rebundle_model::schema::Column;
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId};
@@ -79,10 +79,10 @@ async fn dry_run(
 }
 
 /// List runs, newest first
-#[utoipa::path(get, path = "/api/v1/runs", tag = "runs",
+#[utoipa::path(get, path = "/api/v1/runs", tag = "runs", params(ListQuery),
     responses((status = OK, body = [RunStatus]), (status = "default", body = Problem)))]
-async fn list(app: Shared) -> ApiResult<Vec<RunStatus>> {
-    Ok(Json(app.runs.list().await?))
+async fn list(app: Shared, Query(query): Query<ListQuery>) -> ApiResult<Vec<RunStatus>> {
+    Ok(Json(app.runs.list(query.newest.unwrap_or(usize::MAX)).await?))
 }
 
 /// Show a run, or wait for its end
