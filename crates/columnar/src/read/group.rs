@@ -80,16 +80,13 @@ impl GroupReader {
         let key = &self.file.object.key;
         let (mut present, mut columns) = (self.readers.iter_mut(), Vec::new());
         for (field, leaves) in options.schema.fields().iter().zip(&self.file.leaves) {
-            columns.push(
-                match (rows > 0 && !leaves.is_empty()).then(|| present.next()).flatten() {
-                    Some(reader) => {
-                        cast_exact(&reader.take(rows)?, field.data_type()).map_err(|loss| {
-                            Error::corrupt(key, format!("column `{}` {loss}", field.name()))
-                        })?
-                    }
-                    None => new_null_array(field.data_type(), rows),
-                },
-            );
+            if rows == 0 || leaves.is_empty() {
+                columns.push(new_null_array(field.data_type(), rows));
+                continue;
+            }
+            let stored = present.next().expect("each present column has a reader").take(rows)?;
+            let inexact = |loss| Error::corrupt(key, format!("column `{}` {loss}", field.name()));
+            columns.push(cast_exact(&stored, field.data_type()).map_err(inexact)?);
         }
         let count = RecordBatchOptions::new().with_row_count(Some(rows));
         RecordBatch::try_new_with_options(options.schema.clone(), columns, &count)

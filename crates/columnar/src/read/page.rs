@@ -36,7 +36,15 @@ pub(super) fn decode(
         return Err(invalid("a page fails its checksum"));
     }
     let (num_values, encoding, size) = (header.values, header.encoding, header.uncompressed_bytes);
+    let has_other_levels = |max: i16, encoding| max > 0 && encoding != Encoding::RLE;
     let page = match header.kind {
+        // Readers disagree about the order of these bits, so the nulls could land on other rows.
+        PageKind::Data { definition, repetition }
+            if has_other_levels(column.max_def_level(), definition)
+                || has_other_levels(column.max_rep_level(), repetition) =>
+        {
+            return Err(invalid("its nulls have the obsolete BIT_PACKED encoding; rewrite it"));
+        }
         PageKind::Dictionary | PageKind::Index => {
             let buf = decompress(codec, body, 0, size as usize)?;
             if num_values as usize > buf.len().max(1) {
@@ -140,33 +148,27 @@ pub(super) struct Sections {
 
 impl Sections {
     pub fn of(page: &Page, column: &ColumnDescriptor) -> Result<Self> {
-        let (mut rest, count) = (page.buffer().clone(), page.num_values() as usize);
-        let mut levels = |max: i16, encoding: Encoding, stated_bytes: Option<u32>| {
-            let (width, in_runs) = (num_required_bits(max as u64), encoding == Encoding::RLE);
-            let (start, length) = match (stated_bytes, rest.first_chunk()) {
-                (Some(length), _) => (0, length as usize),
-                (None, Some(length)) if in_runs && max > 0 => {
-                    (4, u32::from_le_bytes(*length) as usize)
-                }
-                (None, _) => (0, (count * usize::from(width)).div_ceil(8)),
+        let mut rest = page.buffer().clone();
+        let mut levels = |max: i16, stated_bytes: Option<u32>| {
+            let (start, length) = match stated_bytes {
+                Some(length) => (0, length as usize),
+                None if max == 0 => (0, 0),
+                None => (4, rest.first_chunk().map_or(0, |it| u32::from_le_bytes(*it)) as usize),
             };
             if start + length > rest.len() {
                 return Err(invalid("a page's levels are longer than the page"));
             }
-            let bytes = rest.split_to(start + length).slice(start..);
-            if in_runs { Runs::new(bytes, width) } else { Runs::packed(bytes, width) }
+            Runs::new(rest.split_to(start + length).slice(start..), num_required_bits(max as u64))
         };
         let [repetition, definition] = match *page {
-            Page::DataPage { rep_level_encoding, def_level_encoding, .. } => {
-                [(rep_level_encoding, None), (def_level_encoding, None)]
-            }
+            Page::DataPage { .. } => [None, None],
             Page::DataPageV2 { rep_levels_byte_len, def_levels_byte_len, .. } => {
-                [rep_levels_byte_len, def_levels_byte_len].map(|bytes| (Encoding::RLE, Some(bytes)))
+                [rep_levels_byte_len, def_levels_byte_len].map(Some)
             }
             Page::DictionaryPage { .. } => return Err(invalid("a dictionary is out of place")),
         };
-        let repetition = levels(column.max_rep_level(), repetition.0, repetition.1)?;
-        let definition = levels(column.max_def_level(), definition.0, definition.1)?;
+        let repetition = levels(column.max_rep_level(), repetition)?;
+        let definition = levels(column.max_def_level(), definition)?;
         Ok(Self { repetition, definition, values: rest })
     }
 }

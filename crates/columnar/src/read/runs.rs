@@ -35,13 +35,6 @@ impl Runs {
         Ok(Self { bytes, width: width.into(), next: 0, run: Run::Repeated(0), start: 0, end: 0 })
     }
 
-    /// Numbers that are bit-packed throughout, as the oldest files' levels are.
-    pub fn packed(bytes: Bytes, width: u8) -> Result<Self> {
-        let mut runs = Self::new(bytes, width)?;
-        runs.start_packed(u32::MAX as usize);
-        Ok(runs)
-    }
-
     /// Replaces each ordinal with its number. Ordinals must rise, from one call to the next too.
     pub fn look_up(&mut self, mut ordinals: &mut [u32]) -> Result<()> {
         while let Some(first) = ordinals.first() {

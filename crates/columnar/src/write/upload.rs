@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutPayload};
+use rebundle_model::Problem;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -100,8 +101,9 @@ impl Upload {
 
     async fn send_part(&mut self, bytes: usize) -> Result<(), Error> {
         if self.parts == MAX_PARTS {
-            let reason = format!("an upload has at most {MAX_PARTS} parts");
-            return Err(Error::TooLarge { key: self.path.to_string(), reason });
+            let message = format!("one file of output is over {} GB", self.bytes / 1_000_000_000);
+            let hint = "a function that can be split between rows or blocks writes smaller files";
+            return Err(Problem::invalid(message).hint(hint).into());
         }
         let payload = self.take(bytes);
         let multipart = match &mut self.multipart {

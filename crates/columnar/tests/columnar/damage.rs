@@ -1,6 +1,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use arrow::array::{AsArray, BinaryArray, RecordBatch};
 use arrow::datatypes::DataType;
 use object_store::ObjectStoreExt;
 use rebundle_columnar::{Error, Footer, Scan, ScanOptions};
@@ -39,6 +40,25 @@ async fn damaged_files_give_an_error_or_valid_arrays_of_the_right_length() {
         }
     }
     assert!(refused > 2000, "{refused}");
+}
+
+/// Writers on the JVM also name that encoding for the levels that a column does not have.
+#[tokio::test]
+async fn obsolete_levels_are_refused_only_where_a_column_has_levels() {
+    let nulls = BinaryArray::from(vec![Some(&b"a"[..]), None, Some(b"b")]);
+    let batch = RecordBatch::try_from_iter([("value", Arc::new(nulls) as _)]).unwrap();
+    let file = stock_file(&batch, Default::default());
+    // In Thrift: the encodings of the definition and the repetition levels, both RLE.
+    let at = file.windows(4).position(|bytes| bytes == [0x15, 6, 0x15, 6]).unwrap();
+    let read_with_packed = async |offset: usize| {
+        let mut file = file.to_vec();
+        file[at + offset] = 8;
+        let (input, options) = import(Arc::new(Watched::default()), "file", file.into()).await;
+        read_all(vec![input], options).await
+    };
+    assert!(read_with_packed(1).await.unwrap_err().to_string().contains("BIT_PACKED"));
+    let read = read_with_packed(3).await.unwrap();
+    assert!(read["value"].as_binary_view().iter().eq(batch["value"].as_binary::<i32>()));
 }
 
 #[test]

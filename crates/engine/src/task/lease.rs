@@ -81,16 +81,6 @@ impl Lease {
         })
     }
 
-    /// Claims all input up to `position`, or none.
-    pub fn claim_exactly(&self, position: u64) -> bool {
-        let unclaimed = &mut self.state.lock().unclaimed;
-        let granted = position <= unclaimed.end;
-        if granted {
-            unclaimed.start = position;
-        }
-        granted
-    }
-
     /// Gives back claimed input whose output was thrown away.
     pub fn rewind(&self, position: u64) {
         self.state.lock().unclaimed.start = position;

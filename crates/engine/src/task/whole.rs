@@ -30,9 +30,9 @@ pub async fn feed(crew: &mut Crew<'_>, sources: &[Source], scans: Vec<Scan>) -> 
         }
         crew.feed(&inputs, Load::Bundle).await?;
         // Claimed last, so that progress never shows a running call as complete.
-        let end = lease.task.span.end;
-        lease.claim_exactly(end);
-        crew.reach(end).await;
+        if let Some(all) = lease.claim(lease.task.span.end) {
+            crew.reach(all.end).await;
+        }
         Ok(())
     };
     lease.stop.run_until_cancelled(work).await.unwrap_or(Ok(()))
