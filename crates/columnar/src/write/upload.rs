@@ -15,11 +15,10 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::Error;
 
-/// S3's limits.
-const MIN_PART_BYTES: usize = 5 << 20;
+/// The least that S3 takes. Small parts leave memory sooner, and more of them travel at once.
+const PART_BYTES: usize = 5 << 20;
+/// S3's limit.
 const MAX_PARTS: usize = 10_000;
-/// Larger parts are no faster, and cost more to send again.
-const MAX_PART_BYTES: usize = 16 << 20;
 
 /// A buffer that straddles two parts stays in memory until both are sent, so none may be large.
 const MAX_PIECE_BYTES: usize = 512 << 10;
@@ -27,7 +26,8 @@ const MAX_PIECE_BYTES: usize = 512 << 10;
 pub(super) struct Upload {
     store: Arc<dyn ObjectStore>,
     path: Path,
-    part_bytes: usize,
+    /// An object of up to this size takes one PUT, which spares it two round trips.
+    single_bytes: usize,
     unsent: VecDeque<Bytes>,
     unsent_bytes: usize,
     multipart: Option<Box<dyn MultipartUpload>>,
@@ -45,11 +45,11 @@ pub(super) struct Uploaded {
 }
 
 impl Upload {
-    pub fn new(store: Arc<dyn ObjectStore>, key: &str, part_bytes: usize) -> Result<Self, Error> {
+    pub fn new(store: Arc<dyn ObjectStore>, key: &str, single_bytes: usize) -> Result<Self, Error> {
         Ok(Self {
             store,
             path: Path::parse(key).map_err(|error| Error::store(key, error))?,
-            part_bytes: part_bytes.clamp(MIN_PART_BYTES, MAX_PART_BYTES),
+            single_bytes,
             unsent: VecDeque::new(),
             unsent_bytes: 0,
             multipart: None,
@@ -84,19 +84,29 @@ impl Upload {
     /// Those, and the parts that may still be on their way.
     pub fn held_bytes(&self) -> usize {
         let sending = self.in_flight.iter().filter(|part| !part.is_finished());
-        self.unsent_bytes + sending.count() * self.part_bytes
+        self.unsent_bytes + sending.count() * PART_BYTES
     }
 
     /// Sends every full part, and waits until it holds at most `room` bytes or can send no more.
     pub async fn send(&mut self, room: usize) -> Result<(), Error> {
-        while self.unsent_bytes >= self.part_bytes {
-            self.send_part(self.part_bytes).await?;
+        if self.unsent_bytes >= PART_BYTES && self.bytes > self.single_bytes as u64 {
+            // Only parts that filled together travel together, so a slow store makes the writer
+            // hold little more than a fast one does.
+            self.wait_until(0).await?;
+            self.send_full_parts().await?;
         }
         if !self.in_flight.iter().all(AbortOnDropHandle::is_finished) {
             // On a runtime of one thread, parts advance only while this task lets them.
             tokio::task::yield_now().await;
         }
-        self.wait_until(room.saturating_sub(self.unsent_bytes) / self.part_bytes).await
+        self.wait_until(room.saturating_sub(self.unsent_bytes) / PART_BYTES).await
+    }
+
+    async fn send_full_parts(&mut self) -> Result<(), Error> {
+        while self.unsent_bytes >= PART_BYTES {
+            self.send_part(PART_BYTES).await?;
+        }
+        Ok(())
     }
 
     async fn send_part(&mut self, bytes: usize) -> Result<(), Error> {
@@ -141,7 +151,7 @@ impl Upload {
 
     pub async fn finish(mut self) -> Result<Uploaded, Error> {
         if self.multipart.is_some() {
-            self.send(usize::MAX).await?;
+            self.send_full_parts().await?;
             if self.unsent_bytes > 0 {
                 self.send_part(self.unsent_bytes).await?;
             }

@@ -115,6 +115,25 @@ async fn a_slow_store_holds_a_writer_to_its_budget() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn small_row_groups_do_not_pile_up_for_a_slow_store() {
+    let numbers = Random::new(0).bytes(2_000_000);
+    let numbers = numbers.as_chunks().0.iter().map(|pair| u16::from_le_bytes(*pair).into());
+    let numbers: ArrayRef = Arc::new(Int32Array::from_iter_values(numbers));
+    let batch = RecordBatch::try_from_iter([("block", numbers)]).unwrap();
+    let store = Watched::with_latency(Duration::from_secs(5));
+    let (file, heap) = peak(async {
+        let options = write_options(&batch, 32 << 20);
+        let mut writer = FileWriter::new(store, "file".into(), &options).unwrap();
+        for start in (0..batch.num_rows()).step_by(10_000).cycle().take(2000) {
+            writer.write(&batch.slice(start, 10_000)).await.unwrap();
+        }
+        writer.finish().await.unwrap().unwrap()
+    })
+    .await;
+    assert!(file.bytes > 32 << 20 && heap < 18 << 20, "{heap} for a file of {}", file.bytes);
+}
+
+#[tokio::test(start_paused = true)]
 async fn dictionaries_that_all_grow_at_once_stay_in_the_budget() {
     let narrow = hashes(400_000);
     let skewed = (0..400_000).map(|row| if row % 3 == 0 { row } else { row % 100 });
