@@ -195,6 +195,19 @@ pub fn report(record: &Record, violations: &[Violation]) -> String {
     }
     let (seed, calls, faults) = (record.seed, record.calls.len(), record.faults.len());
     let mut text = format!("Calls by exit code: {codes:?}\nRare paths: {:?}\n", record.rare_paths);
+    let seconds = |time: Option<record::Time>| time.map_or(0, |time| time / 1_000_000);
+    let [first, last, settled, ended] = [
+        record.faults.iter().map(|fault| fault.begin).min(),
+        record.faults.iter().map(|fault| fault.end).max(),
+        record.settled_at,
+        record.calls.last().map(|call| call.end),
+    ]
+    .map(seconds);
+    writeln!(
+        text,
+        "Faults from {first} to {last} s, settled at {settled} s, last call at {ended} s"
+    )
+    .unwrap();
     for Violation { promise, detail } in violations.iter().take(VIOLATIONS_SHOWN) {
         writeln!(text, "{promise:?}: {detail}").unwrap();
     }
