@@ -1,28 +1,28 @@
 //! The last look, once everything has healed: every run, job, table, stored file and node.
 
-use std::collections::BTreeSet;
+use std::error::Error;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
 use object_store::ObjectStore;
 use rebundle_model::api::nodes::Role;
+use rebundle_model::api::tables::TableSummary;
 use rebundle_model::{JobId, layout};
 use rebundle_testkit::{DEADLINE, Deployment};
 
-use crate::clients::TABLES;
+use crate::clients::{SHARED, TABLES};
 use crate::oracle::Oracle;
-use crate::record::{Answer, Call, DONE, Request, Time};
+use crate::record::{Answer, Call, DONE, Inventory, Request, Time};
 use crate::recorder::Recorder;
 
 /// Waits until every run has ended and can't be resumed. None if that does not happen.
 pub fn settle(recorder: &Recorder<'_>) -> Option<Time> {
-    let closed = patiently(|| {
-        let call = recorder.send(Request::Runs);
-        let all_closed = call.statuses().iter().all(|run| run.state.has_ended() && !run.resumable);
-        (call.code == DONE && all_closed).then_some(()).ok_or(())
-    });
-    closed.ok().map(|()| recorder.now())
+    let all_closed = |call: &Call| {
+        call.code == DONE
+            && call.statuses().iter().all(|run| run.state.has_ended() && !run.resumable)
+    };
+    all_closed(&patiently(|| recorder.send(Request::Runs), all_closed)).then(|| recorder.now())
 }
 
 pub fn read_everything(recorder: &Recorder<'_>, oracle: Option<&Oracle>) {
@@ -32,6 +32,7 @@ pub fn read_everything(recorder: &Recorder<'_>, oracle: Option<&Oracle>) {
         let bundles = call.statuses().iter().flat_map(|status| status.bundles.iter().flatten());
         bundles.for_each(|bundle| ask_about(recorder, &bundle.job));
     }
+    SHARED.into_iter().for_each(|table| recorder.read_by_hint(table));
     for table in TABLES {
         for read in [Request::Export, Request::Verify] {
             recorder.send(read(table.into()));
@@ -62,34 +63,26 @@ fn ask_about(recorder: &Recorder<'_>, job: &JobId) {
     }
 }
 
-/// Once retention has passed, the store must hold the current files of targets and of
-/// uploaded sources, and no others.
-pub fn leftovers(cluster: &Deployment) -> Option<String> {
+/// What the store holds, once collection has had every chance to put it right.
+pub fn inventory(cluster: &Deployment) -> Result<Inventory, Box<dyn Error>> {
     let client = cluster.client();
     let access = &client.connection().store;
     let store = rebundle_s3::connect(access).unwrap();
-    let compare = async || -> Result<(), Box<dyn std::error::Error>> {
+    let take = async || -> Result<Inventory, Box<dyn Error>> {
         client.gc().await?;
-        let mut needed = BTreeSet::new();
-        for table in client.tables().await? {
-            if table.pin.name.name() == "refused" {
-                return Err("a refused run left its table behind".into());
-            }
-            let files =
-                client.table_files(&table.pin.name).await?.content.source_files(&access.bucket);
-            needed.extend(files.into_iter().map(|file| file.key));
+        let mut inventory = Inventory::default();
+        for TableSummary { pin, .. } in client.tables().await? {
+            let files = client.table_files(&pin.name).await?.content.source_files(&access.bucket);
+            inventory.needed.extend(files.into_iter().map(|file| file.key));
+            inventory.tables.insert(pin.id, pin.name.name().into());
         }
-        let listing = store.list(None);
-        let mut stored: BTreeSet<_> =
-            listing.map_ok(|it| it.location.to_string()).try_collect().await?;
-        stored.retain(|key| layout::job_of(key).is_some() || key.starts_with(layout::UPLOADS));
-        match stored.symmetric_difference(&needed).next() {
-            Some(key) if needed.contains(key) => Err(format!("{key} is lost").into()),
-            Some(key) => Err(format!("{key} is never collected").into()),
-            None => Ok(()),
+        for prefix in [layout::TABLES, layout::UPLOADS] {
+            let listing: Vec<_> = store.list(Some(&prefix.into())).try_collect().await?;
+            inventory.stored.extend(listing.iter().map(|it| it.location.to_string()));
         }
+        Ok(inventory)
     };
-    patiently(|| cluster.block_on(compare())).err().map(|error| error.to_string())
+    patiently(|| cluster.block_on(take()), |it| it.as_ref().is_ok_and(|it| it.flaw().is_none()))
 }
 
 /// A node may end when it is deposed or drained, and for no other reason.
@@ -114,12 +107,13 @@ pub fn crashes(cluster: &Deployment) -> Vec<String> {
     crashes
 }
 
-fn patiently<E>(mut attempt: impl FnMut() -> Result<(), E>) -> Result<(), E> {
+/// The first attempt that is good, or else the last.
+fn patiently<T>(attempt: impl Fn() -> T, is_good: impl Fn(&T) -> bool) -> T {
     let began = Instant::now();
     loop {
         match attempt() {
-            Err(_) if began.elapsed() < DEADLINE => sleep(Duration::from_millis(500)),
-            outcome => return outcome,
+            outcome if is_good(&outcome) || began.elapsed() > DEADLINE => return outcome,
+            _ => sleep(Duration::from_millis(500)),
         }
     }
 }

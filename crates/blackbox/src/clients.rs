@@ -12,12 +12,12 @@ use rebundle_testkit::Condition;
 
 use crate::function::Function;
 use crate::oracle::{LOGS, Oracle};
-use crate::record::{Call, DONE, INVALID, NOT_DONE, OVERLOADED, Request, UNKNOWN, Work};
+use crate::record::{DONE, INVALID, NOT_DONE, OVERLOADED, Request, UNKNOWN, Work};
 use crate::recorder::Recorder;
 use crate::source::{CHURN, CHURN_SOURCE, SOURCE, Source};
 
 /// Tables that everybody writes.
-const SHARED: [&str; 3] = ["t0", "t1", "t2"];
+pub const SHARED: [&str; 3] = ["t0", "t1", "t2"];
 /// The name that tables are published under.
 const LIVE: &str = "live";
 /// A target that is also the source of `DERIVED`.
@@ -52,7 +52,7 @@ pub struct Clients<'a> {
 
 impl<'a> Clients<'a> {
     /// Each with the number of its copies.
-    pub const ALL: [(Client<'a>, usize); 12] = [
+    pub const ALL: [(Client<'a>, usize); 13] = [
         (Self::analyst, 4),
         (Self::examiner, 2),
         (Self::meddler, 2),
@@ -63,6 +63,7 @@ impl<'a> Clients<'a> {
         (Self::watcher, 2),
         (Self::reader, 2),
         (Self::iceberg_reader, 2),
+        (Self::historian, 1),
         (Self::collector, 1),
         (Self::blunderer, 1),
     ];
@@ -111,19 +112,19 @@ impl<'a> Clients<'a> {
         let count = *[1, 1, 1, 1, 2, 4].choose(rng).unwrap();
         let question = |_| oracle.question(self.recorder.fresh_name("q"), count > 1);
         let questions: Vec<_> = (0..count).map(question).collect();
+        let catalog = self.recorder.cluster.of(Role::Catalog).choose(rng).unwrap();
         std::thread::scope(|scope| {
             for question in questions {
                 scope.spawn(|| {
                     let table = question.into.clone();
-                    if self.submit(Work::Question(question), true).is_none() {
-                        return;
-                    }
+                    let Some(run) = self.submit(Work::Question(question), true) else { return };
+                    self.recorder.travel(catalog, &table, &run);
                     if is_calm {
                         self.recorder.read_with_a_library(oracle, &table);
                     }
                     for request in [Request::Export, Request::Verify, Request::Drop, Request::Table]
                     {
-                        self.until_known(&request(table.clone()));
+                        self.recorder.until_known(&request(table.clone()));
                     }
                 });
             }
@@ -182,8 +183,8 @@ impl<'a> Clients<'a> {
             // Nothing else uses this name, so a second try can only find that it has gone.
             let publish = Request::Publish { table: staging.clone(), name: LIVE.into() };
             let is_published = || {
-                self.until_known(&publish).code == DONE
-                    || self.until_known(&Request::Table(staging.clone())).code == INVALID
+                self.recorder.until_known(&publish).code == DONE
+                    || self.recorder.until_known(&Request::Table(staging.clone())).code == INVALID
             };
             while !is_published() && !self.recorder.giving_up.load(Relaxed) {
                 std::thread::sleep(std::time::Duration::from_millis(200));
@@ -245,6 +246,19 @@ impl<'a> Clients<'a> {
         }
     }
 
+    /// Reads the shared tables as past runs left them, and without the catalog.
+    fn historian(&self, rng: &mut ChaCha8Rng) {
+        while self.recorder.pause(rng.random_range(0..500)) {
+            let Some((run, _)) = self.recent(rng) else { continue };
+            let call = self.recorder.send(Request::Status(run.clone()));
+            let table = call.statuses().first().map(|status| status.table.name());
+            let Some(table) = table.filter(|table| SHARED.contains(table)) else { continue };
+            let catalog = self.recorder.cluster.of(Role::Catalog).choose(rng).unwrap();
+            self.recorder.travel(catalog, table, &run);
+            self.recorder.read_by_hint(table);
+        }
+    }
+
     fn collector(&self, rng: &mut ChaCha8Rng) {
         while self.recorder.pause(rng.random_range(0..3000)) {
             self.recorder.send(Request::Gc);
@@ -285,7 +299,7 @@ impl<'a> Clients<'a> {
     }
 
     fn import(&self, source: &str, label: String) {
-        self.until_known(&Request::Import { source: source.into(), label });
+        self.recorder.until_known(&Request::Import { source: source.into(), label });
     }
 
     /// Returns the run if it was accepted. With `follow`, it has ended by then.
@@ -309,18 +323,13 @@ impl<'a> Clients<'a> {
         if follow {
             // Attaching and waiting must come to the same, so take turns.
             let attach = run.as_str().ends_with(['0', '2', '4', '6', '8']);
-            self.until_known(&if attach { submit(true) } else { Request::Wait(run.clone()) });
+            self.recorder.until_known(&if attach {
+                submit(true)
+            } else {
+                Request::Wait(run.clone())
+            });
         }
         Some(run)
-    }
-
-    fn until_known(&self, request: &Request) -> Call {
-        loop {
-            let call = self.recorder.send(request.clone());
-            if call.code != UNKNOWN {
-                return call;
-            }
-        }
     }
 
     fn recent(&self, rng: &mut ChaCha8Rng) -> Option<(RunId, Work)> {

@@ -1,6 +1,7 @@
 //! The functions that clients submit, each as text for the cluster and as Rust for the checker.
 //!
-//! Every output row names the run that made it in `run`, and what that run read in `input`.
+//! Every output row names the run that made it in `run`, and what that run read in `input`. SQL
+//! adds `@` and its `now()` to that, in milliseconds.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -127,8 +128,9 @@ impl Function {
             Shape::SqlBundleSum => ("min(block_number)", sum, "min(run)", "HAVING count(*) > 0"),
             _ => ("block_number", format!("n * {factor}"), "run", ""),
         };
+        let now = "arrow_cast(now(), 'Timestamp(Millisecond, None)')::BIGINT";
         format!(
-            "SELECT b AS block_number, v AS n, '{run}' AS run, i AS input FROM (\n\
+            "SELECT b AS block_number, v AS n, '{run}' AS run, i || '@' || {now} AS input FROM (\n\
              SELECT {block} AS b, {n} AS v, {input} AS i FROM {from} WHERE {filter} {tail})"
         )
     }

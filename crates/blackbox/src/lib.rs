@@ -18,6 +18,7 @@ mod oracle;
 pub mod record;
 mod recorder;
 mod source;
+mod users;
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -30,6 +31,7 @@ use std::time::{Duration, Instant};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rebundle_node::settings::KeyPair;
 use rebundle_testkit::{DEADLINE, Deployment, Layout, Shell};
 
 pub use check::{Promise, Violation, check};
@@ -40,6 +42,7 @@ use oracle::Oracle;
 use record::Record;
 use recorder::Recorder;
 use source::Source;
+use users::Users;
 
 const MAX_ACTIVE: u32 = 5;
 const MAX_QUEUED: u32 = 3;
@@ -91,6 +94,7 @@ pub fn run(options: &Options) -> Result<Record, String> {
 fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deployment {
     let lease = Duration::from_millis(rng.random_range(1000..5000));
     let shell = Shell::with_binary(std::path::absolute(&options.binary).unwrap());
+    let store_file = shell.path("store.toml");
     Deployment::start(
         shell,
         Layout { workers: options.workers.into(), ..Layout::default() },
@@ -101,6 +105,10 @@ fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deplo
             settings.scheduler.run_expiry = Duration::from_secs(10);
             settings.catalog.retention = retention;
             settings.catalog.gc_interval = Duration::from_secs(2);
+            let store: rebundle_store::Config =
+                toml::from_str(&fs::read_to_string(&store_file).unwrap()).unwrap();
+            let (access_key, secret_key) = (store.read_only_access_key, store.read_only_secret_key);
+            settings.read_only_store = Some(KeyPair { access_key, secret_key });
             settings.python.interpreter = options.python.clone();
         },
     )
@@ -117,6 +125,7 @@ fn exercise(
     let oracle = (options.python.as_ref())
         .map(|python| Oracle::start(python, cluster.path("oracle"), options.seed, source));
     let clients = Clients::new(&recorder, source, oracle.as_ref());
+    let users = Users::new(&recorder);
     let faults = Faults::new(&recorder);
     let mut coverage = Coverage::default();
     let mut incidents = Vec::new();
@@ -130,7 +139,7 @@ fn exercise(
     }
     coverage.sample(cluster);
     thread::scope(|scope| {
-        let (clients, faults) = (&clients, &faults);
+        let (clients, users, faults) = (&clients, &users, &faults);
         // Overlapping faults reach more corners, and single ones let more work through.
         let overlap = if options.seed % 2 == 1 { 2 } else { 1 };
         let mut fork = || ChaCha8Rng::from_rng(rng);
@@ -145,6 +154,8 @@ fn exercise(
             let mut rng = fork();
             threads.push(scope.spawn(move || fault(faults, &mut rng)));
         }
+        let mut rng = fork();
+        threads.push(scope.spawn(move || users.come_and_go(&mut rng)));
 
         let end = Instant::now() + options.duration;
         while Instant::now() < end || !coverage.missing().is_empty() && end.elapsed() < DEADLINE {
@@ -164,10 +175,11 @@ fn exercise(
     }
     let settled_at = audit::settle(&recorder);
     audit::read_everything(&recorder, oracle.as_ref());
-    if settled_at.is_some() {
+    let inventory = settled_at.and_then(|_| {
+        users.visit_for_the_last_time();
         clients.import_for_the_last_time();
-    }
-    incidents.extend(settled_at.and_then(|_| audit::leftovers(cluster)));
+        audit::inventory(cluster).map_err(|error| incidents.push(error.to_string())).ok()
+    });
     incidents.extend(audit::crashes(cluster));
     coverage.sample(cluster);
     incidents.extend(coverage.missing().iter().map(|path| format!("the test never saw {path}")));
@@ -182,6 +194,7 @@ fn exercise(
         calls,
         faults: std::mem::take(&mut recorder.faults.lock()),
         settled_at,
+        inventory,
         incidents,
         rare_paths: coverage.totals(),
     }

@@ -1,6 +1,6 @@
 //! All that the clients sent and got back. The checker sees nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, new_null_array};
 use arrow::compute::cast;
@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use rebundle_model::api::runs::RunStatus;
 use rebundle_model::api::tables::JobStatus;
-use rebundle_model::{BUNDLE_BLOCKS, JobId, RunId};
+use rebundle_model::{BUNDLE_BLOCKS, JobId, RunId, TableId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -42,10 +42,22 @@ pub struct Record {
     pub faults: Vec<Fault>,
     /// From here on nothing was broken, no run was unfinished, and no target changed.
     pub settled_at: Option<Time>,
-    /// What went wrong outside any call, such as a node's panic or a file left behind.
+    /// What the store held in the end, if everything settled.
+    pub inventory: Option<Inventory>,
+    /// What went wrong outside any call, such as a node's panic.
     pub incidents: Vec<String>,
     /// How often the nodes said that they took each unusual path.
     pub rare_paths: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inventory {
+    /// The name of each table.
+    pub tables: BTreeMap<TableId, String>,
+    /// The keys of their current files.
+    pub needed: BTreeSet<String>,
+    /// Every key under `tables/` and `uploads/`.
+    pub stored: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,10 +114,26 @@ pub enum Request {
     Export(String),
     Table(String),
     Iceberg(String),
+    /// An Iceberg read of the snapshot that is tagged with a run's ID.
+    Travel {
+        table: String,
+        run: RunId,
+    },
+    /// `table`, and then an Iceberg read from the store alone, by way of `version-hint.text`.
+    Hinted(String),
     /// A read by Polars or pyiceberg, while nothing is broken.
     Library(String),
     Verify(String),
     Gc,
+    /// Adds an analyst who may write nothing.
+    AddUser(String),
+    Revoke(String),
+    /// An HTTP request to one process, with an analyst's token.
+    AsUser {
+        user: String,
+        method: String,
+        path: String,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,6 +150,7 @@ pub enum Answer {
     Nothing,
     Runs(Vec<RunStatus>),
     Job(JobStatus),
+    HttpStatus(u16),
     /// One version of a table. A bundle that is right has at most one part.
     Rows {
         version: Option<u64>,
@@ -133,6 +162,7 @@ pub enum Answer {
     Holders {
         version: u64,
         bundles: BTreeMap<u64, RunId>,
+        rows: u64,
     },
 }
 

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rebundle_client::http_client;
 use rebundle_model::RunId;
 use rebundle_model::api::tables::TableDetail;
+use rebundle_model::connection::Connection;
 use rebundle_testkit::{Deployment, Node, Output, Signal, read_parquet};
 
 use crate::iceberg;
@@ -17,6 +18,9 @@ use crate::record::{
     Answer, Call, DONE, Fault, INVALID, NOT_DONE, Request, Time, UNKNOWN, Work, parts,
 };
 use crate::source::CHURN;
+
+/// Longer than any pause, so that a node that wakes up deposed has the chance to answer.
+pub const HTTP_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Recorder<'a> {
     pub cluster: &'a Deployment,
@@ -67,6 +71,25 @@ impl<'a> Recorder<'a> {
         self.note(Request::Iceberg(table.into()), read);
     }
 
+    /// Loads a table in the same way, and reads it as a run left it.
+    pub fn travel(&self, catalog: &Node, table: &str, run: &RunId) {
+        let (connection, url) = (self.cluster.client().connection(), catalog.url());
+        let read = || self.cluster.block_on(iceberg::read_tag(connection, &url, table, run));
+        self.note(Request::Travel { table: table.into(), run: run.clone() }, read);
+    }
+
+    /// Does what the manual says to do before the cluster is stopped, and then asks only the store.
+    pub fn read_by_hint(&self, table: &str) {
+        self.note(Request::Hinted(table.into()), || {
+            let output = self.run(&format!("table {table}"));
+            if output.code != DONE {
+                return ((output.code, output.stderr), Answer::Nothing);
+            }
+            let place = output.json::<TableDetail>().iceberg.expect("it is a target");
+            self.cluster.block_on(iceberg::read_hinted(self.cluster.client().connection(), &place))
+        });
+    }
+
     pub fn read_with_a_library(&self, oracle: &Oracle, table: &str) {
         let polars = table.ends_with(['0', '2', '4', '6', '8']);
         let read = || match oracle.read(self.cluster.client().connection(), table, polars) {
@@ -86,7 +109,7 @@ impl<'a> Recorder<'a> {
         let post = (http_client(&url, None).unwrap())
             .post(format!("{url}/api/v1/runs/{run}/{verb}?revision={revision}"))
             .bearer_auth(self.cluster.client().connection().token.expose())
-            .timeout(Duration::from_secs(20));
+            .timeout(HTTP_TIMEOUT);
         let exchange = async {
             let response = post.send().await?;
             reqwest::Result::Ok((response.status().as_u16(), response.text().await?))
@@ -99,6 +122,23 @@ impl<'a> Recorder<'a> {
             Ok((409, body)) => ((INVALID, body), Answer::Nothing),
             Ok((503, body)) => ((UNKNOWN, body), Answer::Nothing),
             Ok((_, body)) => ((NOT_DONE, body), Answer::Nothing),
+            Err(error) => ((UNKNOWN, error.to_string()), Answer::Nothing),
+        });
+    }
+
+    pub fn send_as(&self, user: &str, node: &Node, (method, path): (&str, &str)) {
+        let file = fs::read(self.cluster.path(format!("{user}.json"))).unwrap();
+        let Connection { token, .. } = serde_json::from_slice(&file).unwrap();
+        let url = node.url();
+        let http = (http_client(&url, None).unwrap())
+            .request(method.parse().unwrap(), format!("{url}/api/v1/{path}"))
+            .bearer_auth(token.expose())
+            .timeout(HTTP_TIMEOUT);
+        let request =
+            Request::AsUser { user: user.into(), method: method.into(), path: path.into() };
+        self.note(request, || match self.cluster.block_on(async { http.send().await }) {
+            Ok(reply) if reply.status() == 503 => ((UNKNOWN, "503".into()), Answer::Nothing),
+            Ok(reply) => ((DONE, String::new()), Answer::HttpStatus(reply.status().as_u16())),
             Err(error) => ((UNKNOWN, error.to_string()), Answer::Nothing),
         });
     }
@@ -123,6 +163,15 @@ impl<'a> Recorder<'a> {
         let call = Call { begin, end, request, code: output.code, said, answer };
         self.calls.lock().push(call.clone());
         call
+    }
+
+    pub fn until_known(&self, request: &Request) -> Call {
+        loop {
+            let call = self.send(request.clone());
+            if call.code != UNKNOWN {
+                return call;
+            }
+        }
     }
 
     pub fn run(&self, line: &str) -> Output {
@@ -169,9 +218,14 @@ impl<'a> Recorder<'a> {
             Request::Drop(table) => format!("drop {table}"),
             Request::Export(table) => format!("export {table} {folder}"),
             Request::Table(table) => format!("table {table}"),
-            Request::Iceberg(_) | Request::Library(_) | Request::Outdated { .. } => {
-                unreachable!("{request:?} is no command")
-            }
+            Request::AddUser(user) => format!("user add {user}"),
+            Request::Revoke(user) => format!("user revoke {user}"),
+            Request::Iceberg(_)
+            | Request::Travel { .. }
+            | Request::Hinted(_)
+            | Request::Library(_)
+            | Request::Outdated { .. }
+            | Request::AsUser { .. } => unreachable!("{request:?} is no command"),
             Request::Verify(table) => format!("verify {table}"),
             Request::Gc => "gc".into(),
         }
@@ -198,7 +252,8 @@ impl<'a> Recorder<'a> {
                 let holders = table.written.iter().flat_map(|written| {
                     written.blocks.bundles().map(|bundle| (bundle.0, written.run.clone()))
                 });
-                Answer::Holders { version: table.summary.pin.version.0, bundles: holders.collect() }
+                let (version, rows) = (table.summary.pin.version.0, table.summary.rows);
+                Answer::Holders { version, bundles: holders.collect(), rows }
             }
             _ => Answer::Nothing,
         }

@@ -62,8 +62,10 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
             one_of(&[DONE])
         }
         Request::ExportChurn | Request::Library(_) => one_of(&[DONE]),
+        Request::AddUser(_) | Request::AsUser { .. } => one_of(&[DONE]),
         Request::Cancel(_)
         | Request::Drop(_)
+        | Request::Revoke(_)
         | Request::Outdated { .. }
         | Request::Publish { .. } => one_of(&[DONE, INVALID]),
         Request::Resume(_) => one_of(&[DONE, INVALID, OVERLOADED]),
@@ -72,9 +74,12 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
             one_of(if listed.any(|(_, bundle)| bundle.job == *job) { &[DONE] } else { &[INVALID] })
         }
         // Whether a table may be missing is judged with the reads.
-        Request::Export(_) | Request::Table(_) | Request::Iceberg(_) | Request::Verify(_) => {
-            one_of(&[DONE, INVALID])
-        }
+        Request::Export(_)
+        | Request::Table(_)
+        | Request::Iceberg(_)
+        | Request::Travel { .. }
+        | Request::Hinted(_)
+        | Request::Verify(_) => one_of(&[DONE, INVALID]),
     }
 }
 

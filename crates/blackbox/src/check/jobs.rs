@@ -6,8 +6,11 @@ use rebundle_model::api::runs::BundleState;
 use rebundle_model::api::tables::JobState;
 use rebundle_model::{JobId, RunId, RunSeq};
 
-use super::{Found, History, Promise, at, bundles, bundles_in, in_order, require};
-use crate::record::{Answer, Call, Request, Time, Work};
+use super::{Found, History, Promise, Run, at, bundles, bundles_in, in_order, require};
+use crate::record::{Answer, Call, INVALID, Request, Time, Work};
+
+/// A status that took longer than this may lack `replaced_by`.
+const ASKS_CATALOG_FOR: Time = 2_000_000;
 
 /// One swap of a bundle, which happened after `after` and before `by`.
 pub(super) struct Commit<'a> {
@@ -52,6 +55,8 @@ pub(super) fn check<'a>(history: &History<'a>, found: &mut Found) -> Commits<'a>
     }
     commits.values_mut().for_each(|commits| commits.sort_by_key(|commit| commit.seq));
     respect_the_order(history, &commits, found);
+    show_each_overwrite(history, &commits, found);
+    allow_rollbacks(history, &commits, found);
     commits
 }
 
@@ -206,6 +211,57 @@ fn respect_the_order(history: &History<'_>, commits: &Commits<'_>, found: &mut F
                     run.id
                 );
             }
+        }
+    }
+}
+
+/// In the end, a run's status has `replaced_by` wherever it no longer holds a table that is left.
+fn show_each_overwrite(history: &History<'_>, commits: &Commits<'_>, found: &mut Found) {
+    let Some(inventory) = &history.record.inventory else { return };
+    for run in history.runs.values() {
+        let table = history.table_of(run.id);
+        let is_left = inventory.tables.values().any(|name| name == table);
+        // A rollback may have put this run's rows back.
+        let is_overwritten = |bundle| {
+            let last = commits.get(&(table, bundle)).and_then(|commits| commits.last());
+            last.is_some_and(|it| {
+                it.run != run.id && !matches!(history.runs[it.run].work, Work::Rollback(_))
+            })
+        };
+        for (call, status) in &run.seen {
+            let is_full = history.is_settled(call) && call.end - call.begin < ASKS_CATALOG_FOR;
+            let hidden = bundles(status).find(|(bundle, it)| {
+                it.state == BundleState::Committed
+                    && it.replaced_by.is_none()
+                    && is_overwritten(*bundle)
+            });
+            let fits = !is_left || !is_full || hidden.is_none();
+            require!(found, Contract, fits, "{}: {hidden:?} was replaced", at(call));
+        }
+    }
+}
+
+/// A run that is done can be rolled back until retention has passed since its first commit,
+/// unless another run is at work on its table.
+fn allow_rollbacks(history: &History<'_>, commits: &Commits<'_>, found: &mut Found) {
+    for run in history.runs.values() {
+        let Work::Rollback(undone) = run.work else { continue };
+        let own = commits.values().flatten().filter(|commit| commit.run == undone);
+        let Some(first) = own.map(|commit| commit.after).min() else { continue };
+        let was_done = history.runs[undone].done_by() < run.submitted_at();
+        for call in run.submits.iter().filter(|call| call.code == INVALID) {
+            let is_rival = |other: &Run<'_>| {
+                other.id != run.id
+                    && history.table_of(other.id) == history.table_of(undone)
+                    && other.submitted_at() < call.end
+                    && run.submitted_at() < other.done_by()
+                    && call.said.contains(&format!("`{}`", other.id))
+            };
+            let is_contested = history.runs.values().any(is_rival);
+            let fits = !was_done
+                || is_contested
+                || call.end.saturating_sub(first) > history.record.retention;
+            require!(found, NothingLost, fits, "{}: {}", at(call), call.said);
         }
     }
 }

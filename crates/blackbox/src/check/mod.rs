@@ -4,18 +4,20 @@
 //! an answer may take effect at any later time too. So one call is before another only if it ended
 //! before the other began.
 
+mod access;
 mod calls;
 mod jobs;
 mod reads;
 mod runs;
 mod sources;
+mod stored;
 
 use std::collections::BTreeMap;
 
 use rebundle_model::RunId;
-use rebundle_model::api::runs::{BundleState, BundleStatus, RunStatus};
+use rebundle_model::api::runs::{BundleState, BundleStatus, RunState, RunStatus};
 
-use crate::record::{Call, Content, Record, Request, Time, Work};
+use crate::record::{Call, Content, Inventory, Record, Request, Time, Work};
 use crate::source::Row;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +34,10 @@ pub enum Promise {
     WholeAdmission,
     /// Rule 9: a read sees one version, with all that was reported before it began.
     FreshReads,
+    /// A tag shows the table as its run left it, and the store alone shows every run that is done.
+    Snapshots,
+    /// A token opens what it was given for, until it is revoked.
+    Access,
     /// A cancel or resume acts at most once, and never after a later one.
     Revisions,
     /// Exit codes, counts and states mean what the manual says.
@@ -54,7 +60,11 @@ pub fn check(record: &Record) -> Vec<Violation> {
     if record.settled_at.is_none() {
         found.push(Promise::Recovery, "some run never settled".into());
     }
+    if let Some(flaw) = record.inventory.as_ref().and_then(Inventory::flaw) {
+        found.push(Promise::Recovery, flaw);
+    }
     let history = History::of(record);
+    access::check(&history, &mut found);
     calls::check(&history, &mut found);
     runs::check(&history, &mut found);
     let commits = jobs::check(&history, &mut found);
@@ -168,6 +178,12 @@ impl<'a> Run<'a> {
         let answers = self.submits.iter().copied().filter(|call| call.accepted().is_some());
         let proofs = answers.chain(self.seen.iter().map(|(call, _)| *call));
         proofs.map(|call| call.end).min().unwrap_or(Time::MAX)
+    }
+
+    /// By when it was certainly done.
+    fn done_by(&self) -> Time {
+        let proof = self.seen.iter().find(|(_, status)| status.state == RunState::Done);
+        proof.map_or(Time::MAX, |(call, _)| call.end)
     }
 }
 

@@ -3,8 +3,10 @@
 //! A bundle's history is its commits in the order of runs. A read must show, for each bundle, a
 //! point in that history between the last commit known when the read began and the last that could
 //! have happened when it ended. What a read shows is then known to later reads.
+//!
+//! A read of the past has an earlier [`Window`], and is explained in the same way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::RunId;
 
@@ -31,6 +33,14 @@ struct Reads<'a, 'h> {
     inputs: BTreeMap<&'a str, &'a str>,
 }
 
+/// When the version that a read shows must have been the current one.
+struct Window<'a> {
+    from: Time,
+    until: Time,
+    /// Runs whose every commit it must show.
+    whole: BTreeSet<&'a RunId>,
+}
+
 /// For each bundle, the fewest commits that explain a read.
 type Explanation = Vec<(u64, usize)>;
 
@@ -42,6 +52,9 @@ pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut
         if let Request::Export(name)
         | Request::Table(name)
         | Request::Iceberg(name)
+        | Request::Travel { table: name, .. }
+        | Request::Hinted(name)
+        | Request::Verify(name)
         | Request::Library(name) = &call.request
         {
             reads.check(call, name, found);
@@ -53,8 +66,11 @@ pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut
             _ => None,
         })
     });
-    for (run, _) in history.accepted() {
+    for (run, last) in history.accepted() {
         let Some(&input) = reads.inputs.get(run.id.as_str()) else { continue };
+        let (input, now) = input.split_once('@').map_or((input, None), |(it, now)| (it, Some(now)));
+        let is_fixed = now.is_none_or(|now| now == last.submitted_at.0.to_string());
+        require!(found, ExactRows, is_fixed, "{now:?} is not when {} was submitted", run.id);
         let (imports, reads_run) = match run.work {
             Work::Function(function) => (&events, function.reads_run.as_ref()),
             Work::Question(_) => (&logs, None),
@@ -73,7 +89,10 @@ pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut
 impl<'a> Reads<'a, '_> {
     fn check(&mut self, call: &'a Call, name: &'a str, found: &mut Found) {
         let tables = self.tables_named(name);
-        if call.code == INVALID {
+        if let (Request::Travel { run, .. }, INVALID) = (&call.request, call.code) {
+            let is_due = self.must_have_a_tag(call, name, run);
+            require!(found, Snapshots, !is_due, "{} of {run}: {}", at(call), call.said);
+        } else if call.code == INVALID {
             let exists = tables.iter().any(|it| it.begun_by < call.begin && call.end < it.until);
             // A version can be collected while it is being read, if that outlasts its retention.
             let outrun = matches!(call.request, Request::Export(_) | Request::Iceberg(_))
@@ -90,7 +109,7 @@ impl<'a> Reads<'a, '_> {
                 call.said
             );
         }
-        if call.code != DONE {
+        if call.code != DONE || matches!(call.request, Request::Verify(_)) {
             return;
         }
         if let Answer::Rows { bundles, in_order, .. } = &call.answer {
@@ -120,6 +139,37 @@ impl<'a> Reads<'a, '_> {
         }
     }
 
+    fn commits_to(&self, table: &'a str) -> impl Iterator<Item = &Commit<'a>> {
+        self.commits.range((table, 0)..=(table, u64::MAX)).flat_map(|(_, commits)| commits)
+    }
+
+    fn window(&self, call: &Call, table: &'a str) -> Window<'a> {
+        let runs = &self.history.runs;
+        let writers = self.commits_to(table).map(|commit| commit.run);
+        let (whole, until): (BTreeSet<_>, _) = match &call.request {
+            Request::Travel { run, .. } => ([runs[run].id].into(), runs[run].done_by()),
+            Request::Hinted(_) => {
+                (writers.filter(|run| runs[run].done_by() < call.begin).collect(), call.end)
+            }
+            _ => return Window { from: call.begin, until: call.end, whole: BTreeSet::new() },
+        };
+        let own = self.commits_to(table).filter(|commit| whole.contains(commit.run));
+        let from = own.map(|commit| commit.after).max().unwrap_or_default();
+        Window { from, until: until.min(call.end), whole }
+    }
+
+    /// A run that is done and changed its table has one, until retention after the next change.
+    fn must_have_a_tag(&self, call: &Call, table: &'a str, run: &RunId) -> bool {
+        let Window { from, .. } = self.window(call, table);
+        let may_have_ended_it = |it: &Commit<'_>| {
+            let expiry = it.after.max(from).saturating_add(self.history.record.retention);
+            it.run != run && it.by > from && expiry < call.end
+        };
+        self.history.runs[run].done_by() < call.begin
+            && self.commits_to(table).any(|commit| commit.run == run)
+            && !self.commits_to(table).any(may_have_ended_it)
+    }
+
     fn tables_named(&self, name: &'a str) -> Vec<Tenure<'a>> {
         let published = tenures(self.history, |request| match request {
             Request::Publish { table, name: to } if to == name => Some(table),
@@ -147,22 +197,25 @@ impl<'a> Reads<'a, '_> {
     fn explain(&self, call: &Call, table: &'a str) -> Result<Explanation, (Promise, String)> {
         let (version, last) = match &call.answer {
             Answer::Rows { version, bundles, .. } => (*version, bundles.keys().last()),
-            Answer::Holders { version, bundles } => (Some(*version), bundles.keys().last()),
+            Answer::Holders { version, bundles, .. } => (Some(*version), bundles.keys().last()),
             _ => return Err((Promise::Contract, "it has no answer".into())),
         };
         if let Some(last) = last.filter(|last| **last >= self.history.record.source.bundles) {
             return Err((Promise::ExactRows, format!("it has bundle {last}")));
         }
-        let (mut explanation, mut fewest, mut most) = (Vec::new(), 0, 0);
+        let Window { from, until, whole } = self.window(call, table);
+        let (mut explanation, mut fewest, mut most, mut total) = (Vec::new(), 0, 0, 0);
         for bundle in 0..self.history.record.source.bundles {
             let commits = self.commits.get(&(table, bundle)).map_or(&[][..], Vec::as_slice);
-            let known = commits.iter().rposition(|it| it.by < call.begin).map_or(0, |at| at + 1);
-            let possible = commits.iter().take_while(|it| it.after < call.end).count();
+            let is_due = |it: &Commit<'_>| it.by < from || whole.contains(it.run);
+            let known = commits.iter().rposition(is_due).map_or(0, |at| at + 1);
+            let possible = commits.iter().take_while(|it| it.after < until).count();
             let fits = |count: &usize| self.shows(call, bundle, &commits[..*count]);
             let (Some(low), Some(high)) =
                 ((known..=possible).find(fits), (known..=possible).rfind(fits))
             else {
                 let promise = match (0..=commits.len()).find(fits) {
+                    Some(_) if !whole.is_empty() => Promise::Snapshots,
                     Some(_) if self.history.is_settled(call) => Promise::NothingLost,
                     Some(_) => Promise::FreshReads,
                     None => Promise::ExactRows,
@@ -179,6 +232,13 @@ impl<'a> Reads<'a, '_> {
             };
             explanation.push((bundle, low));
             (fewest, most) = (fewest + low as u64, most + high as u64);
+            total +=
+                self.author(&commits[..low]).map_or(0, |run| self.outputs[&(run, bundle)].rows);
+        }
+        if let Answer::Holders { rows, .. } = call.answer
+            && rows != total
+        {
+            return Err((Promise::Contract, format!("it counts {rows} rows, not {total}")));
         }
         // Each swap adds one to the version, so this finds a mix of versions and a repeated swap.
         match version.filter(|version| !(fewest..=most).contains(version)) {

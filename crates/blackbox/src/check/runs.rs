@@ -1,6 +1,6 @@
 //! Each run's life: whether it exists, what it covers, its place in the order, and how it ends.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::runs::{BundleState, RunState, RunStatus};
 
@@ -8,6 +8,7 @@ use super::{Found, History, Promise, Run, at, bundles, bundles_in, in_order, req
 use crate::record::{Call, DONE, Request, UNKNOWN, Work};
 
 pub(super) fn check(history: &History<'_>, found: &mut Found) {
+    lists_newest_first(history, found);
     for run in history.runs.values() {
         exists_as_told(history, run, found);
     }
@@ -20,6 +21,16 @@ pub(super) fn check(history: &History<'_>, found: &mut Found) {
             let (a, b) = ((earlier.id, other.seq), (run.id, last.seq));
             require!(found, RunOrder, in_order, "{a:?} is not older than {b:?}");
         }
+    }
+}
+
+fn lists_newest_first(history: &History<'_>, found: &mut Found) {
+    let spans: BTreeMap<_, _> =
+        history.runs.values().map(|run| (run.id, run.submitted_at()..run.accepted_by())).collect();
+    for list in history.calls(|request| matches!(request, Request::Runs)) {
+        let listed = list.statuses().iter().filter_map(|status| spans.get(&status.run));
+        let in_order = listed.is_sorted_by(|above, below| below.start <= above.end);
+        require!(found, Contract, in_order, "{} does not list the newest first", at(list));
     }
 }
 
@@ -72,6 +83,8 @@ fn covers_what_was_asked(
     for (call, status) in &run.seen {
         let same = (status.seq, status.counts.total) == (last.seq, last.counts.total);
         require!(found, WholeAdmission, same, "{} gives {id} another number or size", at(call));
+        let same = (&status.digest, status.submitted_at) == (&last.digest, last.submitted_at);
+        require!(found, WholeAdmission, same, "{} gives {id} another function or time", at(call));
     }
     let failures = run.seen.iter().flat_map(|(_, status)| &status.errors);
     let undeserved =
@@ -105,16 +118,22 @@ fn moves_only_as_asked(history: &History<'_>, run: &Run<'_>, found: &mut Found) 
         let fits = (least..=most).contains(&revision);
         require!(found, Revisions, fits, "{shown}: {id} is at {revision}, not {least} to {most}");
     }
-    let broken = in_order(&run.seen).find_map(|((first, was), (second, is))| {
+    let mut broken = BTreeMap::new();
+    for ((first, was), (second, is)) in in_order(&run.seen) {
         let sealed = |it: &RunStatus| {
             it.counts.committing + it.counts.unresolved + it.counts.committed + it.counts.superseded
         };
         let stays_stopped = !may_be_resumed(first, second);
         let was_cancelled = matches!(first.request, Request::Cancel(_));
-        let broken = if is.counts.committed < was.counts.committed {
+        // There is nothing to record about a run that can never go on.
+        let is_recorded = matches!(second.request, Request::Cancel(_) | Request::Resume(_))
+            && (is.resumable || !is.state.has_ended());
+        let (promise, how) = if is.counts.committed < was.counts.committed {
             (Promise::NothingLost, "has fewer committed bundles")
         } else if is.revision < was.revision {
             (Promise::Revisions, "has an earlier revision")
+        } else if is_recorded && is.revision == was.revision {
+            (Promise::Revisions, "did not count a cancel or resume")
         } else if was.state == RunState::Done && is.state != RunState::Done {
             (Promise::NothingLost, "is no longer done")
         } else if was.state.has_ended() && !is.state.has_ended() && stays_stopped {
@@ -125,11 +144,10 @@ fn moves_only_as_asked(history: &History<'_>, run: &Run<'_>, found: &mut Found) 
         {
             (Promise::Contract, "sealed new work after it was stopped")
         } else {
-            return None;
+            continue;
         };
-        Some((broken.0, format!("{id} {} between {} and {}", broken.1, at(first), at(second))))
-    });
-    if let Some((promise, detail)) = broken {
-        found.push(promise, detail);
+        let detail = || format!("{id} {how} between {} and {}", at(first), at(second));
+        broken.entry(promise).or_insert_with(detail);
     }
+    broken.into_iter().for_each(|(promise, detail)| found.push(promise, detail));
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use rebundle_blackbox::record::{
-    Answer, Call, DONE, INVALID, NOT_DONE, OVERLOADED, Part, Record, Request, UNKNOWN, Work,
+    Answer, Call, DONE, INVALID, Inventory, NOT_DONE, OVERLOADED, Part, Record, Request, UNKNOWN,
+    Work,
 };
 use rebundle_blackbox::{Options, Promise, check, report, run};
 use rebundle_model::api::runs::{BundleState, RunState, RunStatus};
@@ -13,7 +14,7 @@ use rebundle_testkit::python;
 type Forge = fn(&mut Record);
 
 /// What is done to a true record, and the promise that must then be found broken.
-const FORGERIES: [(&str, Forge, Promise); 25] = [
+const FORGERIES: [(&str, Forge, Promise); 43] = [
     ("a row doubled", |it| parts(it)[0].content.rows += 1, Promise::ExactRows),
     ("a value changed", |it| parts(it)[0].content.digest ^= 1, Promise::ExactRows),
     ("two runs mixed", mix_two_runs, Promise::ExactRows),
@@ -33,10 +34,40 @@ const FORGERIES: [(&str, Forge, Promise); 25] = [
     ("the order of runs reversed", reverse_the_order, Promise::RunOrder),
     ("a table emptied", empty_a_table, Promise::NothingLost),
     ("a retained file collected", collect_too_soon, Promise::NothingLost),
+    ("a rollback refused too soon", refuse_a_rollback, Promise::NothingLost),
     ("a committed bundle redone", redo_a_bundle, Promise::NothingLost),
     ("an outcome changed", change_an_outcome, Promise::NothingLost),
     ("a refused run that exists", refuse_a_run, Promise::WholeAdmission),
     ("a stale read", repeat_an_old_read, Promise::FreshReads),
+    ("a wrong manifest", |it| last(it, is_iceberg).code = NOT_DONE, Promise::Contract),
+    ("a table that miscounts its rows", miscount_a_table, Promise::Contract),
+    (
+        "a table that `verify` can't find",
+        |it| last(it, is_verify).code = INVALID,
+        Promise::NothingLost,
+    ),
+    (
+        "another `now()`",
+        |it| statuses(it).for_each(|it| it.submitted_at.0 += 1),
+        Promise::ExactRows,
+    ),
+    ("a function that changes", |it| done(it).digest.clear(), Promise::WholeAdmission),
+    ("a run without a tag", |it| travel(it).code = INVALID, Promise::Snapshots),
+    (
+        "a tag from before its run",
+        |it| travel(it).answer = Answer::rows(None, &[]),
+        Promise::Snapshots,
+    ),
+    ("a tag that shows later runs", move_a_tag, Promise::Snapshots),
+    ("a stale hint", |it| last(it, is_hinted).answer = Answer::rows(None, &[]), Promise::Snapshots),
+    ("a revoked token that works", |it| change_a_status(it, 401, 200), Promise::Access),
+    ("a token that is forgotten", |it| change_a_status(it, 200, 401), Promise::Access),
+    ("an analyst who is not stopped", |it| change_a_status(it, 403, 200), Promise::Access),
+    ("a current file collected", |it| inventory(it).stored.clear(), Promise::Recovery),
+    ("a dropped table's metadata left", |it| inventory(it).tables.clear(), Promise::Recovery),
+    ("an overwrite that is not shown", hide_every_overwrite, Promise::Contract),
+    ("runs listed oldest first", reverse_a_list, Promise::Contract),
+    ("a cancel that was not counted", forget_a_cancel, Promise::Revisions),
     ("counts that do not add up", |it| done(it).counts.pending += 1, Promise::Contract),
     (
         "no answer after healing",
@@ -104,6 +135,70 @@ fn is_churn(request: &Request) -> bool {
 
 fn last(record: &mut Record, wanted: fn(&Request) -> bool) -> &mut Call {
     record.calls.iter_mut().rfind(|call| wanted(&call.request)).expect("there is such a call")
+}
+
+fn is_iceberg(request: &Request) -> bool {
+    matches!(request, Request::Iceberg(_))
+}
+
+fn is_verify(request: &Request) -> bool {
+    matches!(request, Request::Verify(table) if table == "t0")
+}
+
+fn is_hinted(request: &Request) -> bool {
+    matches!(request, Request::Hinted(table) if table == "t0")
+}
+
+fn inventory(record: &mut Record) -> &mut Inventory {
+    record.inventory.as_mut().expect("everything settled")
+}
+
+/// The first read of a tag that has rows. Its run is the only one to write that table.
+fn travel(record: &mut Record) -> &mut Call {
+    let wanted = |call: &&mut Call| match (&call.request, &call.answer) {
+        (Request::Travel { .. }, Answer::Rows { bundles, .. }) => !bundles.is_empty(),
+        _ => false,
+    };
+    record.calls.iter_mut().find(wanted).expect("some tag has rows")
+}
+
+/// The last state of `t0` is passed off as the one that its first run left.
+fn move_a_tag(record: &mut Record) {
+    let run = record.calls.iter().find_map(Call::accepted).expect("a run was accepted").clone();
+    last(record, is_hinted).request = Request::Travel { table: "t0".into(), run };
+}
+
+fn miscount_a_table(record: &mut Record) {
+    let table = last(record, |it| matches!(it, Request::Table(table) if table == "t0"));
+    if let Answer::Holders { rows, .. } = &mut table.answer {
+        *rows += 1;
+    }
+}
+
+fn change_a_status(record: &mut Record, from: u16, to: u16) {
+    for call in &mut record.calls {
+        if matches!(call.answer, Answer::HttpStatus(status) if status == from) {
+            call.answer = Answer::HttpStatus(to);
+        }
+    }
+}
+
+fn hide_every_overwrite(record: &mut Record) {
+    let bundles = statuses(record).flat_map(|status| status.bundles.iter_mut().flatten());
+    bundles.for_each(|bundle| bundle.replaced_by = None);
+}
+
+fn reverse_a_list(record: &mut Record) {
+    if let Answer::Runs(list) = &mut last(record, |it| matches!(it, Request::Runs)).answer {
+        list.reverse();
+    }
+}
+
+/// A run that is at work answers a cancel as it answered `status`.
+fn forget_a_cancel(record: &mut Record) {
+    repeat_at_the_end(record, |call| matches!(call.statuses(), [it] if !it.state.has_ended()));
+    let run = statuses(record).next_back().unwrap().run.clone();
+    record.calls.last_mut().unwrap().request = Request::Cancel(run);
 }
 
 fn change_an_answer(record: &mut Record) {
@@ -212,6 +307,18 @@ fn collect_too_soon(record: &mut Record) {
     (export.code, export.answer) = (INVALID, Answer::Nothing);
     export.said = "tables/some.parquet is missing".into();
     (record.retention, record.settled_at) = (u64::MAX, Some(u64::MAX));
+}
+
+fn refuse_a_rollback(record: &mut Record) {
+    let (run, work) = ("undo".parse().unwrap(), Work::Rollback(done(record).run.clone()));
+    repeat_at_the_end(record, |call| call.accepted().is_some());
+    let call = record.calls.last_mut().unwrap();
+    (call.request, call.code) = (Request::Submit { run, work, follow: false }, INVALID);
+    // Reads that found a file gone would be held against this retention time too.
+    record
+        .calls
+        .retain(|call| call.code != INVALID || matches!(call.request, Request::Submit { .. }));
+    record.retention = u64::MAX;
 }
 
 fn redo_a_bundle(record: &mut Record) {

@@ -1,0 +1,32 @@
+//! An analyst's token works from its `user add` until a second after its `user revoke`, at every
+//! node and across every takeover, and never for more than it was given.
+
+use super::{Found, History, at, require};
+use crate::record::{Answer, DONE, Request, Time, UNKNOWN};
+
+const REVOKED_WITHIN: Time = 1_000_000;
+
+pub(super) fn check(history: &History<'_>, found: &mut Found) {
+    for call in &history.record.calls {
+        let (Request::AsUser { user, method, path }, Answer::HttpStatus(status)) =
+            (&call.request, &call.answer)
+        else {
+            continue;
+        };
+        // A revoke is repeated until it is answered.
+        let revokes: Vec<_> =
+            history.calls(|it| matches!(it, Request::Revoke(name) if name == user)).collect();
+        let may_be_revoked = revokes.iter().any(|revoke| revoke.begin < call.end);
+        let is_revoked = (revokes.iter())
+            .any(|revoke| revoke.code != UNKNOWN && revoke.end + REVOKED_WITHIN < call.begin);
+        let fits = match status {
+            401 => may_be_revoked,
+            200 => !is_revoked && method == "GET",
+            403 => !is_revoked && method != "GET",
+            _ => false,
+        };
+        require!(found, Access, fits, "{}: {method} {path} as {user} gave {status}", at(call));
+        let is_lost = revokes.first().is_some_and(|it| !matches!(it.code, DONE | UNKNOWN));
+        require!(found, Access, !is_lost, "{user} was added, but could not be revoked");
+    }
+}
