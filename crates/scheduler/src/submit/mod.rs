@@ -87,7 +87,10 @@ impl Submitter {
                 Ok(status) => {
                     tracing::info!(%run, %user, table = %status.table, "accepted a submit")
                 }
-                Err(problem) => tracing::info!(%run, %user, %problem, "did not accept a submit"),
+                // Quoted, since it may hold lines that the function wrote.
+                Err(Problem { message, .. }) => {
+                    tracing::info!(%run, %user, problem = message, "did not accept a submit")
+                }
             }
             outcome
         });
