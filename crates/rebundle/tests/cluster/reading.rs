@@ -1,8 +1,11 @@
 //! `query`, `export`, `verify` and `redo`.
 
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use object_store::ObjectStoreExt;
 use rebundle_model::api::runs::RunStatus;
-use rebundle_testkit::{Cluster, numbers};
+use rebundle_testkit::{Cluster, numbers, write_parquet};
 use serde_json::{Value, json};
 
 use crate::iceberg_readers::Readers;
@@ -41,6 +44,28 @@ fn a_query_answers_as_a_table_csv_or_json() {
     cluster.run("query 'select * from numbrs'").exits(2).says("did you mean `numbers`?");
     cluster.run("query \"copy t to 'out.csv'\"").exits(2);
     assert!(!cluster.path("out.csv").exists());
+}
+
+#[test]
+fn a_query_reads_each_row_once_when_a_hot_file_is_shared_out() {
+    let cluster = Cluster::start("--workers 0");
+    let mut rows = 0;
+    for (block, count) in [(0, 3), (1000, 700_001), (2000, 1), (3000, 50_000)] {
+        let blocks: ArrayRef = Arc::new(Int64Array::from_value(block, count as usize));
+        let n: ArrayRef = Arc::new(Int64Array::from_iter_values(rows..rows + count));
+        let batch = RecordBatch::try_from_iter([("block_number", blocks), ("n", n)]).unwrap();
+        write_parquet(&cluster.path(format!("hot/{block}.parquet")), &batch);
+        rows += count;
+    }
+    cluster.ok("import hot hot");
+    let counts = |filter: &str| -> Value {
+        cluster.json(&format!("query 'select count(*) a, count(distinct n) b from hot {filter}'"))
+    };
+    for (filter, rows) in
+        [("", rows), ("where block_number = 2000", 1), ("where block_number > 5000", 0)]
+    {
+        assert_eq!(counts(filter), json!([{ "a": rows, "b": rows }]), "{filter}");
+    }
 }
 
 #[test]

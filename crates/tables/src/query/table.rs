@@ -17,11 +17,13 @@ use futures::TryStreamExt;
 use rebundle_columnar::{Input, Scan, ScanOptions};
 use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::StoreAccess;
-use rebundle_model::{BlockRange, Problem};
+use rebundle_model::{BlockRange, Problem, Span};
 
 use crate::stores::{inputs, read_problem};
 
-#[derive(Clone)]
+/// Both sides of a cut fetch the row group that it falls in.
+const ROWS_WORTH_A_CUT: u64 = 100_000;
+
 pub struct WholeTable {
     schema: SchemaRef,
     block_column: String,
@@ -96,26 +98,48 @@ impl TableProvider for WholeTable {
         };
         let wanted = |input: &&Input| filters.iter().all(|f| self.may_match(f, input.file.blocks));
         let inputs: Vec<_> = self.inputs.iter().filter(wanted).cloned().collect();
-        let files_each = inputs.len().div_ceil(session.config().target_partitions()).max(1);
-        let part = |inputs: &[Input]| -> Arc<dyn PartitionStream> {
-            let (schema, block_column) = (schema.clone(), self.block_column.clone());
-            Arc::new(Self { schema, block_column, inputs: inputs.to_vec() })
-        };
-        let mut parts: Vec<_> = inputs.chunks(files_each).map(part).collect();
-        if parts.is_empty() {
-            parts.push(part(&[]));
-        }
+        let parts = divide(&inputs, session.config().target_partitions())
+            .map(|(inputs, span)| Part { schema: schema.clone(), inputs: inputs.to_vec(), span })
+            .map(|part| Arc::new(part) as Arc<dyn PartitionStream>)
+            .collect();
         Ok(Arc::new(StreamingTableExec::try_new(schema, parts, None, [], false, limit)?))
     }
 }
 
-impl PartitionStream for WholeTable {
+/// Cuts files into one or more stretches with equal numbers of rows, so that a hot bundle's file is
+/// shared out. Each is the files that it touches, and its span in those.
+fn divide(inputs: &[Input], most: usize) -> impl Iterator<Item = (&[Input], Span)> {
+    let mut starts = vec![0];
+    for input in inputs {
+        starts.push(starts[starts.len() - 1] + input.file.rows);
+    }
+    let rows = starts[inputs.len()];
+    let count = (rows / ROWS_WORTH_A_CUT).max(inputs.len() as u64).clamp(1, most as u64);
+    (0..count).map(move |part| {
+        let (start, end) = (rows * part / count, rows * (part + 1) / count);
+        let first = starts.partition_point(|row| *row <= start) - 1;
+        let after = starts.partition_point(|row| *row < end).max(first);
+        (&inputs[first..after], Span { start: start - starts[first], end: end - starts[first] })
+    })
+}
+
+/// The rows that one thread reads.
+#[derive(Debug)]
+struct Part {
+    schema: SchemaRef,
+    inputs: Vec<Input>,
+    span: Span,
+}
+
+impl PartitionStream for Part {
     fn schema(&self) -> &SchemaRef {
         &self.schema
     }
 
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let scan = Scan::start(self.inputs.clone(), ScanOptions::new(self.schema.clone()));
+        let options =
+            ScanOptions { span: Some(self.span), ..ScanOptions::new(self.schema.clone()) };
+        let scan = Scan::start(self.inputs.clone(), options);
         let batches = (scan.into_stream().map_ok(|read| read.batch))
             .map_err(|error| DataFusionError::External(Box::new(read_problem(error))));
         Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
