@@ -8,7 +8,7 @@ The goals: 2.5x a Polars pool on the dozen, 1.5x on one run, and files at most 1
 
 ## Method
 
-`crates/columnar/examples/decode.rs` does jobs A (transfers) and B (swaps) by hand on one thread, with the store in memory. The input is 24 synthetic bundles written by pyarrow, one of them hot: 11.7 million logs in 583 MB. The machine had a load average of 30 to 70 on 32 cores, and identical runs differed by up to 60%. So small levers are given as profile samples, in hundredths of those in zstd's sequence decoder, whose work is the same in every variant. One such unit is about 6 ms.
+`crates/columnar/examples/decode.rs` (last at 44c9721) does jobs A (transfers) and B (swaps) by hand on one thread, with the store in memory. The input is 24 synthetic bundles written by pyarrow, one of them hot: 11.7 million logs in 583 MB. The machine had a load average of 30 to 70 on 32 cores, and identical runs differed by up to 60%. So small levers are given as profile samples, in hundredths of those in zstd's sequence decoder, whose work is the same in every variant. One such unit is about 6 ms.
 
 ## Result
 
