@@ -108,7 +108,8 @@ fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deplo
             let store: rebundle_store::Config =
                 toml::from_str(&fs::read_to_string(&store_file).unwrap()).unwrap();
             let (access_key, secret_key) = (store.read_only_access_key, store.read_only_secret_key);
-            settings.read_only_store = Some(KeyPair { access_key, secret_key });
+            settings.read_only_store =
+                Some(KeyPair { access_key, secret_key, session_token: None });
             settings.python.interpreter = options.python.clone();
         },
     )
