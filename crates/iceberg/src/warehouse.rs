@@ -20,6 +20,9 @@ use crate::{Moment, Source, failed};
 /// Tables share these locks, which bounds the memory of writers too.
 const WRITERS: usize = 16;
 const TABLES_AT_ONCE: usize = 32;
+/// Writing a table's metadata can hold all its bundles in memory. Unless a load is waiting, tables
+/// with more than this take turns, since runs that began together end together.
+const SMALL_TABLE_BUNDLES: u64 = 2000;
 /// How long a replaced `metadata.json` stays usable, unless its data files go sooner.
 const GRACE: Duration = Duration::from_secs(3600);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -33,6 +36,7 @@ struct Inner {
     bucket: String,
     grace: Duration,
     writers: [tokio::sync::Mutex<()>; WRITERS],
+    large_writer: tokio::sync::Mutex<()>,
     /// Tables whose finished runs may not be in their metadata yet.
     due: Mutex<BTreeSet<TableId>>,
     became_due: Notify,
@@ -51,6 +55,7 @@ impl Warehouse {
             bucket: bucket.to_owned(),
             grace: retention.min(GRACE),
             writers: Default::default(),
+            large_writer: Default::default(),
             due: Mutex::default(),
             became_due: Notify::new(),
         }))
@@ -137,6 +142,9 @@ impl Warehouse {
     async fn write(&self, wanted: History, need: Need) -> Result<Option<Stored>> {
         let table = wanted.table.id;
         let folder = self.folder(table);
+        let can_wait =
+            need == Need::FinishedRuns && wanted.table.totals.bundles > SMALL_TABLE_BUNDLES;
+        let _large = if can_wait { Some(self.0.large_writer.lock().await) } else { None };
         let _turn = self.0.writers[(table.0.as_u128() % WRITERS as u128) as usize].lock().await;
         // Only a deposed catalog's last write can come between, so this goes round at most twice.
         for _ in 0..3 {
