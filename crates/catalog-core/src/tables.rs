@@ -110,7 +110,7 @@ pub fn publish(txn: &mut Txn, from: &TableName, name: TableName) -> Result<Table
         return Err(Problem::invalid(format!("`{from}` cannot be published as itself"))
             .hint("give `--as` the name of the table to replace"));
     }
-    if let Some(run) = unfinished_writer(txn, &table)? {
+    if let Some(run) = unfinished_user(txn, table.id, |run| run.opened.table == table.id)? {
         return Err(Problem::conflict(format!("run `{run}` has not finished writing `{from}`"))
             .hint("wait for it, resume it, or redo its remaining blocks with another run"));
     }
@@ -131,9 +131,11 @@ pub fn publish(txn: &mut Txn, from: &TableName, name: TableName) -> Result<Table
 
 pub fn drop(txn: &mut Txn, name: &TableName) -> Result<Table> {
     let mut table = read::table(txn, name)?;
-    if let Some((run, _)) = unfinished_users(txn, table.id)?.first() {
-        return Err(Problem::conflict(format!("run `{run}` still needs `{name}`"))
-            .hint("wait until it is done; a failed or cancelled run lets go when it expires"));
+    if let Some(run) = unfinished_user(txn, table.id, |_| true)? {
+        return Err(Problem::conflict(format!("run `{run}` still needs `{name}`")).hint(
+            "wait until it is done. A failed or cancelled run lets go when it expires, or once \
+             another run has redone its remaining blocks",
+        ));
     }
     table.retired = Some(Retired { at: txn.now, successor: None });
     txn.delete(keys::name(name));
@@ -141,27 +143,29 @@ pub fn drop(txn: &mut Txn, name: &TableName) -> Result<Table> {
     Ok(table)
 }
 
-/// Leaves out a run that has settled every bundle, whose close may still be on its way.
-fn unfinished_users(txn: &Txn, table: TableId) -> Result<Vec<(RunId, Run)>> {
+/// The first of the table's users that `counts` and could still change its own target.
+///
+/// One that has settled every bundle cannot, though its close may still be on its way. Nor can one
+/// whose remaining bundles newer runs hold. Either keeps what it has pinned until it is closed.
+fn unfinished_user(
+    txn: &Txn,
+    table: TableId,
+    counts: impl Fn(&Run) -> bool,
+) -> Result<Option<RunId>> {
     let uses = txn.all(keys::uses(table))?;
-    let runs = runs::load_many(txn, uses.iter().map(|using| &using.run))?.into_iter();
-    let unfinished = runs.filter(|(_, (run, progress))| progress.settled < run.bundles.len());
-    Ok(unfinished.map(|(id, (run, _))| (id, run)).collect())
+    for (id, (run, progress)) in runs::load_many(txn, uses.iter().map(|using| &using.run))? {
+        if counts(&run) && progress.settled < run.bundles.len() && could_swap(txn, &run)? {
+            return Ok(Some(id));
+        }
+    }
+    Ok(None)
 }
 
-/// A run that could still change the table.
-fn unfinished_writer(txn: &Txn, table: &Table) -> Result<Option<RunId>> {
-    let mut writers = unfinished_users(txn, table.id)?;
-    writers.retain(|(_, run)| run.opened.table == table.id);
-    if writers.is_empty() {
-        return Ok(None);
-    }
-    let held = txn.all(keys::partitions(table.id, read::EVERY_BUNDLE))?;
+fn could_swap(txn: &Txn, run: &Run) -> Result<bool> {
+    let held = txn.all(keys::partitions(run.opened.table, read::EVERY_BUNDLE))?;
     let holders: BTreeMap<_, _> = held.iter().map(|held| (held.job.bundle, held.seq)).collect();
-    let could_swap = |run: &Run| {
-        run.bundles
-            .iter()
-            .any(|bundle| holders.get(&bundle).is_none_or(|seq| *seq < run.opened.seq))
-    };
-    Ok(writers.into_iter().find(|(_, run)| could_swap(run)).map(|(id, _)| id))
+    Ok(run
+        .bundles
+        .iter()
+        .any(|bundle| holders.get(&bundle).is_none_or(|seq| *seq < run.opened.seq)))
 }

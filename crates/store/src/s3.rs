@@ -135,6 +135,9 @@ impl S3 for Backend {
         Conditions { if_match, if_none_match }.allow_read(description)?;
         let size = description.size;
         let bytes = range.map_or(Ok(0..size), |range| range.check(size))?;
+        let content_range = range.and(bytes.end.checked_sub(1));
+        let content_range =
+            content_range.map(|last| format!("bytes {}-{last}/{size}", bytes.start));
         let sent_bytes = self.sent_bytes.clone();
         let body = object::send(file, bytes.clone()).inspect_ok(move |chunk| {
             sent_bytes.inc_by(chunk.len() as u64);
@@ -142,7 +145,7 @@ impl S3 for Backend {
         Ok(S3Response::new(GetObjectOutput {
             body: Some(StreamingBlob::wrap(body)),
             content_length: Some((bytes.end - bytes.start) as i64),
-            content_range: range.map(|_| format!("bytes {}-{}/{size}", bytes.start, bytes.end - 1)),
+            content_range,
             content_type: description.attributes.content_type.clone(),
             e_tag: etag(description),
             last_modified: Some(description.modified.into()),

@@ -109,6 +109,28 @@ fn a_table_cannot_be_dropped_while_a_run_may_still_read_or_write_it() {
 }
 
 #[test]
+fn a_stopped_run_lets_its_tables_be_dropped_once_the_rest_is_redone() {
+    let mut catalog = Harness::new();
+    catalog.import("logs", &[0, 1]).unwrap();
+    let open = catalog.submit("stopped", "swaps", 0..2, columns(), &["logs"]);
+    catalog.try_open(&open).unwrap();
+    let source = catalog.table("logs");
+    catalog.write("first", "swaps", 0..1, 1);
+    assert!(catalog.command(Command::Drop(id("logs"))).is_err());
+    catalog.write("second", "swaps", 1..2, 2);
+    for name in ["logs", "swaps"] {
+        catalog.command(Command::Drop(id(name))).unwrap();
+    }
+
+    // It can still be resumed, and changes nothing.
+    catalog.wait(RETENTION);
+    catalog.collect();
+    read::listing(&catalog.state, source.id, source.version, "data").unwrap();
+    let late = catalog.stage("stopped.0.0", 9);
+    assert_eq!(catalog.commit(&late), superseded("first"));
+}
+
+#[test]
 fn a_dropped_table_goes_after_the_retention_time_but_its_outcomes_stay() {
     let mut catalog = Harness::new();
     catalog.write("fix", "swaps", 0..1500, 5);

@@ -1,10 +1,14 @@
 //! What the stand-in promises beyond the contract.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
+use object_store::signer::Signer;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
 use rebundle_store::{Config, Server};
+use reqwest::Method;
 
 async fn start(dir: &tempfile::TempDir) -> (Server, object_store::aws::AmazonS3) {
     let server = Server::start(Config::generate(dir.path())).await.unwrap();
@@ -28,6 +32,17 @@ async fn a_restart_keeps_the_last_version_and_the_deletions() {
     assert_eq!(store.list(None).try_collect::<Vec<_>>().await.unwrap(), before);
     assert_eq!(before.len(), 1);
     assert_eq!(store.get(&kept).await.unwrap().bytes().await.unwrap(), "new");
+}
+
+#[tokio::test]
+async fn the_tail_of_an_empty_object_is_empty() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_server, store) = start(&dir).await;
+    let path = Path::from("empty.parquet");
+    store.put(&path, "".into()).await.unwrap();
+    let url = store.signed_url(Method::GET, &path, Duration::from_mins(10)).await.unwrap();
+    let tail = reqwest::Client::new().get(url).header("range", "bytes=-8").send().await.unwrap();
+    assert_eq!((tail.status().as_u16(), tail.content_length()), (200, Some(0)));
 }
 
 #[tokio::test]
