@@ -143,7 +143,7 @@ fn a_source_version_that_expired_or_was_dropped_since_the_check_refuses_the_run(
     let on_dropped = catalog.submit("b", "swaps", 0..1, columns(), &["logs"]);
     catalog.wait(RETENTION);
     catalog.expire();
-    assert_eq!(catalog.try_open(&on_expired).unwrap_err().kind, ProblemKind::Conflict);
+    assert_eq!(catalog.try_open(&on_expired).unwrap_err().kind, ProblemKind::Outdated);
     catalog.command(Command::Drop(id("logs"))).unwrap();
-    assert_eq!(catalog.try_open(&on_dropped).unwrap_err().kind, ProblemKind::Conflict);
+    assert_eq!(catalog.try_open(&on_dropped).unwrap_err().kind, ProblemKind::Outdated);
 }
