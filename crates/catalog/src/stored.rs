@@ -14,10 +14,6 @@ use rebundle_node::{Snapshot, State};
 use tokio::runtime::Handle;
 use tokio::task::JoinError;
 
-/// Many keys are read by tasks of this many each, to overlap round trips and use several cores.
-const KEYS_PER_TASK: usize = 32;
-
-#[derive(Clone)]
 pub enum Stored {
     /// Whatever is durable at each read. That suffices for the only writer, who knows the rest.
     Latest(State),
@@ -36,21 +32,9 @@ impl Stored {
 
 impl Records for Stored {
     fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
-        let read = |keys: &[String]| {
-            let (stored, keys) = (self.clone(), keys.to_vec());
-            async move { try_join_all(keys.iter().map(|key| stored.get(key))).await }
-        };
-        Handle::current().block_on(async {
-            if keys.len() <= KEYS_PER_TASK {
-                return read(keys).await;
-            }
-            let tasks = keys.chunks(KEYS_PER_TASK).map(|keys| tokio::spawn(read(keys)));
-            let mut values = Vec::with_capacity(keys.len());
-            for part in try_join_all(tasks).await.map_err(interrupted)? {
-                values.extend(part?);
-            }
-            Ok(values)
-        })
+        // All on this thread. Each read counts references to every table of the state, and
+        // spreading the reads over threads only has them fight over those counts.
+        Handle::current().block_on(try_join_all(keys.iter().map(|key| self.get(key))))
     }
 
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {

@@ -33,7 +33,7 @@ impl From<Ended> for ApiError {
     }
 }
 
-pub fn status_of(kind: ProblemKind) -> StatusCode {
+fn status_of(kind: ProblemKind) -> StatusCode {
     match kind {
         ProblemKind::Invalid => StatusCode::BAD_REQUEST,
         ProblemKind::NotFound => StatusCode::NOT_FOUND,

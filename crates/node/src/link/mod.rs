@@ -25,7 +25,7 @@ pub const WORKER_PATH: &str = "/link/v1/worker";
 
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// A link closes when this much waits to be sent.
-pub const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 
 /// Carries the dialling node's [`crate::witness::Seen`], so that it is checked before any message.
 const SEEN_HEADER: &str = "rebundle-seen";
@@ -51,10 +51,6 @@ impl<T> Sender<T> {
     /// Closes the link, after a short try at sending what is queued.
     pub fn close(&self) {
         self.outbox.close();
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.outbox.is_closed()
     }
 }
 
