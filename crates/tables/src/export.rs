@@ -46,7 +46,12 @@ pub async fn export(
         }
         let newer = client.table_files(table).await?;
         if newer.pin == version.pin {
-            let hint = format!("`rebundle verify {table}` names every damaged bundle");
+            let hint = match version.content {
+                TableContent::Target(_) => {
+                    format!("`rebundle verify {table}` names every damaged bundle")
+                }
+                TableContent::Imported(_) => format!("import `{table}` again"),
+            };
             return Err(Problem::conflict(error.to_string()).hint(hint).into());
         }
         version = newer;

@@ -150,6 +150,13 @@ fn an_empty_file_empties_its_bundle_and_an_absent_one_is_a_gap() {
 }
 
 #[test]
+fn a_folder_named_for_a_time_turns_no_gap_into_an_empty_bundle() {
+    let cluster = Cluster::start("--workers 0");
+    write_parquet(&cluster.path("logs/1700000000000/0.parquet"), &blocks([Some(5000)]));
+    assert_eq!(cluster.json::<TableSummary>("import logs logs").bundles, 1);
+}
+
+#[test]
 fn a_file_changed_after_import_fails_its_bundle_loudly() {
     let cluster = Cluster::start("");
     cluster.import_numbers("numbers", 0..2);
@@ -160,6 +167,7 @@ fn a_file_changed_after_import_fails_its_bundle_loudly() {
 
     cluster.write("f.sql", "select block_number, n from numbers");
     cluster.run("run f.sql --into t").exits(1).says("changed since it was imported");
+    cluster.run("export numbers out").exits(2).says("import `numbers` again");
     assert_eq!(cluster.numbers("t"), numbers([0], |n| n));
 }
 

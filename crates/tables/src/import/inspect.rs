@@ -61,7 +61,7 @@ pub async fn inspect(found: Found, block_column: String) -> anyhow::Result<Inspe
 
     // An end that is a multiple of 1,000 is exclusive, unless a row shows that it is not.
     let agrees = |named: &Named| {
-        held.is_none_or(|held| named.blocks.start <= held.start && held.end <= named.blocks.end + 1)
+        held.is_none_or(|held| named.blocks.start <= held.start && held.end - 1 <= named.blocks.end)
     };
     let named = names::parse(&name).or_else(|| names::parse(&key)).filter(agrees);
     let covers = match (named, held) {

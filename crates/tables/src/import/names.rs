@@ -27,9 +27,13 @@ static PAIR: LazyLock<Regex> =
 /// SQD: `0017881390-0017882786-32ee9457/logs.parquet`.
 static FOLDER: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"(?:^|/)([0-9]{10})-([0-9]{10})(?:-[0-9a-f]+)?/[^/]*$"));
-/// Xatu: `1000/50000.parquet`, the blocks in each file and then the first one.
+/// Xatu: `1000/50000.parquet`, the blocks in each file and then the first one. A folder with a
+/// larger number is named for a block or a time.
 static SIZED: LazyLock<Regex> =
-    LazyLock::new(|| pattern(r"(?:^|/)([1-9][0-9]*000)/(0|[1-9][0-9]*)\.[^/]*$"));
+    LazyLock::new(|| pattern(r"(?:^|/)(1000|10000)/(0|[1-9][0-9]*)\.[^/]*$"));
+/// `20240131`, which could as well be a block of Ethereum's.
+static DATE: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"^20[0-9]{2}(0[1-9]|1[0-2])(0[1-9]|[12][0-9]|3[01])$"));
 
 pub fn parse(path: &str) -> Option<Named> {
     if let Some((_, [first, last, suffix])) = TO.captures(path).map(|found| found.extract()) {
@@ -50,8 +54,11 @@ pub fn parse(path: &str) -> Option<Named> {
 }
 
 fn between(first: &str, last: &str) -> Option<BlockRange> {
-    /// Wider than this, two numbers are something else, such as timestamps or a date range.
+    /// Wider than this, two numbers are something else, such as timestamps.
     const MAX_BLOCKS: u64 = 100_000_000;
+    if DATE.is_match(first) && DATE.is_match(last) {
+        return None;
+    }
     let (start, last): (u64, u64) = (first.parse().ok()?, last.parse().ok()?);
     let exclusive = last.is_multiple_of(BUNDLE_BLOCKS) && last > start;
     let end = if exclusive { last } else { last.checked_add(1)? };
@@ -87,6 +94,10 @@ mod tests {
             "2024/000000000000.parquet",
             "logs/9f2c/015000000-3fa9.parquet",
             "data_0.parquet",
+            "logs_20240101_to_20240131.parquet",
+            "20231201-20240101.parquet",
+            "1700000000000/0.parquet",
+            "18000000/0.parquet",
             "0_to_99999999999999999999999.parquet",
         ] {
             assert_eq!(parse(path), None, "{path}");

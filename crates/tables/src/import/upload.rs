@@ -10,6 +10,7 @@ use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 use rebundle_client::Client;
 use rebundle_columnar::Input;
 use rebundle_model::api::tables::{Upload, UploadRequest};
+use rebundle_model::layout::Digest;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind, TableName};
 use reqwest::header::{CONTENT_LENGTH, ETAG};
@@ -61,7 +62,7 @@ pub async fn place_in_store(
             |input| async move {
                 let SourceFile { key, etag, .. } = &input.file;
                 let content = Content::read(&input.store, key, Some(etag), |_| Ok(())).await?;
-                Ok((input, format!("{:032x}", content.hash.digest128())))
+                Ok((input, Digest(content.hash.digest128()).to_string()))
             },
         );
         let (inputs, digests): (Vec<_>, _) = hashed.await?.into_iter().unzip();
