@@ -100,6 +100,24 @@ impl From<&rebundle_client::Error> for Exit {
     }
 }
 
+/// Drops `work` at Ctrl-C, so that it removes what it has half made.
+pub async fn unless_interrupted<T>(
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    tokio::select! {
+        biased;
+        _ = tokio::signal::ctrl_c() => {
+            Err(Exit { code: Code::Interrupted, message: "Stopped.".into(), hint: None }.into())
+        }
+        result = work => result,
+    }
+}
+
+/// For a command that makes a node's checks, but is no node: to it, a halt is invalid input.
+pub fn without_halting(error: anyhow::Error) -> anyhow::Error {
+    error.downcast().map_or_else(|other| other, |Halt(problem)| problem.into())
+}
+
 pub fn report(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
     let message = format!("{error:#}");

@@ -200,11 +200,13 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Web => cluster::web(global).await,
         Command::Nodes => cluster::nodes(global).await,
         Command::User(command) => users::run(global, command).await,
-        Command::Token(command) => tokens::run(global, command).await,
+        Command::Token(command) => {
+            tokens::run(global, command).await.map_err(exit::without_halting)
+        }
         Command::Gc => cluster::gc(global).await,
         Command::Faults(args) => cluster::faults(global, args).await,
 
-        Command::Init(args) => setup::init(global, args).await,
+        Command::Init(args) => setup::init(global, args).await.map_err(exit::without_halting),
         Command::Store(args) => {
             rebundle_node::logs::init(&Default::default());
             rebundle_store::run(args).await

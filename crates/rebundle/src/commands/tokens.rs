@@ -1,5 +1,6 @@
 //! `token`: the operator replaces their own token, or the nodes'.
 
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 use rebundle_node::NodeArgs;
@@ -38,7 +39,10 @@ pub struct Args {
 pub async fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     let (Command::New(Args { holder, config }) | Command::RevokeOld(Args { holder, config })) =
         &command;
-    let settings = NodeArgs { config: Some(config.clone()), ..NodeArgs::default() }.load()?;
+    // As `init` wrote it, the file has a public address and no certificate yet. Nothing listens here.
+    let listen = Some((Ipv4Addr::LOCALHOST, 0).into());
+    let settings =
+        NodeArgs { config: Some(config.clone()), listen, ..NodeArgs::default() }.load()?;
     rebundle_node::logs::init(&settings.log);
     match command {
         Command::New(_) => {

@@ -170,6 +170,17 @@ fn up_brings_a_cluster_back_after_its_tokens_were_replaced() {
 }
 
 #[test]
+fn a_token_is_replaced_with_the_file_that_init_wrote_for_other_machines() {
+    let cluster = Cluster::start("--workers 0");
+    let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/catalog-1.toml"));
+    let mut settings = settings.unwrap();
+    settings.listen = "0.0.0.0:7420".parse().unwrap();
+    settings.save(&cluster.path("catalog.toml")).unwrap();
+    cluster.ok("token new worker --config catalog.toml");
+    cluster.run("token new worker --config missing.toml").exits(2).says("missing.toml");
+}
+
+#[test]
 fn the_operators_token_is_replaced_with_the_state_stores_keys_alone() {
     let cluster = Cluster::start("--workers 1");
     cluster
