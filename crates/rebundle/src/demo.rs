@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
-use crate::exit::{Code, Exit};
+use crate::exit::unless_interrupted;
 use crate::global::Global;
 use crate::output::{counted, note, number};
 
@@ -33,13 +33,7 @@ struct Verdict {
 
 pub async fn run(global: &Global) -> anyhow::Result<()> {
     let mut demo = Demo { folder: TempDir::with_prefix("rebundle-demo-")?, up: None };
-    let verdict = tokio::select! {
-        biased;
-        _ = tokio::signal::ctrl_c() => {
-            Err(Exit { code: Code::Interrupted, message: "Stopped.".into(), hint: None }.into())
-        }
-        verdict = demo.play() => verdict,
-    };
+    let verdict = unless_interrupted(demo.play()).await;
     demo.stop().await?;
     global.show(&verdict?, |Verdict { rows, bundles, .. }| {
         format!("All {} rows in {} are right.", number(*rows), counted(*bundles, "bundle"))

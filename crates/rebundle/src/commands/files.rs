@@ -9,7 +9,7 @@ use rebundle_model::schema::Columns;
 use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
 
-use crate::exit::{Code, Exit};
+use crate::exit::{Code, Exit, unless_interrupted};
 use crate::global::Global;
 use crate::output::{self, counted, note, printable, size};
 
@@ -102,7 +102,9 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
 
 pub async fn export(global: &Global, args: ExportArgs) -> anyhow::Result<()> {
     let ExportArgs { table, dir } = args;
-    let exported = rebundle_tables::export(&global.client()?, &table, &dir, &Bar::new()).await?;
+    let (client, bar) = (global.client()?, Bar::new());
+    let exported = unless_interrupted(rebundle_tables::export(&client, &table, &dir, &bar)).await?;
+    drop(bar);
     global.show(&exported, |exported| {
         let (rows, files) = (counted(exported.rows, "row"), counted(exported.files as u64, "file"));
         format!("Exported {table}: {rows} in {files}, {}", size(exported.bytes))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use object_store::ObjectStoreExt;
 use rebundle_model::api::runs::RunStatus;
-use rebundle_testkit::{Cluster, numbers, write_parquet};
+use rebundle_testkit::{Cluster, Signal, eventually, numbers, write_parquet};
 use serde_json::{Value, json};
 
 use crate::iceberg_readers::Readers;
@@ -38,6 +38,12 @@ fn a_query_answers_as_a_table_csv_or_json() {
     assert_eq!(cluster.ok(nested).stdout, "s\n{b: [0x00ff, null], d: 1.50}\n");
     let expected = json!([{ "s": { "b": ["0x00ff", null], "d": "1.50" } }]);
     assert_eq!(cluster.json::<Value>(nested), expected);
+
+    let beyond_json = "query \"select ['NaN'::double, '-inf'::double, 1e300::double, null] as d, \
+                       0.1::real as r, map([0x01], [map([2], [0x03])]) as m\"";
+    let expected =
+        json!([{ "d": ["NaN", "-inf", 1e300, null], "r": 0.1, "m": { "0x01": { "2": "0x03" } } }]);
+    assert_eq!(cluster.json::<Value>(beyond_json), expected);
 
     assert_eq!(cluster.ok("query 'select n from t where n < 0' --csv").stdout, "n\n");
     assert_eq!(cluster.json::<Value>("query 'select n from t where n < 0'"), json!([]));
@@ -151,6 +157,23 @@ fn damage_is_repaired_after_a_column_was_added_and_no_value_of_it_is_lost() {
     }
     cluster.ok("redo wider --null-if-missing 'a tag'");
     assert_eq!(rows(), before);
+}
+
+#[test]
+fn an_interrupted_export_leaves_nothing_in_its_folder() {
+    let cluster = with_table();
+    let entries = || cluster.path("out").read_dir().into_iter().flatten().flatten();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut connection = cluster.connection();
+    connection.store.endpoint = format!("http://{}", silent.local_addr().unwrap());
+    cluster.write("silent.json", serde_json::to_string(&connection).unwrap());
+    let export = cluster.spawn("export t out --cluster silent.json");
+    eventually("it has begun each file", || {
+        let begun = entries().flat_map(|staging| staging.path().read_dir().unwrap()).count();
+        if begun == 5 { Ok(()) } else { Err(begun) }
+    });
+    export.stop(Signal::INT).exits(130);
+    assert_eq!(entries().count(), 0);
 }
 
 #[test]

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
-use arrow::datatypes::{DataType, FieldRef};
+use arrow::array::{Array, ArrayRef, AsArray, MapArray, RecordBatch, StructArray};
+use arrow::datatypes::{DataType, Field, FieldRef};
 use arrow::error::ArrowError;
-use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, JsonArray, NullableEncoder};
+use arrow::json::writer::{
+    Encoder, EncoderFactory, EncoderOptions, JsonArray, NullableEncoder, make_encoder,
+};
 use futures::TryStreamExt;
 use rebundle_columnar::to_text;
 use rebundle_engine::sql::problem;
@@ -82,29 +84,52 @@ fn as_text(batch: &RecordBatch, chosen: fn(&DataType) -> bool) -> Result<RecordB
     )
 }
 
-/// Makes bytes and decimals text, at any depth. Many JSON readers would round a decimal.
+/// Makes text of what JSON lacks, at any depth: bytes, NaN, infinities and keys that are not text.
+/// Decimals too, since many readers would round them.
 #[derive(Debug)]
 struct JsonText;
 
 impl EncoderFactory for JsonText {
     fn make_default_encoder<'a>(
         &self,
-        _: &'a FieldRef,
+        field: &'a FieldRef,
         array: &'a dyn Array,
-        _: &'a EncoderOptions,
+        options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
-        if !array.data_type().is_binary() && !array.data_type().is_decimal() {
-            return Ok(None);
-        }
-        Ok(Some(NullableEncoder::new(Box::new(Digits(to_text(array)?)), array.logical_nulls())))
+        let rows = match array.data_type() {
+            ty if ty.is_binary() || ty.is_decimal() || ty.is_floating() => {
+                let encode = |text: &str| {
+                    let is_number =
+                        ty.is_floating() && text.ends_with(|it: char| it.is_ascii_digit());
+                    if is_number { text.into() } else { format!("\"{text}\"").into() }
+                };
+                to_text(array)?.iter().map(|text| text.map(encode).unwrap_or_default()).collect()
+            }
+            DataType::Map(..) if !array.as_map().key_type().is_string() => {
+                let map = with_text_keys(array.as_map())?;
+                let mut encoder = make_encoder(field, &map, options)?;
+                let mut rows = vec![Vec::new(); map.len()];
+                rows.iter_mut().enumerate().for_each(|(row, out)| encoder.encode(row, out));
+                rows
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(NullableEncoder::new(Box::new(Encoded(rows)), array.logical_nulls())))
     }
 }
 
-/// Text that needs no escapes.
-struct Digits(StringArray);
+fn with_text_keys(map: &MapArray) -> Result<MapArray, ArrowError> {
+    let keys: ArrayRef = Arc::new(to_text(map.keys())?);
+    let pairs = StructArray::try_from(vec![("key", keys), ("value", map.values().clone())])?;
+    let field = Arc::new(Field::new("entries", pairs.data_type().clone(), false));
+    MapArray::try_new(field, map.offsets().clone(), pairs, map.nulls().cloned(), false)
+}
 
-impl Encoder for Digits {
+/// Each row's JSON.
+struct Encoded(Vec<Vec<u8>>);
+
+impl Encoder for Encoded {
     fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
-        out.extend(["\"", self.0.value(row), "\""].concat().bytes());
+        out.extend(&self.0[row]);
     }
 }
