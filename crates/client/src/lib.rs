@@ -18,7 +18,7 @@ use rebundle_model::api::runs::{
 };
 use rebundle_model::api::tables::{
     Collected, Import, JobStatus, Publish, TableDetail, TableFiles, TableSummary, Upload,
-    UploadRequest, Written,
+    UploadRequest,
 };
 use rebundle_model::api::users::{NewUser, User, WebSession};
 use rebundle_model::connection::Connection;
@@ -166,11 +166,6 @@ impl Client {
 
     pub async fn job(&self, job: &JobId) -> Result<JobStatus> {
         self.catalog(Request::get(format!("jobs/{job}"))).await
-    }
-
-    /// Who now holds the bundles that `run` committed.
-    pub async fn replaced(&self, run: &RunId) -> Result<Vec<Written>> {
-        self.catalog(Request::get(format!("replaced/{run}"))).await
     }
 
     pub async fn gc(&self) -> Result<Collected> {

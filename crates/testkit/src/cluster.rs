@@ -85,12 +85,6 @@ impl Cluster {
         output
     }
 
-    /// Waits for `up` to end by itself.
-    #[track_caller]
-    pub fn ended(&mut self) -> Output {
-        self.up.take().expect("the cluster is up").finish()
-    }
-
     /// What `up` has written to stderr.
     pub fn said(&self) -> String {
         self.up.as_ref().map(Running::stderr).unwrap_or_default()
