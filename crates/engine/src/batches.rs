@@ -23,19 +23,21 @@ pub fn visible_bytes(batch: &RecordBatch) -> usize {
 
 /// Copies the view columns that pin more than they show, so that the batch can be kept or counted.
 pub fn unpin(batch: RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let columns = batch.columns().iter().map(unpin_column);
+    assemble(batch.schema_ref(), columns.collect(), batch.num_rows())
+}
+
+pub fn unpin_column(array: &ArrayRef) -> ArrayRef {
     fn tight<T: ByteViewType + ?Sized>(views: &GenericByteViewArray<T>) -> Option<ArrayRef> {
         let pinned: usize = views.data_buffers().iter().map(|b| b.capacity().max(b.len())).sum();
         (pinned > views.total_buffer_bytes_used()).then(|| Arc::new(views.gc()) as ArrayRef)
     }
-    let columns = batch.columns().iter().map(|array| {
-        let copy = match array.data_type() {
-            DataType::BinaryView => tight(array.as_binary_view()),
-            DataType::Utf8View => tight(array.as_string_view()),
-            _ => None,
-        };
-        copy.unwrap_or_else(|| Arc::clone(array))
-    });
-    assemble(batch.schema_ref(), columns.collect(), batch.num_rows())
+    let copy = match array.data_type() {
+        DataType::BinaryView => tight(array.as_binary_view()),
+        DataType::Utf8View => tight(array.as_string_view()),
+        _ => None,
+    };
+    copy.unwrap_or_else(|| Arc::clone(array))
 }
 
 /// Cuts `batch` into batches of at most `most` rows.

@@ -1,10 +1,11 @@
 //! Puts operators of ours in a plan: where DataFusion's would hold any amount of memory without
-//! counting it, and where ours are much quicker on input that fits.
+//! counting it or fail to spill, and where ours are much quicker on input that fits.
 
 use std::fmt;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
@@ -13,12 +14,15 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, SpillManager,
+};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
@@ -52,6 +56,11 @@ impl PhysicalOptimizerRule for BoundMemory {
                 let windows = Node::over(window.input(), Windows::whole(window)?, &node);
                 return Ok(Transformed::yes(windows));
             }
+            if let Some(sort) = node.downcast_ref::<SortExec>()
+                && let Some(ours) = Sort::new(sort)
+            {
+                return Ok(Transformed::yes(Node::over(sort.input(), ours, &node)));
+            }
             if let Some(projection) = node.downcast_ref::<ProjectionExec>()
                 && let Some(cut) = FewRows::before(projection, config.execution.batch_size.into())
             {
@@ -74,7 +83,7 @@ impl PhysicalOptimizerRule for BoundMemory {
     }
 }
 
-/// Replaces sorts and streaming windows. It too must follow the rules that put sorts in place.
+/// Replaces streaming windows. It too must follow the rules that put sorts in place.
 #[derive(Debug)]
 pub struct InMemory;
 
@@ -89,11 +98,6 @@ impl PhysicalOptimizerRule for InMemory {
                 && let Some(ours) = Windows::streaming(window)?
             {
                 return Ok(Transformed::yes(Node::over(window.input(), ours, &node)));
-            }
-            if let Some(sort) = node.downcast_ref::<SortExec>()
-                && let Some(ours) = Sort::new(sort)
-            {
-                return Ok(Transformed::yes(Node::over(sort.input(), ours, &node)));
             }
             Ok(Transformed::no(node))
         })
@@ -122,6 +126,12 @@ pub fn hand_over(
     let input = Node::over(&nothing, rows, replaced.children()[0]);
     let plan = Arc::clone(replaced).map_children(|_| Ok(Transformed::yes(Arc::clone(&input))))?;
     Ok(reset_plan_states(plan.data)?.execute(0, context)?.boxed())
+}
+
+/// Makes files that count against the same limit as DataFusion's, and are removed when dropped.
+pub fn scratch(context: &TaskContext, schema: SchemaRef) -> SpillManager {
+    let metrics = SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0);
+    SpillManager::new(context.runtime_env(), metrics, schema)
 }
 
 /// Gives its own rows, once, in place of its input.

@@ -40,7 +40,9 @@ fn should_swap(join: &Join, rows: &[u64], margin: f64) -> bool {
     let columns = |side: &LogicalPlan| side.schema().fields().len() as f64;
     let left_at_least = likely_rows(&join.left, rows).start() * columns(&join.left);
     let right_at_most = likely_rows(&join.right, rows).end() * columns(&join.right);
-    !(marks || join.null_aware || join.on.is_empty()) && right_at_most * margin < left_at_least
+    // Such a join spills already.
+    let loops = join.on.is_empty() && (join.filter.is_some() || join.join_type != JoinType::Inner);
+    !(marks || join.null_aware || loops) && right_at_most * margin < left_at_least
 }
 
 fn swap(join: Join) -> Result<LogicalPlan> {
@@ -66,6 +68,7 @@ fn likely_rows(plan: &LogicalPlan, rows: &[u64]) -> RangeInclusive<f64> {
             exactly(rows[source.index] as f64)
         }
         LogicalPlan::Values(values) => exactly(values.values.len() as f64),
+        LogicalPlan::Aggregate(total) if total.group_expr.is_empty() => exactly(1.0),
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Window(_) => {
             likely_rows(plan.inputs()[0], rows)
         }

@@ -8,6 +8,7 @@ mod direct;
 mod division;
 mod errors;
 mod floats;
+mod frugal;
 mod function;
 mod grouping;
 mod joins;

@@ -2,9 +2,6 @@
 
 use std::sync::Arc;
 
-use arrow::compute::SortOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::execution::{
     SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext,
@@ -12,13 +9,13 @@ use datafusion::execution::{
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
-use datafusion::physical_plan::joins::{HashJoinExec, SortMergeJoinExec};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use rebundle_model::plan::Splitting;
 use tokio::sync::Mutex;
 
 use super::bounded::{BoundMemory, InMemory};
 use super::class::any_node;
+use super::frugal::{SpillingJoins, without_not_in};
 use super::joins::smaller_sides_first;
 use super::ordered::SortFirst;
 use super::table::{CallInputs, SourceTable, fold_into_scans};
@@ -51,19 +48,20 @@ impl Operators {
         session: &SessionState,
         splitting: Splitting,
     ) -> Result<Self> {
-        let mut rules = session.physical_optimizers().to_vec();
-        rules.push(Arc::new(BoundMemory));
-        let mut quick = rules.clone();
-        quick.push(Arc::new(SortFirst { by_block: splitting == Splitting::Blocks }));
-        quick.push(Arc::new(InMemory));
-        let session = with_rules(session, quick);
-        rules.insert(0, Arc::new(SpillingJoins));
-        let mut frugal = with_rules(&session, rules);
-        let config = session.config().clone().with_batch_size(FRUGAL_BATCH_ROWS);
-        // A sort that did not spill would join its batches and cut them again. Every cut would
-        // then be charged for all the views' buffers, at a point where it can no longer spill.
-        let config = config.with_sort_in_place_threshold_bytes(0);
-        *frugal.config_mut() = config.with_sort_spill_reservation_bytes(1 << 20);
+        let by_block = splitting == Splitting::Blocks;
+        let rules = |frugal| {
+            let mut rules = session.physical_optimizers().to_vec();
+            rules.push(Arc::new(SortFirst { by_block, frugal }));
+            rules.push(Arc::new(BoundMemory));
+            match frugal {
+                true => rules.insert(0, Arc::new(SpillingJoins)),
+                false => rules.push(Arc::new(InMemory)),
+            }
+            rules
+        };
+        let (session, mut frugal) =
+            (with_rules(session, rules(false)), with_rules(session, rules(true)));
+        *frugal.config_mut() = session.config().clone().with_batch_size(FRUGAL_BATCH_ROWS);
 
         let physical = physical(&plan, &session).await?;
         // These keep state that a copy of the plan would share.
@@ -83,7 +81,7 @@ impl Operators {
     pub async fn execute(&self, call: Call) -> Result<SendableRecordBatchStream> {
         let session = if call.frugal { &self.frugal } else { &self.session };
         let plan = match call.frugal {
-            true => physical(&self.plan, session).await?,
+            true => physical(&without_not_in(self.plan.clone())?, session).await?,
             false => self.quick_plan(&call.rows).await?,
         };
         let config = session.config().clone().with_extension(Arc::new(CallInputs(call.inputs)));
@@ -126,43 +124,4 @@ fn with_rules(
 async fn physical(plan: &LogicalPlan, session: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
     let plan = fold_into_scans(plan.clone(), session)?;
     session.query_planner().create_physical_plan(&plan, session).await
-}
-
-/// Replaces hash joins, which hold one side in memory, with sort-merge joins, which spill.
-/// DataFusion's own setting for this has no effect on a plan with one partition.
-#[derive(Debug)]
-struct SpillingJoins;
-
-impl PhysicalOptimizerRule for SpillingJoins {
-    fn optimize(
-        &self,
-        plan: Arc<dyn ExecutionPlan>,
-        _config: &ConfigOptions,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        plan.transform_up(|node| {
-            let hash = node.downcast_ref::<HashJoinExec>();
-            let Some(hash) = hash.filter(|hash| !hash.null_aware && !hash.contains_projection())
-            else {
-                return Ok(Transformed::no(node));
-            };
-            Ok(Transformed::yes(Arc::new(SortMergeJoinExec::try_new(
-                Arc::clone(hash.left()),
-                Arc::clone(hash.right()),
-                hash.on().to_vec(),
-                hash.filter().cloned(),
-                *hash.join_type(),
-                vec![SortOptions::default(); hash.on().len()],
-                hash.null_equality(),
-            )?) as _))
-        })
-        .data()
-    }
-
-    fn name(&self) -> &str {
-        "spilling_joins"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
 }

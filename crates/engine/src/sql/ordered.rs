@@ -26,14 +26,18 @@ use super::window::LISTING;
 pub struct SortFirst {
     /// Whether a call gets only a few blocks, which are cheap to sort.
     pub by_block: bool,
+    /// Whether memory has run out. Then `DISTINCT` sorts too, since a sort spills with less of it.
+    pub frugal: bool,
 }
 
 impl SortFirst {
     fn rewrite(&self, aggregate: &AggregateExec) -> Result<Option<Arc<dyn ExecutionPlan>>> {
         let (keys, functions) = (aggregate.group_expr(), aggregate.aggr_expr());
         let ordered = || functions.iter().filter(|function| !function.order_bys().is_empty());
-        let Ok(order) = ordered().map(|function| function.order_bys()).all_equal_value() else {
-            return Ok(None);
+        let order = match ordered().map(|function| function.order_bys()).all_equal_value() {
+            Ok(order) => order,
+            Err(_) if self.frugal && functions.is_empty() => &[],
+            Err(_) => return Ok(None),
         };
         let keeps_rows =
             |function: &Arc<AggregateFunctionExpr>| LISTING.contains(&function.fun().name());
@@ -42,7 +46,7 @@ impl SortFirst {
                 && !(function.is_distinct() || function.is_reversed())
         };
         // Sorting a whole bundle would be a poor way to find the first rows of a few groups.
-        let pays = self.by_block || ordered().any(keeps_rows);
+        let pays = self.by_block || self.frugal || ordered().any(keeps_rows);
         let is_plain = *aggregate.mode() == AggregateMode::Single
             && !(keys.is_empty() || keys.has_grouping_set())
             && aggregate.limit_options().is_none()

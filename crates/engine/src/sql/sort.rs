@@ -1,25 +1,36 @@
-//! Sorts input that fits in memory, eight bytes of key at a time. The rest is left to DataFusion.
+//! Sorts eight bytes of key at a time. Input that does not fit is spilled in runs and merged.
 //!
 //! DataFusion sorts each batch by comparing column after column, and then merges the batches.
 //! Here nearly every comparison is of two integers, and rows that are in order cost one pass.
+//! Its sort also needs more memory in order to spill, so it can fail just when memory is short.
 
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
+use arrow::datatypes::SchemaRef;
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::utils::memory::RecordBatchMemoryCounter;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::LexOrdering;
-use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::sorts::streaming_merge::{SortedSpillFile, StreamingMergeBuilder};
+use datafusion::physical_plan::{ExecutionPlan, SpillManager};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
-use super::bounded::{Operator, hand_over};
-use crate::batches::unpin;
+use super::bounded::{Operator, scratch};
+use crate::batches::{unpin, visible_bytes};
+
+/// A run is held up to this size even if memory is refused, since each one is an open file.
+const MIN_RUN_BYTES: usize = 1 << 20;
+/// Far from the end of an entry's 32 bits.
+const MAX_RUN_ROWS: usize = 1 << 30;
+/// A merge holds a few batches of each run, so the more there are, the more runs it takes at once.
+const BATCHES_IN_RUN: usize = 64;
 
 /// Eight bytes of a row's key, and the row's place in the input.
 type Entry = (u64, u32);
@@ -28,7 +39,6 @@ type Entry = (u64, u32);
 pub struct Sort {
     order: LexOrdering,
     encoding: RowConverter,
-    spilling: Arc<dyn ExecutionPlan>,
 }
 
 impl Sort {
@@ -39,8 +49,7 @@ impl Sort {
             Some(SortField::new_with_options(key.expr.data_type(&schema).ok()?, key.options))
         });
         let encoding = RowConverter::new(fields.collect::<Option<_>>()?).ok()?;
-        let spilling = Arc::new(sort.clone());
-        sort.fetch().is_none().then(|| Self { order: sort.expr().clone(), encoding, spilling })
+        sort.fetch().is_none().then(|| Self { order: sort.expr().clone(), encoding })
     }
 
     async fn sort(
@@ -49,37 +58,98 @@ impl Sort {
         memory: MemoryReservation,
         context: Arc<TaskContext>,
     ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
-        let (mut held, mut keys) = (Vec::new(), self.encoding.empty_rows(0, 0));
-        let mut counter = RecordBatchMemoryCounter::new();
+        let (schema, most) = (input.schema(), context.session_config().batch_size());
+        let scratch = scratch(&context, Arc::clone(&schema));
+        let (mut run, mut files) = (self.empty_run(), Vec::new());
         while let Some(batch) = input.try_next().await? {
-            let columns = self.order.iter().map(|key| key.evaluate_to_sort_column(&batch));
-            let columns = columns.map(|column| Ok(column?.values)).collect::<Result<Vec<_>>>()?;
-            self.encoding.append(&mut keys, &columns)?;
-            counter.count_batch(&batch);
-            held.push(batch);
-            // The rows count twice, since joining the batches copies them.
-            let entries = keys.num_rows() * size_of::<Entry>();
-            let needed = 2 * counter.memory_usage() + keys.size() + entries;
-            if u32::try_from(keys.num_rows()).is_err() || memory.try_resize(needed).is_err() {
-                drop((keys, memory));
-                return hand_over(&self.spilling, held, input, context);
+            self.add(&mut run, unpin(batch)?)?;
+            let fits = run.keys.num_rows() < MAX_RUN_ROWS && memory.try_resize(run.needs()).is_ok();
+            if !fits && run.bytes >= MIN_RUN_BYTES {
+                let full = std::mem::replace(&mut run, self.empty_run());
+                files.push(full.spill(&scratch, most)?);
+                memory.free();
             }
         }
-        let schema = input.schema();
         drop(input);
-        let order = UInt32Array::from(order(&keys));
-        drop(keys);
-        let rows = concat_batches(&schema, &held)?;
-        memory.resize(counter.memory_usage() + order.len() * size_of::<u32>());
+        if files.is_empty() {
+            let kept = run.counter.memory_usage() + run.keys.num_rows() * size_of::<u32>();
+            let batches = run.sorted(&schema, most)?;
+            memory.resize(kept.min(memory.size()));
+            let counted = batches.inspect(move |_| _ = &memory);
+            return Ok(stream::iter(counted).boxed());
+        }
+        if run.keys.num_rows() > 0 {
+            files.push(run.spill(&scratch, most)?);
+        }
+        memory.free();
+        let merged = StreamingMergeBuilder::new()
+            .with_sorted_spill_files(files)
+            .with_spill_manager(scratch)
+            .with_schema(schema)
+            .with_expressions(&self.order)
+            .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
+            .with_batch_size(most)
+            .with_reservation(memory)
+            .build()?;
+        Ok(merged.map(|batch| Ok(unpin(batch?)?)).boxed())
+    }
 
-        let most = context.session_config().batch_size();
-        let batches = (0..order.len()).step_by(most).map(move |at| {
-            let _counted_until_dropped = &memory;
+    fn empty_run(&self) -> Run {
+        let (keys, counter) = (self.encoding.empty_rows(0, 0), RecordBatchMemoryCounter::new());
+        Run { batches: Vec::new(), keys, counter, bytes: 0 }
+    }
+
+    fn add(&self, run: &mut Run, batch: RecordBatch) -> Result<()> {
+        let columns = self.order.iter().map(|key| key.evaluate_to_sort_column(&batch));
+        let columns = columns.map(|column| Ok(column?.values)).collect::<Result<Vec<_>>>()?;
+        self.encoding.append(&mut run.keys, &columns)?;
+        run.counter.count_batch(&batch);
+        run.bytes += visible_bytes(&batch);
+        run.batches.push(batch);
+        Ok(())
+    }
+}
+
+/// As many rows as are sorted at once.
+struct Run {
+    batches: Vec<RecordBatch>,
+    keys: Rows,
+    /// The buffers that the batches keep alive, and how much of them they show.
+    counter: RecordBatchMemoryCounter,
+    bytes: usize,
+}
+
+impl Run {
+    /// The rows count twice, since joining the batches copies them.
+    fn needs(&self) -> usize {
+        let entries = self.keys.num_rows() * size_of::<Entry>();
+        2 * self.counter.memory_usage() + self.keys.size() + entries
+    }
+
+    /// In batches of at most `most` rows.
+    fn sorted(
+        self,
+        schema: &SchemaRef,
+        most: usize,
+    ) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
+        let order = UInt32Array::from(order(&self.keys));
+        drop(self.keys);
+        let rows = concat_batches(schema, &self.batches)?;
+        Ok((0..order.len()).step_by(most).map(move |at| {
             let picks = order.slice(at, most.min(order.len() - at));
             // Otherwise each batch would be charged for the buffers of all.
             Ok(unpin(take_record_batch(&rows, &picks)?)?)
-        });
-        Ok(stream::iter(batches).boxed())
+        }))
+    }
+
+    fn spill(self, scratch: &SpillManager, most: usize) -> Result<SortedSpillFile> {
+        let most = (self.keys.num_rows() / BATCHES_IN_RUN).clamp(1, most);
+        let (mut file, mut largest) = (scratch.create_in_progress_file("a sort")?, 0);
+        for batch in self.sorted(scratch.schema(), most)? {
+            largest = file.append_batch(&batch?)?.max(largest);
+        }
+        let file = file.finish()?.expect("a run has a row");
+        Ok(SortedSpillFile { file, max_record_batch_memory: largest })
     }
 }
 

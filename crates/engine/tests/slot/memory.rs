@@ -10,6 +10,7 @@ use rebundle_testkit::Condition;
 
 use crate::data::{Shape, logs};
 use crate::harness::{Slot, Table, World};
+use crate::splitting::expected;
 
 const ROWS: u64 = 200_000;
 
@@ -106,11 +107,73 @@ fn state_that_cannot_spill_is_unshared_and_then_fails_with_a_hint() {
     assert!(failure.cause.contains("memory") && failure.detail.unwrap().contains("--slot-memory"));
 }
 
+/// The rows of `text` in a 160 MiB slot, against those that DataFusion gives with no limit.
+fn assert_spills(rows: usize, width: usize, texts: &[&str]) {
+    let world = World::new();
+    let batch = logs(&Shape { rows, width, ..Shape::default() });
+    let table = world.table("logs", std::slice::from_ref(&batch), 20_000);
+    let mut slot = world.slot_with(world.access(), 160 << 20, rebundle_engine::CHECKPOINT_INTERVAL);
+    for text in texts {
+        let text = format!("SELECT 1000 AS block_number, * FROM ({text})");
+        let run = slot.submit(&text, &[&table]);
+        let mut ours = world.rows(&slot.complete(&run, run.all()).results);
+        let mut theirs = world.runtime.block_on(expected(&text, &[("logs", &batch)]));
+        ours.sort_unstable();
+        theirs.sort_unstable();
+        assert!(ours == theirs, "{text}");
+    }
+}
+
+#[test]
+fn totals_over_partitions_that_do_not_fit_spill() {
+    let partition = "PARTITION BY CASE WHEN id BETWEEN 9000 AND 90000 THEN 0 ELSE id / 3 END";
+    assert_spills(
+        100_000,
+        256,
+        &[
+            "SELECT data, count(*) OVER () AS a, sum(n) FILTER (WHERE n > 2) OVER () AS b FROM logs",
+            "SELECT data, max(id) OVER (PARTITION BY id / 49152) AS a FROM logs",
+            &format!("SELECT data, sum(n) OVER ({partition}) AS a FROM logs"),
+        ],
+    );
+}
+
+#[test]
+fn not_in_and_cross_joins_spill_the_large_side_that_is_written_first() {
+    let not_in =
+        |list| format!("SELECT id, data FROM logs WHERE n NOT IN (SELECT n FROM logs {list})");
+    assert_spills(
+        100_000,
+        256,
+        &[
+            &not_in("WHERE n < 4"),
+            &not_in("WHERE n < 4 OR n IS NULL"),
+            &not_in("WHERE id < 0"),
+            "SELECT data, k FROM logs, (SELECT id AS k FROM logs WHERE id < 2)",
+        ],
+    );
+}
+
+#[test]
+fn set_operations_anti_joins_and_several_windows_spill() {
+    assert_spills(
+        400_000,
+        32,
+        &[
+            "SELECT data, kind FROM logs EXCEPT SELECT data, kind FROM logs WHERE n > 0",
+            "SELECT id, data FROM logs a \
+             WHERE NOT EXISTS (SELECT 1 FROM logs b WHERE b.data = a.data AND b.n > 0)",
+            "SELECT id, count(*) OVER (PARTITION BY data) AS a, rank() OVER (ORDER BY n) AS b, \
+             min(data) OVER (PARTITION BY id / 2 ORDER BY id) AS c FROM logs",
+        ],
+    );
+}
+
 #[test]
 fn a_window_partition_that_cannot_fit_fails_before_it_is_held() {
     let world = World::new();
     let (logs, mut slot) = cramped(&world, Shape::default());
-    let run = slot.submit("SELECT block_number, data, count(*) OVER () AS n FROM logs", &[&logs]);
+    let run = slot.submit("SELECT block_number, data, ntile(2) OVER () AS n FROM logs", &[&logs]);
     let Ending::Failed(failure) = slot.attempt(&run, run.all()).ending else { panic!() };
     assert!(failure.detail.unwrap().contains("a window's partition"));
 }

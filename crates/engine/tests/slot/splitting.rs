@@ -87,6 +87,7 @@ const NEVER: &[&str] = &[
      LEFT JOIN chain.txs t ON l.block_number = t.block_number GROUP BY t.block_number",
     "SELECT coalesce(block_number, 1000) AS block_number, v.n \
      FROM (VALUES (1), (99)) v(n) LEFT JOIN logs ON logs.n = v.n",
+    "SELECT block_number, id, most FROM logs, (SELECT max(id) AS most FROM chain.txs)",
     "SELECT block_number, id FROM logs WHERE id > (SELECT avg(id) FROM logs)",
     "SELECT block_number, id FROM logs WHERE id NOT IN (SELECT n FROM chain.txs WHERE n > 0)",
     "SELECT block_number, id FROM logs WHERE EXISTS (SELECT 1 FROM chain.txs WHERE id = 3)",

@@ -5,7 +5,9 @@
 
 mod frames;
 mod kernels;
+mod totals;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -25,7 +27,7 @@ use futures::{StreamExt, TryStreamExt};
 pub use self::frames::{ExactFrames, LISTING};
 use self::kernels::Partitions;
 use super::bounded::{Operator, hand_over};
-use crate::batches::{slices, visible_bytes};
+use crate::batches::{slices, unpin_column, visible_bytes};
 
 /// A partition with more rows or bytes is streamed, if its functions allow that.
 const LONG_ROWS: usize = 1 << 17;
@@ -43,7 +45,7 @@ pub struct Windows {
 }
 
 impl Windows {
-    /// For functions that need a whole partition, which must then fit.
+    /// For functions that need a whole partition. Unless they are all totals, it must fit.
     pub fn whole(window: &WindowAggExec) -> Result<Self> {
         Ok(Self {
             keys: window.partition_by_sort_keys()?,
@@ -90,8 +92,10 @@ fn runs(rows: &RecordBatch, keys: &[PhysicalSortExpr]) -> Result<Vec<Range<usize
 }
 
 fn one_by_one(partitions: &Partitions, function: &dyn WindowExpr) -> Result<ArrayRef> {
-    let evaluate =
-        |at: &Range<usize>| function.evaluate(&partitions.rows.slice(at.start, at.len()));
+    // Even one value of text or bytes comes in a buffer of kilobytes.
+    let evaluate = |at: &Range<usize>| {
+        Ok(unpin_column(&function.evaluate(&partitions.rows.slice(at.start, at.len()))?))
+    };
     let values = partitions.ranges.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
     Ok(concat(&values.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
 }
@@ -104,7 +108,14 @@ impl Operator for Windows {
     ) -> BoxStream<'static, Result<RecordBatch>> {
         let most = context.session_config().batch_size();
         let memory = MemoryConsumer::new("a window's partition").register(context.memory_pool());
-        let pass = Pass { windows: self, input, open: Vec::new(), memory, context };
+        let pass = Pass {
+            windows: self,
+            input,
+            unread: VecDeque::new(),
+            open: Vec::new(),
+            memory,
+            context,
+        };
         let next = |pass: Option<Pass>| async {
             match pass {
                 Some(pass) => pass.next().await.map(Some),
@@ -119,6 +130,8 @@ impl Operator for Windows {
 struct Pass {
     windows: Arc<Windows>,
     input: SendableRecordBatchStream,
+    /// Batches that were put back, to be read before the rest of `input`.
+    unread: VecDeque<RecordBatch>,
     /// Rows whose last partition may go on.
     open: Vec<RecordBatch>,
     memory: MemoryReservation,
@@ -128,7 +141,7 @@ struct Pass {
 impl Pass {
     /// The output for some whole partitions, and what is left to do.
     async fn next(mut self) -> Result<(BoxStream<'static, Result<RecordBatch>>, Option<Self>)> {
-        while let Some(batch) = self.input.try_next().await? {
+        while let Some(batch) = self.read().await? {
             if batch.num_rows() == 0 {
                 continue;
             }
@@ -139,6 +152,14 @@ impl Pass {
             {
                 self.open.push(batch);
                 return Ok((hand_over(streaming, self.open, self.input, self.context)?, None));
+            }
+            let windows = Arc::clone(&self.windows);
+            if granted.is_err()
+                && !self.open.is_empty()
+                && let Some(totals) = windows.totals()
+            {
+                self.open.push(batch);
+                return self.spill_partition(&totals).await;
             }
             granted?;
             let last = runs(&batch, &self.windows.keys)?.pop().unwrap_or_default();
@@ -155,6 +176,13 @@ impl Pass {
         drop(self.input);
         let done = (!self.open.is_empty()).then(|| self.windows.compute(self.open));
         Ok((stream::iter(done).boxed(), None))
+    }
+
+    async fn read(&mut self) -> Result<Option<RecordBatch>> {
+        match self.unread.pop_front() {
+            Some(batch) => Ok(Some(batch)),
+            None => self.input.try_next().await,
+        }
     }
 
     fn is_long(&self) -> bool {
