@@ -51,8 +51,17 @@ fn creations(accounts: &Accounts, caller: &Caller) -> impl Iterator<Item = UnixM
     accounts.values().filter(move |account| account.caller == *caller).map(|it| it.created)
 }
 
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    /// Rises with each write. An ETag depends only on the content, so without this a revocation
+    /// could bring an old one back, and a late copy of the write that added the token would match.
+    serial: u64,
+    accounts: Accounts,
+}
+
 struct Reading {
     began: Instant,
+    serial: u64,
     accounts: Accounts,
     version: UpdateVersion,
 }
@@ -84,7 +93,7 @@ impl Directory {
         let accounts: Accounts = (tokens.iter().cloned())
             .map(|(caller, token)| (hash(token.expose()), Account { caller, created }))
             .collect();
-        self.store.put(&self.path, json(&accounts).into()).await.map(drop)
+        self.store.put(&self.path, json(&Stored { serial: 0, accounts }).into()).await.map(drop)
     }
 
     pub async fn identify(&self, token: &str) -> Result<Option<Caller>, Problem> {
@@ -209,9 +218,11 @@ impl Directory {
                 return Ok(());
             }
             let condition = PutMode::Update(reading.version.clone());
-            match self.store.put_opts(&self.path, json(&accounts).into(), condition.into()).await {
-                // The next turn confirms it, and brings this node's own copy up to date.
-                Ok(_) | Err(Error::Precondition { .. }) => {}
+            let body = json(&Stored { serial: reading.serial + 1, accounts });
+            match self.store.put_opts(&self.path, body.into(), condition.into()).await {
+                // This brings the node's own copy up to date.
+                Ok(_) => return self.read().await.map(drop),
+                Err(Error::Precondition { .. }) => {}
                 Err(error) => return Err(unavailable(error.into())),
             }
         }
@@ -229,9 +240,9 @@ impl Directory {
             let began = Instant::now();
             let found = self.store.get(&self.path).await?;
             let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
-            let accounts = serde_json::from_slice(&found.bytes().await?)?;
+            let Stored { serial, accounts } = serde_json::from_slice(&found.bytes().await?)?;
             let version = UpdateVersion { e_tag, version };
-            let reading = Arc::new(Reading { began, accounts, version });
+            let reading = Arc::new(Reading { began, serial, accounts, version });
             // Every link is listening, so they are woken only for a change.
             self.latest.send_if_modified(|latest| {
                 latest.replace(reading.clone()).is_some_and(|old| old.accounts != reading.accounts)

@@ -71,3 +71,26 @@ fn a_cancel_whose_first_try_arrives_after_a_resume_stops_nothing() {
     cluster.node("worker-1").wake();
     cluster.ok("wait r");
 }
+
+#[test]
+fn a_late_copy_of_the_write_that_added_an_analyst_does_not_undo_her_revocation() {
+    let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
+    let cluster = Deployment::start(Shell::default(), layout, |settings| {
+        let (access_key, secret_key) = ("reader".into(), "secret".to_owned().into());
+        settings.read_only_store =
+            Some(rebundle_node::settings::KeyPair { access_key, secret_key, session_token: None });
+    });
+    let settings = rebundle_node::Settings::read(&cluster.node("catalog-1").config).unwrap();
+    let write = format!("PUT /{}/state/{}/tokens.json", settings.store.bucket, settings.cluster);
+    let link = cluster.links.iter().find(|link| link.from == "catalog-1" && link.to == "store");
+    let link = &link.unwrap().proxy;
+    link.set(Condition::Strands(write.leak(), u64::MAX));
+    // The catalog or the operator tries again.
+    if cluster.run("user add ada").code != 0 {
+        cluster.ok("user add ada");
+    }
+    cluster.ok("user revoke ada");
+    deliver_the_first_try(link);
+
+    assert_eq!(cluster.json::<Vec<serde_json::Value>>("user list"), [] as [serde_json::Value; 0]);
+}
