@@ -44,6 +44,26 @@ directly, a deposed catalog's version 2 could overwrite its successor's differen
 **Publishing supersedes runs on the replaced table.** Refusing to publish would let the cancelled,
 buggy run block its own fix until it expired.
 
+## Closing on request
+
+A run that failed on one bundle kept its target and its sources from being dropped for a week.
+
+`rebundle close` takes the path of expiry, and its answer waits until the catalog has recorded the
+close. With an answer as soon as `closing` is durable, a `drop` that follows can still be refused: that
+was tried as a mistake, and the simulator finds it within its 600 seeds. A close records no revision,
+since nothing can follow it.
+
+Not built:
+
+- **`drop` closes the runs in its way.** The catalog cannot tell a stopped run from one at work, and
+  `closing` must be durable at the scheduler first. It would also let a table's writer end another
+  user's run.
+- **`cancel` closes a run that has ended.** A repeated cancel would become final.
+
+Drawing the simulator's closes among a run's other deeds changed every later draw of every seed, so
+they are drawn last. Even so the test's 600 seeds lost `stopped_early`, which 20,000 seeds took only
+115 times. Some seeds now have a run that is made for it, and the 600 take it 19 times.
+
 ## Speed
 
 `cargo bench -p rebundle-catalog -- BUNDLES 2 25`: twelve tables written, a takeover, and the same

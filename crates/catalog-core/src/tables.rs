@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use rebundle_model::api::tables::Import;
 use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName};
+use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, UserName};
 
 use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
@@ -13,6 +14,8 @@ use crate::uploads::{self, Listed};
 use crate::{Result, keys, read, runs};
 
 const FILES_PER_RECORD: usize = 500;
+/// In a refusal to drop or publish.
+const RUNS_NAMED: usize = 10;
 
 /// The listing is kept in the records, not in an object that a deposed process could overwrite.
 pub fn import(
@@ -110,10 +113,8 @@ pub fn publish(txn: &mut Txn, from: &TableName, name: TableName) -> Result<Table
         return Err(Problem::invalid(format!("`{from}` cannot be published as itself"))
             .hint("give `--as` the name of the table to replace"));
     }
-    if let Some(run) = unfinished_user(txn, table.id, |run| run.opened.table == table.id)? {
-        return Err(Problem::conflict(format!("run `{run}` has not finished writing `{from}`"))
-            .hint("wait for it, resume it, or redo its remaining blocks with another run"));
-    }
+    let writers = unfinished_users(txn, table.id, |run| run.opened.table == table.id)?;
+    refuse_if_any(&writers, ["has", "have"], &format!("not finished writing `{from}`"))?;
     if let Some(mut replaced) = read::find_table(txn, &name)? {
         if matches!(replaced.kind, TableKind::Imported(_)) {
             return Err(is_source(&name));
@@ -131,34 +132,53 @@ pub fn publish(txn: &mut Txn, from: &TableName, name: TableName) -> Result<Table
 
 pub fn drop(txn: &mut Txn, name: &TableName) -> Result<Table> {
     let mut table = read::table(txn, name)?;
-    if let Some(run) = unfinished_user(txn, table.id, |_| true)? {
-        return Err(Problem::conflict(format!("run `{run}` still needs `{name}`")).hint(
-            "wait until it is done. A failed or cancelled run lets go when it expires, or once \
-             another run has redone its remaining blocks",
-        ));
-    }
+    let users = unfinished_users(txn, table.id, |_| true)?;
+    refuse_if_any(&users, ["still needs", "still need"], &format!("`{name}`"))?;
     table.retired = Some(Retired { at: txn.now, successor: None });
     txn.delete(keys::name(name));
     txn.put(keys::table(table.id), &table);
     Ok(table)
 }
 
-/// The first of the table's users that `counts` and could still change its own target.
+/// Names the runs that are in the way. Only the scheduler knows which of them have stopped.
+fn refuse_if_any(runs: &[(RunId, UserName)], [one, many]: [&str; 2], what: &str) -> Result<()> {
+    let named = || runs.iter().take(RUNS_NAMED);
+    let ids = named().map(|(id, _)| format!("`{id}`")).join(", ");
+    let message = match runs.len() {
+        0 => return Ok(()),
+        1 => format!("run {ids} {one} {what}"),
+        2..=RUNS_NAMED => format!("runs {ids} {many} {what}"),
+        _ => format!("runs {ids} and others {many} {what}"),
+    };
+    let closes = named().map(|(id, user)| format!("`rebundle close {id}` (owner `{user}`)"));
+    Err(Problem::conflict(message).hint(format!(
+        "wait for a run that is at work. If one has failed or was cancelled, resume it, redo its \
+         remaining blocks, or give them up as its owner or the operator: {}",
+        closes.format(", ")
+    )))
+}
+
+/// The table's users that `counts` and could still change their own targets, with their owners.
+/// It stops at one more than a refusal names.
 ///
 /// One that has settled every bundle cannot, though its close may still be on its way. Nor can one
 /// whose remaining bundles newer runs hold. Either keeps what it has pinned until it is closed.
-fn unfinished_user(
+fn unfinished_users(
     txn: &Txn,
     table: TableId,
     counts: impl Fn(&Run) -> bool,
-) -> Result<Option<RunId>> {
+) -> Result<Vec<(RunId, UserName)>> {
+    let mut found = Vec::new();
     let uses = txn.all(keys::uses(table))?;
     for (id, (run, progress)) in runs::load_many(txn, uses.iter().map(|using| &using.run))? {
         if counts(&run) && progress.settled < run.bundles.len() && could_swap(txn, &run)? {
-            return Ok(Some(id));
+            found.push((id, run.user));
+            if found.len() > RUNS_NAMED {
+                break;
+            }
         }
     }
-    Ok(None)
+    Ok(found)
 }
 
 fn could_swap(txn: &Txn, run: &Run) -> Result<bool> {

@@ -118,6 +118,11 @@ impl Client {
         self.order(run, "resume", Effect::Once).await
     }
 
+    /// Returns once the run no longer holds its target or its sources.
+    pub async fn close(&self, run: &RunId) -> Result<RunStatus> {
+        self.order(run, "close", Effect::Idempotent).await
+    }
+
     /// Names the run's present revision, so that a copy that arrives late undoes no later order.
     async fn order(&self, run: &RunId, order: &str, effect: Effect) -> Result<RunStatus> {
         let revision = self.status(run, StatusQuery::default()).await?.revision;

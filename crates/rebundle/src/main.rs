@@ -74,6 +74,12 @@ enum Command {
         /// The run's ID
         run: RunId,
     },
+    /// Give up resuming a failed or cancelled run, so that it holds no table. Its commits stay
+    #[command(after_help = "Example:\n  rebundle close try-swaps && rebundle drop scratch")]
+    Close {
+        /// The run's ID
+        run: RunId,
+    },
     /// Start a new run with an earlier run's function
     Redo(submit::RedoArgs),
     /// Put back what a run replaced, copying no data
@@ -181,6 +187,7 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Wait(args) => runs::wait(global, args).await,
         Command::Cancel { run } => runs::cancel(global, &run).await,
         Command::Resume { run } => runs::resume(global, &run).await,
+        Command::Close { run } => runs::close(global, &run).await,
         Command::Redo(args) => submit::redo(global, args).await,
         Command::Rollback(args) => submit::rollback(global, args).await,
         Command::Runs => runs::list(global).await,

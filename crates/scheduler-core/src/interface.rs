@@ -111,6 +111,8 @@ pub enum Command {
 pub enum Order {
     Cancel,
     Resume,
+    /// Makes an ended run expire now. Answered once the catalog has let go of its tables.
+    Close,
 }
 
 #[derive(Clone, Debug)]

@@ -148,7 +148,7 @@ impl Scheduler {
             Then::ShowVerdict(job) => self.show_verdict(&job),
             Then::ShowEnd(run) => self.show_end(&run),
             Then::Close(run) => self.catalog.control.close(run),
-            Then::Forget(run) => drop(self.ended.remove(&run)),
+            Then::Forget(run) => self.forget(&run),
         }
     }
 

@@ -20,6 +20,7 @@ pub enum Rare {
     Resumed,
     StaleOrder,
     Expired,
+    ClosedOnRequest,
     CloseRecovered,
     StoppedEarly,
 

@@ -72,7 +72,7 @@ pub(crate) struct Header {
     /// It has been admitted before, so it goes ahead of runs that have not.
     pub started: bool,
     pub stop: Option<Stop>,
-    /// How many orders it has been given, and the last. One that changed nothing counts too, or a
+    /// Its cancels and resumes so far, and the last. One that changed nothing counts too, or a
     /// resume that was on its way could undo a later cancel of a run that had already stopped.
     pub revision: u64,
     pub last_order: Option<Order>,

@@ -15,7 +15,7 @@ use rebundle_scheduler_core as scheduler;
 use strum::IntoEnumIterator;
 
 use crate::dice::Dice;
-use crate::function::{Behaviour, Shape};
+use crate::function::{Behaviour, Effect, Flaw, Shape};
 use crate::nemesis::Fault;
 
 pub const SOURCE: &str = "logs";
@@ -66,6 +66,7 @@ pub enum Deed {
     },
     Cancel(RunId),
     Resume(RunId),
+    Close(RunId),
     /// Each edition has other files.
     Import {
         edition: u64,
@@ -140,7 +141,23 @@ impl Scenario {
             let at = dice.within(0..=storm_ms / 2);
             scenario.deeds.push((at, Deed::SetFaults(catalog_faults(dice))));
         }
+        scenario.add_closes(dice);
+        if (30..=40).contains(&scenario.bundles) && dice.chance(0.5) {
+            scenario.add_hopeless_run(dice);
+        }
         scenario
+    }
+
+    /// A close may follow anything that is done to a run, and so races whatever comes next.
+    fn add_closes(&mut self, dice: &mut Dice) {
+        let chance = dice.pick(&[0.0, 0.1, 0.5]);
+        for (at, deed) in self.deeds.clone() {
+            if let Deed::Submit { run, .. } | Deed::Cancel(run) | Deed::Resume(run) = deed
+                && dice.chance(chance)
+            {
+                self.deeds.push((at + dice.spread(20..=self.storm_ms / 2), Deed::Close(run)));
+            }
+        }
     }
 
     fn add_runs(&mut self, dice: &mut Dice) {
@@ -243,6 +260,22 @@ impl Scenario {
             let at = FIRST_SUBMIT_MS + if bundles == 3 { 1500 } else { 0 };
             self.deeds.push((at, Deed::Submit { run, user, body: Body::Function(request) }));
         }
+    }
+
+    /// It fails everywhere, and is long enough to be stopped early. Chance seldom brings both.
+    fn add_hopeless_run(&mut self, dice: &mut Dice) {
+        let flaw = Some(Flaw { every: 1, effect: Effect::Raises });
+        let function = Behaviour::choose(dice, self.bundles, 40);
+        let request = Request {
+            function: Behaviour { flaw, columns: Shape::Usual, ..function },
+            from: name(SOURCE),
+            into: name("scratch"),
+            bundles: 0..self.bundles,
+            priority: 0,
+        };
+        let (run, user, body) = (name("hopeless"), name("cy"), Body::Function(request));
+        let at = dice.within(FIRST_SUBMIT_MS..=self.storm_ms);
+        self.deeds.push((at, Deed::Submit { run, user, body }));
     }
 
     pub(crate) fn has_true_clocks(&self) -> bool {

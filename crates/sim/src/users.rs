@@ -20,7 +20,7 @@ pub struct Users {
     /// Each deed, until it is answered.
     deeds: Vec<Option<Deed>>,
     tried: Vec<bool>,
-    /// The revision that each cancel and resume names.
+    /// The revision that each cancel, resume and close names.
     revisions: BTreeMap<usize, u64>,
 }
 
@@ -52,7 +52,7 @@ impl Env<'_> {
         let patience = self.dice.spread(500..=8000);
         self.after(patience, Event::Try(index));
         let command = match deed {
-            Deed::Submit { .. } | Deed::Cancel(_) | Deed::Resume(_) => {
+            Deed::Submit { .. } | Deed::Cancel(_) | Deed::Resume(_) | Deed::Close(_) => {
                 if is_retry && matches!(deed, Deed::Submit { .. }) {
                     self.hit(Seen::SubmitRetried);
                 }

@@ -131,6 +131,23 @@ fn a_stopped_run_lets_its_tables_be_dropped_once_the_rest_is_redone() {
 }
 
 #[test]
+fn a_refusal_names_the_first_ten_runs_in_the_way_and_how_to_close_each() {
+    let mut catalog = Harness::new();
+    for run in 'a'..='k' {
+        catalog.open(&run.to_string(), "swaps", 0..1);
+    }
+    let problem = catalog.command(Command::Drop(id("swaps"))).unwrap_err();
+    assert!(problem.message.ends_with("`i`, `j` and others still need `swaps`"), "{problem}");
+    assert!(problem.hint.unwrap().ends_with("`rebundle close j` (owner `ada`)"));
+
+    ('a'..='i').for_each(|run| catalog.close(&run.to_string()));
+    let problem = catalog.publish("swaps", "live").unwrap_err();
+    assert_eq!(problem.message, "runs `j`, `k` have not finished writing `swaps`");
+    let closes = ": `rebundle close j` (owner `ada`), `rebundle close k` (owner `ada`)";
+    assert!(problem.hint.unwrap().ends_with(closes));
+}
+
+#[test]
 fn a_dropped_table_goes_after_the_retention_time_but_its_outcomes_stay() {
     let mut catalog = Harness::new();
     catalog.write("fix", "swaps", 0..1500, 5);

@@ -12,6 +12,7 @@
 //! | `GET /api/v1/runs/{run}/columns` | | a list of [`Column`]: what its function returns |
 //! | `GET /api/v1/runs/{run}/logs` | | [`RunLogs`] |
 //! | `POST /api/v1/runs/{run}/cancel`, `/resume` | [`OrderQuery`] | [`RunStatus`], once recorded |
+//! | `POST /api/v1/runs/{run}/close` | [`OrderQuery`] | [`RunStatus`], once it holds no table |
 
 use std::time::Duration;
 
@@ -111,7 +112,7 @@ pub struct ListQuery {
     pub newest: Option<usize>,
 }
 
-/// The condition on a `cancel` or a `resume`.
+/// The condition on a `cancel`, a `resume` or a `close`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 pub struct OrderQuery {
     /// From the run's status. It acts only if that is unchanged, so a late copy can undo nothing.

@@ -74,6 +74,15 @@ pub async fn resume(global: &Global, run: &RunId) -> anyhow::Result<()> {
     })
 }
 
+pub async fn close(global: &Global, run: &RunId) -> anyhow::Result<()> {
+    // The status does not show whether the catalog has let go, and a second close waits for that.
+    let status = (global.client()?.close(run).await)
+        .map_err(|error| Exit::asking(error, &format!("rebundle close {run}")))?;
+    global.show(&status, |status| {
+        format!("Run {run} is closed, and holds no table: {}", describe_counts(&status.counts))
+    })
+}
+
 pub async fn list(global: &Global) -> anyhow::Result<()> {
     let row = |status: &RunStatus| {
         [

@@ -75,7 +75,7 @@ fn an_order_without_a_revision_is_refused_and_told_where_to_find_it() {
     cluster.write("f.sql", "select block_number, n from numbers");
     cluster.ok("run f.sql --into t --id r --detach");
     let order = |path| ask(&cluster, Method::POST, &format!("/api/v1/runs/r/{path}"), &Value::Null);
-    for path in ["cancel", "resume", "cancel?revision=", "cancel?revision=last"] {
+    for path in ["cancel", "resume", "close", "cancel?revision=", "cancel?revision=last"] {
         let (status, body) = order(path);
         assert_eq!(status, StatusCode::BAD_REQUEST);
         assert!(body.contains("the `revision` that `GET /api/v1/runs/r` shows"), "{body}");

@@ -95,6 +95,23 @@ fn only_its_owner_or_the_operator_cancels_resumes_or_rolls_back_a_run() {
 }
 
 #[test]
+fn only_its_owner_or_the_operator_closes_a_run() {
+    let cluster = cluster_with_analysts();
+    let worker = cluster.active(Role::Worker);
+    cluster.signal(worker, Signal::STOP);
+    for (run, allowed) in [("first", "--cluster ann.json"), ("second", "")] {
+        cluster.ok(&format!("run f.sql --into shared --id {run} --detach --cluster ann.json"));
+        cluster.ok(&format!("cancel {run}"));
+        cluster.run("drop shared --cluster bob.json").exits(2).says("`ann`");
+        cluster.run(&format!("close {run} --cluster bob.json")).exits(2).says("belongs to `ann`");
+        assert!(cluster.status(run).resumable);
+        cluster.ok(&format!("close {run} {allowed}"));
+        cluster.ok("drop shared --cluster bob.json");
+    }
+    cluster.signal(worker, Signal::CONT);
+}
+
+#[test]
 fn each_token_opens_only_its_own_doors() {
     let cluster = cluster_with_analysts();
     let Connection { schedulers, catalogs, token: operator, .. } = cluster.connection();

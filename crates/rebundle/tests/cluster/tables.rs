@@ -1,6 +1,7 @@
 //! A table's life: growing a column, feeding another run, being published, dropped and collected.
 
-use rebundle_model::api::tables::{Collected, TableDetail};
+use rebundle_model::api::runs::{RunState, RunStatus};
+use rebundle_model::api::tables::{Collected, JobState, JobStatus, TableDetail};
 use rebundle_testkit::{Cluster, eventually, numbers};
 
 use crate::with_numbers;
@@ -73,6 +74,7 @@ fn a_table_cannot_be_dropped_or_published_while_a_run_needs_it() {
     for line in ["drop t", "drop numbers", "publish t --as live"] {
         cluster.run(line).exits(2).says("run `r`");
     }
+    cluster.run("close r").exits(2).says("has not ended").says("`rebundle cancel r`");
 
     cluster.ok("faults --clear");
     cluster.ok("wait r");
@@ -80,6 +82,35 @@ fn a_table_cannot_be_dropped_or_published_while_a_run_needs_it() {
     cluster.run("table t").exits(2);
     cluster.ok("run triple.sql --into t --blocks :1k");
     assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n * 3));
+}
+
+#[test]
+fn a_stopped_run_holds_its_tables_until_it_is_closed() {
+    let cluster = with_numbers("", 3);
+    cluster.write("f.sql", "select block_number, n * 2 + 0 * (1 / (n - 25)) as n from numbers");
+    cluster.run("run f.sql --into t --id a").exits(1);
+    cluster.run("run f.sql --into scratch --id b").exits(1);
+    for line in ["drop t", "publish t --as live"] {
+        cluster.run(line).exits(2).says("run `a`").says("`rebundle close a`");
+    }
+    cluster.run("drop numbers").exits(2).says("`rebundle close a`").says("`rebundle close b`");
+    cluster.write("next.sql", "select block_number, n + 1 as n from t");
+    cluster.ok("run next.sql --into next");
+
+    cluster.ok("close b");
+    cluster.ok("drop scratch");
+    cluster.run("drop numbers").exits(2).says("run `a` still needs `numbers`");
+    let closed: RunStatus = cluster.json("close a");
+    assert_eq!((closed.state, closed.resumable), (RunState::Failed, false));
+    cluster.ok("drop numbers");
+    assert_eq!(cluster.json::<RunStatus>("close a"), closed);
+    cluster.run("resume a").exits(2).says("closed");
+    assert_eq!(cluster.json::<JobStatus>("job a.2000.0").state, JobState::Abandoned);
+
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 2));
+    cluster.ok("rollback a");
+    assert_eq!(cluster.numbers("t"), []);
+    cluster.ok("publish t --as live");
 }
 
 #[test]

@@ -137,9 +137,12 @@ fn a_session_cannot_write_and_ends_with_its_user() {
         cluster.block_on(async { request.send().await }).unwrap().status().as_u16()
     };
     assert_eq!(status("GET", "tables/numbers"), 200);
-    for (method, path) in
-        [("DELETE", "tables/numbers"), ("PUT", "runs/cancel"), ("POST", "sessions")]
-    {
+    for (method, path) in [
+        ("DELETE", "tables/numbers"),
+        ("PUT", "runs/cancel"),
+        ("POST", "sessions"),
+        ("POST", "runs/r/close"),
+    ] {
         assert_eq!(status(method, path), 403, "{method} {path}");
     }
     cluster.ok("user revoke analyst");

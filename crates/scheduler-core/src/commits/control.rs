@@ -17,7 +17,7 @@ use crate::{Action, Answer, CallId, Described, Rare, Scheduler};
 const RESEND_AFTER: Duration = Duration::from_millis(2500);
 /// Between tries of a call that the catalog could not carry out.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-/// Nobody waits for a close, so while other runs need the catalog, closes gather for this long.
+/// A close is seldom waited for, so while other runs need the catalog, closes gather for this long.
 const CLOSES_WAIT: Duration = Duration::from_secs(2);
 const DESCRIBE_DEADLINE: Duration = Duration::from_secs(60);
 const REMEMBERED_REQUESTS: usize = 16;

@@ -139,7 +139,7 @@ impl Scheduler {
                 self.out.count(Rare::AttachedToClosedRun);
                 if header.fingerprint == *fingerprint { Ok(()) } else { Err(taken(&call.run)) }
             }
-            Wish::Order { order: Order::Cancel, .. } => Ok(()),
+            Wish::Order { order: Order::Cancel | Order::Close, .. } => Ok(()),
             Wish::Order { order: Order::Resume, .. } => header.resume_after_close(),
         };
         let status =
@@ -162,6 +162,12 @@ impl Scheduler {
         if let Err(problem) = self.record(call.id, *submission, fingerprint, undone.as_deref()) {
             self.out.answer(call.id, Err(problem));
         }
+    }
+
+    /// Gives this order again at the next [`Self::release`]. Later commands wait behind it.
+    pub(super) fn postpone(&mut self, id: CallId, run: &RunId, order: Order, revision: u64) {
+        let call = Call { id, run: run.clone(), wish: Wish::Order { order, revision } };
+        self.calls.held.entry(run.clone()).or_default().push_back(call);
     }
 
     /// Serves the commands that waited for this ID.

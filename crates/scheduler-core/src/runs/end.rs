@@ -30,6 +30,7 @@ impl Scheduler {
             return match order {
                 Order::Cancel => self.cancel(call, id),
                 Order::Resume => self.resume(call, id),
+                Order::Close => self.close(call, id, revision),
             };
         }
         if header.last_order == Some(order) {
@@ -197,6 +198,24 @@ impl Scheduler {
         self.out.when_durable(Then::Answer(call, id.clone()));
     }
 
+    fn close(&mut self, call: CallId, id: &RunId, revision: u64) {
+        let Some(header) = self.ended.get(id) else {
+            let stop = match self.runs[id].header.stop {
+                None => format!("stop it with `rebundle cancel {id}`"),
+                Some(_) => "it is still settling its commits".to_owned(),
+            };
+            let problem = Problem::conflict(format!("run `{id}` has not ended"))
+                .hint(format!("{stop}; close it after `rebundle wait {id}`"));
+            return self.out.answer(call, Err(problem));
+        };
+        if !header.closing {
+            self.out.count(Rare::ClosedOnRequest);
+        }
+        self.begin_closing(id);
+        // Until the catalog has recorded the close, it would still refuse to drop the run's tables.
+        self.postpone(call, id, Order::Close, revision);
+    }
+
     pub(crate) fn expire_ended_runs(&mut self) {
         let resumable = self.ended.values().filter(|header| !header.closing);
         let by_age = resumable
@@ -230,6 +249,11 @@ impl Scheduler {
         self.out.write(Change::put(stored::history_key(seq), header));
         self.out.when_durable(Then::Forget(id.clone()));
     }
+
+    pub(crate) fn forget(&mut self, id: &RunId) {
+        self.ended.remove(id);
+        self.release(id);
+    }
 }
 
 impl Header {
@@ -238,7 +262,7 @@ impl Header {
         if self.summary.as_ref().is_some_and(|summary| summary.state == RunState::Done) {
             return Ok(());
         }
-        let message = format!("run `{}` has expired or was rolled back", self.run);
+        let message = format!("run `{}` has expired, or was closed or rolled back", self.run);
         Err(Problem::conflict(message).hint("submit its function again, under a new ID"))
     }
 }

@@ -154,7 +154,7 @@ impl Scheduler {
                 .hint(format!("wait for it, or stop it with `rebundle cancel {id}`")));
         };
         if self.calls.is_held(id) && self.header(id).is_some() {
-            return Err(Problem::unavailable(format!("run `{id}` is ending or being resumed")));
+            return Err(Problem::unavailable(format!("run `{id}` is ending, resuming or closing")));
         }
         if summary.committed.is_empty() {
             return Err(Problem::invalid(format!("run `{id}` committed nothing to roll back")));

@@ -1,6 +1,7 @@
 //! The scheduler's decisions, by their behaviour in virtual time.
 
 mod admission;
+mod closing;
 mod ending;
 mod failures;
 mod fairness;

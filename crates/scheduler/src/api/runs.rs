@@ -39,6 +39,7 @@ pub fn routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(logs))
         .routes(routes!(cancel))
         .routes(routes!(resume))
+        .routes(routes!(close))
 }
 
 /// Start a run, or attach to it
@@ -195,6 +196,22 @@ async fn resume(
 ) -> ApiResult<RunStatus> {
     caller.require_write(&owned(&app, &caller, &run, "resume it").await?.table)?;
     give(Order::Resume, &app, &caller, run, query).await
+}
+
+/// Give up resuming a failed or cancelled run
+///
+/// Final, and safe to repeat. Answers once the run no longer holds its target or its sources.
+#[utoipa::path(post, path = "/api/v1/runs/{run}/close", tag = "runs",
+    params(("run" = RunId, Path), OrderQuery),
+    responses((status = OK, body = RunStatus), (status = "default", body = Problem)))]
+async fn close(
+    app: Shared,
+    caller: Caller,
+    Path(run): Path<RunId>,
+    query: MaybeRevision,
+) -> ApiResult<RunStatus> {
+    owned(&app, &caller, &run, "close it").await?;
+    give(Order::Close, &app, &caller, run, query).await
 }
 
 type MaybeRevision = Result<Query<OrderQuery>, ApiError>;

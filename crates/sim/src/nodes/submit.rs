@@ -35,6 +35,7 @@ pub enum Call {
     /// With the number of resumes that were asked for before it.
     Cancel(usize, u64),
     Resume(usize),
+    Close(usize),
 }
 
 impl Server {
@@ -59,6 +60,10 @@ impl Server {
                 env.oracle.resuming(&run);
                 let resume = self.order(env, deed, run, Order::Resume);
                 self.call(env, resume, Call::Resume(deed));
+            }
+            Deed::Close(run) => {
+                let close = self.order(env, deed, run, Order::Close);
+                self.call(env, close, Call::Close(deed));
             }
             other => unreachable!("{other:?} is for the catalog"),
         }
@@ -119,7 +124,7 @@ impl Server {
             Call::Attach(attempt) | Call::Describe(attempt) | Call::Submit(attempt) => {
                 self.conclude(env, &attempt, status)?;
             }
-            Call::Cancel(..) | Call::Resume(_) if !env.holds_term(self.pid) => {}
+            Call::Cancel(..) | Call::Resume(_) | Call::Close(_) if !env.holds_term(self.pid) => {}
             Call::Cancel(deed, resumes) => {
                 env.answer(deed, status.as_ref().err());
                 status.iter().try_for_each(|status| env.oracle.cancelled(status, resumes))?;
@@ -127,6 +132,10 @@ impl Server {
             Call::Resume(deed) => {
                 env.answer(deed, status.as_ref().err());
                 status.iter().try_for_each(|status| env.oracle.shown(status))?;
+            }
+            Call::Close(deed) => {
+                env.answer(deed, status.as_ref().err());
+                status.iter().try_for_each(|status| env.oracle.closed(status))?;
             }
         }
         Ok(())

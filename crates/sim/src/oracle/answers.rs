@@ -72,6 +72,13 @@ impl Oracle {
         told.is_cancelled = false;
     }
 
+    pub fn closed(&mut self, status: &RunStatus) -> Verdict {
+        self.shown(status)?;
+        let id = &status.run;
+        ensure!(self.runs[id].is_closed, Promise::Rule7, "{id} is called closed, and holds tables");
+        Ok(())
+    }
+
     /// This job's slot was killed under it, which may count as its function's failure.
     pub fn excuse(&mut self, job: &JobId) {
         self.excused.insert((job.run.clone(), job.bundle));

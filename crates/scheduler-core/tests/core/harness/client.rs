@@ -16,7 +16,7 @@ use rebundle_scheduler_core::{
 };
 use uuid::Uuid;
 
-use super::{ROW_BYTES, World};
+use super::{MAY_BE_REFUSED, ROW_BYTES, World};
 
 pub fn id<T: FromStr<Err = Problem>>(text: &str) -> T {
     text.parse().unwrap()
@@ -137,6 +137,20 @@ impl World {
 
     pub fn resume(&mut self, run: &str) -> Result<RunStatus, Problem> {
         self.order(run, Order::Resume, self.status(run).revision)
+    }
+
+    pub fn close(&mut self, run: &str) -> Result<RunStatus, Problem> {
+        self.order(run, Order::Close, self.status(run).revision)
+    }
+
+    /// Asks the catalog to drop the table, and returns whether it did.
+    pub fn drops(&mut self, table: &str) -> bool {
+        self.step_catalog(catalog::Event::Command(
+            MAY_BE_REFUSED,
+            catalog::Command::Drop(id(table)),
+        ));
+        self.pass(100);
+        read::table(&self.catalog_store, &id(table)).is_err()
     }
 
     pub fn describe(&mut self, ask: &Ask) -> CallId {

@@ -32,6 +32,8 @@ const HOP_MS: u64 = 1;
 const WRITE_MS: u64 = 12;
 /// Virtual time after which a wait is taken to be endless.
 const PATIENCE_MS: u64 = 3_600_000;
+/// Sends the catalog the commands that need not succeed.
+const MAY_BE_REFUSED: Peer = Peer(u64::MAX);
 
 type Wrapper = dyn FnMut(&mut dyn FnMut());
 type Store = BTreeMap<String, Vec<u8>>;
@@ -368,6 +370,7 @@ impl World {
                 catalog::Action::Reply(Peer(epoch), reply) => {
                     self.after(HOP_MS, Due::Scheduler(Epoch(epoch), Event::FromCatalog(reply)));
                 }
+                catalog::Action::Answer(MAY_BE_REFUSED, _) => {}
                 catalog::Action::Answer(_, answer) => drop(answer.unwrap()),
                 catalog::Action::Note(_) => {}
             }
