@@ -10,6 +10,8 @@ Statistics give only the blocks that have rows. A Substreams file stands for 10,
 
 Taking the last two numbers of any name would read `part-00001-00128` or `2024-01-15` as blocks. Instead, four known forms are recognised, a name counts only if the file's rows lie inside it, and an empty file with any other name covers nothing. The safe error is a gap, which refuses a run.
 
+Two of the forms were at first too generous. Any folder that ended in `000` passed for Xatu's size of a file, so `1700000000000/0.parquet` covered every block there is. And an empty `20240101-20240131.parquet` covered a bundle of Ethereum's. Both were found by reading the patterns, not by the survey.
+
 ## Copies
 
 | Option | Finding |
