@@ -2,6 +2,7 @@
 
 mod admission;
 mod black_box;
+mod chance;
 mod changing_sources;
 mod commands;
 mod commits;
