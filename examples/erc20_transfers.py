@@ -44,7 +44,8 @@ SCHEMA = pa.schema(
 
 def transform(batch: pa.RecordBatch) -> pa.RecordBatch:
     # An ERC-721 transfer has the same topic0, but a fourth topic and no data.
-    is_transfer = pc.and_(pc.equal(batch["topic0"], TRANSFER), pc.is_null(batch["topic3"]))
+    has_three_topics = pc.equal(pc.binary_length(batch["topic3"]).fill_null(0), 0)
+    is_transfer = pc.and_(pc.equal(batch["topic0"], TRANSFER), has_three_topics)
     for word in ("topic1", "topic2", "data"):
         is_transfer = pc.and_(is_transfer, pc.equal(pc.binary_length(batch[word]), WORD_BYTES))
     logs = batch.drop_columns(["topic0", "topic3"]).filter(is_transfer)

@@ -145,13 +145,13 @@ def batches_of(result: Any) -> Iterator[pa.RecordBatch]:
     if isinstance(result, pa.RecordBatch):
         yield result
     elif hasattr(result, "__arrow_c_stream__"):
-        reader = pa.RecordBatchReader.from_stream(result)
+        reader = pa.RecordBatchReader.from_stream(with_index(result))
         yield from reader
         yield no_rows(reader.schema)
     elif hasattr(result, "__arrow_c_array__"):
         yield pa.record_batch(result)
     elif isinstance(result, Iterable) and not isinstance(result, Mapping | str | bytes):
-        for part in result:
+        for part in with_return_value(result):
             yield from batches_of(part)
             del part  # Or it would stay in memory while the next one is made.
     else:
@@ -160,6 +160,21 @@ def batches_of(result: Any) -> Iterator[pa.RecordBatch]:
             "give a batch, a table or a data frame, such as `pa.table({...})`; "
             "`collect()` a lazy frame first",
         )
+
+
+def with_index(result: Any) -> Any:
+    """pandas keeps an index of evenly spaced numbers as a range, which Arrow makes no column of."""
+    pandas = sys.modules.get("pandas")
+    if pandas and isinstance(result, pandas.DataFrame):
+        index = result.index
+        if isinstance(index, pandas.RangeIndex) and index.name not in (None, *result.columns):
+            return result.reset_index()
+    return result
+
+
+def with_return_value(parts: Any) -> Iterator[object]:
+    """A loop would drop the rows that a generator gives with `return`."""
+    yield (yield from parts)
 
 
 def no_rows(schema: pa.Schema) -> pa.RecordBatch:

@@ -45,10 +45,12 @@ fn every_kind_of_result_gives_the_same_rows_inside_the_sandbox() {
         ("table", "return pa.Table.from_batches([batch])"),
         ("reordered", "return batch.select(['n', 'block_number'])"),
         ("yielded", "yield None; yield batch[:0]; yield batch[:3]; yield [batch[3:]]"),
+        ("returned", "yield batch[:3]; return batch[3:]"),
         ("structs", "return batch.to_struct_array()"),
         ("encoded", "return batch.set_column(1, 'n', batch['n'].dictionary_encode())"),
         ("polars", "import polars; return polars.from_arrow(batch).lazy().sort('n').collect()"),
         ("pandas", "return batch.to_pandas().sample(frac=1)"),
+        ("indexed", "return batch.to_pandas().set_index('n')"),
         ("duckdb", "import duckdb; return duckdb.sql('select * from batch')"),
         ("asyncio", "import asyncio; return asyncio.run(asyncio.sleep(0, batch))"),
     ];
