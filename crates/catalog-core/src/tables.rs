@@ -25,7 +25,8 @@ pub fn import(
     new_table: TableId,
     data_bucket: &str,
 ) -> Result<Table> {
-    let Import { columns, block_column, listing, replaces } = import;
+    let Import { columns, block_column, listing, replaces, id } = import;
+    let new_table = id.unwrap_or(new_table);
     if !columns.iter().any(|column| column.name == block_column) {
         return Err(Problem::invalid(format!("the files have no block column `{block_column}`"))
             .hint("name it with `--block-column`"));
@@ -51,9 +52,18 @@ pub fn import(
             uploads::withdraw_listed(txn, &name, &listing.files)?;
             return Ok(old.clone());
         }
-        Some(old) if replaces.is_some_and(|version| version != old.version) => {
+        Some(old)
+            if replaces.is_some_and(|version| version != old.version)
+                || id.is_some_and(|id| id != old.id) =>
+        {
             return Err(Problem::conflict(format!("`{name}` was imported again in the meantime"))
                 .hint("repeat this import to replace that version"));
+        }
+        None if txn.find(&keys::table(new_table))?.is_some()
+            || txn.find(&keys::purged(new_table))?.is_some() =>
+        {
+            return Err(Problem::conflict(format!("`{name}` was dropped in the meantime"))
+                .hint("repeat this import to make it anew"));
         }
         _ => Listed::check(txn, &listing.files, data_bucket)?,
     };

@@ -113,6 +113,7 @@ fn source(scenario: &Scenario, edition: u64) -> Import {
     let covered: BundleSet = (0..scenario.bundles).map(BundleId).collect();
     Import {
         replaces: None,
+        id: None,
         columns: vec![SourceColumn { name: BLOCK_COLUMN.into(), ty: "UInt64".into() }],
         block_column: BLOCK_COLUMN.into(),
         listing: Listing { covered, files },

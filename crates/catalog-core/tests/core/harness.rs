@@ -296,6 +296,7 @@ impl Harness {
     pub fn import_files(&mut self, name: &str, files: Vec<SourceFile>) -> Result<Answer> {
         let import = Import {
             replaces: None,
+            id: None,
             columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
             block_column: "block_number".into(),
             listing: Listing {

@@ -113,6 +113,7 @@ fn import_of(bucket: &str, keys: impl IntoIterator<Item = String>) -> Import {
     let files: Vec<_> = keys.into_iter().zip(0..).map(file).collect();
     Import {
         replaces: None,
+        id: None,
         columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
         block_column: "block_number".into(),
         listing: Listing { covered: (0..files.len() as u64).map(BundleId).collect(), files },

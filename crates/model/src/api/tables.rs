@@ -20,7 +20,7 @@ use utoipa::ToSchema;
 use crate::job::DataFile;
 use crate::schema::SourceColumn;
 use crate::table::{Listing, SourceFile, TablePin, TableVersion};
-use crate::{BlockRange, BundleSet, JobId, RunId, TableName, UserName};
+use crate::{BlockRange, BundleSet, JobId, RunId, TableId, TableName, UserName};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TableSummary {
@@ -108,6 +108,10 @@ pub struct Import {
     /// is refused, so a request that arrives late cannot undo a newer one.
     #[serde(default)]
     pub replaces: Option<TableVersion>,
+    /// The ID of the source that the importer found, or a random one for a new source. Versions
+    /// start again after a drop, but an ID is never used twice.
+    #[serde(default)]
+    pub id: Option<TableId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

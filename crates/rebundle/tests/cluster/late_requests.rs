@@ -94,3 +94,30 @@ fn a_late_copy_of_the_write_that_added_an_analyst_does_not_undo_her_revocation()
 
     assert_eq!(cluster.json::<Vec<serde_json::Value>>("user list"), [] as [serde_json::Value; 0]);
 }
+
+#[test]
+fn a_late_copy_of_an_import_does_not_bring_back_a_dropped_source() {
+    let cluster = start();
+    let link = link_to(&cluster, Role::Catalog);
+    link.set(STRAND_THE_FIRST_PUT);
+    cluster.import_numbers("numbers", 0..2);
+    cluster.ok("drop numbers");
+    deliver_the_first_try(link);
+
+    cluster.run("table numbers").exits(2);
+}
+
+#[test]
+fn a_late_copy_of_an_import_does_not_replace_a_new_source_of_the_same_name() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..1);
+    let link = link_to(&cluster, Role::Catalog);
+    link.set(STRAND_THE_FIRST_PUT);
+    cluster.import_numbers("numbers", 0..2);
+    cluster.ok("drop numbers");
+    cluster.import_numbers("numbers", 0..3);
+    deliver_the_first_try(link);
+
+    cluster.ok("run f.sql --into t");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}

@@ -85,6 +85,7 @@ impl World {
     pub(super) fn import(&mut self) {
         let import = Import {
             replaces: None,
+            id: None,
             columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
             block_column: "block_number".into(),
             listing: self.listing(),
