@@ -87,5 +87,5 @@ checked again on the writer of a37a6ef, whose chunks mix dictionary and delta pa
 ## What remains
 
 - Nothing has run on Amazon S3. Keys must be static: there are no session tokens or roles.
-- `<<` drops the bits that it shifts out, as the manual says.
-- In that 160 MiB slot, an `EXCEPT` and a pair of windows failed for memory and did not spill.
+- `<<` dropped the bits that it shifted out, and in that 160 MiB slot an `EXCEPT` and a pair of
+  windows failed for memory. Both were [mended later](odd-queries.md).

@@ -1,5 +1,5 @@
 //! Aggregates with an `ORDER BY`, and so `DISTINCT ON`: one sort of the input in place of one for
-//! each group.
+//! each group. When memory has run out, a plain `DISTINCT` is done that way too.
 //!
 //! DataFusion keeps each group's rows and keys as separate values, at microseconds a group. Input
 //! that is sorted by group is aggregated as it comes and never spilled, so its order holds.
