@@ -71,10 +71,10 @@ had done nothing wrong. The scheduler now checks such a submit again, up to eigh
 it knew that one case by its message, and missed a rewrite that ends during the check and a sample that
 is collected. All are now one kind of problem, `outdated`.
 
+The checksum has since [moved into the manifest's own bytes](state-on-the-store.md#backups).
+
 Left as it is:
 
-- A manifest without its metadata is read unchecked, as those written before the checksum must be.
-  The manual says to keep metadata when the bucket is copied.
 - After `--evolve-schema`, the `redo` that `verify` suggests for an older bundle is refused, since
   that function lacks the new columns. The manual now says so.
 

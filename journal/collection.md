@@ -38,6 +38,17 @@ Only the chosen design was built. The cost of the first option is what `rebundle
 | Delete what is older than a grace period | A promise would rest on a clock |
 | Mark from all retained versions, then sweep | Reads every partition of every table, and a rollback can revive a file between mark and sweep |
 
+## Many tables (7780d4e)
+
+With 170 tables, `rebundle gc` took 10 to 70 s in the black-box test. For each table in turn, a pass
+confirmed its term, made about five requests for the Iceberg metadata, and reported each swept area
+in a write of its own. A `gc` also waits for the pass before it. Now one snapshot serves all tables, 32
+are checked at once, and up to 1,000 areas share a write.
+
+With 170 tables of two bundles, 25 ms to the store and no faults, three runs side by side took 31 to 37 s
+before and 1.3 to 1.7 s after, in a development build. Files are still judged 1,000 at a time, so as
+to leave the state's reads to commits: 192,000 of them took about 75 s with that delay.
+
 ## What it does not do
 
 - A pin holds its version and all later ones, though a run needs only the one. That keeps the log a

@@ -110,6 +110,42 @@ it and 434 with foyer, one run each.
 - That cached blocks pinned the larger buffers that they were read in. SlateDB copies them.
 - That limiting reads would settle the connections. It limited their number, and not their size.
 
+### Where the catalog's CPU goes
+
+After 50 runs, about three quarters of a profile was SlateDB's point reads, and very little of it
+compaction. A commit reads two keys. Each read sets up an iterator for every table that might hold
+the key, about twelve by then, and clones several shared pointers for each. So the cost follows the number of tables,
+which rises over the first 30 runs and then slowly. After 50 runs the cache held 145 to 190 MiB, of
+which 18 were indexes and filters. The rest of the growth was not broken down again.
+
+Each group is one `history` of each variant, side by side in a development build, on 24 cores at a
+load average of 60 to 110. CPU is the catalog's, from its takeover after ten runs.
+
+| Variant | Runs | CPU, s | Peak, MiB | Time for all the runs, s |
+|---|--:|--:|--:|--:|
+| As it was | 50 | 317 | 749 | |
+| Compaction and the manifest polled each second, not every 5 s | 50 | 282 | 817 | |
+| Up to 32 tables in a compaction, not 8 | 50 | 306 | 857 | |
+| | | | | |
+| Large tables' metadata written one at a time (38d326e) | 60 | 418 | 787 | 274 |
+| **And a request's reads on one thread, not 32 to a task** (783081b) | 60 | 338 | 641 | 286 |
+| 256 to a task, polls every 2 s, and at most four sorted runs | 60 | 361 | 627 | 323 |
+| | | | | |
+| 32 to a task | 50 | 512 | 662 | 223 |
+| 250 to a task | 50 | 466 | 559 | 300 |
+| **One thread** | 50 | 426 | 581 | 260 |
+
+One thread takes 17 to 19% less CPU, and less code. It is a trade: with the cores oversubscribed, those
+runs took 4 and 17% longer, and a third pair, of different builds, 27% longer. In the `commits`
+benchmark the two were level, at 8,700 to 20,500 commits a second. Quicker polls would multiply an
+idle catalog's requests, and fewer sorted runs stored a third more, so neither was kept.
+
+Not built: skipping the read of a job's outcome when its bundle's holder shows that it has none. That is
+half of the reads, but the recorded outcome would no longer be the first thing that a commit looks at.
+
+Wrong guesses: that indexes filled the cache, and that level 0 piled up to its limit of 64 tables. It
+averaged 5 to 8.
+
 ## Still open
 
 - The catalog's memory has a ceiling, but takes 70 runs to come near it, and 230 MiB of it is still the

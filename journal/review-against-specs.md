@@ -61,8 +61,8 @@ The first pass left out signed uploads, errors about regions, odd keys, and any 
 | Fault | Fix | Commit |
 |---|---|---|
 | S3 answers a wrong region with 301 or 400, and a node or `init` waited for ever | It halts. Tested on a mock of those two answers | 566558a |
-| A signed upload had no deadline, so an import hung on a store that went silent | A minute, and a second for each 4 KiB. Not tested | 0929341 |
-| `object_store` fails a whole listing on a key such as `a//b`, which an import called an outage | A refusal that names the key. From its source; not tested | b84256a |
+| A signed upload had no deadline, so an import hung on a store that went silent | A minute, and a second for each 4 KiB. Tested since ed0da6d | 0929341 |
+| `object_store` fails a whole listing on a key such as `a//b`, which an import called an outage | A refusal that names the key. Tested since ed0da6d | b84256a |
 
 Spark 3.5.10 with Iceberg 1.10.2 read a local cluster's tables through the REST catalog and
 `S3FileIO`. It was given three tables of 15,000 to 297,000 rows, with every type but `time`. Each had
@@ -86,6 +86,7 @@ checked again on the writer of a37a6ef, whose chunks mix dictionary and delta pa
 
 ## What remains
 
-- Nothing has run on Amazon S3. Keys must be static: there are no session tokens or roles.
+- Nothing has run on Amazon S3. Session tokens were tested on MinIO's, and an expired one only on a mock,
+  at start. Nothing renews them, and there are no roles.
 - `<<` dropped the bits that it shifted out, and in that 160 MiB slot an `EXCEPT` and a pair of
   windows failed for memory. Both were [mended later](odd-queries.md).

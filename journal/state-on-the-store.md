@@ -122,6 +122,27 @@ would have been no help with a lost operator's token, and would have let a stole
 are both valid until the old is revoked, so no node has to stop. Nodes used to trust these tokens for
 good, so as to work through an outage. They still never wait for the store, but read it every 5 s.
 
+A revoked token could come back (3c31f66). The file is replaced under `If-Match`, and an ETag is a hash
+of the content. Adding and revoking an analyst restored the old bytes, so a late first try of the
+add matched again. The black-box test found it, and the file now has a serial, as the lease does.
+
+## Backups
+
+A manifest's checksum was user metadata, which a copy to a disk and back drops. Refusing a manifest
+without one would have made such a backup useless, and accepting it left it unchecked. The checksum now
+follows the manifest's bytes (8a92930), where FlatBuffers ignores it. A bad one used to be handed to
+SlateDB as an empty object, since it retries a store's errors. It has a wrapper for errors that must
+not be retried, which we had missed, and so the halt now names the object.
+
+Restoring only the state's bucket showed a worse fault (4c7c6f2). Iceberg metadata and listings are
+in the data bucket, named by table versions that the older state gives out again. Readers were served
+the forgotten commits, and a run could read a forgotten version's files. A catalog now stores each
+listing itself before it trusts it. Each `metadata.json` names the term and the version of the state
+that it came from, and is written afresh if this term did not inherit that.
+
+That misses a table if the first term after a restore ends before it has checked every table, and has
+by then passed the forgotten version.
+
 ## Wrong guesses
 
 - **"After any store error, start the wait afresh."** It looked like the cautious choice. On a store
