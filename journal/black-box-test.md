@@ -41,8 +41,25 @@ widths, so an answer holds whichever version a run pinned, and its rows still na
 
 By hand, once: time travel by tag, `version-hint.text`, `--evolve-schema`, `now()`, overflow, gaps,
 a changed source file, `verify` on a flipped bit, UTF-16, permissions, the sandbox, token rotation,
-and twelve ways of damaging the catalog's state. That found the last two faults below. A window, a sort
+and twelve ways of damaging the catalog's state. That found the faults below that say "by hand". A window, a sort
 and a join over one bundle of 767,000 logs, in slots of 256 MiB, gave the same rows as DuckDB.
+
+## The third check
+
+A third list of promises, drawn up in the same way, showed what the record could not catch. 0d366dd
+added tags, `version-hint.text`, manifests' bounds, analysts' tokens, `now()`, rollback within
+retention, `replaced_by`, and all that a dropped table leaves behind.
+
+**A read of the past is a read with an earlier window.** A tag must show every commit of its run, and
+none that began after the run was seen done. So the same code explains it, version and all.
+
+The record still cannot show a failed job's successor, added columns, gaps, or why a `publish`,
+`cancel` or `resume` was refused. The first three, and the refusals of `publish` and `drop`, were
+tried by hand on a calm cluster, and held.
+
+Seeds 601, 602 and 604 had been cut off after 250 s, and nothing hung. On a loaded machine the 40 calm
+rounds took 111 to 192 s before the two minutes of faults. Settling took 7 to 13 s, and the audit 25
+to 42 s. The report now gives those times.
 
 ## Faults found
 
@@ -53,6 +70,9 @@ and a join over one bundle of 767,000 logs, in slots of 256 MiB, gave the same r
 | A late copy of a repeated import undid a newer import. The next run read the old files, and was reported done | The same | fcefd6b | `a_late_copy_of_an_import_does_not_undo_a_newer_one` |
 | After `token revoke-old`, `up` could not start again: `up.json` had the old token | By hand | `token new` updates it | `up_brings_a_cluster_back_after_its_tokens_were_replaced` |
 | With SlateDB's manifest cut short, a node tried to take over for ever and did not halt | By hand | That error counts as damage | `a_manifest_that_is_cut_short_halts_a_standby` |
+| Two windows over a bundle of 40,000 rows failed for memory, if one was a running `min` of a binary column | Seed 604, before any fault | 0978f48 | `set_operations_anti_joins_and_several_windows_spill` |
+| A revoked token came back. Adding and revoking left the tokens' object with its old bytes, and so its old ETag, which a late copy of the first write matched | Seed 705 | 3c31f66 | `a_late_copy_of_the_write_that_added_an_analyst_does_not_undo_her_revocation` |
+| A late import brought back a dropped source, or replaced a new one of its name, since versions start again after a drop | Looking for the last fault's like, then a proxy | eb7025b | `a_late_copy_of_an_import_does_not_replace_a_new_source_of_the_same_name` |
 
 The first fix for the submit gave exit 4 after any unanswered try at the same address. The test of
 300 submits failed, rightly: a restarted scheduler cannot receive what was sent to its predecessor.
@@ -92,8 +112,15 @@ Left as it is:
 | c723dce: 79,120 calls and 448 faults | 314, 401 to 406 | 35 minutes | 0 |
 | c723dce, with that check [narrowed](changed-tests.md): 25,571 calls and 122 faults | 311, 312 | 10 minutes | 0 |
 | d621b46, with the second fix for manifests: 57,101 calls and 275 faults | 501 to 504 | 20 minutes | 0 |
+| 24b59d8 | 601, 602, 604 | 6 minutes | 2 in seed 604, both from the windows that failed |
+| 24b59d8, with the third check's draft | 701 to 703 | 6 minutes | 23, all from its wrong check of `replaced_by` |
+| 4c7c6f2 | 704, 705 | 4 minutes | 12 in seed 705: 8 from the revoked token, and 4 from its wrong check of rollbacks |
+| 4c7c6f2, two of them with `--rounds 300 --bundles 8` | 706 to 708 | 6 minutes | 0 |
+| c94dd7b | 709, 711, 712 | 12 minutes | 0 |
+| 0978f48, with `--rounds 220 --bundles 8` | 714, 716, 718 | 1 minute | 0 |
+| eb7025b, with all three fixes: 13,940 calls and 93 faults | 705, 721, 722 | 6 minutes | 0 |
 
-The nine at c723dce ran side by side, once each. So did the last four, on a development build,
+The nine at c723dce ran side by side, once each. So did seeds 501 to 504, on a development build,
 while the same machine compiled the project and ran its tests.
 
 ## Wrong guesses
@@ -113,6 +140,10 @@ while the same machine compiled the project and ran its tests.
 - The client that re-imports files first waited for a `gc` of its own. With 170 tables and faults, a
   `gc` took 10 to 70 s, so it imported about ten times in five minutes. It now runs beside the background
   collection, and each random function's table is dropped once it has been read.
+- I required `replaced_by` of every overwritten bundle. It is null once `publish` has replaced the
+  table, so it is now required only of tables that are left.
+- I required a rollback to be accepted within retention, since the protocol listed no other refusal.
+  It is also refused while another run is rewriting those blocks, and the manual now says so.
 
 ## Not explained
 
