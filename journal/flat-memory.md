@@ -122,8 +122,25 @@ to 199 MiB) and by less in three of four at a tenth. An open page and each dicti
 compressed bytes, and with them the whole window that they had been fetched in. Letting those go when
 the page is opened gave 162 to 164 MiB at a tenth and 164 to 168 at full size, in four runs each.
 
-The whole benchmark then still missed in three cases of ten. The Python row group gave 274/305/283,
-which was not traced. The self-join gave 163/176/205 in SQL and 230/245/271 in Python. Its output now
-has a dictionary and is far smaller, so parts probably no longer wait unless the store is slow. Suspending
-the function once a part is half a second old would flatten that. It was not built, since it would
-give up concurrent parts on just the slow connections that need them.
+The whole benchmark then still missed in three cases of ten: the Python row group at 274/305/283, and
+the self-join at 163/176/205 in SQL and 230/245/271 in Python.
+
+## Parts that wait for a slow store (44c9721)
+
+The self-join's output now has a dictionary, so its row groups are about a megabyte each, and the
+writer's 32 MiB were free for waiting parts. Only a slow store filled them. Development builds, with
+each figure from one run:
+
+| Uploads | Self-join, SQL | Self-join, Python | Row group, Python |
+|---|---|---|---|
+| Parts of 8 MiB, as many as fit | 134/146/172 | 208/225/255 | |
+| A part waits for those that filled earlier | 133/146/158, then 131/144/159 | 209/229/253, then 208/226/245 | 256/295/266, then 255/295/264 |
+| **And parts of 5 MiB** | 133/142/147 | 209/225/225 | 257/262/261, twice |
+
+Waiting had been rejected before, as giving up concurrent parts on the slow connections that need
+them. But a large row group fills several parts at once, and those still travel together. Smaller parts
+make more of them. A file of up to 8 MiB still takes one PUT. The price is that the largest file falls
+from 84 GB to 52. On 100 bundles the dozen took 31.2 CPU seconds against 31.3.
+
+The row group's rise went too, which was not foreseen. Its live bytes now peak at 65 MiB. The likely
+reason is that it no longer needs a fourth arena, so a little more live memory could bring it back.

@@ -1,7 +1,7 @@
 //! Runs a plan of filters and projections as plain calls on each batch.
 //!
 //! Unlike DataFusion's operators this has nothing to set up for each bundle, and never copies the
-//! bytes behind a view, so the writer still sees which values are repeats.
+//! bytes behind a view.
 
 use std::sync::Arc;
 
