@@ -52,10 +52,12 @@ pub struct Clients<'a> {
 
 impl<'a> Clients<'a> {
     /// Each with the number of its copies.
-    pub const ALL: [(Client<'a>, usize); 13] = [
+    pub const ALL: [(Client<'a>, usize); 15] = [
         (Self::analyst, 4),
         (Self::examiner, 2),
         (Self::meddler, 2),
+        (Self::closer, 1),
+        (Self::quitter, 1),
         (Self::publisher, 1),
         (Self::deriver, 1),
         (Self::importer, 1),
@@ -135,11 +137,7 @@ impl<'a> Clients<'a> {
     fn meddler(&self, rng: &mut ChaCha8Rng) {
         while self.recorder.pause(rng.random_range(200..2500)) {
             let Some((run, work)) = self.recent(rng) else { continue };
-            let is_shared = match &work {
-                Work::Function(function) => SHARED.contains(&&*function.into),
-                Work::Question(_) => false,
-                _ => true,
-            };
+            let is_shared = is_shared(&work);
             match rng.random_range(0..10) {
                 0..3 if is_shared => {
                     self.recorder.send(Request::Cancel(run.clone()));
@@ -156,15 +154,65 @@ impl<'a> Clients<'a> {
         }
     }
 
-    /// Sends a cancel and a resume for revisions that have passed.
+    /// Sends a cancel, a resume and a close for revisions that have passed.
     fn come_late(&self, rng: &mut ChaCha8Rng, run: RunId) {
         let call = self.recorder.send(Request::Status(run.clone()));
         let Some(status) = call.statuses().first().filter(|it| it.revision > 0) else { return };
-        for verb in ["cancel", "resume"] {
+        for verb in ["cancel", "resume", "close"] {
             for scheduler in self.recorder.cluster.of(Role::Scheduler) {
                 let revision = rng.random_range(0..status.revision);
                 self.recorder.send_outdated(scheduler, &run, verb, revision);
             }
+        }
+    }
+
+    /// Closes runs in any state, while the meddlers may be resuming them or rolling them back.
+    fn closer(&self, rng: &mut ChaCha8Rng) {
+        while self.recorder.pause(rng.random_range(500..4000)) {
+            if let Some((run, _)) = self.recent(rng).filter(|(_, work)| is_shared(work)) {
+                self.recorder.send(Request::Close(run));
+            }
+        }
+    }
+
+    fn quitter(&self, rng: &mut ChaCha8Rng) {
+        while self.recorder.pause(rng.random_range(0..2000)) {
+            self.give_up(rng);
+        }
+    }
+
+    /// Starts a run that cannot finish, closes it, and drops its table.
+    pub fn give_up(&self, rng: &mut ChaCha8Rng) {
+        let table = self.recorder.fresh_name("scrap");
+        let function = self.function(rng, &table).poisoned(rng, self.source);
+        let bundle = BundleId(function.poison.expect("some bundle has rows"));
+        let Some(run) = self.submit(Work::Function(function), false) else { return };
+        if rng.random_bool(0.4) {
+            self.recorder.send(Request::Cancel(run.clone()));
+        }
+        self.recorder.until_known(&Request::Wait(run.clone()));
+        // A drop that gets no answer may act later, so the table is not read after one.
+        let is_hasty = rng.random_bool(0.6);
+        if is_hasty {
+            self.recorder.send(Request::Drop(table.clone()));
+            self.recorder.send(Request::Status(run.clone()));
+        }
+        let (is_torn, head_start) = (rng.random_bool(0.5), rng.random_range(0..100));
+        std::thread::scope(|scope| {
+            if is_torn {
+                scope.spawn(|| self.recorder.send(Request::Resume(run.clone())));
+                self.recorder.pause(head_start);
+            }
+            while self.recorder.until_known(&Request::Close(run.clone())).code == INVALID {
+                self.recorder.until_known(&Request::Wait(run.clone()));
+            }
+        });
+        if !is_hasty {
+            self.recorder.send(Request::Job(JobId { run: run.clone(), bundle, generation: 0 }));
+            self.recorder.send(Request::Export(table.clone()));
+        }
+        for request in [Request::Drop(table.clone()), Request::Table(table), Request::Resume(run)] {
+            self.recorder.until_known(&request);
         }
     }
 
@@ -336,5 +384,14 @@ impl<'a> Clients<'a> {
         let accepted = self.accepted.lock();
         let from = if rng.random_bool(0.1) { 0 } else { accepted.len().saturating_sub(RECENT) };
         accepted[from..].choose(rng).cloned()
+    }
+}
+
+/// Whether others may interfere with a run. The rest have a client that depends on how they end.
+fn is_shared(work: &Work) -> bool {
+    match work {
+        Work::Function(function) => SHARED.contains(&&*function.into),
+        Work::Question(_) => false,
+        _ => true,
     }
 }

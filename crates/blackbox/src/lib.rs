@@ -46,6 +46,7 @@ use users::Users;
 
 const MAX_ACTIVE: u32 = 5;
 const MAX_QUEUED: u32 = 3;
+const RUN_EXPIRY: Duration = Duration::from_secs(10);
 const ROUNDS_PER_EDITION: usize = 8;
 const VIOLATIONS_SHOWN: usize = 20;
 
@@ -102,7 +103,7 @@ fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deplo
             settings.scheduler.lease = lease;
             settings.scheduler.max_active = MAX_ACTIVE;
             settings.scheduler.max_queued = MAX_QUEUED;
-            settings.scheduler.run_expiry = Duration::from_secs(10);
+            settings.scheduler.run_expiry = RUN_EXPIRY;
             settings.catalog.retention = retention;
             settings.catalog.gc_interval = Duration::from_secs(2);
             let store: rebundle_store::Config =
@@ -132,6 +133,7 @@ fn exercise(
     let mut incidents = Vec::new();
 
     clients.run_past_a_stalled_worker(rng);
+    clients.give_up(rng);
     for round in 1..=options.rounds {
         clients.examine(rng, true);
         if round % ROUNDS_PER_EDITION == 0 {
@@ -192,6 +194,7 @@ fn exercise(
         max_active: MAX_ACTIVE as usize,
         max_unfinished: (MAX_ACTIVE + MAX_QUEUED) as usize,
         retention: retention.as_micros() as record::Time,
+        run_expiry: RUN_EXPIRY.as_micros() as record::Time,
         calls,
         faults: std::mem::take(&mut recorder.faults.lock()),
         settled_at,

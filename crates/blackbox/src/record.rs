@@ -37,6 +37,8 @@ pub struct Record {
     pub max_unfinished: usize,
     /// How long the catalog keeps what was replaced.
     pub retention: Time,
+    /// How long a stopped run can be resumed.
+    pub run_expiry: Time,
     /// In the order in which they ended.
     pub calls: Vec<Call>,
     pub faults: Vec<Fault>,
@@ -92,7 +94,8 @@ pub enum Request {
     Runs,
     Cancel(RunId),
     Resume(RunId),
-    /// A cancel or resume over HTTP that names a revision which the run has left behind.
+    Close(RunId),
+    /// A cancel, resume or close over HTTP that names a revision which the run has left behind.
     Outdated {
         run: RunId,
         verb: String,

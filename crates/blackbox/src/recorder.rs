@@ -103,7 +103,7 @@ impl<'a> Recorder<'a> {
         self.note(Request::Library(table.into()), read);
     }
 
-    /// Sends one scheduler process what a late copy of a cancel or resume would hold.
+    /// Sends one scheduler process what a late copy of a cancel, resume or close would hold.
     pub fn send_outdated(&self, scheduler: &Node, run: &RunId, verb: &str, revision: u64) {
         let url = scheduler.url();
         let post = (http_client(&url, None).unwrap())
@@ -211,6 +211,7 @@ impl<'a> Recorder<'a> {
             Request::Runs => "runs".into(),
             Request::Cancel(run) => format!("cancel {run}"),
             Request::Resume(run) => format!("resume {run}"),
+            Request::Close(run) => format!("close {run}"),
             Request::Job(job) => format!("job {job}"),
             Request::Import { source, label } => format!("import {source} {label}"),
             Request::ExportChurn => format!("export {CHURN} {folder}"),
@@ -240,6 +241,7 @@ impl<'a> Recorder<'a> {
             | Request::Wait(_)
             | Request::Status(_)
             | Request::Cancel(_)
+            | Request::Close(_)
             | Request::Resume(_) => Answer::Runs(vec![output.json()]),
             Request::Runs => Answer::Runs(output.json()),
             Request::Job(_) => Answer::Job(output.json()),

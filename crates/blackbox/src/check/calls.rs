@@ -64,6 +64,7 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
         Request::ExportChurn | Request::Library(_) => one_of(&[DONE]),
         Request::AddUser(_) | Request::AsUser { .. } => one_of(&[DONE]),
         Request::Cancel(_)
+        | Request::Close(_)
         | Request::Drop(_)
         | Request::Revoke(_)
         | Request::Outdated { .. }

@@ -6,6 +6,7 @@
 
 mod access;
 mod calls;
+mod closing;
 mod jobs;
 mod reads;
 mod runs;
@@ -40,6 +41,8 @@ pub enum Promise {
     Access,
     /// A cancel or resume acts at most once, and never after a later one.
     Revisions,
+    /// A stopped run holds its table until it is closed, and `close` is final.
+    Closing,
     /// Exit codes, counts and states mean what the manual says.
     Contract,
     /// Faults cost only time: once they end, everything settles.
@@ -67,6 +70,7 @@ pub fn check(record: &Record) -> Vec<Violation> {
     access::check(&history, &mut found);
     calls::check(&history, &mut found);
     runs::check(&history, &mut found);
+    closing::check(&history, &mut found);
     let commits = jobs::check(&history, &mut found);
     reads::check(&history, commits, &mut found);
     sources::check(&history, &mut found);

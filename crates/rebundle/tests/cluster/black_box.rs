@@ -7,6 +7,7 @@ use rebundle_blackbox::record::{
     Work,
 };
 use rebundle_blackbox::{Options, Promise, check, report, run};
+use rebundle_model::RunId;
 use rebundle_model::api::runs::{BundleState, RunState, RunStatus};
 use rebundle_model::api::tables::JobState;
 use rebundle_testkit::python;
@@ -14,7 +15,7 @@ use rebundle_testkit::python;
 type Forge = fn(&mut Record);
 
 /// What is done to a true record, and the promise that must then be found broken.
-const FORGERIES: [(&str, Forge, Promise); 43] = [
+const FORGERIES: [(&str, Forge, Promise); 50] = [
     ("a row doubled", |it| parts(it)[0].content.rows += 1, Promise::ExactRows),
     ("a value changed", |it| parts(it)[0].content.digest ^= 1, Promise::ExactRows),
     ("two runs mixed", mix_two_runs, Promise::ExactRows),
@@ -27,6 +28,13 @@ const FORGERIES: [(&str, Forge, Promise); 43] = [
     ("a cancel that acted twice", |it| done(it).revision += 1000, Promise::Revisions),
     ("a revision that goes back", take_back_a_revision, Promise::Revisions),
     ("an outdated cancel that acted", obey_an_outdated_cancel, Promise::Revisions),
+    ("a close that leaves its run open", leave_a_run_open, Promise::Closing),
+    ("a close refused for no reason", refuse_a_close, Promise::Closing),
+    ("a closed run that is resumed", resume_a_closed_run, Promise::Closing),
+    ("a closed run with an open job", leave_a_job_open, Promise::Closing),
+    ("a closed run that holds its table", hold_a_table, Promise::Closing),
+    ("an outdated close that acted", obey_an_outdated_close, Promise::Closing),
+    ("a table dropped under a stopped run", drop_too_soon, Promise::Closing),
     ("a dropped table that lives on", outlive_a_drop, Promise::WholeAdmission),
     ("too many runs running", |it| it.max_active = 0, Promise::WholeAdmission),
     ("a resumed run that runs without a place", resume_without_a_place, Promise::WholeAdmission),
@@ -273,6 +281,66 @@ fn obey_an_outdated_cancel(record: &mut Record) {
             call.request = Request::Outdated { run, verb: "cancel".into(), revision: 0 };
         }
     }
+}
+
+/// The first close that succeeded. It comes before any fault, and its run had stopped.
+fn close(record: &mut Record) -> &mut Call {
+    let wanted = |it: &&mut Call| matches!(it.request, Request::Close(_)) && it.code == DONE;
+    record.calls.iter_mut().find(wanted).expect("some run was closed")
+}
+
+/// Adds a call about the first closed run, after all the others.
+fn follow_a_close(record: &mut Record, request: fn(RunId) -> Request, code: i32) {
+    let run = close(record).statuses()[0].run.clone();
+    let (said, begin) = (format!("run `{run}`"), record.calls.last().unwrap().end + 1);
+    let (request, answer) = (request(run), Answer::Nothing);
+    record.calls.push(Call { begin, end: begin + 1, request, code, said, answer });
+}
+
+fn leave_a_run_open(record: &mut Record) {
+    if let Answer::Runs(statuses) = &mut close(record).answer {
+        statuses[0].resumable = true;
+    }
+}
+
+fn refuse_a_close(record: &mut Record) {
+    follow_a_close(record, Request::Close, INVALID);
+}
+
+fn resume_a_closed_run(record: &mut Record) {
+    follow_a_close(record, Request::Resume, DONE);
+}
+
+fn hold_a_table(record: &mut Record) {
+    follow_a_close(record, |_| Request::Drop("scrap".into()), INVALID);
+}
+
+fn leave_a_job_open(record: &mut Record) {
+    let run = close(record).statuses()[0].run.clone();
+    for call in &mut record.calls {
+        match &mut call.answer {
+            Answer::Job(it) if it.job.run == run && it.state == JobState::Abandoned => {
+                it.state = JobState::Open;
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Every close is passed off as one that named an old revision.
+fn obey_an_outdated_close(record: &mut Record) {
+    for call in &mut record.calls {
+        if let Request::Close(run) = call.request.clone() {
+            call.request = Request::Outdated { run, verb: "close".into(), revision: 0 };
+        }
+    }
+}
+
+/// The first closed run's table is dropped at the very start.
+fn drop_too_soon(record: &mut Record) {
+    let close = close(record).clone();
+    let request = Request::Drop(close.statuses()[0].table.name().into());
+    record.calls.insert(0, Call { begin: 0, end: 1, request, answer: Answer::Nothing, ..close });
 }
 
 fn mix_two_runs(record: &mut Record) {
