@@ -1,5 +1,6 @@
 //! The last look, once everything has healed: every run, job, table, stored file and node.
 
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use rebundle_model::api::tables::TableSummary;
 use rebundle_model::{JobId, layout};
 use rebundle_testkit::{DEADLINE, Deployment};
 
-use crate::clients::{SHARED, TABLES};
+use crate::clients::{SHARED, TABLES, WIDE};
 use crate::oracle::Oracle;
 use crate::record::{Answer, Call, DONE, Inventory, Request, Time};
 use crate::recorder::Recorder;
@@ -27,13 +28,15 @@ pub fn settle(recorder: &Recorder<'_>) -> Option<Time> {
 
 pub fn read_everything(recorder: &Recorder<'_>, oracle: Option<&Oracle>) {
     recorder.send(Request::Gc);
-    for run in recorder.send(Request::Runs).statuses() {
+    let runs = recorder.send(Request::Runs);
+    for run in runs.statuses() {
         let call = recorder.send(Request::Status(run.run.clone()));
         let bundles = call.statuses().iter().flat_map(|status| status.bundles.iter().flatten());
         bundles.for_each(|bundle| ask_about(recorder, &bundle.job));
     }
     SHARED.into_iter().for_each(|table| recorder.read_by_hint(table));
-    for table in TABLES {
+    let targets: BTreeSet<_> = runs.statuses().iter().map(|run| run.table.name()).collect();
+    for table in targets.into_iter().filter(|table| table.starts_with(WIDE)).chain(TABLES) {
         for read in [Request::Export, Request::Verify] {
             recorder.send(read(table.into()));
         }

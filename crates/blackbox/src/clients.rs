@@ -14,7 +14,7 @@ use crate::function::Function;
 use crate::oracle::{LOGS, Oracle};
 use crate::record::{DONE, INVALID, NOT_DONE, OVERLOADED, Request, UNKNOWN, Work};
 use crate::recorder::Recorder;
-use crate::source::{CHURN, CHURN_SOURCE, SOURCE, Source};
+use crate::source::{CHURN, CHURN_SOURCE, GAP, SOURCE, SPARSE, Source, file_name};
 
 /// Tables that everybody writes.
 pub const SHARED: [&str; 3] = ["t0", "t1", "t2"];
@@ -23,17 +23,23 @@ const LIVE: &str = "live";
 /// A target that is also the source of `DERIVED`.
 const BASE: &str = "base";
 const DERIVED: &str = "derived";
+/// How the names of tables that gain a column begin.
+pub const WIDE: &str = "wide";
 pub const TABLES: [&str; 6] = [SHARED[0], SHARED[1], SHARED[2], LIVE, BASE, DERIVED];
 
 /// Runs that meddlers and watchers choose among.
 const RECENT: usize = 10;
 
-const FILES: [(&str, &str); 3] = [
+const FILES: [(&str, &str); 5] = [
+    ("gappy.sql", "SELECT block_number, n FROM sparse"),
+    ("wider.sql", "SELECT block_number, n, run, run AS input, n AS extra FROM events"),
     ("plain.sql", "SELECT block_number, n FROM events"),
     ("typo.sql", "SELECT block_number, m FROM events"),
     ("blockless.sql", "SELECT n FROM events"),
 ];
-const INVALID_RUNS: [&str; 5] = [
+const INVALID_RUNS: [&str; 7] = [
+    "gappy.sql --into refused",
+    "wider.sql --into t0",
     "typo.sql --into refused",
     "blockless.sql --into refused",
     "plain.sql --into refused --blocks 500:2000",
@@ -52,13 +58,14 @@ pub struct Clients<'a> {
 
 impl<'a> Clients<'a> {
     /// Each with the number of its copies.
-    pub const ALL: [(Client<'a>, usize); 15] = [
+    pub const ALL: [(Client<'a>, usize); 16] = [
         (Self::analyst, 4),
         (Self::examiner, 2),
         (Self::meddler, 2),
         (Self::closer, 1),
         (Self::quitter, 1),
         (Self::publisher, 1),
+        (Self::widener, 1),
         (Self::deriver, 1),
         (Self::importer, 1),
         (Self::churner, 1),
@@ -92,6 +99,9 @@ impl<'a> Clients<'a> {
             for left in (0..*[1, 1, 2, 4].choose(rng).unwrap()).rev() {
                 let table = SHARED.choose(rng).unwrap();
                 let mut function = self.function(rng, table);
+                if rng.random_bool(0.2) {
+                    function.from = SPARSE.into();
+                }
                 if rng.random_bool(0.15) {
                     function = function.poisoned(rng, self.source);
                 }
@@ -241,6 +251,29 @@ impl<'a> Clients<'a> {
         }
     }
 
+    fn widener(&self, rng: &mut ChaCha8Rng) {
+        while self.recorder.pause(rng.random_range(2000..10_000)) {
+            self.widen(rng);
+        }
+    }
+
+    /// Adds a column to a table that a run without it is still writing, and may then roll that back.
+    pub fn widen(&self, rng: &mut ChaCha8Rng) {
+        let table = self.recorder.fresh_name(WIDE);
+        let narrow = Work::Function(self.function(rng, &table));
+        let Some(narrow) = self.submit(narrow, false) else { return };
+        let wide = Function::random(rng, self.source, &table, false);
+        let wide = Function { from: SPARSE.into(), widens: true, ..wide };
+        let wide = self.submit(Work::Function(wide), true);
+        self.recorder.until_known(&Request::Wait(narrow));
+        self.recorder.send(Request::Export(table.clone()));
+        let catalog = self.recorder.cluster.of(Role::Catalog).choose(rng).unwrap();
+        self.recorder.read_iceberg(catalog, &table);
+        if let Some(wide) = wide.filter(|_| rng.random_bool(0.3)) {
+            self.submit(Work::Rollback(wide), false);
+        }
+    }
+
     /// Reads a target as a source, and overwrites it while that run still needs the old version.
     fn deriver(&self, rng: &mut ChaCha8Rng) {
         let bundles = 0..self.source.bundles;
@@ -326,7 +359,9 @@ impl<'a> Clients<'a> {
     pub fn import_everything(&self) {
         let label = self.recorder.fresh_name("import-");
         self.source.write(&self.recorder.cluster.path(&label), |_| &label);
-        self.import(SOURCE, label);
+        self.import(SOURCE, label.clone());
+        std::fs::remove_file(self.recorder.cluster.path(&label).join(file_name(GAP))).unwrap();
+        self.import(SPARSE, label);
         if let Some(oracle) = self.oracle {
             let label = self.recorder.fresh_name("edition-");
             oracle.write_edition(&self.recorder.cluster.path(&label));

@@ -11,7 +11,7 @@ use rand::{Rng, RngExt};
 use rebundle_model::{BUNDLE_BLOCKS, RunId};
 use serde::{Deserialize, Serialize};
 
-use crate::source::{Row, SOURCE, Source};
+use crate::source::{GAP, Row, SOURCE, SPARSE, Source};
 
 const PYTHON_ROWS: &str = "def transform(batch):\n    return RECIPE.rows(batch)";
 const PYTHON_SUM: &str =
@@ -46,6 +46,8 @@ pub struct Function {
     pub poison: Option<u64>,
     /// Time wasted on each row, so that hot bundles are worth splitting.
     pub weight: usize,
+    /// Whether it moves part of each `n` to a column `extra`, which it adds to its table. SQL only.
+    pub widens: bool,
 }
 
 impl Function {
@@ -70,13 +72,19 @@ impl Function {
             empties: rng.random_bool(0.3).then(|| rng.random_range(0..4)),
             poison: None,
             weight: *[0, 0, 2, 24].choose(rng).unwrap(),
+            widens: false,
         }
+    }
+
+    /// The bundles that it writes.
+    pub fn covered(&self) -> impl Iterator<Item = u64> {
+        self.bundles.clone().filter(|bundle| self.from != SPARSE || !GAP.contains(bundle))
     }
 
     /// Makes it fail on one of the bundles in which it has rows.
     pub fn poisoned(self, rng: &mut impl Rng, source: Source) -> Self {
         let has_rows = |bundle: &u64| !self.apply(*bundle, source.rows(*bundle)).is_empty();
-        let bundles: Vec<u64> = self.bundles.clone().filter(has_rows).collect();
+        let bundles: Vec<u64> = self.covered().filter(has_rows).collect();
         Self { poison: bundles.choose(rng).copied(), ..self }
     }
 
@@ -108,7 +116,9 @@ impl Function {
 
     pub fn arguments(&self) -> String {
         let (start, end) = (self.bundles.start * BUNDLE_BLOCKS, self.bundles.end * BUNDLE_BLOCKS);
-        format!("--from {} --into {} --blocks {start}:{end}", self.from, self.into)
+        let gaps = if self.from == SPARSE { " --skip-gaps" } else { "" };
+        let schema = if self.widens { " --evolve-schema" } else { "" };
+        format!("--from {} --into {} --blocks {start}:{end}{gaps}{schema}", self.from, self.into)
     }
 
     fn sql(&self, run: &RunId) -> String {
@@ -129,8 +139,9 @@ impl Function {
             _ => ("block_number", format!("n * {factor}"), "run", ""),
         };
         let now = "arrow_cast(now(), 'Timestamp(Millisecond, None)')::BIGINT";
+        let v = if self.widens { "v - b AS n, b AS extra" } else { "v AS n" };
         format!(
-            "SELECT b AS block_number, v AS n, '{run}' AS run, i || '@' || {now} AS input FROM (\n\
+            "SELECT b AS block_number, {v}, '{run}' AS run, i || '@' || {now} AS input FROM (\n\
              SELECT {block} AS b, {n} AS v, {input} AS i FROM {from} WHERE {filter} {tail})"
         )
     }

@@ -42,6 +42,7 @@ use oracle::Oracle;
 use record::Record;
 use recorder::Recorder;
 use source::Source;
+pub use source::{GAP, SPARSE};
 use users::Users;
 
 const MAX_ACTIVE: u32 = 5;
@@ -134,6 +135,7 @@ fn exercise(
 
     clients.run_past_a_stalled_worker(rng);
     clients.give_up(rng);
+    clients.widen(rng);
     for round in 1..=options.rounds {
         clients.examine(rng, true);
         if round % ROUNDS_PER_EDITION == 0 {

@@ -213,8 +213,10 @@ pub fn parts(batches: &[RecordBatch]) -> BTreeMap<u64, Vec<Part>> {
         });
         let labels = runs.as_string::<i32>().iter().zip(inputs.as_string::<i32>());
         let n = batch.column_by_name("n").map_or_else(|| fingerprints(batch), integers);
-        for ((block, n), (run, input)) in
-            integers(&batch["block_number"]).iter().zip(&n).zip(labels)
+        let extra = batch.column_by_name("extra").map(integers);
+        let extra = extra.unwrap_or_else(|| Int64Array::new_null(batch.num_rows()));
+        let n = n.iter().zip(&extra).map(|(n, extra)| Some(n? + extra.unwrap_or(0)));
+        for ((block, n), (run, input)) in integers(&batch["block_number"]).iter().zip(n).zip(labels)
         {
             // No expected row has these in place of a null.
             let row = (block.unwrap_or(-1), n.unwrap_or(-1));

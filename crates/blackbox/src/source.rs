@@ -1,5 +1,6 @@
 //! The source table, whose every row follows from its size alone.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,6 +10,9 @@ use rebundle_testkit::write_parquet;
 use serde::{Deserialize, Serialize};
 
 pub const SOURCE: &str = "events";
+/// The same rows, but for one file that is missing.
+pub const SPARSE: &str = "sparse";
+pub const GAP: Range<u64> = 4..6;
 /// A source that is imported again and again, with files that it had before.
 pub const CHURN: &str = "churn";
 /// Its label has a letter for each of its three files, and the file's rows have that letter.
@@ -50,8 +54,12 @@ impl Source {
             let (blocks, n): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
             let numbers = |values| Arc::new(Int64Array::from(values)) as ArrayRef;
             let columns = [("block_number", numbers(blocks)), ("n", numbers(n)), ("run", labels)];
-            let name = format!("{}_to_{}.parquet", first * BUNDLE_BLOCKS, end * BUNDLE_BLOCKS - 1);
+            let name = file_name(first..end);
             write_parquet(&folder.join(name), &RecordBatch::try_from_iter(columns).unwrap());
         }
     }
+}
+
+pub fn file_name(bundles: Range<u64>) -> String {
+    format!("{}_to_{}.parquet", bundles.start * BUNDLE_BLOCKS, bundles.end * BUNDLE_BLOCKS - 1)
 }

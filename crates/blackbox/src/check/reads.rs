@@ -14,7 +14,7 @@ use super::jobs::{Commit, Commits};
 use super::{Found, History, Promise, at, require};
 use crate::oracle::LOGS;
 use crate::record::{Answer, Call, Content, DONE, INVALID, Part, Request, Time, Work};
-use crate::source::SOURCE;
+use crate::source::{SOURCE, SPARSE};
 
 /// A span in which a name may have meant a table, or the source may have had a label.
 struct Tenure<'a> {
@@ -60,7 +60,7 @@ pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut
             reads.check(call, name, found);
         }
     }
-    let [events, logs] = [SOURCE, LOGS].map(|name| {
+    let [events, sparse, logs] = [SOURCE, SPARSE, LOGS].map(|name| {
         tenures(history, |request| match request {
             Request::Import { source, label } if source == name => Some(label),
             _ => None,
@@ -72,6 +72,7 @@ pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut
         let is_fixed = now.is_none_or(|now| now == last.submitted_at.0.to_string());
         require!(found, ExactRows, is_fixed, "{now:?} is not when {} was submitted", run.id);
         let (imports, reads_run) = match run.work {
+            Work::Function(function) if function.from == SPARSE => (&sparse, None),
             Work::Function(function) => (&events, function.reads_run.as_ref()),
             Work::Question(_) => (&logs, None),
             Work::Rollback(_) | Work::Invalid(_) => continue,
@@ -240,11 +241,18 @@ impl<'a> Reads<'a, '_> {
         {
             return Err((Promise::Contract, format!("it counts {rows} rows, not {total}")));
         }
-        // Each swap adds one to the version, so this finds a mix of versions and a repeated swap.
+        for (run, _) in self.history.accepted() {
+            if matches!(run.work, Work::Function(it) if it.widens && it.table == table) {
+                fewest += u64::from(run.accepted_by() < from);
+                most += u64::from(run.submitted_at() < until);
+            }
+        }
+        // Each swap adds one to the version, as does each run that adds columns. So this finds a
+        // mix of versions, and a change that was made twice.
         match version.filter(|version| !(fewest..=most).contains(version)) {
             Some(version) => Err((
                 Promise::FreshReads,
-                format!("version {version} shows {fewest} to {most} swaps"),
+                format!("version {version} shows {fewest} to {most} changes"),
             )),
             None => Ok(explanation),
         }

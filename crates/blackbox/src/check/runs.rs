@@ -63,7 +63,7 @@ fn covers_what_was_asked(
     let covered: BTreeSet<u64> = bundles(last).map(|(bundle, _)| bundle).collect();
     let (whole, poison) = match run.work {
         Work::Function(function) => {
-            (covered.iter().copied().eq(function.bundles.clone()), function.poison)
+            (covered.iter().copied().eq(function.covered()), function.poison)
         }
         Work::Question(_) => (covered.iter().copied().eq(0..history.record.source.bundles), None),
         Work::Rollback(earlier) => {

@@ -6,7 +6,7 @@ use rebundle_blackbox::record::{
     Answer, Call, DONE, INVALID, Inventory, NOT_DONE, OVERLOADED, Part, Record, Request, UNKNOWN,
     Work,
 };
-use rebundle_blackbox::{Options, Promise, check, report, run};
+use rebundle_blackbox::{GAP, Options, Promise, SPARSE, check, report, run};
 use rebundle_model::RunId;
 use rebundle_model::api::runs::{BundleState, RunState, RunStatus};
 use rebundle_model::api::tables::JobState;
@@ -15,12 +15,15 @@ use rebundle_testkit::python;
 type Forge = fn(&mut Record);
 
 /// What is done to a true record, and the promise that must then be found broken.
-const FORGERIES: [(&str, Forge, Promise); 50] = [
+const FORGERIES: [(&str, Forge, Promise); 53] = [
     ("a row doubled", |it| parts(it)[0].content.rows += 1, Promise::ExactRows),
     ("a value changed", |it| parts(it)[0].content.digest ^= 1, Promise::ExactRows),
     ("two runs mixed", mix_two_runs, Promise::ExactRows),
     ("another answer than the oracle's", change_an_answer, Promise::ExactRows),
     ("a library that reads other rows", misread_with_a_library, Promise::ExactRows),
+    ("a skipped gap that is emptied", empty_a_gap, Promise::NothingLost),
+    ("a gap that is not skipped", cover_a_gap, Promise::WholeAdmission),
+    ("a column added twice", add_a_column_twice, Promise::FreshReads),
     ("a sorted file out of order", unsort_a_file, Promise::ExactRows),
     ("an answer from another edition", rename_the_editions, Promise::ExactRows),
     ("an import that lacks a file", lose_an_imported_file, Promise::ExactRows),
@@ -223,6 +226,37 @@ fn misread_with_a_library(record: &mut Record) {
             (&call.request, &mut call.answer)
         {
             bundles.values_mut().flatten().for_each(|part| part.content.digest ^= 1);
+        }
+    }
+}
+
+/// The last `table` of the first table that gained a column, from a run that skipped a gap.
+fn widened(record: &mut Record) -> &mut Answer {
+    let table = record.calls.iter().find_map(|call| match &call.request {
+        Request::Export(table) if table.starts_with("wide") => Some(table.clone()),
+        _ => None,
+    });
+    let reads_it = |call: &&mut Call| matches!(&call.request, Request::Table(it) if Some(it) == table.as_ref());
+    &mut record.calls.iter_mut().rfind(reads_it).expect("the audit read it").answer
+}
+
+fn add_a_column_twice(record: &mut Record) {
+    if let Answer::Holders { version, .. } = widened(record) {
+        *version += 1;
+    }
+}
+
+fn empty_a_gap(record: &mut Record) {
+    if let Answer::Holders { bundles, .. } = widened(record) {
+        bundles.retain(|bundle, _| !GAP.contains(bundle));
+    }
+}
+
+/// Every run over the whole source is passed off as one over the source with a gap.
+fn cover_a_gap(record: &mut Record) {
+    for call in &mut record.calls {
+        if let Request::Submit { work: Work::Function(function), .. } = &mut call.request {
+            function.from = SPARSE.into();
         }
     }
 }
