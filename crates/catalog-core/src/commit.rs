@@ -241,7 +241,7 @@ impl<'t, 'a> Ledger<'t, 'a> {
             let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
             progress.settled += 1;
             if progress.settled == run.bundles.len() {
-                runs::finish(self.txn, &job.run, progress, &self.tables[&run.opened.table]);
+                runs::finish(self.txn, &job.run, progress, &self.tables[&run.opened.table])?;
             }
         }
         if job.generation > 0 {

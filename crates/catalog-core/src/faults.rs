@@ -7,9 +7,11 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rebundle_model::api::nodes::Faults;
+use rebundle_model::api::revisions::Collection;
 use rebundle_model::{Problem, Tick};
 
-use crate::{Rare, Result};
+use crate::txn::Txn;
+use crate::{Rare, Result, keys, read, revisions};
 
 /// A limit lets this much unused time be spent at once.
 const BURST: Duration = Duration::from_secs(1);
@@ -133,7 +135,18 @@ impl Turns {
     }
 }
 
-pub(crate) fn check(faults: &Faults, testing: bool) -> Result<()> {
+/// Returns false for a copy of the request that set these very faults.
+pub(crate) fn set(txn: &mut Txn, faults: Faults, testing: bool, seen: u64) -> Result<bool> {
+    check(&faults, testing)?;
+    let is_current = revisions::claim(txn, &[keys::faults_revision()], seen)?;
+    if !is_current && read::faults(txn)? != faults {
+        return Err(Collection::Faults.changed_meanwhile("the faults"));
+    }
+    txn.put(keys::faults(), &faults);
+    Ok(is_current)
+}
+
+fn check(faults: &Faults, testing: bool) -> Result<()> {
     if !testing {
         return Err(Problem::conflict("this catalog does not play faults")
             .hint("only one that was started for testing does, as by `rebundle up`"));

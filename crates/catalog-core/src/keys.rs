@@ -70,6 +70,18 @@ pub fn faults() -> Key<Faults> {
     key("faults".into())
 }
 
+pub fn last_revision() -> Key<u64> {
+    key("last-revision".into())
+}
+
+pub fn faults_revision() -> Key<u64> {
+    key("faults-revision".into())
+}
+
+pub fn name_revision(name: &TableName) -> Key<u64> {
+    key(format!("name-revision/{name}"))
+}
+
 pub fn name(name: &TableName) -> Key<TableId> {
     key(format!("name/{name}"))
 }

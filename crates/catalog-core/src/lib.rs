@@ -17,6 +17,7 @@ mod messages;
 mod probes;
 pub mod read;
 pub mod records;
+mod revisions;
 mod runs;
 mod staged;
 mod store;
@@ -28,7 +29,7 @@ use rebundle_model::{Problem, ProblemKind};
 
 pub use commit::read_ahead;
 pub use machine::{Catalog, Config};
-pub use messages::{Action, Answer, CheckId, Command, Event, Note, Peer};
+pub use messages::{Action, Answer, CheckId, Command, Edit, Event, Note, Peer};
 #[cfg(feature = "sabotage")]
 pub use probes::Sabotage;
 pub use probes::{Rare, Sabotaged};

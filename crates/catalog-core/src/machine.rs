@@ -23,8 +23,8 @@ use crate::probes::Sabotage;
 use crate::staged::{Suspects, Verdict};
 use crate::txn::{Batch, Txn};
 use crate::{
-    Action, Answer, CheckId, Command, Event, Note, Peer, Rare, Records, Result, Sabotaged,
-    Sighting, collect, expire, keys, read, runs, tables, uploads,
+    Action, Answer, CheckId, Command, Edit, Event, Note, Peer, Rare, Records, Result, Sabotaged,
+    Sighting, collect, expire, read, runs, tables, uploads,
 };
 
 /// With this many requests delayed, being checked or not yet durable, more are refused.
@@ -249,21 +249,26 @@ impl Catalog {
                 Command::OfferUploads(table, digests) => {
                     uploads::offer(txn, &table, &digests).map(Answer::Uploads)
                 }
-                Command::Import { name, import, new_table, data_bucket } => {
-                    tables::import(txn, name, import, new_table, &data_bucket).map(changed)
+                Command::Edit(Edit::Import { name, import, new_table, data_bucket }, seen) => {
+                    tables::import(txn, name, import, new_table, &data_bucket, seen).map(changed)
                 }
-                Command::Publish { table, name } => tables::publish(txn, &table, name).map(changed),
-                Command::Drop(name) => tables::drop(txn, &name).map(changed),
+                Command::Edit(Edit::Publish { table, name }, seen) => {
+                    tables::publish(txn, &table, name, seen).map(changed)
+                }
+                Command::Edit(Edit::Drop(name), seen) => {
+                    tables::drop(txn, &name, seen).map(changed)
+                }
+                Command::Edit(Edit::SetFaults(faults), seen) => {
+                    faults::set(txn, faults, config.testing, seen).map(|is_new| {
+                        new_faults = is_new.then_some(faults);
+                        Answer::Done
+                    })
+                }
                 Command::Expire(table) => expire::expire(txn, table, config.retention),
                 Command::WithdrawOffers(offers) => {
                     uploads::withdraw(txn, &offers).map(|()| Answer::Done)
                 }
                 Command::Swept(sweeps) => collect::swept(txn, sweeps).map(|()| Answer::Done),
-                Command::SetFaults(faults) => faults::check(&faults, config.testing).map(|()| {
-                    txn.put(keys::faults(), &faults);
-                    new_faults = Some(faults);
-                    Answer::Done
-                }),
             };
             Ok(Action::Answer(peer, crate::unless_unreadable(answer)?))
         });

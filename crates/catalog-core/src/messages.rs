@@ -36,6 +36,19 @@ pub enum Event {
 pub enum Command {
     /// Asks where to upload local files to, for an import.
     OfferUploads(TableName, Vec<Digest>),
+    /// Refused if its subject has changed since this [`crate::read::revision`].
+    Edit(Edit, u64),
+    /// Gives up some of what the table need no longer retain. Files may be deleted only afterwards.
+    Expire(TableId),
+    /// Gives up on the imports that these were made for.
+    WithdrawOffers(Vec<Offer>),
+    /// The collector has been through these areas.
+    Swept(Vec<Sweep>),
+}
+
+/// A user's change, which could undo a later one if it came late.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Edit {
     Import {
         name: TableName,
         import: Import,
@@ -50,12 +63,6 @@ pub enum Command {
     },
     Drop(TableName),
     SetFaults(Faults),
-    /// Gives up some of what the table need no longer retain. Files may be deleted only afterwards.
-    Expire(TableId),
-    /// Gives up on the imports that these were made for.
-    WithdrawOffers(Vec<Offer>),
-    /// The collector has been through these areas.
-    Swept(Vec<Sweep>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -20,6 +20,11 @@ use crate::{Records, Result, keys, runs};
 
 pub const EVERY_BUNDLE: Range<BundleId> = BundleId(0)..BundleId(u64::MAX);
 
+/// What a [`crate::Command::Edit`] that is decided on now should name.
+pub fn revision(records: &dyn Records) -> Result<u64> {
+    Ok(records.find(&keys::last_revision())?.unwrap_or_default())
+}
+
 /// The tables that have a name, in its order.
 pub fn tables(records: &dyn Records) -> Result<Vec<Table>> {
     let mut tables = every_table(records)?;

@@ -14,7 +14,7 @@ use crate::records::{
 };
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Note, Rare, Records, Result, collect, columns, keys, read};
+use crate::{Note, Rare, Records, Result, collect, columns, keys, read, revisions};
 
 /// The outer error is a failed read, which answers nothing.
 pub fn call(txn: &mut Txn, call: &Call) -> Result<Result<CallAnswer>> {
@@ -117,6 +117,7 @@ fn open_new(txn: &mut Txn, request: &Open) -> Result<Opened> {
             &Use { run: id.clone(), pins: pins.get(used).copied() },
         );
     }
+    revisions::raise(txn, keys::name_revision(&table.name))?;
     txn.put(keys::last_seq(), &seq);
     txn.put(keys::table(table.id), &table);
     txn.put(keys::run(id), &run);
@@ -217,7 +218,7 @@ fn close(txn: &mut Txn, id: &RunId) -> Result<()> {
     }
     let table = txn.require(&keys::table(run.opened.table))?;
     if progress.settled < run.bundles.len() {
-        finish(txn, id, &progress, &table);
+        finish(txn, id, &progress, &table)?;
     }
     for used in run.sources.iter().chain([&table.id]) {
         txn.delete(keys::table_use(*used, id));
@@ -230,11 +231,16 @@ fn close(txn: &mut Txn, id: &RunId) -> Result<()> {
 }
 
 /// Marks the moment after which a run can change nothing.
-pub fn finish(txn: &mut Txn, id: &RunId, progress: &Progress, table: &Table) {
+pub fn finish(txn: &mut Txn, id: &RunId, progress: &Progress, table: &Table) -> Result<()> {
+    // The run may have been resumed since an edit was sent, which the catalog is not told.
+    if table.retired.is_none() {
+        revisions::raise(txn, keys::name_revision(&table.name))?;
+    }
     if progress.first_swap.is_some() {
         let finished = FinishedRun { run: id.clone(), version: table.version, at: txn.now };
         txn.put(keys::finished_run(table.id, table.version, id), &finished);
         txn.note(Note::Finished(id.clone(), table.id));
     }
     collect::schedule(txn, Area::Run(table.id, id.clone()));
+    Ok(())
 }

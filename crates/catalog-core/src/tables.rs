@@ -1,8 +1,9 @@
-//! Importing, publishing and dropping tables. Each is checked in full before it writes anything.
+//! Importing, publishing and dropping tables. Each is checked in full before it changes one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::Import;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, UserName};
@@ -11,7 +12,7 @@ use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::uploads::{self, Listed};
-use crate::{Result, keys, read, runs};
+use crate::{Result, keys, read, revisions, runs};
 
 const FILES_PER_RECORD: usize = 500;
 /// In a refusal to drop or publish.
@@ -24,9 +25,9 @@ pub fn import(
     import: Import,
     new_table: TableId,
     data_bucket: &str,
+    seen: u64,
 ) -> Result<Table> {
-    let Import { columns, block_column, listing, replaces, id } = import;
-    let new_table = id.unwrap_or(new_table);
+    let Import { columns, block_column, listing } = import;
     if !columns.iter().any(|column| column.name == block_column) {
         return Err(Problem::invalid(format!("the files have no block column `{block_column}`"))
             .hint("name it with `--block-column`"));
@@ -39,12 +40,14 @@ pub fn import(
         rows: listing.files.iter().fold(0, |sum, file| file.rows.saturating_add(sum)),
         bytes: listing.files.iter().fold(0, |sum, file| file.bytes.saturating_add(sum)),
     };
+    let is_current = revisions::claim(txn, &[keys::name_revision(&name)], seen)?;
     let old = read::find_table(txn, &name)?;
     let uploads = match &old {
         Some(Table { kind: TableKind::Target(_), .. }) => {
             return Err(Problem::conflict(format!("`{name}` is a target, which runs write"))
                 .hint("import under another name"));
         }
+        // Whatever its revision, so that the second try of an import succeeds too.
         Some(old)
             if (&old.kind, &old.block_column, old.totals) == (&kind, &block_column, totals)
                 && read::imported(txn, old.id, old.version)? == listing =>
@@ -52,18 +55,8 @@ pub fn import(
             uploads::withdraw_listed(txn, &name, &listing.files)?;
             return Ok(old.clone());
         }
-        Some(old)
-            if replaces.is_some_and(|version| version != old.version)
-                || id.is_some_and(|id| id != old.id) =>
-        {
-            return Err(Problem::conflict(format!("`{name}` was imported again in the meantime"))
-                .hint("repeat this import to replace that version"));
-        }
-        None if txn.find(&keys::table(new_table))?.is_some()
-            || txn.find(&keys::purged(new_table))?.is_some() =>
-        {
-            return Err(Problem::conflict(format!("`{name}` was dropped in the meantime"))
-                .hint("repeat this import to make it anew"));
+        _ if !is_current => {
+            return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));
         }
         _ => Listed::check(txn, &listing.files, data_bucket)?,
     };
@@ -112,7 +105,10 @@ fn normalised(Listing { covered, mut files }: Listing) -> Result<Listing> {
 ///
 /// Runs that read either table go on, since they pinned its identity. What a run still sends to
 /// the replaced table is superseded, as if a newer run had written every bundle.
-pub fn publish(txn: &mut Txn, from: &TableName, name: TableName) -> Result<Table> {
+pub fn publish(txn: &mut Txn, from: &TableName, name: TableName, seen: u64) -> Result<Table> {
+    if !revisions::claim(txn, &[from, &name].map(keys::name_revision), seen)? {
+        return Err(Collection::Tables.changed_meanwhile(format_args!("`{from}` or `{name}`")));
+    }
     let is_source = |name: &TableName| {
         Problem::invalid(format!("`{name}` is an imported source"))
             .hint("only a table that runs wrote can be published or replaced")
@@ -140,7 +136,10 @@ pub fn publish(txn: &mut Txn, from: &TableName, name: TableName) -> Result<Table
     Ok(table)
 }
 
-pub fn drop(txn: &mut Txn, name: &TableName) -> Result<Table> {
+pub fn drop(txn: &mut Txn, name: &TableName, seen: u64) -> Result<Table> {
+    if !revisions::claim(txn, &[keys::name_revision(name)], seen)? {
+        return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));
+    }
     let mut table = read::table(txn, name)?;
     let users = unfinished_users(txn, table.id, |_| true)?;
     refuse_if_any(&users, ["still needs", "still need"], &format!("`{name}`"))?;

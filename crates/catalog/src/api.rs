@@ -5,15 +5,16 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{get, post, put};
-use rebundle_catalog_core::{Answer, Command, Records, Result, read};
+use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, read};
 use rebundle_model::api::nodes::Faults;
+use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::tables::{
     Collected, Import, JobStatus, Publish, TableDetail, TableFiles, TableSummary, Upload,
     UploadRequest, Written,
 };
 use rebundle_model::schema::Columns;
 use rebundle_model::{JobId, Problem, RunId, TableId, TableName, layout};
-use rebundle_node::http::{Json, Path};
+use rebundle_node::http::{Json, Path, Revision};
 use rebundle_node::{ApiResult, Caller};
 use uuid::Uuid;
 
@@ -27,8 +28,20 @@ const MAX_IMPORT_BYTES: usize = 128 << 20;
 /// The OpenAPI description of the catalog's part of the users' API.
 #[derive(utoipa::OpenApi)]
 #[openapi(paths(
-    tables, table, files, job, replaced, import, publish, drop_table, uploads, faults, set_faults,
-    gc
+    tables,
+    table,
+    files,
+    job,
+    replaced,
+    import,
+    publish,
+    drop_table,
+    uploads,
+    faults,
+    set_faults,
+    gc,
+    tables_revision,
+    faults_revision
 ))]
 pub struct Description;
 
@@ -44,6 +57,8 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/jobs/{job}", get(job))
         .route("/api/v1/replaced/{run}", get(replaced))
         .route("/api/v1/faults", get(faults).put(set_faults))
+        .route("/api/v1/revisions/tables", get(tables_revision))
+        .route("/api/v1/revisions/faults", get(faults_revision))
         .route("/api/v1/gc", post(gc).with_state(collector))
         .with_state(shared)
 }
@@ -58,8 +73,9 @@ async fn answer<T: Send + 'static>(
     Ok(Json(shared.read(question).await?))
 }
 
-async fn change(shared: &Shared, command: Command) -> ApiResult<TableSummary> {
-    match shared.inbox.command(command).await? {
+async fn change(shared: &Shared, edit: Edit, revision: Revision) -> ApiResult<TableSummary> {
+    let seen = revision.require(&Collection::Tables.source())?;
+    match shared.inbox.command(Command::Edit(edit, seen)).await? {
         Answer::Table(summary) => Ok(Json(summary)),
         other => unreachable!("a change to a table was answered with {other:?}"),
     }
@@ -125,14 +141,23 @@ async fn replaced(
     answer(&shared, &caller, move |records| read::replaced(records, &run)).await
 }
 
+/// Read the revision that an import, a publish or a drop needs
+#[utoipa::path(get, path = "/api/v1/revisions/tables",
+    responses((status = OK, body = u64, content_type = "application/json"),
+        (status = "default", body = Problem)))]
+async fn tables_revision(State(shared): State<Shared>, caller: Caller) -> ApiResult<u64> {
+    answer(&shared, &caller, read::revision).await
+}
+
 /// Register Parquet files as a source, in a body of at most 128 MiB
 #[utoipa::path(put, path = "/api/v1/tables/{table}/import", request_body = Import,
-    params(("table" = String, Path)),
+    params(("table" = String, Path), RevisionQuery),
     responses((status = OK, body = TableSummary), (status = "default", body = Problem)))]
 async fn import(
     State(shared): State<Shared>,
     caller: Caller,
     Path(name): Path<TableName>,
+    revision: Revision,
     Json(import): Json<Import>,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&name)?;
@@ -145,7 +170,8 @@ async fn import(
         return Err(problem.hint("a run can read that table by its name, with no import").into());
     }
     let (new_table, data_bucket) = (TableId(Uuid::new_v4()), shared.bucket.name.clone());
-    let table = change(&shared, Command::Import { name, import, new_table, data_bucket }).await?;
+    let edit = Edit::Import { name, import, new_table, data_bucket };
+    let table = change(&shared, edit, revision).await?;
     // Now, so that a run that is refused leaves no file. After a failure, the first run stores it.
     if let Err(problem) = store_listing(&shared, &table.0.pin).await {
         tracing::warn!(%problem, "cannot store the import's listing yet");
@@ -155,30 +181,32 @@ async fn import(
 
 /// Swap a whole table in under another name
 #[utoipa::path(post, path = "/api/v1/tables/{table}/publish", request_body = Publish,
-    params(("table" = String, Path)),
+    params(("table" = String, Path), RevisionQuery),
     responses((status = OK, body = TableSummary), (status = "default", body = Problem)))]
 async fn publish(
     State(shared): State<Shared>,
     caller: Caller,
     Path(table): Path<TableName>,
+    revision: Revision,
     Json(Publish { name }): Json<Publish>,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&table)?;
     caller.require_write(&name)?;
-    change(&shared, Command::Publish { table, name }).await
+    change(&shared, Edit::Publish { table, name }, revision).await
 }
 
 /// Drop a table
 #[utoipa::path(delete, path = "/api/v1/tables/{table}",
-    params(("table" = String, Path)),
+    params(("table" = String, Path), RevisionQuery),
     responses((status = OK, body = TableSummary), (status = "default", body = Problem)))]
 async fn drop_table(
     State(shared): State<Shared>,
     caller: Caller,
     Path(name): Path<TableName>,
+    revision: Revision,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&name)?;
-    change(&shared, Command::Drop(name)).await
+    change(&shared, Edit::Drop(name), revision).await
 }
 
 /// Get signed URLs for uploading files to import
@@ -210,16 +238,26 @@ async fn faults(State(shared): State<Shared>, caller: Caller) -> ApiResult<Fault
     answer(&shared, &caller, read::faults).await
 }
 
+/// Read the revision that replacing the faults needs
+#[utoipa::path(get, path = "/api/v1/revisions/faults",
+    responses((status = OK, body = u64, content_type = "application/json"),
+        (status = "default", body = Problem)))]
+async fn faults_revision(State(shared): State<Shared>, caller: Caller) -> ApiResult<u64> {
+    answer(&shared, &caller, read::revision).await
+}
+
 /// Replace the faults that a test catalog plays
-#[utoipa::path(put, path = "/api/v1/faults", request_body = Faults,
+#[utoipa::path(put, path = "/api/v1/faults", request_body = Faults, params(RevisionQuery),
     responses((status = OK, body = Faults), (status = "default", body = Problem)))]
 async fn set_faults(
     State(shared): State<Shared>,
     caller: Caller,
+    revision: Revision,
     Json(faults): Json<Faults>,
 ) -> ApiResult<Faults> {
     caller.require_operator()?;
-    shared.inbox.command(Command::SetFaults(faults)).await?;
+    let seen = revision.require(&Collection::Faults.source())?;
+    shared.inbox.command(Command::Edit(Edit::SetFaults(faults), seen)).await?;
     tracing::info!(?faults, "set the faults");
     Ok(Json(faults))
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rebundle_model::api::nodes::{CatalogPressure, Faults, NodeStatus, Role};
+use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::runs::{
     BundleDetail, DryRun, FunctionRun, RunLogs, RunStatus, StatusQuery, Submit,
 };
@@ -150,19 +151,34 @@ impl Client {
         self.catalog(Request::get(format!("tables/{table}/files"))).await
     }
 
-    pub async fn import(&self, table: &TableName, import: &Import) -> Result<TableSummary> {
-        let path = format!("tables/{table}/import");
+    pub async fn revision(&self, of: Collection) -> Result<u64> {
+        self.catalog(Request::get(format!("revisions/{of}"))).await
+    }
+
+    /// Adds the present revision, so that a copy that arrives late undoes no later change.
+    async fn as_of_now(&self, of: Collection, path: &str) -> Result<String> {
+        Ok(format!("{path}?revision={}", self.revision(of).await?))
+    }
+
+    /// Refused if the table has changed since `revision`, which is from before the files were found.
+    pub async fn import(
+        &self,
+        table: &TableName,
+        import: &Import,
+        revision: u64,
+    ) -> Result<TableSummary> {
+        let path = format!("tables/{table}/import?revision={revision}");
         self.catalog(Request::new(Method::PUT, path, Effect::Idempotent).json(import)).await
     }
 
     pub async fn publish(&self, table: &TableName, publish: &Publish) -> Result<TableSummary> {
-        let path = format!("tables/{table}/publish");
+        let path = self.as_of_now(Collection::Tables, &format!("tables/{table}/publish")).await?;
         self.catalog(Request::new(Method::POST, path, Effect::Once).json(publish)).await
     }
 
-    /// Sent once: by the time of a second one, the name may belong to a new table.
     pub async fn drop_table(&self, table: &TableName) -> Result<TableSummary> {
-        self.catalog(Request::new(Method::DELETE, format!("tables/{table}"), Effect::Once)).await
+        let path = self.as_of_now(Collection::Tables, &format!("tables/{table}")).await?;
+        self.catalog(Request::new(Method::DELETE, path, Effect::Once)).await
     }
 
     pub async fn uploads(&self, request: &UploadRequest) -> Result<Vec<Upload>> {
@@ -182,7 +198,8 @@ impl Client {
     }
 
     pub async fn set_faults(&self, faults: &Faults) -> Result<Faults> {
-        self.catalog(Request::new(Method::PUT, "faults", Effect::Idempotent).json(faults)).await
+        let path = self.as_of_now(Collection::Faults, "faults").await?;
+        self.catalog(Request::new(Method::PUT, path, Effect::Idempotent).json(faults)).await
     }
 
     /// An address that opens the web page as this user. It holds a session, not the token.
@@ -197,11 +214,13 @@ impl Client {
 
     /// Answers with the analyst's connection file, which holds the only copy of their token.
     pub async fn add_user(&self, user: &NewUser) -> Result<Connection> {
-        self.catalog(Request::new(Method::POST, "users", Effect::Once).json(user)).await
+        let path = self.as_of_now(Collection::Users, "users").await?;
+        self.catalog(Request::new(Method::POST, path, Effect::Once).json(user)).await
     }
 
     pub async fn revoke_user(&self, name: &UserName) -> Result<User> {
-        self.catalog(Request::new(Method::DELETE, format!("users/{name}"), Effect::Once)).await
+        let path = self.as_of_now(Collection::Users, &format!("users/{name}")).await?;
+        self.catalog(Request::new(Method::DELETE, path, Effect::Once)).await
     }
 
     /// The stand-in store, catalogs, schedulers and workers, as they are now: this waits for no

@@ -36,7 +36,10 @@ impl Script {
         let script = Arc::new(self);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let routes = Router::new().route("/api/v1/node", get(identify)).fallback(answer);
+        let routes = Router::new()
+            .route("/api/v1/node", get(identify))
+            .route("/api/v1/revisions/tables", get(Json(0)))
+            .fallback(answer);
         tokio::spawn(axum::serve(listener, routes.with_state(script.clone())).into_future());
         (script, url)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rebundle_catalog_core::Command;
+use rebundle_catalog_core::{Command, Edit, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
@@ -51,7 +51,7 @@ impl Env<'_> {
         let is_retry = std::mem::replace(&mut self.users.tried[index], true);
         let patience = self.dice.spread(500..=8000);
         self.after(patience, Event::Try(index));
-        let command = match deed {
+        let edit = match deed {
             Deed::Submit { .. } | Deed::Cancel(_) | Deed::Resume(_) | Deed::Close(_) => {
                 if is_retry && matches!(deed, Deed::Submit { .. }) {
                     self.hit(Seen::SubmitRetried);
@@ -61,19 +61,21 @@ impl Env<'_> {
                 }
                 return;
             }
-            Deed::Import { edition } => Command::Import {
+            Deed::Import { edition } => Edit::Import {
                 name: name(SOURCE),
                 import: source(self.scenario, edition),
                 new_table: TableId(self.dice.uuid()),
                 data_bucket: "data".into(),
             },
-            Deed::Publish { table, name } => Command::Publish { table, name },
-            Deed::Drop(table) => Command::Drop(table),
+            Deed::Publish { table, name } => Edit::Publish { table, name },
+            Deed::Drop(table) => Edit::Drop(table),
             // A late retry must not bring the faults back.
-            Deed::SetFaults(_) if !self.is_stormy() => Command::SetFaults(Default::default()),
-            Deed::SetFaults(faults) => Command::SetFaults(faults),
+            Deed::SetFaults(_) if !self.is_stormy() => Edit::SetFaults(Default::default()),
+            Deed::SetFaults(faults) => Edit::SetFaults(faults),
         };
         if let Some(pid) = self.any_process(Role::Catalog) {
+            let seen = read::revision(&self.catalog_state.records).expect("it can be read");
+            let command = Command::Edit(edit, seen);
             self.post(1, pid, catalog::Input::Deed(index, command));
         }
     }
@@ -112,8 +114,6 @@ fn source(scenario: &Scenario, edition: u64) -> Import {
     }
     let covered: BundleSet = (0..scenario.bundles).map(BundleId).collect();
     Import {
-        replaces: None,
-        id: None,
         columns: vec![SourceColumn { name: BLOCK_COLUMN.into(), ty: "UInt64".into() }],
         block_column: BLOCK_COLUMN.into(),
         listing: Listing { covered, files },

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use rebundle_catalog_core::{Command, Config, Sabotaged, Sighting, collect, read};
+use rebundle_catalog_core::{Config, Edit, Sabotaged, Sighting, collect, read};
 use rebundle_model::catalog_link::{Commit, JobAnswer};
 use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::layout;
@@ -84,7 +84,7 @@ fn an_unclosed_run_keeps_its_source_files_and_listing_through_rewrites_and_a_pub
     catalog.try_open(&open).unwrap();
     catalog.write("new", "swaps", 0..1, 2);
     catalog.write("v2", "swaps_v2", 0..1, 3);
-    catalog.command(Command::Publish { table: id("swaps_v2"), name: id("swaps") }).unwrap();
+    catalog.edit(Edit::Publish { table: id("swaps_v2"), name: id("swaps") }).unwrap();
     catalog.collect();
     assert_eq!(catalog.bucket.len(), 4);
     assert_eq!(

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use rebundle_catalog_core::faults::{Fate, FaultPlayer};
-use rebundle_catalog_core::{Command, Config};
+use rebundle_catalog_core::{Config, Edit};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::{Call, JobAnswer, ReplyBody, RequestBody};
 use rebundle_model::{ProblemKind, Tick};
@@ -13,7 +13,7 @@ const NONE: Faults = Faults::NONE;
 /// The open comes after the faults, which shows that they spare it.
 fn playing(faults: Faults) -> Harness {
     let mut catalog = Harness::new();
-    catalog.command(Command::SetFaults(faults)).unwrap();
+    catalog.edit(Edit::SetFaults(faults)).unwrap();
     catalog.open("fix", "swaps", 0..100);
     catalog
 }
@@ -105,12 +105,12 @@ fn senseless_faults_are_refused_and_so_are_all_outside_testing() {
         Faults { delay: Duration::MAX, ..NONE },
     ];
     for faults in senseless {
-        let problem = Harness::new().command(Command::SetFaults(faults)).unwrap_err();
+        let problem = Harness::new().edit(Edit::SetFaults(faults)).unwrap_err();
         assert_eq!(problem.kind, ProblemKind::Invalid);
     }
 
     let mut production = Harness::with(Config::default());
-    assert!(production.command(Command::SetFaults(Faults::STANDARD)).is_err());
+    assert!(production.edit(Edit::SetFaults(Faults::STANDARD)).is_err());
     production.state = playing(Faults { drop_reply: 1.0, ..NONE }).state;
     production.restart();
     assert_eq!(production.ask("fix.0.0"), JobAnswer::Open);

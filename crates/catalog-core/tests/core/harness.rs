@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rebundle_catalog_core::records::{Offer, Table};
 use rebundle_catalog_core::{
-    Action, Answer, Catalog, CheckId, Command, Config, Event, Peer, Records, Result, Sighting,
-    collect, read,
+    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, Peer, Records, Result,
+    Sighting, collect, read,
 };
 use rebundle_model::api::tables::{Import, TableContent};
 use rebundle_model::catalog_link::{
@@ -213,6 +213,14 @@ impl Harness {
         self.answers.pop().expect("an answer")
     }
 
+    pub fn revision(&self) -> u64 {
+        read::revision(&self.state).unwrap()
+    }
+
+    pub fn edit(&mut self, edit: Edit) -> Result<Answer> {
+        self.command(Command::Edit(edit, self.revision()))
+    }
+
     /// A new submit of a function with `output`, which reads `sources` as they are now.
     pub fn submit(
         &mut self,
@@ -295,8 +303,6 @@ impl Harness {
 
     pub fn import_files(&mut self, name: &str, files: Vec<SourceFile>) -> Result<Answer> {
         let import = Import {
-            replaces: None,
-            id: None,
             columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
             block_column: "block_number".into(),
             listing: Listing {
@@ -305,7 +311,7 @@ impl Harness {
             },
         };
         let (_, new_table) = self.fresh();
-        self.command(Command::Import {
+        self.edit(Edit::Import {
             name: id(name),
             import,
             new_table,

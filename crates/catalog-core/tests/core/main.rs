@@ -6,6 +6,7 @@ mod faults;
 mod harness;
 mod histories;
 mod opens;
+mod revisions;
 mod rollback;
 #[cfg(feature = "sabotage")]
 mod sabotage;

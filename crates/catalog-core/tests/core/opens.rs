@@ -1,5 +1,5 @@
 use rebundle_catalog_core::records::TableKind;
-use rebundle_catalog_core::{Command, read};
+use rebundle_catalog_core::{Edit, read};
 use rebundle_model::ProblemKind;
 use rebundle_model::catalog_link::{Call, Open, OpenKind, RequestBody};
 use rebundle_model::schema::{Column, ColumnType};
@@ -39,7 +39,7 @@ fn a_late_copy_cannot_open_a_refused_run_but_a_new_submit_may_take_its_id() {
     let problem = catalog.try_open(&refused).unwrap_err();
     assert!(problem.message.contains("is an imported source"));
 
-    catalog.command(Command::Drop(id("swaps"))).unwrap();
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
     catalog.restart();
     assert_eq!(catalog.try_open(&refused), Err(problem.clone()));
     catalog.open("fix", "swaps", 0..1);
@@ -144,6 +144,6 @@ fn a_source_version_that_expired_or_was_dropped_since_the_check_refuses_the_run(
     catalog.wait(RETENTION);
     catalog.expire();
     assert_eq!(catalog.try_open(&on_expired).unwrap_err().kind, ProblemKind::Outdated);
-    catalog.command(Command::Drop(id("logs"))).unwrap();
+    catalog.edit(Edit::Drop(id("logs"))).unwrap();
     assert_eq!(catalog.try_open(&on_dropped).unwrap_err().kind, ProblemKind::Outdated);
 }

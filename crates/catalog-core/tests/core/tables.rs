@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use rebundle_catalog_core::{Answer, Command, Result, read};
+use rebundle_catalog_core::{Answer, Edit, Result, read};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BundleId, ProblemKind};
 
@@ -8,7 +8,7 @@ use crate::harness::{Harness, RETENTION, columns, committed, id, superseded};
 
 impl Harness {
     fn publish(&mut self, table: &str, name: &str) -> Result<Answer> {
-        self.command(Command::Publish { table: id(table), name: id(name) })
+        self.edit(Edit::Publish { table: id(table), name: id(name) })
     }
 }
 
@@ -96,12 +96,12 @@ fn a_table_cannot_be_dropped_while_a_run_may_still_read_or_write_it() {
     let open = catalog.submit("fix", "swaps", 0..1, columns(), &["logs"]);
     catalog.try_open(&open).unwrap();
     for name in ["logs", "swaps"] {
-        let problem = catalog.command(Command::Drop(id(name))).unwrap_err();
+        let problem = catalog.edit(Edit::Drop(id(name))).unwrap_err();
         assert_eq!(problem.message, format!("run `fix` still needs `{name}`"));
     }
     let commit = catalog.stage("fix.0.0", 5);
     assert_eq!(catalog.commit(&commit), committed(5));
-    catalog.command(Command::Drop(id("swaps"))).unwrap();
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
 
     // The name is free at once, and the new table has nothing of the old.
     catalog.write("again", "swaps", 1..2, 6);
@@ -116,10 +116,10 @@ fn a_stopped_run_lets_its_tables_be_dropped_once_the_rest_is_redone() {
     catalog.try_open(&open).unwrap();
     let source = catalog.table("logs");
     catalog.write("first", "swaps", 0..1, 1);
-    assert!(catalog.command(Command::Drop(id("logs"))).is_err());
+    assert!(catalog.edit(Edit::Drop(id("logs"))).is_err());
     catalog.write("second", "swaps", 1..2, 2);
     for name in ["logs", "swaps"] {
-        catalog.command(Command::Drop(id(name))).unwrap();
+        catalog.edit(Edit::Drop(id(name))).unwrap();
     }
 
     // It can still be resumed, and changes nothing.
@@ -136,7 +136,7 @@ fn a_refusal_names_the_first_ten_runs_in_the_way_and_how_to_close_each() {
     for run in 'a'..='k' {
         catalog.open(&run.to_string(), "swaps", 0..1);
     }
-    let problem = catalog.command(Command::Drop(id("swaps"))).unwrap_err();
+    let problem = catalog.edit(Edit::Drop(id("swaps"))).unwrap_err();
     assert!(problem.message.ends_with("`i`, `j` and others still need `swaps`"), "{problem}");
     assert!(problem.hint.unwrap().ends_with("`rebundle close j` (owner `ada`)"));
 
@@ -151,7 +151,7 @@ fn a_refusal_names_the_first_ten_runs_in_the_way_and_how_to_close_each() {
 fn a_dropped_table_goes_after_the_retention_time_but_its_outcomes_stay() {
     let mut catalog = Harness::new();
     catalog.write("fix", "swaps", 0..1500, 5);
-    catalog.command(Command::Drop(id("swaps"))).unwrap();
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
     catalog.collect();
     assert_eq!(catalog.bucket.len(), 1500);
     catalog.wait(RETENTION);
@@ -217,7 +217,7 @@ fn tables_dropped_before_their_run_is_closed_keep_all_that_its_scheduler_may_ask
     let commit = catalog.stage("fix.0.0", 5);
     assert_eq!(catalog.commit(&commit), committed(5));
     for name in ["logs", "swaps"] {
-        catalog.command(Command::Drop(id(name))).unwrap();
+        catalog.edit(Edit::Drop(id(name))).unwrap();
     }
     catalog.write("again", "swaps", 0..1, 6);
     catalog.wait(RETENTION);

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rebundle_catalog_core::collect::{self, OFFER_LIFE};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Answer, Command, Config, Records, Sabotaged, Sighting, read};
+use rebundle_catalog_core::{Answer, Command, Config, Edit, Records, Sabotaged, Sighting, read};
 use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{BundleId, ProblemKind};
@@ -68,7 +68,7 @@ fn a_dropped_source_loses_the_uploads_that_its_successor_does_not_list() {
     let mut catalog = Harness::new();
     let files = import(&mut catalog, "logs", &[0, 1]);
     assert_eq!(import(&mut catalog, "logs", &[0, 1]), files);
-    catalog.command(Command::Drop(id("logs"))).unwrap();
+    catalog.edit(Edit::Drop(id("logs"))).unwrap();
     import(&mut catalog, "logs", &[1]);
     assert_eq!(kept_after(&mut catalog, RETENTION, &files), [false, true]);
 }
@@ -78,7 +78,7 @@ fn an_import_in_progress_keeps_its_files_with_no_retention_and_across_a_restart(
     let mut catalog = Harness::with(Config::default());
     import(&mut catalog, "logs", &[0]);
     let files = upload(&mut catalog, "logs", &[0, 1]);
-    catalog.command(Command::Drop(id("logs"))).unwrap();
+    catalog.edit(Edit::Drop(id("logs"))).unwrap();
     catalog.restart();
     assert_eq!(kept_after(&mut catalog, OFFER_LIFE / 2, &files), [true, true]);
     catalog.import_files("logs", files).unwrap();
@@ -142,7 +142,7 @@ fn files_imported_in_place_stay_for_good_even_under_uploads() {
     files.extend(by_hand);
     catalog.import_files("copy", files.clone()).unwrap();
     for table in ["logs", "copy"] {
-        catalog.command(Command::Drop(id(table))).unwrap();
+        catalog.edit(Edit::Drop(id(table))).unwrap();
     }
     assert_eq!(kept_after(&mut catalog, 2 * OFFER_LIFE, &files), [true; 3]);
     assert!(files.iter().all(|file| !is_garbage(&catalog.state, &file.key)));
@@ -181,7 +181,7 @@ fn no_snapshot_ever_condemns_a_file_that_is_listed_later_and_in_the_end_nothing_
                         tables.insert(table.id, table);
                     }
                 }
-                5 => drop(catalog.command(Command::Drop(id(name)))),
+                5 => drop(catalog.edit(Edit::Drop(id(name)))),
                 6 => catalog.wait([RETENTION, OFFER_LIFE][dice.random_range(0..2)]),
                 _ => drop(catalog.collect()),
             }
@@ -192,7 +192,7 @@ fn no_snapshot_ever_condemns_a_file_that_is_listed_later_and_in_the_end_nothing_
             }
         }
         for name in ["logs", "traces"] {
-            drop(catalog.command(Command::Drop(id(name))));
+            drop(catalog.edit(Edit::Drop(id(name))));
         }
         catalog.wait(OFFER_LIFE);
         catalog.collect();

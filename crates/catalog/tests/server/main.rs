@@ -10,6 +10,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_client::{Client, Error};
 use rebundle_model::api::nodes::{Faults, Role};
+use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::{Collected, Import, JobState, Publish, UploadRequest};
 use rebundle_model::api::users::NewUser;
 use rebundle_model::catalog_link::{Call, CallAnswer, Commit, JobAnswer, RequestBody};
@@ -112,8 +113,6 @@ fn import_of(bucket: &str, keys: impl IntoIterator<Item = String>) -> Import {
     };
     let files: Vec<_> = keys.into_iter().zip(0..).map(file).collect();
     Import {
-        replaces: None,
-        id: None,
         columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
         block_column: "block_number".into(),
         listing: Listing { covered: (0..files.len() as u64).map(BundleId).collect(), files },
@@ -184,7 +183,8 @@ async fn describing_stores_the_listing_of_a_large_import_and_of_a_target() {
     let keys = (0..42_000).map(|n| format!("ethereum/logs/ethereum__logs__{n:08}.parquet"));
     let import = import_of("chain", keys);
     for _ in 0..2 {
-        let summary = cluster.client.import(&id("logs"), &import).await.unwrap();
+        let revision = cluster.client.revision(Collection::Tables).await.unwrap();
+        let summary = cluster.client.import(&id("logs"), &import, revision).await.unwrap();
         assert_eq!((summary.pin.version.0, summary.rows), (1, 420_000));
     }
     assert!(cluster.listing("logs").await == import.listing);
@@ -195,7 +195,7 @@ async fn describing_stores_the_listing_of_a_large_import_and_of_a_target() {
     assert_eq!((cluster.listing("swaps").await.files, 1), (expected.clone(), expected.len()));
 
     let stolen = import_of(&expected[0].bucket, [expected[0].key.clone()]);
-    assert_eq!(refusal(cluster.client.import(&id("copy"), &stolen).await), ProblemKind::Invalid);
+    assert_eq!(refusal(cluster.client.import(&id("copy"), &stolen, 0).await), ProblemKind::Invalid);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -204,7 +204,8 @@ async fn one_gc_expires_every_replaced_version_of_a_source() {
     let cluster = Cluster::start(store).await;
     for edition in 0..5 {
         let import = import_of("chain", [format!("{edition}.parquet")]);
-        cluster.client.import(&id("logs"), &import).await.unwrap();
+        let revision = cluster.client.revision(Collection::Tables).await.unwrap();
+        cluster.client.import(&id("logs"), &import, revision).await.unwrap();
     }
     assert!(cluster.client.gc().await.unwrap().versions >= 4);
     assert_eq!(cluster.client.gc().await.unwrap().versions, 0);
@@ -257,7 +258,7 @@ async fn an_analyst_reads_everything_and_changes_only_their_own_tables() {
     cluster.write("theirs", "swaps").await;
     cluster.write("hers", "ada.swaps").await;
     let new_user = reqwest::Client::new()
-        .post(format!("{}/api/v1/users", cluster.node.url()))
+        .post(format!("{}/api/v1/users?revision=0", cluster.node.url()))
         .bearer_auth(cluster.identity.operator_token.expose())
         .json(&NewUser { name: id("ada"), writable: vec![id("ada.*")] });
     let Connection { token, .. } = new_user.send().await.unwrap().json().await.unwrap();
@@ -265,7 +266,7 @@ async fn an_analyst_reads_everything_and_changes_only_their_own_tables() {
 
     assert_eq!(ada.tables().await.unwrap().len(), 2);
     let refusals = [
-        refusal(ada.import(&id("logs"), &import_of("chain", ["a".into()])).await),
+        refusal(ada.import(&id("logs"), &import_of("chain", ["a".into()]), 0).await),
         refusal(ada.uploads(&UploadRequest { table: id("logs"), digests: vec![] }).await),
         refusal(ada.publish(&id("ada.swaps"), &Publish { name: id("swaps") }).await),
         refusal(ada.publish(&id("swaps"), &Publish { name: id("ada.swaps") }).await),

@@ -11,8 +11,8 @@
 //! | `GET /api/v1/runs/{run}/function` | | a [`FunctionRun`] that would run it again |
 //! | `GET /api/v1/runs/{run}/columns` | | a list of [`Column`]: what its function returns |
 //! | `GET /api/v1/runs/{run}/logs` | | [`RunLogs`] |
-//! | `POST /api/v1/runs/{run}/cancel`, `/resume` | [`OrderQuery`] | [`RunStatus`], once recorded |
-//! | `POST /api/v1/runs/{run}/close` | [`OrderQuery`] | [`RunStatus`], once it holds no table |
+//! | `POST /api/v1/runs/{run}/cancel`, `/resume` | a [revision](super::revisions) | [`RunStatus`], once recorded |
+//! | `POST /api/v1/runs/{run}/close` | a [revision](super::revisions) | [`RunStatus`], once it holds no table |
 
 use std::time::Duration;
 
@@ -110,13 +110,6 @@ pub struct StatusQuery {
 pub struct ListQuery {
     /// Only this many of the newest runs, and any older one that has not ended.
     pub newest: Option<usize>,
-}
-
-/// The condition on a `cancel`, a `resume` or a `close`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
-pub struct OrderQuery {
-    /// From the run's status. It acts only if that is unchanged, so a late copy can undo nothing.
-    pub revision: u64,
 }
 
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

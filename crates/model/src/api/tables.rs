@@ -12,6 +12,8 @@
 //! | `GET /api/v1/jobs/{job}` | | [`JobStatus`] |
 //! | `GET /api/v1/replaced/{run}` | | a list of [`Written`]: who now holds what the run committed |
 //! | `POST /api/v1/gc` | | [`Collected`] |
+//!
+//! An import, a publish and a drop each need a [revision](super::revisions).
 
 use serde::{Deserialize, Serialize};
 use strum::Display;
@@ -19,8 +21,8 @@ use utoipa::ToSchema;
 
 use crate::job::DataFile;
 use crate::schema::SourceColumn;
-use crate::table::{Listing, SourceFile, TablePin, TableVersion};
-use crate::{BlockRange, BundleSet, JobId, RunId, TableId, TableName, UserName};
+use crate::table::{Listing, SourceFile, TablePin};
+use crate::{BlockRange, BundleSet, JobId, RunId, TableName, UserName};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TableSummary {
@@ -104,14 +106,6 @@ pub struct Import {
     pub columns: Vec<SourceColumn>,
     pub block_column: String,
     pub listing: Listing,
-    /// The version that the importer found, or 0 for none. If the source has moved on, the import
-    /// is refused, so a request that arrives late cannot undo a newer one.
-    #[serde(default)]
-    pub replaces: Option<TableVersion>,
-    /// The ID of the source that the importer found, or a random one for a new source. Versions
-    /// start again after a drop, but an ID is never used twice.
-    #[serde(default)]
-    pub id: Option<TableId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

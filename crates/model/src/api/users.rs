@@ -5,6 +5,8 @@
 //! | `GET /api/v1/users` | | a list of [`User`] |
 //! | `POST /api/v1/users` | [`NewUser`] | the analyst's [`crate::connection::Connection`] |
 //! | `DELETE /api/v1/users/{name}` | | the revoked [`User`] |
+//!
+//! Adding and revoking each need a [revision](super::revisions).
 
 use std::fmt;
 use std::str::FromStr;

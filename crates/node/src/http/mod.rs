@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use rebundle_model::{Problem, ProblemKind};
 
 pub use self::catalogs::Catalogs;
-pub use self::extract::{Json, Path, Query};
+pub use self::extract::{Json, Path, Query, Revision};
 use crate::Ended;
 
 /// The largest request body, unless a route sets its own `DefaultBodyLimit`.

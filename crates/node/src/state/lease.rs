@@ -69,8 +69,10 @@ impl Lease {
         self.folder.clone().join("lease.json")
     }
 
+    /// Only if absent, or a late copy would take the serial back and halt every node.
     pub async fn create(&self) -> object_store::Result<()> {
-        self.store.put(&self.path(), json(&Record::default()).into()).await.map(drop)
+        let vacant = json(&Record::default());
+        rebundle_s3::create_if_absent(&*self.store, &self.path(), vacant).await.map(drop)
     }
 
     pub async fn wait_for_vacancy(&mut self, own_url: &str) -> Result<Sighting, Halt> {
@@ -227,4 +229,21 @@ async fn refuses(url: &str) -> bool {
     };
     let attempt = timeout(POLL_EVERY / 4, TcpStream::connect(format!("{host}:{port}"))).await;
     matches!(attempt, Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused)
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_late_copy_of_inits_write_does_not_halt_the_holder() {
+        let mut lease = Lease::new(Arc::new(InMemory::new()), "state".into(), Role::Catalog);
+        lease.create().await.unwrap();
+        let vacancy = lease.wait_for_vacancy("here").await.unwrap();
+        let mut held = lease.claim(vacancy, Uuid::nil(), "here").await.unwrap();
+        lease.create().await.unwrap();
+        assert!(held.renew().await.is_ok());
+    }
 }

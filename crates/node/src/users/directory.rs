@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::users::{NewUser, User};
 use rebundle_model::connection::Secret;
 use rebundle_model::{Problem, UnixMillis, UserName};
@@ -30,6 +31,8 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_ANALYSTS: usize = 10_000;
 const MAX_TOKENS_PER_ROLE: usize = 100;
 const MAX_PATTERNS: usize = 100;
+/// A revision that is more writes old than this is refused, whomever those concerned.
+const WRITES_REMEMBERED: u64 = 1000;
 
 /// Keyed by the token's SHA-256. Tokens are 256 random bits, so a plain hash hides them.
 type Accounts = BTreeMap<String, Account>;
@@ -51,18 +54,32 @@ fn creations(accounts: &Accounts, caller: &Caller) -> impl Iterator<Item = UnixM
     accounts.values().filter(move |account| account.caller == *caller).map(|it| it.created)
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Stored {
     /// Rises with each write. An ETag depends only on the content, so without this a revocation
     /// could bring an old one back, and a late copy of the write that added the token would match.
     serial: u64,
     accounts: Accounts,
+    /// The serial of the last write to each analyst who was added or revoked lately.
+    changed: BTreeMap<UserName, u64>,
+}
+
+impl Stored {
+    /// Notes a change to an analyst, unless there has been another since revision `seen`.
+    fn claim(&mut self, name: &UserName, seen: u64) -> Result<(), Problem> {
+        let forgotten = self.serial.saturating_sub(WRITES_REMEMBERED);
+        self.changed.retain(|_, serial| *serial > forgotten);
+        let changed = self.changed.insert(name.clone(), self.serial + 1);
+        if (changed.unwrap_or(forgotten)..=self.serial).contains(&seen) {
+            return Ok(());
+        }
+        Err(Collection::Users.changed_meanwhile(format_args!("the user `{name}`")))
+    }
 }
 
 struct Reading {
     began: Instant,
-    serial: u64,
-    accounts: Accounts,
+    stored: Stored,
     version: UpdateVersion,
 }
 
@@ -93,25 +110,27 @@ impl Directory {
         let accounts: Accounts = (tokens.iter().cloned())
             .map(|(caller, token)| (hash(token.expose()), Account { caller, created }))
             .collect();
-        self.store.put(&self.path, json(&Stored { serial: 0, accounts }).into()).await.map(drop)
+        let body = json(&Stored { accounts, ..Stored::default() });
+        // Only if absent, or a late copy would bring these tokens back and drop all others.
+        rebundle_s3::create_if_absent(&*self.store, &self.path, body).await.map(drop)
     }
 
     pub async fn identify(&self, token: &str) -> Result<Option<Caller>, Problem> {
         let hash = hash(token);
         let latest = self.latest.borrow().clone();
         if let Some(reading) = latest
-            && let Some(Account { caller, .. }) = reading.accounts.get(&hash)
+            && let Some(Account { caller, .. }) = reading.stored.accounts.get(&hash)
             && (!matches!(caller, Caller::Analyst { .. }) || reading.began.elapsed() < FRESH_FOR)
         {
             return Ok(Some(caller.clone()));
         }
-        Ok(self.read().await?.accounts.get(&hash).map(|account| account.caller.clone()))
+        Ok(self.read().await?.stored.accounts.get(&hash).map(|account| account.caller.clone()))
     }
 
     /// Resolves once a token that this node has accepted is revoked.
     pub fn revoked(&self, token: &str) -> impl Future<Output = ()> + use<> {
         let (mut latest, hash) = (self.latest.subscribe(), hash(token));
-        let is_gone = move |it: &Reading| !it.accounts.contains_key(&hash);
+        let is_gone = move |it: &Reading| !it.stored.accounts.contains_key(&hash);
         async move { drop(latest.wait_for(|it| it.as_deref().is_some_and(&is_gone)).await) }
     }
 
@@ -127,7 +146,7 @@ impl Directory {
     pub async fn issue(&self, caller: &Caller) -> Result<Secret, Problem> {
         let token = new_token();
         let hash = hash(token.expose());
-        self.update(|accounts| {
+        self.update(|Stored { accounts, .. }| {
             let others: Vec<_> = creations(accounts, caller).collect();
             if !accounts.contains_key(&hash) && others.len() >= MAX_TOKENS_PER_ROLE {
                 return Err(Problem::conflict(format!(
@@ -147,9 +166,9 @@ impl Directory {
 
     /// Revokes all but the newest of the caller's tokens, and returns how many that was.
     pub async fn revoke_old(&self, caller: &Caller) -> Result<usize, Problem> {
-        let created: Vec<_> = creations(&self.read().await?.accounts, caller).collect();
+        let created: Vec<_> = creations(&self.read().await?.stored.accounts, caller).collect();
         let Some(&newest) = created.iter().max() else { return Ok(0) };
-        self.update(|accounts| {
+        self.update(|Stored { accounts, .. }| {
             accounts.retain(|_, account| account.caller != *caller || account.created >= newest);
             Ok(())
         })
@@ -159,12 +178,20 @@ impl Directory {
 
     pub async fn analysts(&self) -> Result<Vec<User>, Problem> {
         let mut users: Vec<_> =
-            self.read().await?.accounts.values().filter_map(Account::user).collect();
+            self.read().await?.stored.accounts.values().filter_map(Account::user).collect();
         users.sort_by(|a, b| a.name.cmp(&b.name));
         Ok(users)
     }
 
-    pub async fn add(&self, NewUser { name, writable }: NewUser) -> Result<Secret, Problem> {
+    pub async fn revision(&self) -> Result<u64, Problem> {
+        Ok(self.read().await?.stored.serial)
+    }
+
+    pub async fn add(
+        &self,
+        NewUser { name, writable }: NewUser,
+        seen: u64,
+    ) -> Result<Secret, Problem> {
         if writable.len() > MAX_PATTERNS {
             return Err(Problem::invalid(format!("a user has at most {MAX_PATTERNS} patterns"))
                 .hint("one pattern can cover many tables, as `team.*` does"));
@@ -173,13 +200,17 @@ impl Directory {
         let hash = hash(token.expose());
         let caller = Caller::Analyst { name: name.clone(), writable };
         let account = Account { caller, created: crate::now().wall };
-        self.update(|accounts| {
-            if accounts.iter().any(|(other, it)| *other != hash && it.caller.name() == name) {
+        self.update(|stored| {
+            if stored.accounts.contains_key(&hash) {
+                return Ok(());
+            }
+            if stored.accounts.values().any(|it| it.caller.name() == name) {
                 return Err(Problem::conflict(format!("there is already a user `{name}`"))
                     .hint("choose another name, or revoke that user first"));
             }
-            accounts.insert(hash.clone(), account.clone());
-            if accounts.values().filter_map(Account::user).count() > MAX_ANALYSTS {
+            stored.claim(&name, seen)?;
+            stored.accounts.insert(hash.clone(), account.clone());
+            if stored.accounts.values().filter_map(Account::user).count() > MAX_ANALYSTS {
                 return Err(Problem::conflict(format!(
                     "there are already {MAX_ANALYSTS} analysts"
                 ))
@@ -191,14 +222,17 @@ impl Directory {
         Ok(token)
     }
 
-    pub async fn revoke(&self, name: &UserName) -> Result<User, Problem> {
+    pub async fn revoke(&self, name: &UserName, seen: u64) -> Result<User, Problem> {
         let users = self.analysts().await?;
         let Some(user) = users.iter().find(|user| user.name == *name) else {
             return Err(Problem::not_found(format!("there is no analyst `{name}`"))
                 .suggest(name.as_str(), users.iter().map(|user| user.name.as_str())));
         };
-        self.update(|accounts| {
-            accounts.retain(|_, account| account.caller.name() != *name);
+        self.update(|stored| {
+            if stored.accounts.values().any(|account| account.caller.name() == *name) {
+                stored.claim(name, seen)?;
+                stored.accounts.retain(|_, account| account.caller.name() != *name);
+            }
             Ok(())
         })
         .await?;
@@ -208,17 +242,17 @@ impl Directory {
     /// `change` must be idempotent: a write whose reply was lost looks like one that lost a race.
     async fn update(
         &self,
-        change: impl Fn(&mut Accounts) -> Result<(), Problem>,
+        change: impl Fn(&mut Stored) -> Result<(), Problem>,
     ) -> Result<(), Problem> {
         loop {
             let reading = self.read().await?;
-            let mut accounts = reading.accounts.clone();
-            change(&mut accounts)?;
-            if accounts == reading.accounts {
+            let mut stored = reading.stored.clone();
+            change(&mut stored)?;
+            if stored.accounts == reading.stored.accounts {
                 return Ok(());
             }
             let condition = PutMode::Update(reading.version.clone());
-            let body = json(&Stored { serial: reading.serial + 1, accounts });
+            let body = json(&Stored { serial: stored.serial + 1, ..stored });
             match self.store.put_opts(&self.path, body.into(), condition.into()).await {
                 // This brings the node's own copy up to date.
                 Ok(_) => return self.read().await.map(drop),
@@ -240,12 +274,14 @@ impl Directory {
             let began = Instant::now();
             let found = self.store.get(&self.path).await?;
             let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
-            let Stored { serial, accounts } = serde_json::from_slice(&found.bytes().await?)?;
+            let stored = serde_json::from_slice(&found.bytes().await?)?;
             let version = UpdateVersion { e_tag, version };
-            let reading = Arc::new(Reading { began, serial, accounts, version });
+            let reading = Arc::new(Reading { began, stored, version });
             // Every link is listening, so they are woken only for a change.
             self.latest.send_if_modified(|latest| {
-                latest.replace(reading.clone()).is_some_and(|old| old.accounts != reading.accounts)
+                latest
+                    .replace(reading.clone())
+                    .is_some_and(|old| old.stored.accounts != reading.stored.accounts)
             });
             anyhow::Ok(reading)
         };
@@ -259,4 +295,36 @@ fn unavailable(error: anyhow::Error) -> Problem {
     tracing::warn!(%error, "cannot reach the tokens on the store");
     Problem::unavailable("this node cannot reach the store that holds the tokens")
         .hint("try again once the store is back")
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_late_copy_of_inits_write_does_not_bring_back_the_first_tokens() {
+        let directory = Directory::new(Arc::new(InMemory::new()), Uuid::nil());
+        let first = new_token();
+        directory.create(&[(Caller::Operator, &first)]).await.unwrap();
+        directory.issue(&Caller::Operator).await.unwrap();
+        directory.revoke_old(&Caller::Operator).await.unwrap();
+        directory.create(&[(Caller::Operator, &first)]).await.unwrap();
+        assert_eq!(directory.identify(first.expose()).await, Ok(None));
+    }
+
+    #[test]
+    fn a_change_that_is_forgotten_still_refuses_an_older_revision() {
+        let mut stored = Stored::default();
+        let name = |n| format!("user-{n}").parse().unwrap();
+        for n in 0..=WRITES_REMEMBERED {
+            stored.claim(&name(n), 0).unwrap();
+            stored.serial += 1;
+        }
+        let allows = |n, seen| stored.clone().claim(&name(n), seen).is_ok();
+        assert!(!allows(0, 0) && allows(0, 1));
+        assert!(!allows(7, 7) && allows(7, 8));
+        assert!(!allows(7, stored.serial + 1));
+    }
 }

@@ -3,17 +3,18 @@
 use axum::Router;
 use axum::extract::State;
 use axum::routing::{delete, get};
+use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::users::{NewUser, User};
 use rebundle_model::connection::{Connection, StoreAccess};
 use rebundle_model::{Problem, UserName};
 
-use crate::http::{Json, Path};
+use crate::http::{Json, Path, Revision};
 use crate::settings::KeyPair;
 use crate::{ApiResult, Caller, Node};
 
 /// The OpenAPI description of [`routes`].
 #[derive(utoipa::OpenApi)]
-#[openapi(paths(list, add, revoke))]
+#[openapi(paths(list, add, revoke, revision))]
 pub struct Description;
 
 /// The routes of [`rebundle_model::api::users`].
@@ -21,6 +22,7 @@ pub fn routes(node: &Node) -> Router {
     Router::new()
         .route("/api/v1/users", get(list).post(add))
         .route("/api/v1/users/{name}", delete(revoke))
+        .route("/api/v1/revisions/users", get(revision))
         .with_state(node.clone())
 }
 
@@ -32,15 +34,27 @@ async fn list(caller: Caller, State(node): State<Node>) -> ApiResult<Vec<User>> 
     Ok(Json(node.directory().analysts().await?))
 }
 
+/// Read the revision that adding or revoking an analyst needs
+#[utoipa::path(get, path = "/api/v1/revisions/users", operation_id = "users_revision",
+    responses((status = OK, body = u64, content_type = "application/json"),
+        (status = "default", body = Problem)))]
+async fn revision(caller: Caller, State(node): State<Node>) -> ApiResult<u64> {
+    caller.require_operator()?;
+    Ok(Json(node.directory().revision().await?))
+}
+
 /// Add an analyst, and get their connection file
 #[utoipa::path(post, path = "/api/v1/users", operation_id = "add_users", request_body = NewUser,
+    params(RevisionQuery),
     responses((status = OK, body = Connection), (status = "default", body = Problem)))]
 async fn add(
     caller: Caller,
     State(node): State<Node>,
+    revision: Revision,
     Json(user): Json<NewUser>,
 ) -> ApiResult<Connection> {
     caller.require_operator()?;
+    let seen = revision.require(&Collection::Users.source())?;
     let settings = node.settings();
     let KeyPair { access_key, secret_key, session_token } =
         settings.read_only_store.clone().ok_or_else(|| {
@@ -55,7 +69,7 @@ async fn add(
     let catalogs = if settings.catalogs.is_empty() { &own_url[..] } else { &settings.catalogs };
 
     let name = user.name.clone();
-    let token = node.directory().add(user).await?;
+    let token = node.directory().add(user, seen).await?;
     tracing::info!(user = %name, "added an analyst");
     let connection = crate::init::connection(&settings.schedulers, catalogs, token, store);
     Ok(Json(Connection { ca_certificate, ..connection }))
@@ -63,15 +77,17 @@ async fn add(
 
 /// Revoke an analyst's token
 #[utoipa::path(delete, path = "/api/v1/users/{name}", operation_id = "revoke_users",
-    params(("name" = String, Path)),
+    params(("name" = String, Path), RevisionQuery),
     responses((status = OK, body = User), (status = "default", body = Problem)))]
 async fn revoke(
     caller: Caller,
     State(node): State<Node>,
     Path(name): Path<UserName>,
+    revision: Revision,
 ) -> ApiResult<User> {
     caller.require_operator()?;
-    let user = node.directory().revoke(&name).await?;
+    let seen = revision.require(&Collection::Users.source())?;
+    let user = node.directory().revoke(&name, seen).await?;
     tracing::info!(user = %name, "revoked an analyst");
     Ok(Json(user))
 }

@@ -21,7 +21,8 @@ async fn call(node: &Node, token: &Secret, method: Method, path: &str) -> Respon
 }
 
 async fn add(node: &Node, token: &Secret, name: &str) -> Response {
-    let request = http().post(format!("{}/api/v1/users", node.url())).bearer_auth(token.expose());
+    let request =
+        http().post(format!("{}/api/v1/users?revision=0", node.url())).bearer_auth(token.expose());
     request.json(&json!({"name": name, "writable": ["team.*"]})).send().await.unwrap()
 }
 
@@ -43,7 +44,10 @@ async fn a_token_works_everywhere_at_once_until_it_is_revoked() {
     let stored = String::from_utf8(tokens.unwrap().bytes().await.unwrap().into()).unwrap();
     assert!(stored.contains("ada") && !stored.contains("rb_"), "only hashes are stored");
 
-    assert_eq!(call(&catalog, operator, Method::DELETE, "/api/v1/users/ada").await.status(), 200);
+    assert_eq!(
+        call(&catalog, operator, Method::DELETE, "/api/v1/users/ada?revision=1").await.status(),
+        200
+    );
     assert_eq!(call(&catalog, &ada.token, Method::GET, "/whoami").await.status(), 401);
     soon(async {
         while whoami().await.status() != 401 {
@@ -97,7 +101,10 @@ async fn only_the_operator_manages_users() {
     for taken in ["ada", "operator", "worker", "scheduler"] {
         assert_eq!(add(&node, operator, taken).await.status(), 409);
     }
-    assert_eq!(call(&node, operator, Method::DELETE, "/api/v1/users/operator").await.status(), 404);
+    assert_eq!(
+        call(&node, operator, Method::DELETE, "/api/v1/users/operator?revision=1").await.status(),
+        404
+    );
 }
 
 #[tokio::test]

@@ -17,7 +17,7 @@ pub fn send(
     body: &str,
 ) -> (StatusCode, String) {
     let mut request = rebundle_client::http_client(url, None).unwrap().request(method.clone(), url);
-    if method == Method::PUT {
+    if matches!(method, Method::PUT | Method::POST) {
         request = request.header("content-type", "application/json").body(body.to_owned());
     }
     cluster.block_on(async {
@@ -83,6 +83,37 @@ fn an_order_without_a_revision_is_refused_and_told_where_to_find_it() {
     assert_eq!(cluster.status("r").revision, 0);
     assert_eq!(order("cancel?revision=0").0, StatusCode::OK);
     assert_eq!(cluster.status("r").state, RunState::Cancelled);
+}
+
+#[test]
+fn a_change_without_a_revision_is_refused_and_told_where_to_find_it() {
+    let cluster = Cluster::start("--workers 0");
+    cluster.import_numbers("numbers", 0..1);
+    let files: Value =
+        serde_json::from_str(&get(&cluster, "/api/v1/tables/numbers/files")).unwrap();
+    let import = json!({
+        "columns": files["pin"]["columns"]["imported"],
+        "block_column": "block_number",
+        "listing": files["content"]["imported"],
+    });
+    for (method, path, body, collection, then) in [
+        (Method::PUT, "tables/copy/import", import, "tables", 200),
+        (Method::POST, "tables/absent/publish", json!({"as": "t"}), "tables", 404),
+        (Method::DELETE, "tables/numbers", Value::Null, "tables", 200),
+        (Method::POST, "users", json!({"name": "ada", "writable": []}), "users", 200),
+        (Method::DELETE, "users/ada", Value::Null, "users", 200),
+        (Method::PUT, "faults", json!({"seed": 1}), "faults", 200),
+    ] {
+        let source = format!("/api/v1/revisions/{collection}");
+        let with =
+            |query: &str| ask(&cluster, method.clone(), &format!("/api/v1/{path}{query}"), &body);
+        for (query, code) in [("", 400), ("?revision=last", 400), ("?revision=999", 409)] {
+            let (status, answer) = with(query);
+            assert_eq!(status, code, "{path}{query}: {answer}");
+            assert!(answer.contains(&format!("`GET {source}` shows")), "{answer}");
+        }
+        assert_eq!(with(&format!("?revision={}", get(&cluster, &source))).0, then, "{path}");
+    }
 }
 
 #[test]

@@ -79,7 +79,8 @@ fn a_load_needs_a_token_and_gives_out_only_keys_that_cannot_write() {
     let operator = cluster.connection();
     let active = cluster.node(Role::Catalog, |node| node.active).url.unwrap();
     let http = rebundle_client::http_client(&active, None).unwrap();
-    let add = http.post(format!("{active}/api/v1/users")).bearer_auth(operator.token.expose());
+    let add =
+        http.post(format!("{active}/api/v1/users?revision=0")).bearer_auth(operator.token.expose());
     let ada: Connection =
         cluster.block_on(async { add.json(&ada).send().await?.json().await }).unwrap();
 

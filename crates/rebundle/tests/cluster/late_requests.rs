@@ -1,14 +1,16 @@
 //! A command's first try can reach the cluster after its second was answered.
 
-use rebundle_model::api::nodes::Role;
+use rebundle_model::api::nodes::{Faults, Role};
+use rebundle_model::api::users::User;
+use rebundle_node::settings::KeyPair;
 use rebundle_testkit::{Condition, Deployment, Layout, Proxy, Shell, USERS, eventually, numbers};
-
-const STRAND_THE_FIRST_PUT: Condition = Condition::Strands("PUT ", u64::MAX);
 
 fn start() -> Deployment {
     let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
     let cluster = Deployment::start(Shell::default(), layout, |settings| {
         (settings.scheduler.max_active, settings.scheduler.max_queued) = (1, 0);
+        let (access_key, secret_key) = ("reader".into(), "secret".to_owned().into());
+        settings.read_only_store = Some(KeyPair { access_key, secret_key, session_token: None });
     });
     cluster.write("f.sql", "select block_number, n from numbers");
     cluster
@@ -17,6 +19,13 @@ fn start() -> Deployment {
 fn link_to(cluster: &Deployment, role: Role) -> &Proxy {
     let node = &cluster.active(role).name;
     &cluster.links.iter().find(|link| link.from == USERS && link.to == *node).unwrap().proxy
+}
+
+/// Holds up the next request to the catalog that starts like this.
+fn strand<'a>(cluster: &'a Deployment, request: &'static str) -> &'a Proxy {
+    let link = link_to(cluster, Role::Catalog);
+    link.set(Condition::Strands(request, u64::MAX));
+    link
 }
 
 fn deliver_the_first_try(link: &Proxy) {
@@ -33,7 +42,7 @@ fn a_submit_is_not_called_refused_while_an_earlier_try_may_yet_be_accepted() {
     cluster.run("run f.sql --into u --id second --detach").exits(3);
 
     let link = link_to(&cluster, Role::Scheduler);
-    link.set(STRAND_THE_FIRST_PUT);
+    link.set(Condition::Strands("PUT ", u64::MAX));
     let submit = cluster.run("run f.sql --into u --id second --detach");
     cluster.node("worker-1").wake();
     cluster.ok("wait first");
@@ -46,8 +55,7 @@ fn a_submit_is_not_called_refused_while_an_earlier_try_may_yet_be_accepted() {
 #[test]
 fn a_late_copy_of_an_import_does_not_undo_a_newer_one() {
     let cluster = start();
-    let link = link_to(&cluster, Role::Catalog);
-    link.set(STRAND_THE_FIRST_PUT);
+    let link = strand(&cluster, "PUT ");
     cluster.import_numbers("numbers", 0..2);
     cluster.import_numbers("numbers", 0..3);
     deliver_the_first_try(link);
@@ -74,12 +82,7 @@ fn a_cancel_whose_first_try_arrives_after_a_resume_stops_nothing() {
 
 #[test]
 fn a_late_copy_of_the_write_that_added_an_analyst_does_not_undo_her_revocation() {
-    let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
-    let cluster = Deployment::start(Shell::default(), layout, |settings| {
-        let (access_key, secret_key) = ("reader".into(), "secret".to_owned().into());
-        settings.read_only_store =
-            Some(rebundle_node::settings::KeyPair { access_key, secret_key, session_token: None });
-    });
+    let cluster = start();
     let settings = rebundle_node::Settings::read(&cluster.node("catalog-1").config).unwrap();
     let write = format!("PUT /{}/state/{}/tokens.json", settings.store.bucket, settings.cluster);
     let link = cluster.links.iter().find(|link| link.from == "catalog-1" && link.to == "store");
@@ -92,14 +95,13 @@ fn a_late_copy_of_the_write_that_added_an_analyst_does_not_undo_her_revocation()
     cluster.ok("user revoke ada");
     deliver_the_first_try(link);
 
-    assert_eq!(cluster.json::<Vec<serde_json::Value>>("user list"), [] as [serde_json::Value; 0]);
+    assert_eq!(cluster.json::<Vec<User>>("user list"), []);
 }
 
 #[test]
 fn a_late_copy_of_an_import_does_not_bring_back_a_dropped_source() {
     let cluster = start();
-    let link = link_to(&cluster, Role::Catalog);
-    link.set(STRAND_THE_FIRST_PUT);
+    let link = strand(&cluster, "PUT ");
     cluster.import_numbers("numbers", 0..2);
     cluster.ok("drop numbers");
     deliver_the_first_try(link);
@@ -111,8 +113,7 @@ fn a_late_copy_of_an_import_does_not_bring_back_a_dropped_source() {
 fn a_late_copy_of_an_import_does_not_replace_a_new_source_of_the_same_name() {
     let cluster = start();
     cluster.import_numbers("numbers", 0..1);
-    let link = link_to(&cluster, Role::Catalog);
-    link.set(STRAND_THE_FIRST_PUT);
+    let link = strand(&cluster, "PUT ");
     cluster.import_numbers("numbers", 0..2);
     cluster.ok("drop numbers");
     cluster.import_numbers("numbers", 0..3);
@@ -120,4 +121,95 @@ fn a_late_copy_of_an_import_does_not_replace_a_new_source_of_the_same_name() {
 
     cluster.ok("run f.sql --into t");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn a_late_drop_spares_a_new_table_of_the_same_name() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..2);
+    cluster.ok("run f.sql --into t");
+    let link = strand(&cluster, "DELETE ");
+    cluster.run("drop t").exits(4);
+    cluster.ok("drop t");
+    cluster.ok("run f.sql --into t");
+    deliver_the_first_try(link);
+
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n));
+}
+
+#[test]
+fn a_late_drop_spares_a_table_that_a_later_run_wrote() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..2);
+    cluster.ok("run f.sql --into t --blocks :1000");
+    let link = strand(&cluster, "DELETE ");
+    cluster.run("drop t").exits(4);
+    cluster.ok("run f.sql --into t --blocks 1000:");
+    deliver_the_first_try(link);
+
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n));
+}
+
+#[test]
+fn a_late_publish_does_not_swap_in_the_next_table_of_that_name() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..2);
+    cluster.ok("run f.sql --into draft");
+    let link = strand(&cluster, "POST ");
+    cluster.run("publish draft --as live").exits(4);
+    cluster.ok("publish draft --as live");
+    cluster.ok("run f.sql --into draft --blocks :1000");
+    deliver_the_first_try(link);
+
+    assert_eq!(cluster.numbers("live"), numbers(0..2, |n| n));
+}
+
+#[test]
+fn a_late_publish_does_not_replace_a_table_that_was_published_since() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..2);
+    cluster.ok("run f.sql --into wrong --blocks :1000");
+    cluster.ok("run f.sql --into right");
+    let link = strand(&cluster, "POST ");
+    cluster.run("publish wrong --as live").exits(4);
+    cluster.ok("publish right --as live");
+    deliver_the_first_try(link);
+
+    assert_eq!(cluster.numbers("live"), numbers(0..2, |n| n));
+}
+
+#[test]
+fn a_late_revoke_spares_a_new_analyst_of_the_same_name() {
+    let cluster = start();
+    cluster.ok("user add ada --out old.json");
+    let link = strand(&cluster, "DELETE ");
+    cluster.run("user revoke ada").exits(4);
+    cluster.ok("user revoke ada");
+    cluster.ok("user add ada");
+    deliver_the_first_try(link);
+
+    assert_eq!(cluster.json::<Vec<User>>("user list").len(), 1);
+}
+
+#[test]
+fn a_late_add_does_not_bring_back_a_revoked_analyst() {
+    let cluster = start();
+    let link = strand(&cluster, "POST ");
+    cluster.run("user add ada").exits(4);
+    cluster.ok("user add ada");
+    cluster.ok("user revoke ada");
+    deliver_the_first_try(link);
+
+    assert_eq!(cluster.json::<Vec<User>>("user list"), []);
+}
+
+#[test]
+fn faults_that_were_cleared_do_not_come_back() {
+    let cluster = start();
+    let link = strand(&cluster, "PUT ");
+    cluster.ok("faults --drop-reply 1");
+    cluster.ok("faults --clear");
+    deliver_the_first_try(link);
+
+    assert_eq!(cluster.json::<Faults>("faults"), Faults::NONE);
 }

@@ -131,8 +131,8 @@ fn each_token_opens_only_its_own_doors() {
     assert_eq!(status(Method::PUT, api("runs/r"), &worker), StatusCode::FORBIDDEN);
 
     // What is passed on to the catalog carries the caller's rights, not the scheduler's.
-    assert_eq!(status(Method::PUT, api("faults"), &ann), StatusCode::FORBIDDEN);
-    assert_eq!(status(Method::PUT, api("faults"), &operator), StatusCode::OK);
+    assert_eq!(status(Method::PUT, api("faults?revision=0"), &ann), StatusCode::FORBIDDEN);
+    assert_eq!(status(Method::PUT, api("faults?revision=0"), &operator), StatusCode::OK);
     assert_eq!(status(Method::DELETE, api("tables/numbers"), &ann), StatusCode::FORBIDDEN);
 
     for (link, wrong_node) in [

@@ -6,6 +6,7 @@ use std::net::TcpStream;
 use futures::TryStreamExt;
 use object_store::ObjectStore;
 use rebundle_model::api::nodes::Role;
+use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::runs::RunStatus;
 use rebundle_model::api::tables::{JobState, JobStatus};
 use rebundle_model::layout;
@@ -163,6 +164,7 @@ fn a_paused_catalog_that_wakes_after_a_takeover_serves_no_stale_read() {
     let cluster = start(Layout::default());
     cluster.ok("run old.sql --into t --id old");
     cluster.ok("run old.sql --into other");
+    let revision = cluster.block_on(cluster.client().revision(Collection::Tables)).unwrap();
     let stale = pause_and_cut_off(&cluster, Role::Catalog);
     cluster.ok("run new.sql --into t --id new");
 
@@ -173,9 +175,13 @@ fn a_paused_catalog_that_wakes_after_a_takeover_serves_no_stale_read() {
         ("GET /api/v1/jobs/new.0.0", String::new()),
         ("GET /api/v1/replaced/old", String::new()),
         ("GET /iceberg/v1/namespaces/default/tables/t", String::new()),
+        ("GET /api/v1/revisions/tables", String::new()),
         ("POST /api/v1/gc", String::new()),
-        ("POST /api/v1/tables/other/publish", json!({"as": "t"}).to_string()),
-        ("DELETE /api/v1/tables/t", String::new()),
+        (
+            &format!("POST /api/v1/tables/other/publish?revision={revision}"),
+            json!({"as": "t"}).to_string(),
+        ),
+        (&format!("DELETE /api/v1/tables/t?revision={revision}"), String::new()),
     ];
     wake_with_requests(&cluster, stale, &requests);
 

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use axum::extract::DefaultBodyLimit;
 use axum::http::HeaderMap;
+use rebundle_model::api::revisions::RevisionQuery;
 use rebundle_model::api::runs::{
     BundleDetail, BundleState, BundleStatus, DryRun, FunctionRun, ListQuery, MAX_FUNCTION_BYTES,
-    OrderQuery, RunLogs, RunStatus, StatusQuery, Stretch, Submit,
+    RunLogs, RunStatus, StatusQuery, Stretch, Submit,
 };
 use rebundle_model::schema::Column;
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId};
-use rebundle_node::http::{ApiResult, Json, Path, Query};
-use rebundle_node::{ApiError, Caller};
+use rebundle_node::Caller;
+use rebundle_node::http::{ApiResult, Json, Path, Query, Revision};
 use rebundle_scheduler_core::{Command, Order};
 use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
@@ -172,63 +173,56 @@ async fn logs(app: Shared, Path(run): Path<RunId>) -> ApiResult<RunLogs> {
 
 /// Stop new work on a run, and settle what it has sealed
 #[utoipa::path(post, path = "/api/v1/runs/{run}/cancel", tag = "runs",
-    params(("run" = RunId, Path), OrderQuery),
+    params(("run" = RunId, Path), RevisionQuery),
     responses((status = OK, body = RunStatus), (status = "default", body = Problem)))]
 async fn cancel(
     app: Shared,
     caller: Caller,
     Path(run): Path<RunId>,
-    query: MaybeRevision,
+    revision: Revision,
 ) -> ApiResult<RunStatus> {
     owned(&app, &caller, &run, "cancel it").await?;
-    give(Order::Cancel, &app, &caller, run, query).await
+    give(Order::Cancel, &app, &caller, run, revision).await
 }
 
 /// Go on with a failed or cancelled run
 #[utoipa::path(post, path = "/api/v1/runs/{run}/resume", tag = "runs",
-    params(("run" = RunId, Path), OrderQuery),
+    params(("run" = RunId, Path), RevisionQuery),
     responses((status = OK, body = RunStatus), (status = "default", body = Problem)))]
 async fn resume(
     app: Shared,
     caller: Caller,
     Path(run): Path<RunId>,
-    query: MaybeRevision,
+    revision: Revision,
 ) -> ApiResult<RunStatus> {
     caller.require_write(&owned(&app, &caller, &run, "resume it").await?.table)?;
-    give(Order::Resume, &app, &caller, run, query).await
+    give(Order::Resume, &app, &caller, run, revision).await
 }
 
 /// Give up resuming a failed or cancelled run
 ///
 /// Final, and safe to repeat. Answers once the run no longer holds its target or its sources.
 #[utoipa::path(post, path = "/api/v1/runs/{run}/close", tag = "runs",
-    params(("run" = RunId, Path), OrderQuery),
+    params(("run" = RunId, Path), RevisionQuery),
     responses((status = OK, body = RunStatus), (status = "default", body = Problem)))]
 async fn close(
     app: Shared,
     caller: Caller,
     Path(run): Path<RunId>,
-    query: MaybeRevision,
+    revision: Revision,
 ) -> ApiResult<RunStatus> {
     owned(&app, &caller, &run, "close it").await?;
-    give(Order::Close, &app, &caller, run, query).await
+    give(Order::Close, &app, &caller, run, revision).await
 }
-
-type MaybeRevision = Result<Query<OrderQuery>, ApiError>;
 
 async fn give(
     order: Order,
     app: &App,
     caller: &Caller,
     run: RunId,
-    query: MaybeRevision,
+    revision: Revision,
 ) -> ApiResult<RunStatus> {
-    let Query(OrderQuery { revision }) = query.map_err(|ApiError(problem)| {
-        problem.hint(format!(
-            "add `?revision=N`, with the `revision` that `GET /api/v1/runs/{run}` shows; \
-             it keeps a request that arrives late from undoing a later one"
-        ))
-    })?;
+    let revision = revision.require(&format!("GET /api/v1/runs/{run}"))?;
     tracing::info!(%run, user = %caller.name(), ?order, revision, "took an order");
     Ok(Json(app.core.call_on_run(Command::Order { run, order, revision }).await?))
 }

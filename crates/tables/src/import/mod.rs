@@ -11,14 +11,14 @@ mod upload;
 mod wanted;
 
 use rebundle_client::Client;
+use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::{Import, TableSummary};
 use rebundle_model::schema::Columns;
 use rebundle_model::table::Listing;
 use rebundle_model::{
-    BlockRange, BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableId, TableName,
+    BlockRange, BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableName,
 };
 use serde::Serialize;
-use uuid::Uuid;
 
 use crate::steps::{Progress, for_each_file};
 
@@ -50,6 +50,7 @@ pub async fn import(
     options: &ImportOptions,
     progress: &dyn Progress,
 ) -> anyhow::Result<Imported> {
+    let revision = client.revision(Collection::Tables).await?;
     let previous = match client.table(table).await {
         Ok(detail) => Some(detail),
         Err(rebundle_client::Error::Refused(problem)) if problem.kind == ProblemKind::NotFound => {
@@ -83,15 +84,13 @@ pub async fn import(
     let mut files = upload::place_in_store(client, table, files, progress).await?;
     files.sort_by(|a, b| (a.blocks.start, &a.key).cmp(&(b.blocks.start, &b.key)));
 
-    let replaces = Some(previous_pin.map(|pin| pin.version).unwrap_or_default());
-    let id = Some(previous_pin.map_or_else(|| TableId(Uuid::new_v4()), |pin| pin.id));
     let bundles_dropped = previous.map_or(0, |previous| {
         // By ranges, since one wrong block number can make a source cover 10^15 bundles.
         let either = previous.covered.ranges().iter().chain(covered.ranges()).copied();
         BundleSet::covering(either).len() - covered.len()
     });
     let gaps = covered.gaps();
-    let import =
-        Import { columns, block_column, listing: Listing { covered, files }, replaces, id };
-    Ok(Imported { table: client.import(table, &import).await?, gaps, bundles_dropped, unplaced })
+    let import = Import { columns, block_column, listing: Listing { covered, files } };
+    let table = client.import(table, &import, revision).await?;
+    Ok(Imported { table, gaps, bundles_dropped, unplaced })
 }

@@ -84,20 +84,18 @@ impl World {
 
     pub(super) fn import(&mut self) {
         let import = Import {
-            replaces: None,
-            id: None,
             columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
             block_column: "block_number".into(),
             listing: self.listing(),
         };
         let new_table = TableId(Uuid::from_u128(u128::MAX));
-        let command = catalog::Command::Import {
+        let edit = catalog::Edit::Import {
             name: id("logs"),
             import,
             new_table,
             data_bucket: "data".into(),
         };
-        self.step_catalog(catalog::Event::Command(Peer(0), command));
+        self.edit(Peer(0), edit);
     }
 
     pub fn call(&mut self, command: Command) -> CallId {
@@ -146,10 +144,7 @@ impl World {
 
     /// Asks the catalog to drop the table, and returns whether it did.
     pub fn drops(&mut self, table: &str) -> bool {
-        self.step_catalog(catalog::Event::Command(
-            MAY_BE_REFUSED,
-            catalog::Command::Drop(id(table)),
-        ));
+        self.edit(MAY_BE_REFUSED, catalog::Edit::Drop(id(table)));
         self.pass(100);
         read::table(&self.catalog_store, &id(table)).is_err()
     }

@@ -126,7 +126,12 @@ impl World {
     }
 
     pub fn set_faults(&mut self, faults: Faults) {
-        self.step_catalog(catalog::Event::Command(Peer(0), catalog::Command::SetFaults(faults)));
+        self.edit(Peer(0), catalog::Edit::SetFaults(faults));
+    }
+
+    fn edit(&mut self, peer: Peer, edit: catalog::Edit) {
+        let seen = catalog::read::revision(&self.catalog_store).unwrap();
+        self.step_catalog(catalog::Event::Command(peer, catalog::Command::Edit(edit, seen)));
     }
 
     pub fn add_worker(&mut self, slots: usize) {

@@ -1,0 +1,30 @@
+//! Refuses a user's edit that something later has overtaken.
+//!
+//! One counter orders all that happens to tables' names, and each name keeps the count at which
+//! something last did: an edit was tried, or a run that writes it opened or finished. That record
+//! outlives the table, so it tells apart every table that has had the name, and every time that none
+//! had. Commits do not count, so a table can be replaced while a run is at work on it.
+
+use crate::keys::{self, Key};
+use crate::store::Typed;
+use crate::txn::Txn;
+use crate::{Result, read};
+
+/// Makes every edit of `subject` that is already on its way too late.
+pub fn raise(txn: &mut Txn, subject: Key<u64>) -> Result<()> {
+    let revision = read::revision(txn)? + 1;
+    txn.put(keys::last_revision(), &revision);
+    txn.put(subject, &revision);
+    Ok(())
+}
+
+/// Whether the subjects are as they were at revision `seen`. If so they are raised, even for an edit
+/// that goes on to be refused or to change nothing: its answer must settle an earlier try too.
+pub fn claim(txn: &mut Txn, subjects: &[Key<u64>], seen: u64) -> Result<bool> {
+    let changed = txn.find_many(subjects.iter().cloned())?.into_iter().flatten().max();
+    let is_current = (changed.unwrap_or_default()..=read::revision(txn)?).contains(&seen);
+    if is_current {
+        subjects.iter().try_for_each(|subject| raise(txn, subject.clone()))?;
+    }
+    Ok(is_current)
+}
