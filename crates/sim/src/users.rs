@@ -83,8 +83,11 @@ impl Env<'_> {
     /// An answer is on its way to the user. It may not get there.
     pub fn answer(&mut self, index: usize, refusal: Option<&Problem>) {
         let kind = refusal.map(|problem| problem.kind);
+        let sets_faults = matches!(self.users.deeds[index], Some(Deed::SetFaults(_)));
         let tries_again = match kind {
             Some(ProblemKind::Unavailable) => true,
+            // The call that ends the faults may have been overtaken by one that set them.
+            Some(ProblemKind::Conflict) if sets_faults => true,
             Some(_) => self.is_stormy() && self.dice.chance(0.6),
             None => false,
         };

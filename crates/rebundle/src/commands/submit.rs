@@ -156,12 +156,23 @@ async fn start(
     let id = args.id.unwrap_or(default_id);
     let client = global.client()?;
     let ask = format!("rebundle status {id}");
+    // A status of "no such run" settles nothing while the request may still be on its way.
+    let settle = format!(
+        "ask `{ask}`. If there is no such run, repeat this command with `--id {id}` before you start \
+         another on that table: if it is accepted later, it is the newer one"
+    );
+    let failed = |error| match error {
+        rebundle_client::Error::Unknown { .. } => {
+            Exit::new(Code::Unknown, error.to_string(), &settle)
+        }
+        _ => Exit::asking(error, &ask),
+    };
     let mut ctrl_c = signal(SignalKind::interrupt())?;
     let status = tokio::select! {
-        status = client.submit(&id, &submit) => status.map_err(|error| Exit::asking(error, &ask))?,
+        status = client.submit(&id, &submit) => status.map_err(failed)?,
         _ = ctrl_c.recv() => {
             let message = format!("Interrupted. Run {id} may or may not have been accepted.");
-            return Err(Exit::new(Code::Interrupted, message, format!("ask `{ask}`")).into());
+            return Err(Exit::new(Code::Interrupted, message, &settle).into());
         }
     };
     note(format_args!(

@@ -49,7 +49,41 @@ fn a_submit_is_not_called_refused_while_an_earlier_try_may_yet_be_accepted() {
     deliver_the_first_try(link);
 
     cluster.ok("wait second");
-    submit.exits(4).says("second");
+    submit.exits(4).says("repeat this command with `--id second`");
+}
+
+#[test]
+fn a_late_copy_of_a_submit_runs_nothing_again() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..2);
+    let link = link_to(&cluster, Role::Scheduler);
+    link.set(Condition::Strands("PUT ", u64::MAX));
+    cluster.ok("run f.sql --into t");
+    cluster.ok("drop t");
+    deliver_the_first_try(link);
+
+    cluster.run("table t").exits(2);
+}
+
+#[test]
+fn a_submit_that_was_never_settled_becomes_the_newer_run_and_can_be_rolled_back() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..2);
+    cluster.write("buggy.sql", "select block_number, n * 2 as n from numbers");
+    cluster.node("worker-1").pause();
+    cluster.ok("run f.sql --into t --id fixed --detach");
+    let link = link_to(&cluster, Role::Scheduler);
+    link.set(Condition::Strands("PUT ", u64::MAX));
+    cluster.run("run buggy.sql --into t --id buggy").exits(4);
+    cluster.node("worker-1").wake();
+    cluster.ok("wait fixed");
+    cluster.ok("run f.sql --into t");
+    deliver_the_first_try(link);
+
+    cluster.ok("wait buggy");
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 2));
+    cluster.ok("rollback buggy");
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n));
 }
 
 #[test]
