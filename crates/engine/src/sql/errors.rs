@@ -18,6 +18,10 @@ pub fn problem(error: DataFusionError) -> Problem {
         DataFusionError::External(inner) if let Some(problem) = inner.downcast_ref::<Problem>() => {
             problem.clone()
         }
+        DataFusionError::NotImplemented(cause) if cause.contains("OuterReferenceColumn") => {
+            Problem::invalid("not supported: a subquery that uses its outer row in this way")
+                .hint("tie it to that row only with `=` in its WHERE, or write a join or a window")
+        }
         root => {
             let message = root.message();
             let (cause, rest) = message.split_once('\n').unwrap_or((&message, ""));

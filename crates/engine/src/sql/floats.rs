@@ -6,24 +6,46 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayData, ArrayRef, AsArray, make_array};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
-use datafusion::common::DFSchema;
-use datafusion::common::tree_node::{Transformed, TransformedResult};
+use async_trait::async_trait;
+use datafusion::catalog::Session;
+use datafusion::common::float_semantics::has_float_leaf;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
+use datafusion::execution::context::QueryPlanner;
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
+use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan, Operator,
+    BinaryExpr, Case, ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan, Operator,
     ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, SortExpr, Volatility,
 };
 use datafusion::optimizer::AnalyzerRule;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 
 /// The functions, scalar or aggregate, that compare their arguments.
-const COMPARING: [&str; 7] =
-    ["greatest", "least", "max", "median", "min", "nullif", "percentile_cont"];
+const COMPARING: [&str; 15] = [
+    "array_distinct",
+    "array_has",
+    "array_has_all",
+    "array_has_any",
+    "array_max",
+    "array_min",
+    "array_position",
+    "array_sort",
+    "greatest",
+    "least",
+    "max",
+    "median",
+    "min",
+    "nullif",
+    "percentile_cont",
+];
 
-/// Both of its rules run after type coercion.
+/// Its two rules run after type coercion, and its planner after the optimiser.
 #[derive(Debug)]
 pub struct OneOrder;
 
@@ -70,6 +92,56 @@ impl AnalyzerRule for OneOrder {
     }
 }
 
+/// Only now have `DISTINCT`, set operations and subqueries become groups and joins.
+#[async_trait]
+impl QueryPlanner for OneOrder {
+    async fn create_physical_plan(
+        &self,
+        plan: &LogicalPlan,
+        session: &dyn Session,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let plan = plan.clone().transform_up_with_subqueries(canonical_keys).data()?;
+        DefaultPhysicalPlanner::default().create_physical_plan(&plan, session).await
+    }
+}
+
+fn canonical_keys(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    match &mut node {
+        LogicalPlan::Aggregate(aggregate) => {
+            let schema = aggregate.input.schema();
+            let named = |key: Expr| {
+                if !may_be_odd(&key, schema) {
+                    return Ok(Transformed::no(key));
+                }
+                let ((table, name), mut key) = (key.qualified_name(), key.unalias());
+                make_canonical([&mut key], schema);
+                Ok(Transformed::yes(key.alias_qualified(table, name)))
+            };
+            for key in &mut aggregate.group_expr {
+                *key = match std::mem::take(key) {
+                    sets @ Expr::GroupingSet(_) => sets.map_children(named).data()?,
+                    key => named(key).data()?,
+                };
+            }
+        }
+        LogicalPlan::Join(join) => {
+            let schema = merge_schema(&[&join.left, &join.right]);
+            for (left, right) in &mut join.on {
+                make_canonical([left], join.left.schema());
+                make_canonical([right], join.right.schema());
+            }
+            let condition = |mut expr: Expr| {
+                let changed = make_canonical(compared(&mut expr), &schema);
+                Ok(Transformed::new_transformed(expr, changed))
+            };
+            join.filter =
+                join.filter.take().map(|it| it.transform_up(condition).data()).transpose()?;
+        }
+        _ => return Ok(Transformed::no(node)),
+    }
+    Ok(Transformed::yes(node))
+}
+
 fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
     use Operator::*;
     match expr {
@@ -79,8 +151,10 @@ fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
             right,
         }) => vec![left, right],
         Expr::Between(test) => vec![&mut test.expr, &mut test.low, &mut test.high],
-        Expr::InList(test) => vec![&mut test.expr],
-        Expr::Case(case) => case.expr.as_deref_mut().into_iter().collect(),
+        Expr::InList(test) => test.list.iter_mut().chain([&mut *test.expr]).collect(),
+        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
+            when_then_expr.iter_mut().map(|(when, _)| &mut **when).chain([&mut **value]).collect()
+        }
         Expr::ScalarFunction(call) if COMPARING.contains(&call.name()) => {
             call.args.iter_mut().collect()
         }
@@ -105,20 +179,25 @@ fn keys(order: &mut [SortExpr]) -> impl Iterator<Item = &mut Expr> {
 
 /// Whether any of `exprs` needed it.
 fn make_canonical<'a>(exprs: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> bool {
-    let is_float =
-        |expr: &Expr| matches!(expr.get_type(schema), Ok(DataType::Float32 | DataType::Float64));
-    let may_be_odd = |expr: &Expr| match expr {
-        Expr::Literal(..) => false,
-        Expr::Cast(cast) => is_float(expr) && is_float(&cast.expr),
-        _ => is_float(expr),
-    };
     let mut changed = false;
-    for expr in exprs.into_iter().filter(|expr| may_be_odd(expr)) {
+    for expr in exprs.into_iter().filter(|expr| may_be_odd(expr, schema)) {
         let canonical = ScalarUDF::from(Canonical(Signature::any(1, Volatility::Immutable)));
         *expr = canonical.call(vec![std::mem::take(expr)]);
         changed = true;
     }
     changed
+}
+
+fn may_be_odd(expr: &Expr, schema: &DFSchema) -> bool {
+    let is_exact = |ty: DataType| ty.is_integer() || ty.is_decimal();
+    match expr {
+        Expr::Literal(ScalarValue::Float64(number), _) => {
+            number.is_some_and(|x| x.to_bits() != (x + 0.0).to_bits() || x.is_nan())
+        }
+        Expr::Cast(cast) if cast.expr.get_type(schema).is_ok_and(is_exact) => false,
+        Expr::ScalarFunction(call) if call.func.inner().is::<Canonical>() => false,
+        _ => expr.get_type(schema).is_ok_and(|ty| has_float_leaf(&ty)),
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -138,17 +217,28 @@ impl ScalarUDFImpl for Canonical {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let values = call.args[0].to_array(call.number_rows)?;
-        // Adding zero turns minus zero into zero.
-        let canonical: ArrayRef = match values.as_primitive_opt::<Float32Type>() {
-            Some(floats) => Arc::new(
-                floats.unary::<_, Float32Type>(|x| if x.is_nan() { f32::NAN } else { x + 0.0 }),
-            ),
-            None => Arc::new(
-                (values.as_primitive::<Float64Type>())
-                    .unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 }),
-            ),
-        };
-        Ok(canonical.into())
+        Ok(canonical(call.args[0].to_array(call.number_rows)?)?.into())
     }
+}
+
+/// The optimiser also passes nulls that have no type.
+fn canonical(values: ArrayRef) -> Result<ArrayRef> {
+    // Adding zero turns minus zero into zero.
+    Ok(match values.data_type() {
+        DataType::Float32 => Arc::new(
+            (values.as_primitive::<Float32Type>())
+                .unary::<_, Float32Type>(|x| if x.is_nan() { f32::NAN } else { x + 0.0 }),
+        ),
+        DataType::Float64 => Arc::new(
+            (values.as_primitive::<Float64Type>())
+                .unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 }),
+        ),
+        ty if has_float_leaf(ty) => {
+            let data = values.to_data();
+            let part = |part: &ArrayData| Ok(canonical(make_array(part.clone()))?.to_data());
+            let parts = data.child_data().iter().map(part).collect::<Result<_>>()?;
+            make_array(data.into_builder().child_data(parts).build()?)
+        }
+        _ => values,
+    })
 }

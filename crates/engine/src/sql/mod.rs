@@ -2,11 +2,13 @@
 
 mod bounded;
 mod class;
+mod comparisons;
 mod constants;
 mod decimals;
 mod direct;
 mod division;
 mod errors;
+mod filters;
 mod floats;
 mod frugal;
 mod function;
@@ -24,6 +26,7 @@ mod subqueries;
 mod survey;
 mod table;
 mod unnest;
+mod unordered;
 mod window;
 
 pub use errors::problem;

@@ -52,10 +52,10 @@ impl SortFirst {
             && aggregate.limit_options().is_none()
             // The rest of the plan may count on it.
             && aggregate.cache().output_ordering().is_none();
-        // Not so `random()`, or zero and minus zero.
+        // Not so `random()`. Doubles have been made canonical.
         let sorts_as_it_groups = |key: &Arc<dyn PhysicalExpr>| {
             let ty = key.data_type(&aggregate.input().schema());
-            !is_volatile(key) && ty.is_ok_and(|ty| !(ty.is_floating() || ty.is_nested()))
+            !is_volatile(key) && ty.is_ok_and(|ty| !ty.is_nested())
         };
         let is_plain = is_plain && keys.input_exprs().iter().all(sorts_as_it_groups);
         if !(pays && is_plain && ordered().all(follows_input)) {

@@ -210,7 +210,8 @@ impl ScalarUDFImpl for Checked {
 /// Shifts in 128 bits, where none is lost, and casts back.
 fn shift(call: &ScalarFunctionArgs, by: fn(i128, i128) -> i128) -> Result<ColumnarValue> {
     let (ty, wide) = (call.return_type(), DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0));
-    let bits = 8 * ty.primitive_width().expect("only integers are shifted") as i128;
+    // The optimiser tries conditions on nulls that have no type.
+    let bits = 8 * ty.primitive_width().unwrap_or(0) as i128;
     let widened = |at: usize| call.args[at].cast_to(&wide, None)?.into_array(call.number_rows);
     let (values, counts) = (widened(0)?, widened(1)?);
     let [values, counts] = [&values, &counts].map(|it| it.as_primitive::<Decimal128Type>());

@@ -11,9 +11,12 @@ use datafusion::common::TableReference;
 use datafusion::error::DataFusionError;
 use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreUrl};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
-use datafusion::execution::{FunctionRegistry, SessionState};
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::OptimizerRule;
 use datafusion::optimizer::analyzer::function_rewrite::ApplyFunctionRewrites;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
 use datafusion::sql::parser::{DFParser, Statement};
 use datafusion::sql::planner::IdentNormalizer;
@@ -21,15 +24,18 @@ use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
+use super::comparisons::spell_out;
 use super::decimals::{DecimalLiterals, keep_long_numbers};
-use super::division::WholeQuotients;
+use super::division::{WholeQuotients, widened_columns};
 use super::errors::problem;
+use super::filters::PushSafeFilters;
 use super::floats::OneOrder;
 use super::grouping::NamedGroupingKeys;
 use super::overflow::{CheckedOperators, WideSums};
 use super::subqueries::{drop_unused_sorts, refuse_second_draws};
 use super::survey;
-use super::window::ExactFrames;
+use super::unordered::UnorderedJoins;
+use super::window::{ExactFrames, WideRanges};
 
 const CATALOG: &str = "rebundle";
 /// They compute their rows. Any other table function is refused.
@@ -58,11 +64,24 @@ pub fn session(
         ApplyFunctionRewrites::new(vec![Arc::new(CheckedOperators), Arc::new(DecimalLiterals)]);
     context.add_analyzer_rule(Arc::new(exact));
     context.add_analyzer_rule(Arc::new(WideSums));
+    context.add_analyzer_rule(Arc::new(WideRanges));
     // These tell exact sums from others by the types that they were just given.
     let floats = ApplyFunctionRewrites::new(vec![Arc::new(OneOrder), Arc::new(ExactFrames)]);
     context.add_analyzer_rule(Arc::new(floats));
     context.add_analyzer_rule(Arc::new(OneOrder));
-    let mut state = context.state();
+    let (state, filters) = (context.state(), Arc::new(PushSafeFilters::default()));
+    let mut rules = state.optimizers().to_vec();
+    for rule in rules.iter_mut().filter(|rule| rule.name() == filters.name()) {
+        *rule = Arc::clone(&filters) as _;
+    }
+    let mut physical = state.physical_optimizers().to_vec();
+    let sides = physical.iter().position(|rule| rule.name() == JoinSelection::new().name());
+    physical.insert(sides.expect("it is a default rule") + 1, Arc::new(UnorderedJoins));
+    let mut state = SessionStateBuilder::from(state)
+        .with_optimizer_rules(rules)
+        .with_physical_optimizer_rules(physical)
+        .with_query_planner(Arc::new(OneOrder))
+        .build();
     state.register_expr_planner(Arc::new(WholeQuotients)).map_err(problem)?;
     state.register_function_rewrite(Arc::new(DecimalLiterals)).map_err(problem)?;
     let options = Arc::clone(state.config_options());
@@ -94,6 +113,7 @@ impl Select {
             Statement::Statement(inner) if matches!(**inner, ast::Statement::Query(_)) => {
                 let _ = ast::visit_expressions_mut(inner, quote_field_names);
                 let _ = ast::visit_expressions_mut(inner, keep_long_numbers);
+                ast::visit_expressions_mut(inner, spell_out).break_value().map_or(Ok(()), Err)?;
                 survey::table_functions(inner)?
             }
             other => {
@@ -165,6 +185,7 @@ impl Select {
             .verify_plan(&plan)
             .map_err(|_| only_select("the SQL writes a table"))?;
         refuse_second_draws(&plan)?;
+        widened_columns(&plan).map_err(problem)?;
         drop_unused_sorts(plan).map_err(problem)
     }
 }

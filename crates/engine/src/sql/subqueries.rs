@@ -22,6 +22,8 @@ enum Order {
     Shown,
     /// An operator's result depends on it, but that operator may reorder its input.
     Assumed,
+    /// The same, but the operator has no keys, so it keeps the order of a sort with a `LIMIT`.
+    Taken,
 }
 
 /// Drops only the sorts that can make no difference, since any other forbids splitting.
@@ -36,7 +38,7 @@ fn sorts(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
             return sorts(Arc::unwrap_or_clone(Arc::clone(&sort.input)), order)
                 .map(|input| Transformed::yes(input.data));
         }
-        (Sort(_), Order::Assumed) => {
+        (Sort(_), Order::Assumed | Order::Taken) => {
             let problem = Problem::invalid("not supported: relying on a subquery's ORDER BY").hint(
                 "give the order where it is used, as in `array_agg(x ORDER BY y)`, \
                  `OVER (ORDER BY y)` or `DISTINCT ON (k) ... ORDER BY k, y`",
@@ -44,10 +46,14 @@ fn sorts(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
             return Err(DataFusionError::External(Box::new(problem)));
         }
         (Projection(_) | Filter(_) | SubqueryAlias(_) | Unnest(_), _) => order,
+        (Limit(_), Order::Assumed) => order,
         (Limit(_), _) => Order::Shown,
         (Aggregate(_) | Window(_), _) if plan.expressions().iter().any(assumes_order) => {
-            Order::Assumed
+            let alone = !matches!(order, Order::Assumed) && is_keyless(&plan.expressions());
+            if alone { Order::Taken } else { Order::Assumed }
         }
+        // Windows with different keys are separate nodes.
+        (Window(_), Order::Assumed | Order::Taken) => Order::Assumed,
         (LogicalPlan::Distinct(Distinct::On(on)), _) if on.sort_expr.is_none() => Order::Assumed,
         _ => Order::Unused,
     };
@@ -55,11 +61,24 @@ fn sorts(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
         .transform_sibling(|plan| plan.map_children(|input| sorts(input, below)))
 }
 
+/// Whether a node with these expressions has no reason to sort or group its input.
+fn is_keyless(exprs: &[Expr]) -> bool {
+    exprs.iter().all(|expr| match expr.clone().unalias() {
+        Expr::AggregateFunction(call) => call.params.order_by.is_empty(),
+        Expr::WindowFunction(call) => {
+            call.params.order_by.is_empty() && call.params.partition_by.is_empty()
+        }
+        _ => false,
+    })
+}
+
 /// Whether its value depends on an order of rows that it does not name.
 fn assumes_order(expr: &Expr) -> bool {
     match expr {
         Expr::Alias(alias) => assumes_order(&alias.expr),
-        Expr::AggregateFunction(call) if call.params.order_by.is_empty() => {
+        Expr::AggregateFunction(call)
+            if call.params.order_by.is_empty() && !call.params.distinct =>
+        {
             let name = call.func.name();
             LISTING.contains(&name) || matches!(name, "first_value" | "last_value" | "nth_value")
         }

@@ -85,6 +85,9 @@ fn integers_of_any_two_types_divide_without_a_fraction() {
         ("SELECT id::BIGINT UNSIGNED / 2 FROM logs WHERE id < 4", "0 0 1 1"),
         ("SELECT id::BIGINT UNSIGNED / 2 * 7 / 2 FROM logs WHERE id < 4", "0 0 3 3"),
         ("SELECT (row_number() OVER (ORDER BY id) - 4) / 2 FROM logs WHERE id < 3", "-1 -1 0"),
+        ("SELECT coalesce(id::BIGINT UNSIGNED, 0) / 2 FROM logs WHERE id < 4", "0 0 1 1"),
+        ("SELECT sum(id::BIGINT UNSIGNED - 1) / 4 FROM logs WHERE id < 5", "1"),
+        ("SELECT d / 2 FROM (SELECT id::DECIMAL(20, 0) - 1 AS d FROM logs WHERE id = 2)", "0.5000"),
         ("SELECT id::DECIMAL(20, 0) / 2 FROM logs WHERE id = 1", "0.5000"),
     ]);
 }
@@ -105,6 +108,97 @@ fn minus_zero_is_zero_and_any_nan_is_above_every_number() {
         (&over("rank() OVER (ORDER BY f)", "ORDER BY id"), "1 4 1 3"),
         (&over("count(*) OVER (PARTITION BY f)", "ORDER BY id"), "2 1 2 1"),
         (&over("concat(min(f), '/', max(f), '/', count(DISTINCT f))", ""), "0.0/NaN/3"),
+    ]);
+}
+
+/// The rows of `logs` up to the fifth, with `f`: both zeros, both NaNs and a number.
+const ODD: &str = "(SELECT id, CASE id WHEN 0 THEN 0.0 WHEN 1 THEN -'NaN'::DOUBLE WHEN 2 THEN -0.0 \
+    WHEN 3 THEN 'NaN'::DOUBLE ELSE 1.5 END AS f FROM logs WHERE id < 5)";
+
+#[test]
+fn groups_and_joins_know_one_zero_and_one_nan() {
+    let count = |rows: &str| format!("WITH o AS {ODD} SELECT count(*) FROM ({rows})");
+    assert_columns(&[
+        (&count("SELECT DISTINCT f FROM o"), "3"),
+        (&count("SELECT 1 FROM o GROUP BY [f]"), "3"),
+        (&count("SELECT f FROM o GROUP BY ROLLUP (f)"), "4"),
+        (&count("SELECT f FROM o UNION SELECT -f FROM o"), "4"),
+        (&count("SELECT f FROM o EXCEPT SELECT f FROM o WHERE id < 2"), "1"),
+        (&count("SELECT 1 FROM o a JOIN o b USING (f)"), "9"),
+        (&count("SELECT 1 FROM o a LEFT JOIN o b ON a.f = b.f WHERE a.f > 0"), "5"),
+        (&count("SELECT 1 FROM o WHERE f IN (SELECT f FROM o WHERE id < 2)"), "4"),
+        (&count("SELECT 1 FROM o a WHERE 2 = (SELECT count(*) FROM o b WHERE b.f = a.f)"), "4"),
+        (&count("SELECT 1 FROM o WHERE f IN (-f, 7)"), "4"),
+    ]);
+}
+
+#[test]
+fn a_null_in_a_tuple_or_a_list_makes_a_comparison_unknown() {
+    let test = |condition: &str| {
+        format!(
+            "SELECT {condition} FROM (SELECT id, nullif(id, 1) AS m, data FROM logs WHERE id < 3)"
+        )
+    };
+    assert_columns(&[
+        (&test("(id, m) = (id, m)"), "true null true"),
+        (&test("(m, id) <> (2, 2)"), "true true false"),
+        (&test("(id, m) < (1, 5)"), "true null false"),
+        (&test("(m, id, 1) >= (2, 2, 1)"), "false null true"),
+        (&test("(id, m) NOT IN ((1, 1), (0, 0), (7, NULL))"), "false null true"),
+        (&test("(id, m) BETWEEN (0, 1) AND (1, 9)"), "false null false"),
+        (&test("CASE (id, m) WHEN (1, NULL) THEN 1 WHEN (2, 2) THEN 2 END"), "null null 2"),
+        (&test("id = ANY([0, NULL])"), "true null null"),
+        (&test("id < ANY([m, 1])"), "true null false"),
+        (&test("m = ANY(range(id - 1))"), "false false false"),
+        (&test("data = ANY(make_array(CASE WHEN m > 0 THEN data END))"), "null null true"),
+        (&test("data <> ALL([0x22, 0x23])"), "true true true"),
+        (&test("id > ALL([m - 1, 0])"), "false null true"),
+    ]);
+}
+
+#[test]
+fn a_condition_on_groups_or_pairs_is_not_applied_to_their_rows() {
+    let never = "(SELECT count(*) FROM logs) < 3";
+    let some = "random() < 0.5";
+    assert_columns(&[
+        (&format!("SELECT sum(id) FROM logs HAVING {never}"), ""),
+        (&format!("SELECT sum(id) FROM logs GROUP BY ROLLUP (n) HAVING {never}"), ""),
+        (&format!("SELECT DISTINCT count(*) FROM logs GROUP BY id / 10 HAVING {some}"), "10"),
+        (
+            &format!(
+                "SELECT count(DISTINCT pairs) > 1 FROM (SELECT count(*) AS pairs FROM logs \
+                 JOIN range(8) r(k) ON k % 2 = id % 2 WHERE {some} AND id > 0 GROUP BY id)"
+            ),
+            "true",
+        ),
+    ]);
+}
+
+#[test]
+fn a_join_of_two_sorted_sides_is_sorted_again_for_what_follows() {
+    let side = |key: &str| {
+        format!("(SELECT {key} AS k, id / 9 AS o FROM logs WHERE id < 4 ORDER BY k LIMIT 4)")
+    };
+    let join = format!("{} a JOIN {} b ON a.o = b.o", side("id % 2"), side("id / 2"));
+    assert_columns(&[(
+        &format!("SELECT b.k * 2 + a.k FROM {join} ORDER BY b.k, a.k"),
+        "0 0 0 0 1 1 1 1 2 2 2 2 3 3 3 3",
+    )]);
+}
+
+#[test]
+fn a_range_may_reach_past_the_ends_of_its_keys_type() {
+    let count = |key: &str, frame: &str| {
+        format!(
+            "SELECT x FROM (SELECT id, rank() OVER w AS r, count(*) OVER (ORDER BY {key} {frame}) AS x \
+             FROM logs WHERE id < 4 WINDOW w AS (ORDER BY {key})) WHERE r > 0 ORDER BY id"
+        )
+    };
+    let before = "RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING";
+    assert_columns(&[
+        (&count("id::INT UNSIGNED", before), "0 1 2 3"),
+        (&count("nullif(id, 3)::BIGINT UNSIGNED NULLS FIRST", before), "0 1 2 1"),
+        (&count(&format!("{MAX} - id"), "RANGE BETWEEN 1 FOLLOWING AND 2 FOLLOWING"), "0 1 2 2"),
     ]);
 }
 
@@ -133,6 +227,10 @@ fn a_window_depends_only_on_the_rows_of_its_frame() {
 fn a_subquerys_order_reaches_a_limit_and_grouping_sets_take_arithmetic() {
     assert_columns(&[
         ("WITH s AS (SELECT id FROM logs ORDER BY id DESC) SELECT * FROM s LIMIT 2", "1999 1998"),
+        (
+            "SELECT array_agg(id) FROM (SELECT id FROM logs ORDER BY id DESC LIMIT 2)",
+            "[1999, 1998]",
+        ),
         ("SELECT id + 1 FROM logs WHERE id < 2 GROUP BY ROLLUP (id + 1) ORDER BY 1", "1 2 null"),
     ]);
 }
@@ -186,7 +284,27 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
     let texts = "(VALUES ('0x22')) t(data)";
     let sorted = "(SELECT * FROM logs ORDER BY id DESC)";
     let sample = format!("WITH s AS ({blocks} WHERE random() < 0.5)");
+    let top = "(SELECT * FROM logs ORDER BY id DESC LIMIT 9)";
+    let ranked = "(SELECT block_number, row_number() OVER (ORDER BY id) - 1 AS r FROM logs)";
     for (text, cause) in [
+        (format!("SELECT block_number, r / 10 AS x FROM {ranked}"), "a decimal of an integer"),
+        (format!("SELECT block_number, max(r) / 2 AS x FROM {ranked} GROUP BY 1"), "a decimal of"),
+        (format!("SELECT block_number, array_agg(id) AS a FROM {top} GROUP BY 1"), "ORDER BY"),
+        (
+            format!("{blocks} QUALIFY 1 = sum(DISTINCT n) OVER (ORDER BY id ROWS 1 PRECEDING)"),
+            "moving frame",
+        ),
+        (
+            format!(
+                "SELECT block_number, row_number() OVER () + rank() OVER (ORDER BY n) AS r FROM {sorted}"
+            ),
+            "ORDER BY",
+        ),
+        (
+            format!("{blocks} a WHERE 1 = (SELECT max(n) FROM logs b WHERE b.id < a.id)"),
+            "outer row",
+        ),
+        (format!("{blocks} WHERE (id, n) IN ({}(0, 0))", "(1, 2), ".repeat(256)), "256 tuples"),
         (format!("{blocks} EXCEPT ALL {blocks} WHERE n = 1"), "EXCEPT ALL"),
         (format!("{blocks} UNION ALL {blocks} INTERSECT ALL {blocks}"), "INTERSECT ALL"),
         ("SELECT * FROM logs LEFT JOIN (VALUES (1)) a(n) USING (n)".into(), "`*` over"),
@@ -229,6 +347,10 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
         format!("{blocks} WHERE (id XOR 3) = octet_length(data) + length(kind)"),
         format!("{blocks} WHERE ((id >> 8) & 255) = octet_length(data || data)"),
         format!("{sample} SELECT * FROM s AS t"),
+        format!("SELECT block_number, r::BIGINT / 10 + floor(r / 10) AS x FROM {ranked}"),
+        format!("SELECT block_number, array_agg(DISTINCT n) AS a FROM {sorted} GROUP BY 1"),
+        "SELECT a.block_number FROM logs a LEFT JOIN logs b ON a.id = b.id WHERE a.id >> 1 = 0"
+            .into(),
         format!("{blocks} WHERE id BETWEEN -9223372036854775808 AND 18446744073709551615"),
     ] {
         slot.check(&text, &[&logs], None, 0).expect(&text);

@@ -133,6 +133,8 @@ fn totals_over_partitions_that_do_not_fit_spill() {
         &[
             "SELECT data, count(*) OVER () AS a, sum(n) FILTER (WHERE n > 2) OVER () AS b FROM logs",
             "SELECT data, max(id) OVER (PARTITION BY id / 49152) AS a FROM logs",
+            "SELECT data, max(id) FILTER (WHERE id > array_max([n, 9])) \
+             OVER (PARTITION BY id / 49152) AS a FROM logs",
             &format!("SELECT data, sum(n) OVER ({partition}) AS a FROM logs"),
         ],
     );
@@ -155,12 +157,30 @@ fn not_in_and_cross_joins_spill_the_large_side_that_is_written_first() {
 }
 
 #[test]
+fn a_join_that_spills_matches_minus_zero_with_zero() {
+    let zeros = "SELECT id, data, (id % 3 - 1) * 0.0 AS f FROM logs";
+    let text = format!(
+        "SELECT id, data FROM ({zeros}) a WHERE f IN (SELECT f FROM ({zeros}) b WHERE id = 0)"
+    );
+    assert_spills(100_000, 256, &[&text]);
+}
+
+#[test]
+fn an_outer_join_that_spills_leaves_each_group_whole() {
+    let text = "SELECT a.k, b.k AS other, count(*) AS rows, max(a.data) AS data \
+        FROM (SELECT id / 50 AS k, * FROM logs) a LEFT JOIN (SELECT id AS k, * FROM logs) b \
+        ON a.k = b.k AND a.data < b.data GROUP BY 1, 2";
+    assert_spills(100_000, 256, &[text]);
+}
+
+#[test]
 fn set_operations_anti_joins_and_several_windows_spill() {
     assert_spills(
         400_000,
         32,
         &[
             "SELECT data, kind FROM logs EXCEPT SELECT data, kind FROM logs WHERE n > 0",
+            "SELECT data, n / 2.0 AS f FROM logs EXCEPT SELECT data, n / 2.0 FROM logs WHERE n > 0",
             "SELECT id, data FROM logs a \
              WHERE NOT EXISTS (SELECT 1 FROM logs b WHERE b.data = a.data AND b.n > 0)",
             "SELECT id, count(*) OVER (PARTITION BY data) AS a, rank() OVER (ORDER BY n) AS b, \

@@ -5,6 +5,7 @@
 
 mod frames;
 mod kernels;
+mod ranges;
 mod totals;
 
 use std::collections::VecDeque;
@@ -26,6 +27,7 @@ use futures::{StreamExt, TryStreamExt};
 
 pub use self::frames::{ExactFrames, LISTING};
 use self::kernels::Partitions;
+pub use self::ranges::WideRanges;
 use super::bounded::{Operator, hand_over};
 use crate::batches::{slices, unpin_column, visible_bytes};
 
@@ -161,7 +163,10 @@ impl Pass {
                 self.open.push(batch);
                 return self.spill_partition(&totals).await;
             }
-            granted?;
+            // One batch is in memory already, and may be all that a partition needs.
+            if !self.open.is_empty() {
+                granted?;
+            }
             let last = runs(&batch, &self.windows.keys)?.pop().unwrap_or_default();
             if last.start == 0 {
                 self.open.push(batch);

@@ -5,8 +5,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::compute::{concat_batches, filter_record_batch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::compute::{concat_batches, filter};
 use datafusion::common::ScalarValue;
 use datafusion::error::Result;
 use datafusion::logical_expr::Accumulator;
@@ -80,9 +80,15 @@ fn add(
     state: &mut dyn Accumulator,
     rows: &RecordBatch,
 ) -> Result<()> {
+    // Some of DataFusion's functions fail on no rows.
+    if rows.num_rows() == 0 {
+        return Ok(());
+    }
     let Some(condition) = total.filter_expr() else {
         return state.update_batch(&total.evaluate_args(rows)?);
     };
     let passed = condition.evaluate(rows)?.into_array(rows.num_rows())?;
-    state.update_batch(&total.evaluate_args(&filter_record_batch(rows, passed.as_boolean())?)?)
+    let kept = |values: &ArrayRef| filter(values, passed.as_boolean());
+    let values: Vec<_> = total.evaluate_args(rows)?.iter().map(kept).try_collect()?;
+    state.update_batch(&values)
 }
