@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayData, ArrayRef, AsArray, make_array};
-use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
 use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::float_semantics::has_float_leaf;
@@ -20,7 +20,7 @@ use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     BinaryExpr, Case, ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan, Operator,
-    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, SortExpr, Volatility,
+    ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, SortExpr, Volatility,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_plan::ExecutionPlan;
@@ -214,6 +214,11 @@ impl ScalarUDFImpl for Canonical {
 
     fn return_type(&self, operands: &[DataType]) -> Result<DataType> {
         Ok(operands[0].clone())
+    }
+
+    /// A group's key must be as nullable as the plan says.
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        Ok(Arc::clone(&call.arg_fields[0]))
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {

@@ -121,6 +121,12 @@ fn groups_and_joins_know_one_zero_and_one_nan() {
     assert_columns(&[
         (&count("SELECT DISTINCT f FROM o"), "3"),
         (&count("SELECT 1 FROM o GROUP BY [f]"), "3"),
+        (
+            &count(
+                "SELECT DISTINCT g FROM (SELECT coalesce(nullif(f, 0), 0.0) AS g, id FROM o GROUP BY 1, 2)",
+            ),
+            "3",
+        ),
         (&count("SELECT f FROM o GROUP BY ROLLUP (f)"), "4"),
         (&count("SELECT f FROM o UNION SELECT -f FROM o"), "4"),
         (&count("SELECT f FROM o EXCEPT SELECT f FROM o WHERE id < 2"), "1"),

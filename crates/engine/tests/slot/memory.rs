@@ -133,7 +133,7 @@ fn totals_over_partitions_that_do_not_fit_spill() {
         &[
             "SELECT data, count(*) OVER () AS a, sum(n) FILTER (WHERE n > 2) OVER () AS b FROM logs",
             "SELECT data, max(id) OVER (PARTITION BY id / 49152) AS a FROM logs",
-            "SELECT data, max(id) FILTER (WHERE id > array_max([n, 9])) \
+            "SELECT data, max(id) FILTER (WHERE kind = array_max([kind, 'n'])) \
              OVER (PARTITION BY id / 49152) AS a FROM logs",
             &format!("SELECT data, sum(n) OVER ({partition}) AS a FROM logs"),
         ],
@@ -158,10 +158,9 @@ fn not_in_and_cross_joins_spill_the_large_side_that_is_written_first() {
 
 #[test]
 fn a_join_that_spills_matches_minus_zero_with_zero() {
-    let zeros = "SELECT id, data, (id % 3 - 1) * 0.0 AS f FROM logs";
-    let text = format!(
-        "SELECT id, data FROM ({zeros}) a WHERE f IN (SELECT f FROM ({zeros}) b WHERE id = 0)"
-    );
+    let zeros = |key| format!("(SELECT id, data, (id % {key} - 1) * 0.0 AS f FROM logs)");
+    let (a, b) = (zeros(2), zeros(3));
+    let text = format!("SELECT a.id, a.data = b.data AS same FROM {a} a JOIN {b} b USING (f, id)");
     assert_spills(100_000, 256, &[&text]);
 }
 
