@@ -67,11 +67,55 @@ load average of 40 to 80 on 32 cores, so only the join's gain is more than noise
 - **That a second try's batches of 512 rows made the hot join slow.** With 2,048 it took 24.1 and
   23.5 s, and with 8,192 it took 23.1 and 21.7.
 
+## Random queries (0aca0e9 and the two commits to `sql/` after it)
+
+Short queries test one operator at a time. So a generator composed them: subqueries, `WITH`, joins,
+windows, groups and set operations, up to four deep, over 60 rows of awkward values. Some 25,000 were
+compared with DuckDB, each on the first plan and the second, and on both again with sorts and windows
+forced to spill. About 6,000 of them also ran on four partitions, as `query` does. Another 560 ran on
+200,000 rows in a 160 MiB slot, and none of those gave a wrong row. The generator was thrown away.
+
+| SQL | Gave | Now |
+|---|---|---|
+| `GROUP BY`, `DISTINCT`, a set operation or `IN (SELECT ...)` on NaN | Two NaNs | Keys are made canonical after the optimiser, when all of these are groups or joins |
+| A join that spills, on a double and another key | Rows lost where `-0.0` met `0.0` | The same |
+| A tuple or an `ANY` with a null | True or false | Null. They are spelled out before planning |
+| `coalesce(u, 0) / 2`, `sum(u - 1) / 2` | A fraction | Cut toward zero |
+| `r / 10`, with `r` a subquery's `u - 1` | A fraction | Refused. A rewrite would change types that the plan has already used |
+| A total with a false `HAVING (SELECT ...) > 0` | A row of nulls | The condition stays above it |
+| `HAVING random() < 0.5` | The condition was applied to rows | The same |
+| `ORDER BY`, a window or a group over a join of two sorted sides, or over an outer join that spills | Rows out of order; one group in pieces | The plan is not told of the second side's order |
+| `ORDER BY` or `DISTINCT` on a moving `count` | The same: DataFusion takes it never to fall | It is not told which way an aggregate moves |
+| `RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING` at an unsigned 0 | Rows in an empty frame | The key is widened |
+| A keyed window or `array_agg` over `ORDER BY ... LIMIT` | Another order, after a spill | Refused |
+
+Faults in our own changes above:
+
+- A condition on a double, on the kept side of an outer join or `EXCEPT`, panicked. The optimiser tries
+  conditions on nulls that have no type. Shifts had the same flaw.
+- A window's total ran its `FILTER` on no rows, which some functions fail on.
+- A window was refused memory for its first batch, and `EXCEPT` with a double did not sort first.
+- `array_agg(DISTINCT ...)` over a sorted subquery was refused for nothing.
+
+Spelling out 3,000 tuples made planning take about ten seconds, so a list of over 256 is refused.
+
+Two wrong guesses: that `ALL` over a list was wrong, as this entry said, and that `ANY` could be its
+negation. It takes no list of binary. And two new tests of spilling passed with their fixes turned off,
+until they were rewritten.
+
+The decoder was read beside the Solidity ABI specification, and no wrong value was found. It refuses
+three things that the specification allows: `fixed` and `ufixed`, `T[0]` and `()`.
+
 ## What remains
 
-- `GROUP BY` and `DISTINCT` keep NaNs of the two signs apart.
-- `=` and `<` on tuples, and `ANY` or `ALL` over a list, do not follow the standard where an item is null.
-- An integer that has been through a subquery as `u - 1`, with `u` a `UInt64`, is a decimal, and divides as one.
+- **The last wrong rows were rare.** The two faults of order each showed about once in 10,000 queries,
+  so there may be others like them. No dates, structs or recursion were generated.
+- Inside a correlated subquery, an outer column that became a decimal as `u - 1` still divides as one.
+- These valid queries are refused, or fail, with DataFusion's own words:
+  - `k IN (SELECT k ...)` over a subquery that has no alias;
+  - a correlated `NOT IN` or `ALL` that selects the column by which it is tied;
+  - a few in 10,000 deep ones, most with `ALL (SELECT ...)` under `DISTINCT ON`;
+  - a `DECIMAL(38, 0)` of over 23 digits against a double.
 - The manual lists what still cannot spill.
 - A Polars category inside a struct fails its bundle, with pyarrow's own message.
 - Hot joins, aggregates and windows that are not keyed by block are still slower than DuckDB's.

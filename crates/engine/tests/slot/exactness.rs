@@ -193,6 +193,16 @@ fn a_join_of_two_sorted_sides_is_sorted_again_for_what_follows() {
 }
 
 #[test]
+fn a_moving_count_is_not_taken_to_be_in_order() {
+    let counts = "(SELECT count(*) OVER (PARTITION BY id / 3 ORDER BY id ROWS 1 PRECEDING) AS c \
+        FROM logs WHERE id < 6)";
+    assert_columns(&[
+        (&format!("SELECT c FROM {counts} ORDER BY c"), "1 1 2 2 2 2"),
+        (&format!("SELECT count(*) FROM {counts} GROUP BY c ORDER BY 1"), "2 4"),
+    ]);
+}
+
+#[test]
 fn a_range_may_reach_past_the_ends_of_its_keys_type() {
     let count = |key: &str, frame: &str| {
         format!(

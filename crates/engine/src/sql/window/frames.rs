@@ -2,7 +2,8 @@
 //!
 //! DataFusion moves a frame by subtracting the rows that leave it. With doubles, one amount of 1e30
 //! or one NaN then spoils every later sum. And to save a sort it runs a window backwards, which
-//! makes a running total such a frame, and turns a list round.
+//! makes a running total such a frame, and turns a list round. It also takes a moving `count` never
+//! to fall, and so leaves out a sort by it.
 
 use std::sync::Arc;
 
@@ -26,6 +27,8 @@ use rebundle_model::Problem;
 pub const LISTING: [&str; 2] = ["array_agg", "string_agg"];
 /// How the names begin of those whose state is a few numbers, and can be read without using it up.
 const TOTALLING: [&str; 8] = ["avg", "bool_", "corr", "covar", "regr_", "stddev", "sum", "var"];
+/// Those that DataFusion takes to move one way only.
+const MONOTONIC: [&str; 3] = ["count", "max", "min"];
 /// States are packed into arrays in groups of this many.
 const PACKED_STATES: usize = 1024;
 
@@ -58,7 +61,7 @@ impl FunctionRewrite for ExactFrames {
             let totals = TOTALLING.iter().any(|start| function.name().starts_with(start))
                 && !call.params.distinct
                 && !call.params.args.iter().any(is_exact);
-            if totals || LISTING.contains(&function.name()) {
+            if totals || LISTING.iter().chain(&MONOTONIC).any(|it| *it == function.name()) {
                 *function = Arc::new(Forwards { function: Arc::clone(function), totals }.into());
                 return Ok(Transformed::yes(expr));
             }
@@ -67,7 +70,7 @@ impl FunctionRewrite for ExactFrames {
     }
 }
 
-/// The same aggregate, except that it does not say how to run it backwards.
+/// The same aggregate, except that it does not say how to run it backwards, or which way it moves.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Forwards {
     function: Arc<AggregateUDF>,
