@@ -137,9 +137,11 @@ impl<'a> Faults<'a> {
     }
 
     fn strand_requests(&self, rng: &mut ChaCha8Rng) -> String {
-        let condition =
-            Condition::Strands(["PUT ", "POST "].choose(rng).unwrap(), rng.random_range(2..5));
         let end = *[USERS, "store"].choose(rng).unwrap();
+        // Nodes delete objects with a POST.
+        let methods: &[_] =
+            if end == USERS { &["PUT ", "POST ", "DELETE "] } else { &["PUT ", "POST "] };
+        let condition = Condition::Strands(methods.choose(rng).unwrap(), rng.random_range(2..5));
         self.spoil(rng, condition, |link| link.from == end || link.to == end);
         format!("{condition:?} on every link of {end}")
     }

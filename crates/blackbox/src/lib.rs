@@ -134,14 +134,14 @@ fn exercise(
     let mut incidents = Vec::new();
 
     clients.run_past_a_stalled_worker(rng);
-    clients.give_up(rng);
-    clients.widen(rng);
     for round in 1..=options.rounds {
         clients.examine(rng, true);
         if round % ROUNDS_PER_EDITION == 0 {
             clients.import_everything();
         }
     }
+    clients.give_up(rng);
+    clients.widen(rng);
     coverage.sample(cluster);
     thread::scope(|scope| {
         let (clients, users, faults) = (&clients, &users, &faults);
