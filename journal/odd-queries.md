@@ -67,13 +67,15 @@ load average of 40 to 80 on 32 cores, so only the join's gain is more than noise
 - **That a second try's batches of 512 rows made the hot join slow.** With 2,048 it took 24.1 and
   23.5 s, and with 8,192 it took 23.1 and 21.7.
 
-## Random queries (0aca0e9 and the two commits to `sql/` after it)
+## Random queries (0aca0e9, 05f2dcd, 35be681)
 
 Short queries test one operator at a time. So a generator composed them: subqueries, `WITH`, joins,
-windows, groups and set operations, up to four deep, over 60 rows of awkward values. Some 25,000 were
+windows, groups and set operations, up to four deep, over 60 rows of awkward values. Some 23,000 were
 compared with DuckDB, each on the first plan and the second, and on both again with sorts and windows
 forced to spill. About 6,000 of them also ran on four partitions, as `query` does. Another 560 ran on
-200,000 rows in a 160 MiB slot, and none of those gave a wrong row. The generator was thrown away.
+200,000 rows in a 160 MiB slot, and none of those gave a wrong row. After the last fix, 22,000 new ones
+gave none: 10,000 on the first plan, and 12,000 on the second and with forced spills. The generator
+was thrown away.
 
 | SQL | Gave | Now |
 |---|---|---|
