@@ -1,35 +1,21 @@
 //! SQL functions: one `SELECT` on DataFusion, which can reach nothing but the tables it is given.
+//!
+//! [`select`] plans the text, with the corrections of [`exact`]. [`class`] reads from the plan where
+//! it may be split, and [`prune`] and [`sieve`] what its scan may leave out. It then runs as
+//! [`direct`] calls if it only filters and projects, and otherwise on [`operators`].
 
-mod bounded;
 mod class;
-mod comparisons;
-mod constants;
-mod decimals;
 mod direct;
-mod division;
 mod errors;
-mod filters;
-mod floats;
-mod frugal;
+mod exact;
 mod function;
-mod grouping;
-mod joins;
 mod operators;
-mod ordered;
-mod overflow;
-mod pool;
 mod prune;
 mod select;
 mod sieve;
-mod sort;
-mod subqueries;
-mod survey;
 mod table;
-mod unnest;
-mod unordered;
-mod window;
 
 pub use errors::problem;
 pub(crate) use function::SqlFunction;
-pub(crate) use pool::EvenPool;
+pub(crate) use operators::EvenPool;
 pub use select::{Select, session};

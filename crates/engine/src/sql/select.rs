@@ -9,14 +9,10 @@ use datafusion::catalog::{CatalogProvider, MemoryCatalogProvider, MemorySchemaPr
 use datafusion::catalog::{CatalogProviderList, MemoryCatalogProviderList, TableProvider};
 use datafusion::common::TableReference;
 use datafusion::error::DataFusionError;
+use datafusion::execution::SessionState;
 use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreUrl};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
-use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::optimizer::OptimizerRule;
-use datafusion::optimizer::analyzer::function_rewrite::ApplyFunctionRewrites;
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
 use datafusion::sql::parser::{DFParser, Statement};
 use datafusion::sql::planner::IdentNormalizer;
@@ -24,18 +20,8 @@ use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
-use super::comparisons::spell_out;
-use super::decimals::{DecimalLiterals, keep_long_numbers};
-use super::division::{WholeQuotients, widened_columns};
 use super::errors::problem;
-use super::filters::PushSafeFilters;
-use super::floats::OneOrder;
-use super::grouping::NamedGroupingKeys;
-use super::overflow::{CheckedOperators, WideSums};
-use super::subqueries::{drop_unused_sorts, refuse_second_draws};
-use super::survey;
-use super::unordered::UnorderedJoins;
-use super::window::{ExactFrames, WideRanges};
+use super::exact;
 
 const CATALOG: &str = "rebundle";
 /// They compute their rows. Any other table function is refused.
@@ -50,7 +36,6 @@ pub fn session(
 ) -> Result<SessionState, Problem> {
     config = config.with_default_catalog_and_schema(CATALOG, TableName::DEFAULT_NAMESPACE);
     config.options_mut().sql_parser.collect_spans = true;
-    config.options_mut().sql_parser.enable_subquery_sort_elimination = false;
     let runtime = RuntimeEnvBuilder::from_runtime_env(runtime)
         .with_object_store_registry(Arc::new(DefaultObjectStoreRegistry::new()))
         .build_arc()
@@ -59,31 +44,7 @@ pub fn session(
     runtime.deregister_object_store(local_files.as_ref()).map_err(problem)?;
     let context = SessionContext::new_with_config_rt(config, runtime);
     rebundle_abi::register(&context, abis)?;
-    context.add_analyzer_rule(Arc::new(NamedGroupingKeys));
-    let exact =
-        ApplyFunctionRewrites::new(vec![Arc::new(CheckedOperators), Arc::new(DecimalLiterals)]);
-    context.add_analyzer_rule(Arc::new(exact));
-    context.add_analyzer_rule(Arc::new(WideSums));
-    context.add_analyzer_rule(Arc::new(WideRanges));
-    // These tell exact sums from others by the types that they were just given.
-    let floats = ApplyFunctionRewrites::new(vec![Arc::new(OneOrder), Arc::new(ExactFrames)]);
-    context.add_analyzer_rule(Arc::new(floats));
-    context.add_analyzer_rule(Arc::new(OneOrder));
-    let (state, filters) = (context.state(), Arc::new(PushSafeFilters::default()));
-    let mut rules = state.optimizers().to_vec();
-    for rule in rules.iter_mut().filter(|rule| rule.name() == filters.name()) {
-        *rule = Arc::clone(&filters) as _;
-    }
-    let mut physical = state.physical_optimizers().to_vec();
-    let sides = physical.iter().position(|rule| rule.name() == JoinSelection::new().name());
-    physical.insert(sides.expect("it is a default rule") + 1, Arc::new(UnorderedJoins));
-    let mut state = SessionStateBuilder::from(state)
-        .with_optimizer_rules(rules)
-        .with_physical_optimizer_rules(physical)
-        .with_query_planner(Arc::new(OneOrder))
-        .build();
-    state.register_expr_planner(Arc::new(WholeQuotients)).map_err(problem)?;
-    state.register_function_rewrite(Arc::new(DecimalLiterals)).map_err(problem)?;
+    let mut state = exact::rules(&context).map_err(problem)?;
     let options = Arc::clone(state.config_options());
     let props = state.execution_props_mut();
     props.mark_start_execution(options);
@@ -112,9 +73,8 @@ impl Select {
         let functions = match &mut statement {
             Statement::Statement(inner) if matches!(**inner, ast::Statement::Query(_)) => {
                 let _ = ast::visit_expressions_mut(inner, quote_field_names);
-                let _ = ast::visit_expressions_mut(inner, keep_long_numbers);
-                ast::visit_expressions_mut(inner, spell_out).break_value().map_or(Ok(()), Err)?;
-                survey::table_functions(inner)?
+                exact::text(inner)?;
+                exact::table_functions(inner)?
             }
             other => {
                 let text = other.to_string();
@@ -184,9 +144,7 @@ impl Select {
             .with_allow_statements(false)
             .verify_plan(&plan)
             .map_err(|_| only_select("the SQL writes a table"))?;
-        refuse_second_draws(&plan)?;
-        widened_columns(&plan).map_err(problem)?;
-        drop_unused_sorts(plan).map_err(problem)
+        exact::plan(plan)
     }
 }
 

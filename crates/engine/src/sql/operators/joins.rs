@@ -12,7 +12,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{Join, LogicalPlan, Projection};
 use rebundle_model::plan::Splitting;
 
-use super::table::SourceTable;
+use crate::sql::table::SourceTable;
 
 /// A filter or an aggregate is taken to keep at least this share of its input.
 const LEAST_KEPT: f64 = 1.0 / 32.0;

@@ -16,8 +16,9 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use itertools::Itertools;
 
-use super::{LISTING, Pass, Windows, runs};
-use crate::sql::bounded::scratch;
+use super::{Pass, Windows, runs};
+use crate::sql::exact::LISTING;
+use crate::sql::operators::bounded::scratch;
 
 impl Windows {
     /// `None` unless every function has one small value for a whole partition.

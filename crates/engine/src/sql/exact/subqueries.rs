@@ -11,8 +11,8 @@ use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, WindowFunctionDefinition};
 use rebundle_model::Problem;
 
-use super::class::any_node;
-use super::window::LISTING;
+use super::LISTING;
+use crate::sql::class::any_node;
 
 /// What the order of a node's rows is to the nodes above it.
 #[derive(Clone, Copy)]

@@ -3,9 +3,7 @@
 //! DataFusion has two operators. One keeps all of its input, uncounted. The other streams, but
 //! spends microseconds on each partition, and most partitions on a chain have a few rows.
 
-mod frames;
 mod kernels;
-mod ranges;
 mod totals;
 
 use std::collections::VecDeque;
@@ -25,9 +23,7 @@ use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
-pub use self::frames::{ExactFrames, LISTING};
 use self::kernels::Partitions;
-pub use self::ranges::WideRanges;
 use super::bounded::{Operator, hand_over};
 use crate::batches::{slices, unpin_column, visible_bytes};
 

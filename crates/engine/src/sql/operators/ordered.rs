@@ -19,7 +19,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
 
-use super::window::LISTING;
+use crate::sql::exact::LISTING;
 
 /// Must follow the rules that put sorts in place, which would take this one's away.
 #[derive(Debug)]

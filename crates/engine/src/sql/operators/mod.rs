@@ -1,4 +1,14 @@
-//! Runs any plan on DataFusion's operators, in one partition.
+//! Runs any plan in one partition and in bounded memory, on DataFusion's operators and a few of ours.
+
+mod bounded;
+mod constants;
+mod frugal;
+mod joins;
+mod ordered;
+mod pool;
+mod sort;
+mod unnest;
+mod window;
 
 use std::sync::Arc;
 
@@ -13,13 +23,14 @@ use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use rebundle_model::plan::Splitting;
 use tokio::sync::Mutex;
 
-use super::bounded::{BoundMemory, InMemory};
-use super::class::any_node;
-use super::frugal::{SpillingJoins, without_not_in};
-use super::joins::smaller_sides_first;
-use super::ordered::SortFirst;
-use super::table::{CallInputs, SourceTable, fold_into_scans};
+use self::bounded::{BoundMemory, InMemory};
+use self::frugal::{SpillingJoins, without_not_in};
+use self::joins::smaller_sides_first;
+use self::ordered::SortFirst;
+pub use self::pool::EvenPool;
 use crate::Call;
+use crate::sql::class::any_node;
+use crate::sql::table::{CallInputs, SourceTable, fold_into_scans};
 
 /// A merge holds a few batches of every run that it merges.
 const FRUGAL_BATCH_ROWS: usize = 512;
