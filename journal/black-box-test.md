@@ -53,13 +53,63 @@ retention, `replaced_by`, and all that a dropped table leaves behind.
 **A read of the past is a read with an earlier window.** A tag must show every commit of its run, and
 none that began after the run was seen done. So the same code explains it, version and all.
 
-The record still cannot show a failed job's successor, added columns, gaps, or why a `publish`,
+The record then could not show a failed job's successor, added columns, gaps, or why a `publish`,
 `cancel` or `resume` was refused. The first three, and the refusals of `publish` and `drop`, were
 tried by hand on a calm cluster, and held.
 
 Seeds 601, 602 and 604 had been cut off after 250 s, and nothing hung. On a loaded machine the 40 calm
 rounds took 111 to 192 s before the two minutes of faults. Settling took 7 to 13 s, and the audit 25
 to 42 s. The report now gives those times.
+
+## The fourth check
+
+e373b43, 1e0f85f and 79943e3 added `close`, `--skip-gaps`, `--evolve-schema` and late `DELETE`s.
+They found no fault in the product.
+
+**A close is judged by the catalog.** `resumable` is only the scheduler's word. So a client asks
+about an unfinished job, or drops the table, as soon as `close` returns. It also drops too early,
+and races the close with a resume. A run that shows as closed needs a cause: a close, a rollback,
+or enough time to expire.
+
+**An added column carries part of the value.** The wider function writes `n - block` and `extra =
+block`, and the record holds their sum, with null as 0. So every reader, Polars and pyiceberg
+included, must see the column in new bundles and nothing in old ones, and no new check was needed.
+
+The record still cannot show a failed job's successor, `redo`, sessions, temporary keys or a restore
+from a backup. Nor does it use a dropped table's or revoked analyst's name again, which is what a
+late `drop` or `user revoke` would harm. `late_requests.rs` does that.
+
+## On several machines
+
+At d1f104d, on a development build: `rebundle store` as both stores, two schedulers and two catalogs
+with TLS, three workers of two slots, and a client, each on its own virtual machine. Retention was
+10 s, and the standard faults were on.
+
+The twelve decoders rewrote their tables of 1,000 bundles again and again, from two generated chains
+in turn, so that a lost commit would leave the other chain's rows. The client kept every outcome that
+`status --bundles` showed, every 2 s. From the start, six nodes' clocks were 4 to 7 minutes fast or
+slow, and each standby's was 9 minutes behind its active node's.
+
+| Second | Fault | Runs at work | Commits seen so far |
+|---|---|---|---|
+| 20 | The store loses power, and with it all unsynced writes | 9 | 16,276 |
+| 50 | The active catalog loses power | 9 | 33,852 |
+| 75 | The active scheduler loses power | 2 | 50,146 |
+| 100 | The active scheduler is cut off for 15 s | 12 | 68,333 |
+| 130 | The active catalog and a worker are cut off for 15 s | 12 | 87,887 |
+| 160 to 170 | The store's clock jumps 3 minutes on, and the active nodes' 8 and 9 back | 2 to 11 | 104,376 |
+| 185 | The store loses power, and comes back with its clock 6 minutes earlier | 6 | 125,845 |
+| 220 | No scheduler or catalog hears the store for 15 s | 12 | 143,291 |
+| 270 | Every node loses power within 4 s, and starts again 8 s later | 5 | 167,061 |
+
+All 195 runs ended done, and no node halted or panicked. 17,491 commits were unresolved at some time.
+In the end `status` and the catalog gave each of the 195,000 jobs the outcome and rows first seen.
+After every run, its table named only that run, and its version had risen by exactly 1,000. After
+143 of them, each table's last included, `verify` and `corvid-check` passed too. The other 52 were
+overwritten at once, to keep the cluster busy.
+
+A trial at 1e0f85f, of 152 runs, also passed. But its last three faults fell while the client was
+checking rows and nothing ran, which is why two tables were then rewritten without a pause.
 
 ## Faults found
 
@@ -119,6 +169,12 @@ Left as it is:
 | c94dd7b | 709, 711, 712 | 12 minutes | 0 |
 | 0978f48, with `--rounds 220 --bundles 8` | 714, 716, 718 | 1 minute | 0 |
 | eb7025b, with all three fixes: 13,940 calls and 93 faults | 705, 721, 722 | 6 minutes | 0 |
+| e373b43 | 801, 802 | 4 minutes | 0 |
+| With a draft of 1e0f85f | 803 | 90 s | 12, all from its wrong count of versions. The record passes with that corrected |
+| 1e0f85f | 805, 806 | 4 minutes | 0 |
+| 79943e3 | 807, 809 | 4 minutes | 0 |
+| d1f104d, side by side and once each: 42,418 calls and 304 faults | 604, 901 to 904 | 25 minutes | 0 |
+| d1f104d, with `--rounds 40`, as when that seed failed | 604 | 1 minute | 0 |
 
 The nine at c723dce ran side by side, once each. So did seeds 501 to 504, on a development build,
 while the same machine compiled the project and ran its tests.
@@ -144,6 +200,8 @@ while the same machine compiled the project and ran its tests.
   table, so it is now required only of tables that are left.
 - I required a rollback to be accepted within retention, since the protocol listed no other refusal.
   It is also refused while another run is rewriting those blocks, and the manual now says so.
+- I took a table's version to count only swaps. Adding columns raises it too, which the protocol now
+  says. The checker counts exactly one for such a run.
 
 ## Not explained
 
