@@ -152,6 +152,27 @@ One more lever failed. The stand-in copies an upload's parts into one file when 
 very end of a run. Joining them as they come gave 1.63 s for A against 1.64, and 1.08 s for one hot
 bundle against 1.06, so it was not merged.
 
+## The baseline, measured again
+
+The comparisons with `baseline` at b4ed77e were taken while its cluster had
+[one Tokio thread in each process](query-speed.md). Both sets are from quiet machines of one kind.
+
+| Times as fast | b4ed77e, seed 2027 | 1d67a98 and 05f2dcd, seed 8191 |
+|---|---|---|
+| The dozen, against `baseline` | 1.12 | 1.05 |
+| A | 1.18 | 1.19 |
+| B | 1.37 | 1.34 |
+| The dozen, against Polars | 2.53 | 2.60 |
+| A | 1.38 | 1.48 |
+| B | 1.12 | 1.19 |
+
+The fault seems to have flattered only the dozen, which now takes the same CPU time as the baseline's:
+81.1 s against 81.5. So the work since then has made single runs faster, and the dozen hardly at all.
+Each new ratio against Polars lies inside the old range of pairs, and is no evidence of a gain.
+
+A first set of A and B, at 1d67a98, hit a time limit in its last turn, before it printed its table. It
+was run again for that reason alone.
+
 ## Not tried
 
 - Evaluating a match or a field once for all the functions of a shared scan. Three of the dozen
