@@ -173,6 +173,10 @@ Each new ratio against Polars lies inside the old range of pairs, and is no evid
 A first set of A and B, at 1d67a98, hit a time limit in its last turn, before it printed its table. It
 was run again for that reason alone.
 
+`bench/run wide` at 05f2dcd, on half of a family 25 machine whose other half was busy, was worse than the
+published run in three rows: `by_hash` took 0.62 s against its peer's 0.52, `aggregate` was level at
+0.30, and `query` took 0.31 against 0.10. It was run again because SQL's plans had changed.
+
 ## Not tried
 
 - Evaluating a match or a field once for all the functions of a shared scan. Three of the dozen
