@@ -177,6 +177,10 @@ was run again for that reason alone.
 published run in three rows: `by_hash` took 0.62 s against its peer's 0.52, `aggregate` was level at
 0.30, and `query` took 0.31 against 0.10. It was run again because SQL's plans had changed.
 
+The published run's small SQL cases took 60 to 110 ms, where 05f2dcd had taken 40 to 70 on the other machine. That was the
+machine and not the new rules: on one machine, in 15 alternated runs of each of six kinds, the medians of
+24b59d8 and d1f104d differed by at most 7 ms, and that in the newer one's favour.
+
 ## Not tried
 
 - Evaluating a match or a field once for all the functions of a shared scan. Three of the dozen
@@ -197,7 +201,3 @@ published run in three rows: `by_hash` took 0.62 s against its peer's 0.52, `agg
   by 60% in a quarter of an hour. Only variants that run at the same moment can be told apart.
 - **That a gain on a loaded machine carries over to a quiet one.** The same mistake twice: job A's
   quarter shrank to nothing that the quiet machine could show.
-
-Its small SQL runs took 60 to 110 ms, where 05f2dcd had taken 40 to 70 on the other machine. That was the
-machine and not the new rules: on one machine, in 15 alternated runs of each of six kinds, the medians of
-24b59d8 and d1f104d differed by at most 7 ms, and that in the newer one's favour.
