@@ -138,10 +138,14 @@ Restoring only the state's bucket showed a worse fault (4c7c6f2). Iceberg metada
 in the data bucket, named by table versions that the older state gives out again. Readers were served
 the forgotten commits, and a run could read a forgotten version's files. A catalog now stores each
 listing itself before it trusts it. Each `metadata.json` names the term and the version of the state
-that it came from, and is written afresh if this term did not inherit that.
+that it came from, and is written afresh unless the state descends from that.
 
-That misses a table if the first term after a restore ends before it has checked every table, and has
-by then passed the forgotten version.
+At first we only compared that version with the one that the current term had inherited. If the first
+term after a restore passed the forgotten version, and ended before it had checked a table, every later
+term served that table's forgotten commits. So each write now also records its version under its term's
+ID, and a document is held against its own term's record. That costs one key in each write, and one
+record for each takeover. Writing every table's metadata afresh in each term would need neither, but
+a takeover would then encode every manifest again.
 
 ## Wrong guesses
 

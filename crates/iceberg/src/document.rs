@@ -9,7 +9,7 @@ use iceberg::spec::{PartitionSpec, Schema, SnapshotReference, SnapshotRetention,
 use rebundle_catalog_core::records::{FinishedRun, Table};
 use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
-use rebundle_node::State;
+use rebundle_node::{Ended, State};
 use serde::{Deserialize, Serialize};
 
 use crate::schema::Shape;
@@ -125,10 +125,12 @@ impl Document {
         self
     }
 
-    /// Whether it may show commits that a restore of the state has undone. Their versions are
+    /// If not, it may show commits that a restore of the state has undone. Their versions are
     /// given out again, so none of its snapshots can be trusted.
-    pub fn is_forgotten_by(&self, state: &State) -> bool {
-        let mark = self.properties.get(STATE).and_then(|mark| serde_json::from_str(mark).ok());
-        mark.is_some_and(|mark| state.lacks(mark))
+    pub async fn is_remembered_by(&self, state: &State) -> Result<bool, Ended> {
+        match self.properties.get(STATE).and_then(|mark| serde_json::from_str(mark).ok()) {
+            Some(mark) => state.descends_from(mark).await,
+            None => Ok(false),
+        }
     }
 }

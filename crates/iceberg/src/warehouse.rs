@@ -131,7 +131,7 @@ impl Warehouse {
 
     async fn update(&self, wanted: History, need: Need) -> Result<Option<Stored>> {
         let (_, newest) = self.folder(wanted.table.id).newest().await?;
-        if self.tells(newest.as_ref(), &wanted, need) {
+        if self.tells(newest.as_ref(), &wanted, need).await? {
             return Ok(newest);
         }
         // A reader who gives up must not throw away the work that the next one needs.
@@ -150,14 +150,15 @@ impl Warehouse {
         for _ in 0..3 {
             let (generation, newest) = folder.newest().await?;
             // Loads that waited together share one write.
-            if self.tells(newest.as_ref(), &wanted, need) {
+            if self.tells(newest.as_ref(), &wanted, need).await? {
                 return Ok(newest);
             }
             // Taken after the document was read, so that no generation is older than the last.
             let moment = self.moment().await?;
             let Some(history) = history_of(&moment, table).await? else { return Ok(None) };
             let state = self.0.source.state();
-            let previous = newest.map(|it| it.document).filter(|it| !it.is_forgotten_by(state));
+            let is_forgotten = self.is_forgotten(newest.as_ref()).await?;
+            let previous = newest.filter(|_| !is_forgotten).map(|it| it.document);
             let document = history.tell(&moment, &folder, generation.next(), previous).await?;
             if let Some(stored) =
                 folder.append(generation.next(), document.derived_from(state)).await?
@@ -168,10 +169,14 @@ impl Warehouse {
         Err(failed("another process keeps writing it"))
     }
 
-    fn tells(&self, stored: Option<&Stored>, wanted: &History, need: Need) -> bool {
+    async fn tells(&self, stored: Option<&Stored>, wanted: &History, need: Need) -> Result<bool> {
         let document = stored.map(|it| &it.document);
-        wanted.is_told_by(document, need)
-            && !document.is_some_and(|it| it.is_forgotten_by(self.0.source.state()))
+        Ok(wanted.is_told_by(document, need) && !self.is_forgotten(stored).await?)
+    }
+
+    async fn is_forgotten(&self, stored: Option<&Stored>) -> Result<bool> {
+        let Some(Stored { document, .. }) = stored else { return Ok(false) };
+        Ok(!document.is_remembered_by(self.0.source.state()).await?)
     }
 
     fn folder(&self, table: TableId) -> Folder {

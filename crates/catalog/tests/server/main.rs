@@ -21,7 +21,7 @@ use rebundle_model::state::Change;
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{BundleId, ProblemKind, TableId, layout};
 use rebundle_node::settings::Settings;
-use rebundle_node::{Halt, Node};
+use rebundle_node::{Halt, Node, init};
 use rebundle_store::{Config, Server};
 use rebundle_testkit::Minio;
 use tempfile::TempDir;
@@ -348,9 +348,8 @@ async fn gc_takes_garbage_and_spares_open_jobs_on_minio() {
     gc_takes_garbage_and_spares_open_jobs(minio.access(0)).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn nothing_derived_from_forgotten_commits_outlasts_a_restore_of_the_state() {
-    let (store, _running) = stand_in().await;
+/// Stops a catalog whose run `lost` came after a backup. Returns the settings that start the backup.
+async fn restore_without_the_last_run(store: StoreAccess) -> (init::Cluster, Settings) {
     let keep = |settings: &mut Settings| settings.catalog.retention = Duration::from_hours(1);
     let mut cluster = Cluster::start_with(store, keep).await;
     cluster.write("kept", "swaps").await;
@@ -368,13 +367,46 @@ async fn nothing_derived_from_forgotten_commits_outlasts_a_restore_of_the_state(
 
     cluster.node.stop();
     let restored = Settings { state_store: Some(backup), ..cluster.node.settings().clone() };
-    let mut cluster = Cluster::launch(cluster.identity, restored).await;
+    (cluster.identity, restored)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_derived_from_forgotten_commits_outlasts_a_restore_of_the_state() {
+    let (store, _running) = stand_in().await;
+    let (identity, restored) = restore_without_the_last_run(store).await;
+    let mut cluster = Cluster::launch(identity, restored).await;
     assert_eq!(cluster.iceberg_runs("swaps").await, ["kept"]);
     // This makes the same version of the table as the lost run did.
     cluster.write("new", "swaps").await;
     assert_eq!(cluster.iceberg_runs("swaps").await, ["kept", "new"]);
     let listed = cluster.listing("swaps").await.files.remove(0).key;
     assert!(listed.contains("/new.0.0/"), "{listed}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forgotten_metadata_is_not_served_however_far_the_restored_state_has_come_since() {
+    let (store, _running) = stand_in().await;
+    let (identity, restored) = restore_without_the_last_run(store).await;
+    // A term that passes every forgotten version of the state, and looks at no table.
+    let node = Node::start(Role::Catalog, restored.clone()).await.unwrap();
+    let state = node.take_over().await.unwrap();
+    for _ in 0..100 {
+        state.confirm().await.unwrap();
+    }
+    node.stop();
+    assert_eq!(Cluster::launch(identity, restored).await.iceberg_runs("swaps").await, ["kept"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn metadata_that_an_earlier_term_wrote_is_not_written_again() {
+    let (store, _running) = stand_in().await;
+    let mut cluster = Cluster::start(store).await;
+    let table = cluster.write("kept", "swaps").await;
+    cluster.iceberg_runs("swaps").await;
+    let written = cluster.objects(table).await;
+    let cluster = cluster.restart().await.restart().await;
+    assert_eq!(cluster.iceberg_runs("swaps").await, ["kept"]);
+    assert_eq!(cluster.objects(table).await, written);
 }
 
 #[tokio::test(flavor = "multi_thread")]

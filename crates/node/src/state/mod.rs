@@ -34,12 +34,17 @@ pub use self::term::Ended;
 use self::term::Term;
 use self::writer::{Batch, Progress};
 
-/// Keeps a role's records apart from [`VERSION_KEY`].
+/// Keeps a role's records apart from [`VERSION_KEY`] and each [`term_key`].
 const RECORDS: &str = "r/";
 const VERSION_KEY: &str = "version";
 
 fn stored_key(key: &str) -> String {
     format!("{RECORDS}{key}")
+}
+
+/// Holds the last version that a term wrote.
+fn term_key(term: Uuid) -> String {
+    format!("term/{term}")
 }
 
 /// A durable version of a role's state, and the term that had it.
@@ -95,7 +100,7 @@ impl State {
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, Ended> {
-        self.reader.get(&*self.db, key).await
+        self.reader.get(&*self.db, &stored_key(key)).await
     }
 
     /// Every record whose key starts with `prefix`, in key order.
@@ -131,9 +136,21 @@ impl State {
         Mark { version: self.version(), term: self.term.id }
     }
 
-    /// Whether another term made writes that this one did not inherit: either this process has
-    /// been deposed, or the store has lost them.
-    pub fn lacks(&self, mark: Mark) -> bool {
+    /// Whether this state descends from the one that a term marked, after a write of its own.
+    ///
+    /// A version alone cannot tell, since a state that was restored reaches each lost one again.
+    pub async fn descends_from(&self, mark: Mark) -> Result<bool, Ended> {
+        if mark.term == self.term.id {
+            return Ok(true);
+        }
+        let last = self.reader.get(&*self.db, &term_key(mark.term)).await?;
+        let last = last.and_then(|last| serde_json::from_slice::<StateVersion>(&last).ok());
+        Ok(last.is_some_and(|last| mark.version <= last))
+    }
+
+    /// Whether another term is sure to have made writes that this one did not inherit: either this
+    /// process has been deposed, or the store has lost them.
+    pub(crate) fn lacks(&self, mark: Mark) -> bool {
         // Not the current version: by now, new writes may have passed the ones that were lost.
         mark.term != self.term.id && mark.version > self.inherited
     }

@@ -24,7 +24,7 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, Ended> {
-        self.reader.get(&*self.view, key).await
+        self.reader.get(&*self.view, &stored_key(key)).await
     }
 
     pub async fn scan(&self, prefix: &str) -> Result<Vec<Record>, Ended> {
@@ -70,12 +70,12 @@ impl Reader {
     pub async fn get(
         &self,
         db: &(impl DbReadOps + Sync),
-        key: &str,
+        stored_key: &str,
     ) -> Result<Option<Vec<u8>>, Ended> {
         let _turn = self.gets.acquire().await;
         let options = ReadOptions::new().with_durability_filter(DurabilityLevel::Remote);
         // Boxed, so that the thousands that may wait their turn are small.
-        let value = Box::pin(self.guard.read(|| db.get_with_options(stored_key(key), &options)));
+        let value = Box::pin(self.guard.read(|| db.get_with_options(stored_key, &options)));
         Ok(value.await?.map(Vec::from))
     }
 

@@ -11,7 +11,7 @@ use slatedb::config::{CloseOptions, FlushOptions, FlushType};
 use slatedb::{Db, WriteBatch};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use super::{Ended, Term, VERSION_KEY, stored_key};
+use super::{Ended, Term, VERSION_KEY, stored_key, term_key};
 
 /// A group takes no further batch once it is this large.
 const GROUP_BYTES: usize = 8 << 20;
@@ -54,7 +54,7 @@ pub(super) async fn run(
     let mut waiting = Vec::new();
     let work = async {
         tokio::select! {
-            outcome = write_groups(&db, &progress, &mut queue, &mut waiting, &flush_due) => outcome,
+            outcome = write_groups(&db, &term, &progress, &mut queue, &mut waiting, &flush_due) => outcome,
             outcome = flush_when_due(&db, &flush_due) => outcome,
             // A database that closed by itself, as when fenced, says why on the next call.
             () = async { drop(status.wait_for(|it| it.close_reason.is_some()).await) } => {
@@ -77,6 +77,7 @@ pub(super) async fn close(db: &Db) {
 
 async fn write_groups(
     db: &Db,
+    term: &Term,
     progress: &Progress,
     queue: &mut mpsc::UnboundedReceiver<Batch>,
     waiting: &mut Vec<oneshot::Sender<()>>,
@@ -87,6 +88,7 @@ async fn write_groups(
         let version = StateVersion(progress.version.borrow().0 + 1);
         let mut group = WriteBatch::new();
         group.put(VERSION_KEY, version.0.to_string());
+        group.put(term_key(term.id), version.0.to_string());
         let (mut bytes, mut last_ticket) = (0, None);
         let mut next = Some(first);
         while let Some(Batch { changes, ticket, done }) = next {
