@@ -6,7 +6,7 @@ use itertools::Itertools;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::Import;
 use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, UserName};
+use rebundle_model::{BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName, UserName};
 
 use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
@@ -168,7 +168,7 @@ fn refuse_if_any(runs: &[(RunId, UserName)], [one, many]: [&str; 2], what: &str)
 }
 
 /// The table's users that `counts` and could still change their own targets, with their owners.
-/// It stops at one more than a refusal names.
+/// It stops once it has more than a refusal names.
 ///
 /// One that has settled every bundle cannot, though its close may still be on its way. Nor can one
 /// whose remaining bundles newer runs hold. Either keeps what it has pinned until it is closed.
@@ -177,24 +177,32 @@ fn unfinished_users(
     table: TableId,
     counts: impl Fn(&Run) -> bool,
 ) -> Result<Vec<(RunId, UserName)>> {
-    let mut found = Vec::new();
     let uses = txn.all(keys::uses(table))?;
+    let mut by_target = BTreeMap::<_, Vec<_>>::new();
     for (id, (run, progress)) in runs::load_many(txn, uses.iter().map(|using| &using.run))? {
-        if counts(&run) && progress.settled < run.bundles.len() && could_swap(txn, &run)? {
-            found.push((id, run.user));
-            if found.len() > RUNS_NAMED {
-                break;
-            }
+        if counts(&run) && progress.settled < run.bundles.len() {
+            by_target.entry(run.opened.table).or_default().push((id, run));
         }
     }
+    let mut found = Vec::new();
+    for (target, writers) in by_target {
+        let holders = holders(txn, target)?;
+        let in_the_way = writers.into_iter().filter(|(_, run)| could_swap(run, &holders));
+        found.extend(in_the_way.map(|(id, run)| (id, run.user)));
+        if found.len() > RUNS_NAMED {
+            break;
+        }
+    }
+    found.sort();
     Ok(found)
 }
 
-fn could_swap(txn: &Txn, run: &Run) -> Result<bool> {
-    let held = txn.all(keys::partitions(run.opened.table, read::EVERY_BUNDLE))?;
-    let holders: BTreeMap<_, _> = held.iter().map(|held| (held.job.bundle, held.seq)).collect();
-    Ok(run
-        .bundles
-        .iter()
-        .any(|bundle| holders.get(&bundle).is_none_or(|seq| *seq < run.opened.seq)))
+/// The run that holds each bundle of a target, by its place in the order.
+fn holders(txn: &Txn, target: TableId) -> Result<BTreeMap<BundleId, RunSeq>> {
+    let held = txn.all(keys::partitions(target, read::EVERY_BUNDLE))?;
+    Ok(held.iter().map(|held| (held.job.bundle, held.seq)).collect())
+}
+
+fn could_swap(run: &Run, holders: &BTreeMap<BundleId, RunSeq>) -> bool {
+    run.bundles.iter().any(|bundle| holders.get(&bundle).is_none_or(|seq| *seq < run.opened.seq))
 }

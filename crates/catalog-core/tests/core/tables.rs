@@ -131,6 +131,17 @@ fn a_stopped_run_lets_its_tables_be_dropped_once_the_rest_is_redone() {
 }
 
 #[test]
+fn a_drop_reads_each_target_once_however_many_runs_have_stopped_in_it() {
+    let mut catalog = Harness::new();
+    (0..20).for_each(|run| _ = catalog.open(&format!("stopped-{run}"), "swaps", 0..200));
+    catalog.write("redo", "swaps", 0..200, 1);
+    catalog.state.records_read.set(0);
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
+    let read = catalog.state.records_read.get();
+    assert!(read < 2 * 200, "{read} records were read");
+}
+
+#[test]
 fn a_refusal_names_the_first_ten_runs_in_the_way_and_how_to_close_each() {
     let mut catalog = Harness::new();
     for run in 'a'..='k' {
