@@ -49,6 +49,10 @@ SlateDB, the sockets and the slot processes would all have to be made determinis
 Of the rare paths that the cores and the simulator count, the 600 seeds of the test take all but
 `commit_after_close`. Rule 7 makes that one unreachable, and the test fails if it is ever taken.
 
+They took `gave_way_to_small_run` only twice, since it needs the scenario with 1,200 bundles. Making that
+scenario likelier would have replaced other seeds' scenarios. So a second test picks the next 30 seeds
+that have it, which take the path 27 times in 9 s of CPU, and requires 20.
+
 ## Bugs found
 
 None broke P1 to P5. Each seed is that of the commit before the fix; a change to any core changes

@@ -22,7 +22,6 @@ mod users;
 mod world;
 
 use std::fmt;
-use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rayon::prelude::*;
@@ -90,7 +89,7 @@ pub struct Survey {
 }
 
 /// Simulates these seeds on the current thread pool.
-pub fn survey(seeds: Range<u64>) -> Survey {
+pub fn survey(seeds: impl IntoParallelIterator<Item = u64>) -> Survey {
     let one = |seed| {
         let Outcome { violation, coverage, .. } = simulate(&Scenario::new(seed));
         let failures = Vec::from_iter(violation.map(|violation| Failure { seed, violation }));

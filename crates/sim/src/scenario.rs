@@ -21,6 +21,8 @@ use crate::nemesis::Fault;
 pub const SOURCE: &str = "logs";
 /// The first runs are submitted once the source has had time to be imported.
 const FIRST_SUBMIT_MS: u64 = 200;
+/// Enough for a run that counts as long. No other scenario has nearly as many.
+const CROWD_BUNDLES: u64 = 1200;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -246,8 +248,11 @@ impl Scenario {
     /// A long run and others fill every active place, and then a small one comes.
     fn add_crowd(&mut self, dice: &mut Dice) {
         let config = &mut self.scheduler;
-        (self.bundles, config.max_active, config.max_queued, config.max_per_user) = (1200, 8, 4, 9);
-        for (index, bundles) in [1200, 70, 70, 70, 70, 70, 70, 70, 3].into_iter().enumerate() {
+        self.bundles = CROWD_BUNDLES;
+        (config.max_active, config.max_queued, config.max_per_user) = (8, 4, 9);
+        for (index, bundles) in
+            [CROWD_BUNDLES, 70, 70, 70, 70, 70, 70, 70, 3].into_iter().enumerate()
+        {
             let function = Behaviour::choose(dice, bundles, 40);
             let request = Request {
                 function: Behaviour { flaw: None, columns: Shape::Usual, ..function },
@@ -276,6 +281,11 @@ impl Scenario {
         let (run, user, body) = (name("hopeless"), name("cy"), Body::Function(request));
         let at = dice.within(FIRST_SUBMIT_MS..=self.storm_ms);
         self.deeds.push((at, Deed::Submit { run, user, body }));
+    }
+
+    /// Only in a crowd can a long run give way to a small one.
+    pub fn is_crowd(&self) -> bool {
+        self.bundles == CROWD_BUNDLES
     }
 
     pub(crate) fn has_true_clocks(&self) -> bool {

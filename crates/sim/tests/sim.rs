@@ -5,16 +5,15 @@ use std::ops::Range;
 use itertools::Itertools;
 use rebundle_catalog_core as catalog;
 use rebundle_scheduler_core as scheduler;
-use rebundle_sim::{Path, Promise, Scenario, replay, simulate, survey};
+use rebundle_sim::{Path, Promise, Scenario, Survey, replay, simulate, survey};
 
 const SHARE: Range<u64> = 0..600;
 
 /// A run is closed only once every commit that was ever sent has its outcome.
 const UNREACHABLE: [Path; 1] = [Path::Catalog(catalog::Rare::CommitAfterClose)];
 
-#[test]
-fn every_promise_holds_and_every_rare_path_is_taken() {
-    let survey = survey(SHARE);
+#[track_caller]
+fn assert_every_promise_held(survey: &Survey) {
     if let Some(first) = survey.failures.first() {
         panic!(
             "{}\nSee it all with `cargo run -p rebundle-sim -- replay {}`",
@@ -22,8 +21,24 @@ fn every_promise_holds_and_every_rare_path_is_taken() {
             first.seed
         );
     }
+}
+
+#[test]
+fn every_promise_holds_and_every_rare_path_is_taken() {
+    let survey = survey(SHARE);
+    assert_every_promise_held(&survey);
     let never_taken = Path::all().filter(|path| survey.coverage.count(*path) == 0).collect_vec();
     assert_eq!(never_taken, UNREACHABLE);
+}
+
+/// One seed in 200 is a crowd, so the share alone has too few.
+#[test]
+fn every_promise_holds_while_long_runs_give_way_to_small_ones() {
+    let crowds = (SHARE.end..).filter(|seed| Scenario::new(*seed).is_crowd());
+    let survey = survey(crowds.take(30).collect_vec());
+    assert_every_promise_held(&survey);
+    let gave_way = survey.coverage.count(Path::Scheduler(scheduler::Rare::GaveWayToSmallRun));
+    assert!(gave_way >= 20, "only {gave_way} runs gave way");
 }
 
 #[test]
