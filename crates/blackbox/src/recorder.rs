@@ -208,7 +208,7 @@ impl<'a> Recorder<'a> {
             Request::ReuseId(run) => format!("run plain.sql --into refused --id {run} --detach"),
             Request::Wait(run) => format!("wait {run}"),
             Request::Status(run) => format!("status {run} --bundles"),
-            Request::Runs => "runs".into(),
+            Request::Runs => "runs --all".into(),
             Request::Cancel(run) => format!("cancel {run}"),
             Request::Resume(run) => format!("resume {run}"),
             Request::Close(run) => format!("close {run}"),

@@ -8,6 +8,7 @@ mod error;
 mod http;
 mod service;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use futures::future::join_all;
 use rebundle_model::api::nodes::{CatalogPressure, Faults, NodeStatus, Role};
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::runs::{
-    BundleDetail, DryRun, FunctionRun, RunLogs, RunStatus, StatusQuery, Submit,
+    BundleDetail, DryRun, FunctionRun, ListQuery, RunLogs, RunStatus, StatusQuery, Submit,
 };
 use rebundle_model::api::tables::{
     Collected, Import, JobStatus, Publish, TableDetail, TableFiles, TableSummary, Upload,
@@ -24,7 +25,7 @@ use rebundle_model::api::tables::{
 use rebundle_model::api::users::{NewUser, User, WebSession};
 use rebundle_model::connection::Connection;
 use rebundle_model::schema::Column;
-use rebundle_model::{BundleId, JobId, RunId, TableName, UserName};
+use rebundle_model::{BundleId, JobId, RunId, RunSeq, TableName, UserName};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 
@@ -83,8 +84,21 @@ impl Client {
     }
 
     /// Newest first.
+    pub async fn page_of_runs(&self, query: ListQuery) -> Result<Vec<RunStatus>> {
+        let ListQuery { newest, before: RunSeq(before) } = query;
+        self.scheduler(Request::get(format!("runs?newest={newest}&before={before}"))).await
+    }
+
+    /// Every run that there has been, newest first.
     pub async fn runs(&self) -> Result<Vec<RunStatus>> {
-        self.scheduler(Request::get("runs")).await
+        let (mut runs, mut next) = (BTreeMap::new(), Some(ListQuery::default()));
+        while let Some(query) = next {
+            let page = self.page_of_runs(query).await?;
+            next = query.next(&page);
+            // An unfinished run is on every page until its own.
+            runs.extend(page.into_iter().map(|status| (status.seq, status)));
+        }
+        Ok(runs.into_values().rev().collect())
     }
 
     pub async fn status(&self, run: &RunId, query: StatusQuery) -> Result<RunStatus> {

@@ -86,7 +86,11 @@ enum Command {
     Rollback(submit::RollbackArgs),
     /// List runs, newest first
     #[command(after_help = "Example:\n  rebundle runs --json | jq -r '.[].run'")]
-    Runs,
+    Runs {
+        /// List every run, not only the newest 1,000 and those that have not ended
+        #[arg(long)]
+        all: bool,
+    },
     /// Show what a run's function printed
     #[command(after_help = "Example:\n  rebundle logs fix-swaps")]
     Logs {
@@ -190,7 +194,7 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Close { run } => runs::close(global, &run).await,
         Command::Redo(args) => submit::redo(global, args).await,
         Command::Rollback(args) => submit::rollback(global, args).await,
-        Command::Runs => runs::list(global).await,
+        Command::Runs { all } => runs::list(global, all).await,
         Command::Logs { run } => runs::logs(global, &run).await,
         Command::Job { id } => runs::job(global, &id).await,
 

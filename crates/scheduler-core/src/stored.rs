@@ -20,8 +20,8 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{
-    BlockBounds, BundleDetail, BundleStatus, Counts, ErrorGroup, FunctionRun, RunLogs, RunState,
-    RunStatus, Work,
+    BlockBounds, BundleDetail, BundleStatus, Counts, ErrorGroup, FunctionRun, ListQuery, RunLogs,
+    RunState, RunStatus, Work,
 };
 use rebundle_model::catalog_link::{Opened, RequestId};
 use rebundle_model::plan::{Function, Splitting};
@@ -41,8 +41,7 @@ use crate::meter::Histogram;
 
 pub const LIVE: &str = "live/";
 pub(crate) const CLOSED: &str = "closed/";
-/// The keys that hold closed runs, newest first.
-pub const HISTORY: Range<&str> = "history/".."history0";
+const HISTORY: Range<&str> = "history/".."history0";
 pub(crate) const LIVE_RUNS: &str = "live/run/";
 pub(crate) const WORKERS: &str = "live/worker/";
 pub(crate) const HEAT: &str = "live/heat/";
@@ -203,6 +202,11 @@ pub(crate) fn history_key(RunSeq(seq): RunSeq) -> String {
     format!("{}{:020}", HISTORY.start, u64::MAX - seq)
 }
 
+/// The keys that hold the closed runs before this one, newest first.
+pub fn history_before(RunSeq(seq): RunSeq) -> Range<String> {
+    history_key(RunSeq(seq.saturating_sub(1)))..HISTORY.end.into()
+}
+
 pub fn run_prefix(run: &RunId) -> String {
     format!("run/{run}/")
 }
@@ -279,15 +283,15 @@ pub fn status(value: &[u8]) -> Result<RunStatus, Corrupt> {
     decode::<Header>(CLOSED, value)?.status().ok_or_else(|| corrupt(CLOSED, "it never opened"))
 }
 
-/// The `newest` runs and all unfinished ones, newest first, given that many records of [`HISTORY`].
+/// Answers a listing, given its `newest` records of [`history_before`].
 /// Take `in_memory` before reading those, or a run that closes in between is missed.
 pub fn list(
     in_memory: Vec<RunStatus>,
     closed: &[Record],
-    newest: usize,
+    ListQuery { newest, before }: ListQuery,
 ) -> Result<Vec<RunStatus>, Corrupt> {
     let mut runs: Vec<_> = closed.iter().map(|(_, value)| status(value)).try_collect()?;
-    runs.extend(in_memory);
+    runs.extend(in_memory.into_iter().filter(|status| status.seq < before));
     runs.sort_by_key(|status| Reverse(status.seq));
     runs.dedup_by(|a, b| a.run == b.run);
     let older = runs.split_off(newest.min(runs.len()));

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use rebundle_model::api::runs::{BundleDetail, BundleStatus, FunctionRun, RunLogs, RunStatus};
+use rebundle_model::api::runs::{
+    BundleDetail, BundleStatus, FunctionRun, ListQuery, MAX_LISTED_RUNS, RunLogs, RunStatus,
+};
 use rebundle_model::schema::Column;
 use rebundle_model::{BundleId, Problem, RunId};
 use rebundle_node::State;
@@ -25,12 +27,15 @@ impl Runs {
         Self { core, state }
     }
 
-    /// The `newest` runs and all unfinished ones, newest first.
-    pub async fn list(&self, newest: usize) -> Result<Vec<RunStatus>, Problem> {
+    pub async fn list(&self, query: ListQuery) -> Result<Vec<RunStatus>, Problem> {
+        let ListQuery { newest, before } = query;
+        if newest > MAX_LISTED_RUNS {
+            let message = format!("`newest` is {newest}, and the limit is {MAX_LISTED_RUNS}");
+            return Err(Problem::invalid(message).hint("ask for older runs with `before=SEQ`"));
+        }
         let in_memory = self.core.query(|core, now| core.runs(now)).await?;
-        let history = stored::HISTORY.start.into()..stored::HISTORY.end.into();
-        let closed = self.state.scan_range(history, newest).await?;
-        decode(move || stored::list(in_memory, &closed, newest)).await
+        let closed = self.state.scan_range(stored::history_before(before), newest).await?;
+        decode(move || stored::list(in_memory, &closed, query)).await
     }
 
     pub async fn status(&self, run: &RunId) -> Result<RunStatus, Problem> {

@@ -50,7 +50,7 @@ export async function runsView() {
   };
   // A long run must not slip off the list behind newer, finished ones.
   runs.sort((a, b) => hasEnded(a) - hasEnded(b));
-  const older = runs.length >= RUNS_SHOWN && h("p", {}, faint("`rebundle runs` lists older ones too."));
+  const older = runs.length >= RUNS_SHOWN && h("p", {}, faint("`rebundle runs --all` lists older ones too."));
   return h("div", {}, h("h1", {}, "Runs"), table(runs, columns, "No runs yet. `rebundle run` starts one."), older);
 }
 

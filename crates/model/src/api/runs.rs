@@ -29,6 +29,8 @@ use crate::{BlockRange, BundleSet, JobId, RunId, RunSeq, TableName, UnixMillis, 
 pub const MAX_FUNCTION_BYTES: usize = 4 << 20;
 /// The most bundles in one run.
 pub const MAX_RUN_BUNDLES: u64 = 1_000_000;
+/// The most runs that one listing goes back. The whole history would not fit in memory for long.
+pub const MAX_LISTED_RUNS: usize = 1000;
 
 /// The same run ID with an equal body attaches to the run. With another body it is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -107,9 +109,27 @@ pub struct StatusQuery {
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, IntoParams)]
+#[serde(default)]
 pub struct ListQuery {
-    /// Only this many of the newest runs, and any older one that has not ended.
-    pub newest: Option<usize>,
+    /// Only this many of the newest runs, and any older one that has not ended. 1,000 is both the
+    /// default and the limit.
+    pub newest: usize,
+    /// Only runs with a lower `seq`. For the next page, give that of the last of the `newest`.
+    pub before: RunSeq,
+}
+
+impl Default for ListQuery {
+    fn default() -> Self {
+        Self { newest: MAX_LISTED_RUNS, before: RunSeq(u64::MAX) }
+    }
+}
+
+impl ListQuery {
+    /// What to ask after this query has given `page`, if there are older runs.
+    pub fn next(self, page: &[RunStatus]) -> Option<Self> {
+        let before = page.get(self.newest.checked_sub(1)?)?.seq;
+        (before > RunSeq(1)).then_some(Self { before, ..self })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

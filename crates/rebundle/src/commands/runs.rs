@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rebundle_model::api::runs::{BundleStatus, RunState, RunStatus, StatusQuery};
+use rebundle_model::api::runs::{BundleStatus, ListQuery, RunState, RunStatus, StatusQuery};
 use rebundle_model::{JobId, RunId};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -83,7 +83,7 @@ pub async fn close(global: &Global, run: &RunId) -> anyhow::Result<()> {
     })
 }
 
-pub async fn list(global: &Global) -> anyhow::Result<()> {
+pub async fn list(global: &Global, all: bool) -> anyhow::Result<()> {
     let row = |status: &RunStatus| {
         [
             status.run.to_string(),
@@ -96,8 +96,13 @@ pub async fn list(global: &Global) -> anyhow::Result<()> {
         ]
     };
     let heading = ["RUN", "STATE", "TABLE", "USER", "BUNDLES", "ROWS", "SUBMITTED"];
-    global
-        .show(&global.client()?.runs().await?, |runs| output::table(heading, runs.iter().map(row)))
+    let (client, first) = (global.client()?, ListQuery::default());
+    let runs = if all { client.runs().await? } else { client.page_of_runs(first).await? };
+    global.show(&runs, |runs| output::table(heading, runs.iter().map(row)))?;
+    if !all && first.next(&runs).is_some() {
+        note("Older runs that have ended are left out; `rebundle runs --all` lists them too");
+    }
+    Ok(())
 }
 
 pub async fn logs(global: &Global, run: &RunId) -> anyhow::Result<()> {

@@ -2,8 +2,11 @@
 
 use std::process::Command;
 
+use futures::{StreamExt, stream};
 use rebundle_model::api::nodes::Role;
-use rebundle_model::api::runs::{MAX_FUNCTION_BYTES, RunState, RunStatus};
+use rebundle_model::api::runs::{
+    MAX_FUNCTION_BYTES, MAX_LISTED_RUNS, RunState, RunStatus, StatusQuery,
+};
 use rebundle_testkit::{Cluster, Signal, eventually, numbers, python};
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
@@ -134,7 +137,37 @@ fn a_listing_can_stop_at_the_newest_runs_but_keeps_every_unfinished_one() {
         assert_eq!(listed("/api/v1/runs?newest=0"), "u");
         assert_eq!(listed("/api/v1/runs?newest=1"), "vu");
         assert_eq!(listed("/api/v1/runs"), "vuacb");
+        assert_eq!(listed("/api/v1/runs?newest=1&before=5"), "u");
+        assert_eq!(listed("/api/v1/runs?newest=2&before=4"), "ac");
+        assert_eq!(listed("/api/v1/runs?before=0"), "");
     });
+}
+
+#[test]
+fn a_listing_stops_at_1000_runs_unless_all_are_asked_for() {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("numbers", 0..1);
+    let function = json!({ "language": "sql", "text": "select block_number, n from numbers" });
+    let (client, total) = (&cluster.client(), MAX_LISTED_RUNS as u64 + 2);
+    let finish = |run| {
+        let body =
+            json!({ "function": { "function": function, "into": format!("t{}", run % 16) } });
+        async move {
+            let id = format!("r{run}").parse().unwrap();
+            client.submit(&id, &serde_json::from_value(body).unwrap()).await.unwrap();
+            let patiently = StatusQuery { bundles: false, wait_ms: 1000 };
+            while !client.status(&id, patiently).await.unwrap().state.has_ended() {}
+        }
+    };
+    cluster.block_on(stream::iter(0..total).for_each_concurrent(64, finish));
+
+    let listed = |command| cluster.json::<Vec<RunStatus>>(command).into_iter().map(|it| it.seq.0);
+    assert!(listed("runs").eq((3..=total).rev()));
+    assert!(listed("runs --all").eq((1..=total).rev()));
+    cluster.run("runs").exits(0).says("`rebundle runs --all` lists them too");
+    let (status, body) = ask(&cluster, Method::GET, "/api/v1/runs?newest=1001", &Value::Null);
+    assert_eq!(status, StatusCode::BAD_REQUEST);
+    assert!(body.contains("the limit is 1000"), "{body}");
 }
 
 #[test]

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use rebundle_model::ProblemKind;
 use rebundle_model::api::nodes::Faults;
-use rebundle_model::api::runs::{BundleState, RunState};
+use rebundle_model::api::runs::{BundleState, ListQuery, RunState};
 use rebundle_model::catalog_link::RequestBody;
 use rebundle_scheduler_core::{Config, Order, Rare, stored};
 
@@ -89,7 +89,7 @@ fn done_does_not_wait_for_the_close_and_a_closed_run_costs_a_takeover_nothing() 
     assert_eq!(bundles.len(), 40);
     assert!(bundles.iter().all(|it| (it.state, it.rows) == (BundleState::Committed, Some(20_000))));
     assert_eq!(
-        stored::list(Vec::new(), &world.records(stored::HISTORY.start), 9).unwrap().len(),
+        stored::list(Vec::new(), &world.records("history/"), ListQuery::default()).unwrap().len(),
         1
     );
 }

@@ -84,7 +84,7 @@ async fn dry_run(
 #[utoipa::path(get, path = "/api/v1/runs", tag = "runs", params(ListQuery),
     responses((status = OK, body = [RunStatus]), (status = "default", body = Problem)))]
 async fn list(app: Shared, Query(query): Query<ListQuery>) -> ApiResult<Vec<RunStatus>> {
-    Ok(Json(app.runs.list(query.newest.unwrap_or(usize::MAX)).await?))
+    Ok(Json(app.runs.list(query).await?))
 }
 
 /// Show a run, or wait for its end
