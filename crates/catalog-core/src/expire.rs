@@ -29,7 +29,7 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
 
     // One version of a source can hold a record for each of its files.
     let at_once = if matches!(table.kind, TableKind::Imported(_)) { 1 } else { RECORDS_AT_ONCE };
-    let mut steps = txn.first(keys::steps_after(id, table.oldest), at_once)?;
+    let mut steps = txn.first(keys::steps_after(id, table.oldest), at_once + 1)?;
     steps.truncate(steps.iter().take_while(|step| step.at + retention <= txn.now).count());
     if let Some(pinned) = uses.iter().filter_map(|using| using.pins).min()
         && steps.last().is_some_and(|step| step.version > pinned)
@@ -37,6 +37,8 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
         txn.rare(Rare::ExpiryHeldByPin);
         steps.retain(|step| step.version <= pinned);
     }
+    let more = steps.len() > at_once;
+    steps.truncate(at_once);
     let Some(oldest) = steps.last().map(|step| step.version) else {
         return Ok(Answer::Expired { versions: 0, more: false });
     };
@@ -46,11 +48,14 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
     for step in &steps {
         forget(txn, &table, step)?;
     }
-    txn.delete_first(keys::finished_runs(id, table.oldest..oldest), usize::MAX)?;
+    // A scan waits for the store, so one serves all batches. Nothing reads those before `oldest`.
+    if !more {
+        txn.delete_first(keys::finished_runs(id, TableVersion(0)..oldest), usize::MAX)?;
+    }
     table.oldest = oldest;
     txn.put(keys::table(id), &table);
     collect::schedule(txn, Area::Listings(id));
-    Ok(Answer::Expired { versions: steps.len() as u64, more: steps.len() == at_once })
+    Ok(Answer::Expired { versions: steps.len() as u64, more })
 }
 
 fn replaced(step: &Step) -> Option<&Content> {

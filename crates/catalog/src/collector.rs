@@ -5,7 +5,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectMeta;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use rebundle_catalog_core::{Answer, Command, Result, Sabotaged, collect};
@@ -20,6 +21,8 @@ use crate::{Shared, multipart, stored};
 /// Keeps each transaction and each read of the state short, since commits wait behind them.
 const RECORDS_AT_ONCE: usize = 1000;
 const LISTINGS_AT_ONCE: usize = 16;
+/// One each to be listed, judged and deleted. More would only queue reads ahead of commits'.
+const BATCHES_AT_ONCE: usize = 3;
 
 #[derive(Clone, Copy)]
 pub enum Reach {
@@ -104,14 +107,19 @@ impl Collector {
 
     async fn sweep(&self, prefixes: Vec<String>, collected: &mut Collected) -> Result<()> {
         let bucket = &self.shared.bucket;
-        let mut batches = stream::iter(prefixes)
-            .flat_map_unordered(LISTINGS_AT_ONCE, |prefix| bucket.list(prefix))
-            .chunks(RECORDS_AT_ONCE)
-            .boxed();
-        while let Some(objects) = batches.next().await {
+        let delete_garbage = |objects: Vec<Result<ObjectMeta>>| async move {
             let objects = objects.into_iter().collect::<Result<_>>()?;
             let garbage = self.garbage(objects, |it| it.location.as_ref()).await?;
             bucket.delete(garbage.iter().map(|object| object.location.clone()).collect()).await?;
+            Result::Ok(garbage)
+        };
+        let mut deleted = stream::iter(prefixes)
+            .flat_map_unordered(LISTINGS_AT_ONCE, |prefix| bucket.list(prefix))
+            .chunks(RECORDS_AT_ONCE)
+            .map(delete_garbage)
+            .buffer_unordered(BATCHES_AT_ONCE)
+            .boxed();
+        while let Some(garbage) = deleted.try_next().await? {
             collected.files += garbage.len() as u64;
             collected.bytes += garbage.iter().map(|object| object.size).sum::<u64>();
         }

@@ -5,7 +5,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
+use itertools::Itertools;
 use rebundle_catalog_core::{Records, Result};
 use rebundle_iceberg::Moment;
 use rebundle_model::Problem;
@@ -32,9 +34,17 @@ impl Stored {
 
 impl Records for Stored {
     fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
+        // Only so many reads run at once, and neighbouring keys would all wait for the same block.
+        // In this order, the first reads are spread evenly over the keys.
+        let spread = (0..keys.len()).sorted_unstable_by_key(|place| place.reverse_bits());
+        let mut values = vec![None; keys.len()];
+        let reads = spread.map(|place| self.get(&keys[place]).map_ok(move |value| (place, value)));
         // All on this thread. Each read counts references to every table of the state, and
         // spreading the reads over threads only has them fight over those counts.
-        Handle::current().block_on(try_join_all(keys.iter().map(|key| self.get(key))))
+        for (place, value) in Handle::current().block_on(try_join_all(reads))? {
+            values[place] = value;
+        }
+        Ok(values)
     }
 
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {

@@ -90,6 +90,19 @@ fn each_finished_run_can_be_read_as_it_left_the_table_until_that_expires() {
 }
 
 #[test]
+fn expiry_in_whole_batches_leaves_a_record_of_the_last_run_only() {
+    let mut catalog = Harness::new();
+    catalog.write("one", "swaps", 0..500, 1);
+    catalog.write("two", "swaps", 0..1500, 2);
+    catalog.wait(RETENTION);
+    catalog.expire();
+    let keys = catalog.state.records.keys();
+    let left: Vec<_> =
+        keys.filter(|it| it.contains("/finished/") || it.contains("/step/")).collect();
+    assert!(matches!(left[..], [only] if only.ends_with("/two")), "{left:?}");
+}
+
+#[test]
 fn a_table_cannot_be_dropped_while_a_run_may_still_read_or_write_it() {
     let mut catalog = Harness::new();
     catalog.import("logs", &[0]).unwrap();
