@@ -69,6 +69,7 @@ was is not known.
 | Each run can have its part of the backlog | Each newcomer got a part on top of the others', and brought its sharers along. Under a limit on swaps the backlog stood at 2,200 jobs, six minutes' worth | One limit for all, and eight jobs that a run may always have (37926ca) |
 | The mean spacing of recent answers is the catalog's pace | It includes the burst. At 20 a minute, 4 of 78 requests were refused | The spacing of the last answers before the refusal (37926ca) |
 | What a request may carry can be remembered | On real processes, a limit on swaps that appeared between runs met a request of several hundred jobs, and the last stayed unresolved for 60 s | It falls back to 64 when the cluster is idle (b49fded) |
+| 500 jobs always fit in a request | A job has a file for each checkpoint, so by arithmetic 500 of an hour each pass the link's 64 MiB. With a smaller limit in virtual time, the same request went again and again, and its 256 jobs stayed unresolved | A request stops at 10,000 files |
 
 Still true: a limit on swaps that appears in the middle of a fast run leaves up to eight full
 requests unresolved, until the catalog has worked through them.

@@ -13,7 +13,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rebundle_model::job::Manifest;
 use rebundle_model::layout::{self, Place};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{TableId, UnixMillis};
@@ -92,8 +91,7 @@ pub fn garbage(
                 // It may yet be opened, until its run is closed.
                 Standing::Unknown(_) => progress.closed,
                 Standing::Recorded(recorded) => {
-                    let is_listed = matches!(&recorded.manifest, Manifest::Files(files)
-                        if files.iter().any(|file| file.key == key));
+                    let is_listed = recorded.manifest.files().iter().any(|file| file.key == key);
                     let is_referenced = jobs.is_some_and(|jobs| {
                         jobs.references > 0
                             && usize::from(job.generation) + 1 == jobs.generations.len()

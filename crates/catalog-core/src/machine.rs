@@ -12,7 +12,6 @@ use rebundle_model::catalog_link::{
     Call, Commit, JobAnswer, MAX_CALLS_PER_REQUEST, Reply, ReplyBody, Request, RequestBody,
     RequestId,
 };
-use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
 use rebundle_model::{JobId, Problem, Tick};
@@ -200,7 +199,8 @@ impl Catalog {
     }
 
     fn check(&mut self, at: Moment, request: JobsRequest) {
-        let files = request.admitted.iter().flat_map(|index| staged(&request.commits[*index]));
+        let files =
+            request.admitted.iter().flat_map(|index| request.commits[*index].manifest.files());
         let keys: Vec<String> = files.map(|file| file.key.clone()).collect();
         if keys.is_empty() {
             return self.decide(at, request, Vec::new(), 0);
@@ -222,7 +222,7 @@ impl Catalog {
         let mut verdicts = vec![Verdict::Unchecked; commits.len()];
         self.suspects.forget_old(at.now.tick);
         for index in admitted {
-            let files = staged(&commits[index]);
+            let files = commits[index].manifest.files();
             verdicts[index] = self.suspects.judge(at.now.tick, files, &mut sightings);
         }
         let sabotaged = self.config.sabotaged;
@@ -341,12 +341,5 @@ impl Catalog {
 
     fn rare(&mut self, path: Rare) {
         self.actions.push(Action::Note(Note::Rare(path)));
-    }
-}
-
-fn staged(commit: &Commit) -> &[DataFile] {
-    match &commit.manifest {
-        Manifest::Files(files) => files,
-        Manifest::Restore | Manifest::Yield => &[],
     }
 }

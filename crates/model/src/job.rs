@@ -48,6 +48,16 @@ pub enum Manifest {
     Yield,
 }
 
+impl Manifest {
+    /// What the job has staged.
+    pub fn files(&self) -> &[DataFile] {
+        match self {
+            Self::Files(files) => files,
+            Self::Restore | Self::Yield => &[],
+        }
+    }
+}
+
 /// The catalog's final word on a job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

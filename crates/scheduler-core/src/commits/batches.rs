@@ -18,6 +18,9 @@ use crate::run::Run;
 
 /// The commits in a request, until the catalog has shown that it takes more.
 const FIRST_QUOTA: usize = 64;
+/// A request takes no further commit once it lists this many files. A slow job has one for each
+/// checkpoint, and a request too large for the link would be sent again for ever.
+const FILES_PER_REQUEST: usize = 10_000;
 const SUBMITS_LULL: Duration = Duration::from_millis(400);
 const LONGEST_WAIT_FOR_SUBMITS: Duration = Duration::from_secs(1);
 const LIMIT_REMEMBERED: Duration = Duration::from_secs(8);
@@ -201,12 +204,14 @@ impl Scheduler {
         let jobs = &self.catalog.jobs;
         let for_asks = jobs.asks.len().min(MAX_CALLS_PER_REQUEST / 2);
         let for_commits = jobs.quota.min(MAX_CALLS_PER_REQUEST - for_asks);
-        let (mut commits, mut asks) = (Vec::new(), Vec::new());
+        let (mut commits, mut asks, mut files) = (Vec::new(), Vec::new(), 0);
         while commits.len() < for_commits
+            && files < FILES_PER_REQUEST
             && let Some(job) = self.catalog.jobs.pop_commit()
         {
             if let Some((sent, sealed)) = self.sealed_mut(&job) {
                 *sent.commits += 1;
+                files += sealed.manifest.files().len();
                 commits.push(Commit { manifest: sealed.manifest.clone(), job });
             }
         }

@@ -1,5 +1,6 @@
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::WaitingFor;
+use rebundle_model::catalog_link::RequestBody;
 use rebundle_scheduler_core::Config;
 
 use crate::harness::scenes::{SlowLookups, dozen_names, last_commit, many_commits, slow_lookups};
@@ -169,4 +170,17 @@ fn neither_a_saturated_store_nor_a_limit_behind_it_is_overloaded() {
     let (_, world) = slow_lookups(SlowLookups::Tail, faults);
     let pressure = world.scheduler.pressure(world.clock());
     assert!(pressure.requests_refused * 20 < pressure.requests_sent, "{pressure:?}");
+}
+
+#[test]
+fn jobs_of_many_files_never_make_a_request_that_the_link_cannot_carry() {
+    // Each takes five minutes, and so has a file from each of 60 checkpoints. All end together.
+    let mut world = World::new(Config::default(), 10, 60, vec![30_000_000; 600]);
+    world.lose_request = Box::new(|request| {
+        let RequestBody::Jobs { commits, .. } = &request.body else { return false };
+        commits.iter().map(|commit| commit.manifest.files().len()).sum::<usize>() > 11_000
+    });
+    world.submit(Ask::new("slow"));
+    world.pass(400_000);
+    assert_eq!(world.status("slow").counts.committed, 600, "{:?}", world.status("slow").counts);
 }
