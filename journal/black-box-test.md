@@ -217,5 +217,5 @@ shell kept alive, the same seeds passed. So `wait` for such runs.
 
 The first figures came from a development build at a load average over 90, with 9,000 and 20,000
 bundles: 2.3 to 3.9 s and 2.5 to 3.2 s after a kill of the scheduler and the catalog, and 9.3 to 12.2 s
-and 8.7 to 9.4 s after a pause. There 220 uploaded files went unused, probably from tasks that started
-just as they were moved to an idle slot. At full size on a quieter machine none did.
+and 8.7 to 9.4 s after a pause. There 220 uploaded files went unused, probably from
+[tasks that started as they were taken back](scheduling.md#tasks-that-start-as-they-are-taken-back). At full size on a quieter machine none did.

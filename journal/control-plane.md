@@ -146,6 +146,16 @@ half of the reads, but the recorded outcome would no longer be the first thing t
 Wrong guesses: that indexes filled the cache, and that level 0 piled up to its limit of 64 tables. It
 averaged 5 to 8.
 
+## Listing runs
+
+`GET /runs` read the whole history. With 20,000 finished runs of one bundle, in a development build,
+one listing was 17 MB of JSON and took 0.3 to 0.5 s. Twenty at once took the scheduler's peak from 156 to
+1,270 MiB, and that grew with every run.
+
+A request now goes back at most 1,000 runs, from a `seq` that it names. The same twenty then peak at
+396 MiB, and at 440 MiB if each pages through everything. Streaming one answer was not built: it would
+bound memory too, but every `rebundle runs` would still read all that ever ran.
+
 ## Still open
 
 - The catalog's memory has a ceiling, but takes 70 runs to come near it, and 230 MiB of it is still the

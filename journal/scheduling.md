@@ -164,3 +164,16 @@ side on 24 cores at a load average of 70 to 100. Three seeds:
 Idle, it took 0.3 to 1.3 s. In virtual time, on 112 slots, it went from 2.9 s to 1.3, and the dozen
 from 78.07 s to 78.27, against 78.01 alone. The change was not
 tried on many machines, where the one wave that is left still waits for the store.
+
+## Tasks that start as they are taken back
+
+A run of the takeover benchmark left 23 files unused while counting no slot time as redone, which looked
+like work that a takeover had lost. It needs no takeover. With `3000 0`, in a development build at a load
+average near 40, one scheduler left 34 of 36,034. It had taken back 66 queued tasks, and made no split
+and no backup. In 32 of the 34 the two uploads were at most 15 ms apart.
+
+The scheduler takes a task for queued until it hears otherwise. A bundle of ten rows can start and be
+uploaded before the revocation arrives, and by then it is leased again. The first result wins, and the
+other file is collected. The bundle was not sealed when it was leased again, so P4 is not touched, and a
+task that is thought to be queued is charged no time. Leasing it again only once the worker has answered
+would save those milliseconds, but leave a slot idle for a round trip each time. We left it.
