@@ -1,10 +1,12 @@
-//! Refuses to take bytes for text.
+//! Refuses to take bytes, or a list, for text.
 //!
 //! DataFusion would compare them with the text's UTF-8, so `address = '0xa0b8...'` would match
 //! nothing, and the run would empty its bundles without a word.
 
+use arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::utils::base_type;
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
@@ -81,15 +83,28 @@ fn check_conversions(expr: &Expr, schema: &DFSchema) -> Result<()> {
     let is_binary = |expr: &Expr| expr.get_type(schema).is_ok_and(|ty| ty.is_binary());
     let gives_text = || expr.get_type(schema).is_ok_and(|ty| is_text(&ty));
     let reader = match expr {
+        Expr::ScalarFunction(call)
+            if takes_as_text(&*call.func, &call.args, schema, DataType::is_nested) =>
+        {
+            let cause = format!("`{}` takes text, but is given a list or a struct", call.name());
+            let hint = "lists have `array_length`, `array_has`, `array_reverse` and the like";
+            return Err(refuse(Problem::invalid(cause).hint(hint)));
+        }
+        Expr::ScalarFunction(call) if call.name() == "array_to_string" => {
+            let list = call.args.first().and_then(|list| list.get_type(schema).ok());
+            list.is_some_and(|ty| base_type(&ty).is_binary()).then(|| call.name())
+        }
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => {
             ((is_binary(left) || is_binary(right)) && gives_text()).then_some("||")
         }
         Expr::ScalarFunction(call) if call.args.iter().any(is_binary) => {
             let joins_as_text = call.name().starts_with("concat") && gives_text();
-            (joins_as_text || takes_as_text(&*call.func, &call.args, schema)).then(|| call.name())
+            (joins_as_text || takes_as_text(&*call.func, &call.args, schema, DataType::is_binary))
+                .then(|| call.name())
         }
         Expr::AggregateFunction(call) if call.params.args.iter().any(is_binary) => {
-            takes_as_text(&*call.func, &call.params.args, schema).then(|| call.func.name())
+            takes_as_text(&*call.func, &call.params.args, schema, DataType::is_binary)
+                .then(|| call.func.name())
         }
         Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })
             if field.data_type().is_binary()
@@ -107,16 +122,18 @@ fn check_conversions(expr: &Expr, schema: &DFSchema) -> Result<()> {
     })
 }
 
-/// Whether coercion would turn a binary argument of `function` into text.
-fn takes_as_text(function: &impl UDFCoercionExt, arguments: &[Expr], schema: &DFSchema) -> bool {
+/// Whether coercion would turn an argument of this `kind` into text.
+fn takes_as_text(
+    function: &impl UDFCoercionExt,
+    arguments: &[Expr],
+    schema: &DFSchema,
+    kind: fn(&DataType) -> bool,
+) -> bool {
     let given = arguments.iter().map(|argument| Ok(argument.to_field(schema)?.1));
     // Whatever else is wrong with the call is reported by coercion itself.
     let Ok(given) = given.collect::<Result<Vec<_>>>() else { return false };
     let taken = fields_with_udf(&given, function).unwrap_or_default();
-    given
-        .iter()
-        .zip(taken)
-        .any(|(from, to)| from.data_type().is_binary() && is_text(to.data_type()))
+    given.iter().zip(taken).any(|(from, to)| kind(from.data_type()) && is_text(to.data_type()))
 }
 
 /// Tuples, as in `(a, b) IN ((1, 2))`, are compared place by place.

@@ -19,8 +19,14 @@ pub fn problem(error: DataFusionError) -> Problem {
             problem.clone()
         }
         DataFusionError::NotImplemented(cause) if cause.contains("OuterReferenceColumn") => {
-            Problem::invalid("not supported: a subquery that uses its outer row in this way")
-                .hint("tie it to that row only with `=` in its WHERE, or write a join or a window")
+            Problem::invalid("not supported: a subquery that uses its outer row in this way").hint(
+                "tie it to that row only with `=` in its WHERE, or write a join or a window; \
+                       `unnest` of a column goes in the SELECT list",
+            )
+        }
+        DataFusionError::NotImplemented(cause) if cause.contains("subquery: <subquery>") => {
+            Problem::invalid("not supported: `IN (SELECT ...)` or `EXISTS` in this place")
+                .hint("make it a column of an inner SELECT, and use that column here")
         }
         root => {
             let message = root.message();

@@ -36,6 +36,9 @@ pub fn session(
 ) -> Result<SessionState, Problem> {
     config = config.with_default_catalog_and_schema(CATALOG, TableName::DEFAULT_NAMESPACE);
     config.options_mut().sql_parser.collect_spans = true;
+    // With no zone, `to_timestamp` and `TIMESTAMPTZ` give no instant, which `AT TIME ZONE` then moves
+    // the wrong way.
+    config = config.set_str("datafusion.execution.time_zone", "+00:00");
     let runtime = RuntimeEnvBuilder::from_runtime_env(runtime)
         .with_object_store_registry(Arc::new(DefaultObjectStoreRegistry::new()))
         .build_arc()
@@ -135,6 +138,7 @@ impl Select {
         let mut session = session.clone();
         session.register_catalog_list(catalogs);
 
+        exact::check_clauses(&self.statement, &session)?;
         let plan = session.statement_to_plan(self.statement.clone()).await.map_err(problem)?;
         rebundle_abi::refuse_mixed_unions(&plan).map_err(problem)?;
         // `SELECT ... INTO` and `WITH ... INSERT` parse as queries.

@@ -67,7 +67,7 @@ fn arithmetic_that_fits_is_exact_however_large_its_steps() {
 }
 
 /// Each query's only column, in its order, must be the list beside it.
-fn assert_columns(cases: &[(&str, &str)]) {
+pub fn assert_columns(cases: &[(&str, &str)]) {
     let world = World::new();
     let logs = world.table("logs", &[logs(&Shape::default())], 500);
     let mut slot = world.slot();
@@ -76,6 +76,18 @@ fn assert_columns(cases: &[(&str, &str)]) {
         let run = slot.submit(&text, &[&logs]);
         let rows = world.rows(&slot.complete(&run, run.all()).results);
         assert_eq!(rows.join(" ").replace("1000|", ""), *expected, "{query}");
+    }
+}
+
+/// Each query must be refused, with a hint and a cause that has the words beside it.
+pub fn assert_refused(cases: &[(&str, &str)]) {
+    let world = World::new();
+    let logs = world.table("logs", &[logs(&Shape::default())], 500);
+    let mut slot = world.slot();
+    for (query, cause) in cases {
+        let text = format!("SELECT 1000 AS block_number FROM ({query})");
+        let Err(problem) = slot.check(&text, &[&logs], None, 0) else { panic!("{query}") };
+        assert!(problem.message.contains(cause) && problem.hint.is_some(), "{query}: {problem:?}");
     }
 }
 
@@ -89,7 +101,59 @@ fn integers_of_any_two_types_divide_without_a_fraction() {
         ("SELECT sum(id::BIGINT UNSIGNED - 1) / 4 FROM logs WHERE id < 5", "1"),
         ("SELECT d / 2 FROM (SELECT id::DECIMAL(20, 0) - 1 AS d FROM logs WHERE id = 2)", "0.5000"),
         ("SELECT id::DECIMAL(20, 0) / 2 FROM logs WHERE id = 1", "0.5000"),
+        ("SELECT round(id::BIGINT UNSIGNED - 1) / 2 FROM logs WHERE id = 4", "1"),
+        ("SELECT [id::BIGINT UNSIGNED - 1][1] / 2 FROM logs WHERE id = 4", "1"),
+        ("SELECT floor(id::BIGINT UNSIGNED - 1) / 2 FROM logs WHERE id = 4", "1.5000"),
+        (
+            "SELECT uint256_to_decimal(unhex(lpad('3', 64, '0'))) / id FROM logs WHERE id = 2",
+            "1.5000",
+        ),
     ]);
+}
+
+#[test]
+fn an_integer_that_became_a_decimal_is_divided_in_no_other_select() {
+    let outer = "(SELECT id::BIGINT UNSIGNED - 1 AS r FROM logs) o";
+    let cause = "a decimal of an integer";
+    assert_refused(&[
+        (
+            &format!("SELECT 1 FROM {outer} WHERE EXISTS (SELECT 1 FROM logs WHERE id = o.r / 2)"),
+            cause,
+        ),
+        (&format!("SELECT (SELECT max(n) FROM logs WHERE id = o.r / 2) FROM {outer}"), cause),
+        (
+            &format!("SELECT 1 FROM {outer}, LATERAL (SELECT n FROM logs WHERE id = o.r / 2) i"),
+            cause,
+        ),
+        (&format!("SELECT item / 2 FROM (SELECT unnest([r]) AS item FROM {outer})"), cause),
+    ]);
+}
+
+#[test]
+fn a_decimal_of_any_size_is_compared_with_a_double() {
+    let test = |condition: &str| {
+        format!(
+            "SELECT {condition} FROM (SELECT id * 1.005 AS f, (id * 1.005)::DECIMAL(9, 3)::DECIMAL(38, 18) AS d, \
+             concat(id, repeat('0', 30))::DECIMAL(38, 0) AS wei FROM logs WHERE id < 2)"
+        )
+    };
+    assert_columns(&[
+        (&test("d = f"), "true true"),
+        (&test("wei > f"), "false true"),
+        (&test("wei BETWEEN 0.5 AND 1e30"), "false true"),
+        (&test("wei < 1e77"), "true true"),
+    ]);
+}
+
+#[test]
+fn a_subquerys_column_may_have_the_name_of_the_value_that_is_looked_for() {
+    let test = |operator: &str| {
+        format!(
+            "SELECT k FROM (SELECT id + 1 AS k FROM logs WHERE id < 3) \
+             WHERE k {operator} (SELECT id * 2 AS k FROM logs WHERE id < 2) ORDER BY k"
+        )
+    };
+    assert_columns(&[(&test("IN"), "2"), (&test("NOT IN"), "1 3"), (&test("> ALL"), "3")]);
 }
 
 #[test]

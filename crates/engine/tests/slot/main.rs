@@ -7,6 +7,8 @@ mod exactness;
 mod failures;
 mod harness;
 mod memory;
+mod nested;
 mod operators;
 mod sharing;
 mod splitting;
+mod times;

@@ -1,18 +1,21 @@
 //! Keeps a number such as `1.1` as it was written, where it meets a decimal.
 //!
 //! DataFusion reads it as a double and scales that, which gives 1.100000000000000128. Then
-//! `amount >= 1.1` would leave out an amount of exactly 1.1.
+//! `amount >= 1.1` would leave out an amount of exactly 1.1. Any other double is compared with a
+//! decimal as a double, since no decimal type holds both.
 
 use std::ops::ControlFlow;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
-use datafusion::logical_expr::{Cast, Expr, TryCast, cast, lit};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast, lit};
 use datafusion::sql::sqlparser::ast;
+
+use super::order::compared;
 
 /// The functions that give their arguments one type.
 const UNIFYING: [&str; 6] = ["coalesce", "greatest", "least", "nullif", "nvl", "nvl2"];
@@ -49,7 +52,7 @@ impl FunctionRewrite for DecimalLiterals {
     fn rewrite(
         &self,
         mut expr: Expr,
-        _: &DFSchema,
+        schema: &DFSchema,
         _: &ConfigOptions,
     ) -> Result<Transformed<Expr>> {
         match &mut expr {
@@ -68,10 +71,46 @@ impl FunctionRewrite for DecimalLiterals {
                     }
                 }
             }
+            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) | Expr::Case(_) => {
+                let changed = unify(compared(&mut expr), schema);
+                return Ok(Transformed::new_transformed(expr, changed));
+            }
             _ => return Ok(Transformed::no(expr)),
         }
         Ok(Transformed::yes(expr))
     }
+}
+
+/// Leaves the operands of a comparison with doubles or decimals, but not both. Whether it had to.
+fn unify(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+    let is =
+        |expr: &Expr, kind: fn(&DataType) -> bool| expr.get_type(schema).is_ok_and(|ty| kind(&ty));
+    let (doubles, mut decimals): (Vec<_>, Vec<_>) =
+        operands.into_iter().partition(|it| is(it, DataType::is_floating));
+    decimals.retain(|it| is(it, DataType::is_decimal));
+    if doubles.is_empty() || decimals.is_empty() {
+        return false;
+    }
+    match doubles.iter().map(|it| as_decimal(&double(it)?)).collect::<Option<Vec<_>>>() {
+        Some(exact) => doubles.into_iter().zip(exact).for_each(|(it, exact)| *it = exact),
+        None => {
+            decimals.into_iter().for_each(|it| *it = cast(std::mem::take(it), DataType::Float64))
+        }
+    }
+    true
+}
+
+/// In the narrowest type that holds `number`, if one does.
+fn as_decimal(number: &str) -> Option<Expr> {
+    let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let scale = i8::try_from(fraction.len()).ok()?.checked_sub(exponent.parse().ok()?)?;
+    let zeros = "0".repeat(scale.min(0).unsigned_abs().into());
+    let (value, scale) = (format!("{whole}{fraction}{zeros}").parse::<i128>().ok()?, scale.max(0));
+    let digits = value.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1;
+    let precision = digits.max(scale.unsigned_abs());
+    (precision <= DECIMAL128_MAX_PRECISION)
+        .then(|| lit(ScalarValue::Decimal128(Some(value), precision, scale)))
 }
 
 /// The digits of a constant double, as they were written.

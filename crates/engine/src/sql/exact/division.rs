@@ -6,32 +6,17 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
-use datafusion::error::{DataFusionError, Result};
+use datafusion::error::Result;
 use datafusion::functions::math::trunc;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Operator, cast};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
-use rebundle_model::Problem;
 
-/// The functions of any kind that give an integer when they are given integers.
-const KEEP_WHOLE: [&str; 15] = [
-    "abs",
-    "any_value",
-    "coalesce",
-    "first_value",
-    "greatest",
-    "lag",
-    "last_value",
-    "lead",
-    "least",
-    "max",
-    "min",
-    "nth_value",
-    "nullif",
-    "nvl",
-    "sum",
-];
+use super::refuse;
+
+/// How the names end of the functions that are asked for a decimal, or make no integer of one.
+const NOT_WHOLE: [&str; 6] = ["_cast", "_to_decimal", "_to_type", "ceil", "floor", "trunc"];
 
 #[derive(Debug)]
 pub struct WholeQuotients;
@@ -42,14 +27,14 @@ impl ExprPlanner for WholeQuotients {
         raw: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        let scope = Scope { schema, widened: Vec::new() };
+        let scope = Scope { schema, widened: Vec::new(), outer: &[] };
         if raw.op == BinaryOperator::Divide
-            && let quotient = raw.left.clone() / raw.right.clone()
-            && scope.is_widened(&quotient)
+            && scope.is_whole_quotient(&raw.left, &raw.right)
             && let Ok(dividend) = raw.left.get_type(schema)
         {
             // A quotient is no longer than its dividend, and an integer has at most 20 digits.
             let ty = if dividend.is_decimal() { dividend } else { DataType::Decimal128(20, 0) };
+            let quotient = raw.left / raw.right;
             return Ok(PlannerResult::Planned(cast(trunc().call(vec![quotient]), ty)));
         }
         Ok(PlannerResult::Original(raw))
@@ -58,13 +43,17 @@ impl ExprPlanner for WholeQuotients {
 
 /// [`WholeQuotients`] sees only a column's type. So this refuses to divide one that became a
 /// decimal unasked, and gives the places of such columns in `plan`, which is not analysed yet.
-pub fn widened_columns(plan: &LogicalPlan) -> Result<Vec<usize>> {
+/// `outer` has those of the queries around it.
+pub fn widened_columns(plan: &LogicalPlan, outer: &[Column]) -> Result<Vec<usize>> {
     let inputs = plan.inputs();
-    let below = inputs.iter().map(|it| widened_columns(it)).collect::<Result<Vec<_>>>()?;
-    let columns = inputs.iter().zip(&below).flat_map(|(input, places)| {
-        places.iter().map(|at| Column::from(input.schema().qualified_field(*at)))
-    });
-    let scope = Scope { schema: &merge_schema(&inputs), widened: columns.collect() };
+    let mut scope = Scope { schema: &merge_schema(&inputs), widened: Vec::new(), outer };
+    let mut below = Vec::new();
+    for input in &inputs {
+        // The right side of a lateral join sees the left.
+        let places = scope.inside(input)?;
+        scope.widened.extend(places.iter().map(|at| input.schema().qualified_field(*at).into()));
+        below.push(places);
+    }
     plan.apply_expressions(|expr| expr.apply(|expr| scope.check(expr)))?;
 
     let made = match plan {
@@ -75,16 +64,18 @@ pub fn widened_columns(plan: &LogicalPlan) -> Result<Vec<usize>> {
     let computed = plan.columnized_output_exprs()?;
     let is_widened = |at: usize, column: Column| match plan {
         LogicalPlan::Union(_) => inputs.iter().zip(&below).all(|(input, places)| {
-            places.contains(&at) || input.schema().field(at).data_type().is_integer()
+            places.contains(&at) || scale(input.schema().field(at).data_type()).is_none()
         }),
-        LogicalPlan::SubqueryAlias(_) => below[0].contains(&at),
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::RecursiveQuery(_) => below[0].contains(&at),
+        LogicalPlan::Unnest(unnest) => below[0].contains(&unnest.dependency_indices[at]),
         _ if let Some(expr) = made.get(at) => scope.is_widened(expr),
         _ => {
             scope.widened.contains(&column)
                 || computed.iter().any(|(expr, name)| *name == column && scope.is_widened(expr))
         }
     };
-    let decimals = plan.schema().iter().enumerate().filter(|(_, it)| it.1.data_type().is_decimal());
+    let decimals =
+        plan.schema().iter().enumerate().filter(|(_, it)| scale(it.1.data_type()) == Some(0));
     Ok(decimals.filter(|(at, it)| is_widened(*at, (*it).into())).map(|(at, _)| at).collect())
 }
 
@@ -92,6 +83,7 @@ pub fn widened_columns(plan: &LogicalPlan) -> Result<Vec<usize>> {
 struct Scope<'a> {
     schema: &'a DFSchema,
     widened: Vec<Column>,
+    outer: &'a [Column],
 }
 
 impl Scope<'_> {
@@ -104,63 +96,81 @@ impl Scope<'_> {
             {
                 return Ok(TreeNodeRecursion::Jump);
             }
-            Expr::BinaryExpr(it) if it.op == Operator::Divide && self.is_widened(expr) => {
+            Expr::BinaryExpr(it)
+                if it.op == Operator::Divide && self.is_whole_quotient(&it.left, &it.right) =>
+            {
                 let quotient = expr.human_display().to_string();
-                let cause = format!(
-                    "not supported: `{quotient:.80}`, since a subquery has made a decimal of an integer"
-                );
+                let what =
+                    format!("`{quotient:.80}`, since a subquery has made a decimal of an integer");
                 let hint = "write `x::BIGINT / y` to cut toward zero, or `x::DECIMAL(38, 0) / y`";
-                return Err(DataFusionError::External(Box::new(
-                    Problem::invalid(cause).hint(hint),
-                )));
+                return refuse(what, hint);
             }
-            Expr::ScalarSubquery(inner) => _ = widened_columns(&inner.subquery)?,
-            Expr::Exists(test) => _ = widened_columns(&test.subquery.subquery)?,
-            Expr::InSubquery(test) => _ = widened_columns(&test.subquery.subquery)?,
-            Expr::SetComparison(test) => _ = widened_columns(&test.subquery.subquery)?,
+            Expr::ScalarSubquery(inner) => _ = self.inside(&inner.subquery)?,
+            Expr::Exists(test) => _ = self.inside(&test.subquery.subquery)?,
+            Expr::InSubquery(test) => _ = self.inside(&test.subquery.subquery)?,
+            Expr::SetComparison(test) => _ = self.inside(&test.subquery.subquery)?,
             _ => {}
         }
         Ok(TreeNodeRecursion::Continue)
     }
 
-    /// Whether it is a decimal that comes of integers alone.
-    fn is_widened(&self, expr: &Expr) -> bool {
-        self.is_whole(expr) && expr.get_type(self.schema).is_ok_and(|ty| ty.is_decimal())
+    fn is_whole_quotient(&self, left: &Expr, right: &Expr) -> bool {
+        (left.clone() / right.clone()).get_type(self.schema).is_ok_and(|ty| ty.is_decimal())
+            && !self.is_meant(left)
+            && !self.is_meant(right)
     }
 
-    fn is_whole(&self, expr: &Expr) -> bool {
-        let all = |exprs: &[Expr]| exprs.iter().all(|it| self.is_whole(it));
+    /// Whether it holds a decimal that comes of integers alone.
+    fn is_widened(&self, expr: &Expr) -> bool {
+        expr.get_type(self.schema).is_ok_and(|ty| scale(&ty).is_some()) && !self.is_meant(expr)
+    }
+
+    /// Whether it holds a decimal that a table, a cast or a fraction has brought in.
+    fn is_meant(&self, expr: &Expr) -> bool {
+        match expr.get_type(self.schema).ok().and_then(|ty| scale(&ty)) {
+            None => return false,
+            Some(0) => {}
+            Some(_) => return true,
+        }
+        let any = |exprs: &[Expr]| exprs.iter().any(|it| self.is_meant(it));
         match expr {
-            Expr::Column(column) if self.widened.contains(column) => true,
-            Expr::Alias(alias) => self.is_whole(&alias.expr),
-            Expr::BinaryExpr(binary) if binary.op.is_numerical_operators() => {
-                self.is_whole(&binary.left) && self.is_whole(&binary.right)
-            }
-            Expr::Negative(operand) => self.is_whole(operand),
+            Expr::Column(column) => !self.widened.contains(column),
+            Expr::OuterReferenceColumn(_, column) => !self.outer.contains(column),
+            Expr::Alias(alias) => self.is_meant(&alias.expr),
+            Expr::BinaryExpr(it) => self.is_meant(&it.left) || self.is_meant(&it.right),
+            Expr::Negative(operand) => self.is_meant(operand),
             Expr::Case(case) => {
                 let values = case.when_then_expr.iter().map(|(_, value)| value);
-                values.chain(&case.else_expr).all(|value| self.is_whole(value))
+                values.chain(&case.else_expr).any(|value| self.is_meant(value))
             }
-            Expr::ScalarFunction(call) if KEEP_WHOLE.contains(&call.name()) => all(&call.args),
-            Expr::AggregateFunction(call) if KEEP_WHOLE.contains(&call.func.name()) => {
-                all(&call.params.args)
+            Expr::ScalarFunction(call) => {
+                NOT_WHOLE.iter().any(|end| call.name().ends_with(end)) || any(&call.args)
             }
-            Expr::WindowFunction(call) if KEEP_WHOLE.contains(&call.fun.name()) => {
-                all(&call.params.args)
-            }
+            Expr::AggregateFunction(call) => any(&call.params.args),
+            Expr::WindowFunction(call) => any(&call.params.args),
+            // As `WholeQuotients` writes one.
             Expr::Cast(cast)
                 if let Expr::ScalarFunction(call) = &*cast.expr
-                    && call.name() == "trunc"
-                    && matches!(cast.field.data_type(), DataType::Decimal128(_, 0)) =>
+                    && let ("trunc", [Expr::BinaryExpr(it)]) = (call.name(), &call.args[..]) =>
             {
-                all(&call.args)
+                !self.is_whole_quotient(&it.left, &it.right)
             }
-            Expr::ScalarSubquery(inner)
-                if widened_columns(&inner.subquery).is_ok_and(|it| it == [0]) =>
-            {
-                true
-            }
-            _ => expr.get_type(self.schema).is_ok_and(|ty| ty.is_integer() || ty.is_null()),
+            Expr::ScalarSubquery(inner) => !self.inside(&inner.subquery).is_ok_and(|it| it == [0]),
+            _ => true,
         }
+    }
+
+    fn inside(&self, subquery: &LogicalPlan) -> Result<Vec<usize>> {
+        widened_columns(subquery, &[self.outer, &self.widened].concat())
+    }
+}
+
+/// The least scale of the decimals in `ty`, if it has any.
+fn scale(ty: &DataType) -> Option<i8> {
+    match ty {
+        DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => Some(*scale),
+        DataType::List(item) | DataType::Map(item, _) => scale(item.data_type()),
+        DataType::Struct(fields) => fields.iter().filter_map(|it| scale(it.data_type())).min(),
+        _ => None,
     }
 }

@@ -12,7 +12,7 @@ use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
-use datafusion::error::{DataFusionError, Result};
+use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{
@@ -21,7 +21,8 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use itertools::Itertools;
-use rebundle_model::Problem;
+
+use super::refuse;
 
 /// The aggregates whose value lists their rows.
 pub const LISTING: [&str; 2] = ["array_agg", "string_agg"];
@@ -52,10 +53,8 @@ impl FunctionRewrite for ExactFrames {
         {
             let moves = !call.params.window_frame.start_bound.is_unbounded();
             if call.params.distinct && moves && function.name() == "sum" {
-                let problem =
-                    Problem::invalid("not supported: `sum(DISTINCT ...)` over a moving frame");
                 let hint = "use a frame that starts at UNBOUNDED PRECEDING, or a join";
-                return Err(DataFusionError::External(Box::new(problem.hint(hint))));
+                return refuse("`sum(DISTINCT ...)` over a moving frame", hint);
             }
             let is_exact = |term: &Expr| term.get_type(schema).is_ok_and(|ty| ty.is_decimal());
             let totals = TOTALLING.iter().any(|start| function.name().starts_with(start))

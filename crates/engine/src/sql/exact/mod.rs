@@ -3,22 +3,26 @@
 //! Each module says what it puts right. They act on a query's [`text`], as [`rules`] of its session,
 //! or on its first [`plan`].
 
+mod calls;
+mod casts;
 mod comparisons;
 mod decimals;
 mod division;
 mod filters;
-mod floats;
 mod frames;
 mod grouping;
+mod order;
 mod overflow;
 mod ranges;
 mod subqueries;
 mod survey;
+mod times;
 mod unordered;
 
+use std::fmt::Display;
 use std::sync::Arc;
 
-use datafusion::error::Result;
+use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::OptimizerRule;
@@ -29,18 +33,23 @@ use datafusion::prelude::SessionContext;
 use datafusion::sql::sqlparser::ast;
 use rebundle_model::Problem;
 
+use self::calls::OddCalls;
+use self::casts::RefuseUnclearCasts;
 use self::comparisons::spell_out;
 use self::decimals::{DecimalLiterals, keep_long_numbers};
 use self::division::{WholeQuotients, widened_columns};
 use self::filters::PushSafeFilters;
-use self::floats::OneOrder;
 use self::frames::ExactFrames;
 pub use self::frames::LISTING;
 use self::grouping::NamedGroupingKeys;
+use self::order::OneOrder;
 use self::overflow::{CheckedOperators, WideSums};
 use self::ranges::WideRanges;
-use self::subqueries::{drop_unused_sorts, refuse_second_draws};
-pub use self::survey::table_functions;
+use self::subqueries::{
+    drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
+};
+pub use self::survey::{check_clauses, table_functions};
+use self::times::WholeTimes;
 use self::unordered::UnorderedJoins;
 use super::errors::problem;
 
@@ -51,8 +60,11 @@ pub fn text(query: &mut ast::Statement) -> Result<(), Problem> {
 
 pub fn rules(context: &SessionContext) -> Result<SessionState> {
     context.add_analyzer_rule(Arc::new(NamedGroupingKeys));
-    let numbers =
-        ApplyFunctionRewrites::new(vec![Arc::new(CheckedOperators), Arc::new(DecimalLiterals)]);
+    let numbers = ApplyFunctionRewrites::new(vec![
+        Arc::new(RefuseUnclearCasts),
+        Arc::new(CheckedOperators),
+        Arc::new(DecimalLiterals),
+    ]);
     context.add_analyzer_rule(Arc::new(numbers));
     context.add_analyzer_rule(Arc::new(WideSums));
     context.add_analyzer_rule(Arc::new(WideRanges));
@@ -75,6 +87,9 @@ pub fn rules(context: &SessionContext) -> Result<SessionState> {
         .with_query_planner(Arc::new(OneOrder))
         .build();
     state.register_expr_planner(Arc::new(WholeQuotients))?;
+    state.register_expr_planner(Arc::new(WholeTimes))?;
+    state.register_function_rewrite(Arc::new(WholeTimes))?;
+    state.register_function_rewrite(Arc::new(OddCalls))?;
     state.register_function_rewrite(Arc::new(DecimalLiterals))?;
     state.config_mut().options_mut().sql_parser.enable_subquery_sort_elimination = false;
     Ok(state)
@@ -83,6 +98,12 @@ pub fn rules(context: &SessionContext) -> Result<SessionState> {
 /// Takes a plan that has not been analysed.
 pub fn plan(plan: LogicalPlan) -> Result<LogicalPlan, Problem> {
     refuse_second_draws(&plan)?;
-    widened_columns(&plan).map_err(problem)?;
-    drop_unused_sorts(plan).map_err(problem)
+    refuse_lossy_recursion(&plan).map_err(problem)?;
+    widened_columns(&plan, &[]).map_err(problem)?;
+    drop_unused_sorts(plan).and_then(name_lists).map_err(problem)
+}
+
+fn refuse<T>(what: impl Display, hint: &str) -> Result<T> {
+    let problem = Problem::invalid(format!("not supported: {what}")).hint(hint);
+    Err(DataFusionError::External(Box::new(problem)))
 }

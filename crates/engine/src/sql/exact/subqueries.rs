@@ -1,17 +1,18 @@
 //! Keeps what a subquery or a `WITH` seems to promise, or refuses the query.
 //!
 //! DataFusion drops an inner `ORDER BY` whatever reads it, and runs a `WITH` again wherever it is
-//! named. Both take a plan that has not been optimised.
+//! named. All here take a plan that has not been optimised.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::error::{DataFusionError, Result};
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, WindowFunctionDefinition};
+use datafusion::error::Result;
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, WindowFunctionDefinition};
 use rebundle_model::Problem;
 
-use super::LISTING;
+use super::{LISTING, refuse};
 use crate::sql::class::any_node;
 
 /// What the order of a node's rows is to the nodes above it.
@@ -39,11 +40,11 @@ fn sorts(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
                 .map(|input| Transformed::yes(input.data));
         }
         (Sort(_), Order::Assumed | Order::Taken) => {
-            let problem = Problem::invalid("not supported: relying on a subquery's ORDER BY").hint(
+            return refuse(
+                "relying on a subquery's ORDER BY",
                 "give the order where it is used, as in `array_agg(x ORDER BY y)`, \
                  `OVER (ORDER BY y)` or `DISTINCT ON (k) ... ORDER BY k, y`",
             );
-            return Err(DataFusionError::External(Box::new(problem)));
         }
         (Projection(_) | Filter(_) | SubqueryAlias(_) | Unnest(_), _) => order,
         (Limit(_), Order::Assumed) => order,
@@ -92,6 +93,30 @@ fn assumes_order(expr: &Expr) -> bool {
     }
 }
 
+/// Renames the column of each `IN`, `ANY` or `ALL` subquery. DataFusion makes a join of it by names,
+/// and in `k IN (SELECT k ...)` cannot tell the two apart unless each has a table.
+pub fn name_lists(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut count = 0;
+    let mut rename = |mut expr: Expr| {
+        let (Expr::InSubquery(InSubquery { subquery: list, .. })
+        | Expr::SetComparison(SetComparison { subquery: list, .. })) = &mut expr
+        else {
+            return Ok(Transformed::no(expr));
+        };
+        let columns = list.subquery.schema().iter().map(|column| {
+            count += 1;
+            Expr::from(column).alias(format!("__listed_{count}"))
+        });
+        let renamed = Projection::try_new(columns.collect(), Arc::clone(&list.subquery))?;
+        list.subquery = Arc::new(LogicalPlan::Projection(renamed));
+        Ok(Transformed::yes(expr))
+    };
+    plan.transform_up_with_subqueries(|node| {
+        node.map_expressions(|it| it.transform_up(&mut rename))
+    })
+    .data()
+}
+
 /// Each use of a `WITH` that calls `random()` or `uuid()` would see other rows.
 pub fn refuse_second_draws(plan: &LogicalPlan) -> Result<(), Problem> {
     let draws = |node: &LogicalPlan| node.expressions().iter().any(Expr::is_volatile);
@@ -108,6 +133,20 @@ pub fn refuse_second_draws(plan: &LogicalPlan) -> Result<(), Problem> {
         let cause = format!("not supported: reading `{name}` twice, since its values are random");
         return Err(Problem::invalid(cause)
             .hint("read it once, or derive the values from the row, as with `md5(...)`"));
+    }
+    Ok(())
+}
+
+/// A recursive `UNION` takes a row for a repeat if its hash collides, as those of `(1, NULL)` and
+/// `(NULL, 1)` can. Only one plain column is looked up another way.
+pub fn refuse_lossy_recursion(plan: &LogicalPlan) -> Result<()> {
+    let is_lossy = |node: &LogicalPlan| {
+        matches!(node, LogicalPlan::RecursiveQuery(query) if query.is_distinct)
+            && !matches!(&node.schema().fields()[..], [only] if !only.data_type().is_nested())
+    };
+    if any_node(plan, is_lossy) {
+        let hint = "write UNION ALL with a limit on the depth, and SELECT DISTINCT from the result";
+        return refuse("a recursive UNION of several columns, a list or a struct", hint);
     }
     Ok(())
 }

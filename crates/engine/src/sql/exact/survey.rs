@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
+use datafusion::execution::SessionState;
+use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, GroupByExpr, JoinConstraint, JoinOperator, SelectItem, SetExpr,
     SetOperator, SetQuantifier, TableFactor, Visit, Visitor,
@@ -17,6 +19,22 @@ pub fn table_functions(statement: &ast::Statement) -> Result<BTreeSet<String>, P
         ControlFlow::Continue(()) => Ok(survey.0),
         ControlFlow::Break(problem) => Err(problem),
     }
+}
+
+/// In `round(sum(x)) FILTER (...)` or `round(x) OVER (...)`, DataFusion ignores the clause.
+pub fn check_clauses(statement: &Statement, session: &SessionState) -> Result<(), Problem> {
+    let Statement::Statement(query) = statement else { return Ok(()) };
+    let check = |expr: &ast::Expr| {
+        let ast::Expr::Function(call) = expr else { return ControlFlow::Continue(()) };
+        let name = call.name.to_string().to_lowercase();
+        refuse(
+            (call.over.is_some() || call.filter.is_some())
+                && session.scalar_functions().contains_key(&name),
+            &format!("OVER or FILTER after `{name}`"),
+            "put it right after the aggregate, as in `round(sum(x) OVER (...))`",
+        )
+    };
+    ast::visit_expressions(query, check).break_value().map_or(Ok(()), Err)
 }
 
 struct Survey(BTreeSet<String>);

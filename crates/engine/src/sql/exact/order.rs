@@ -1,13 +1,20 @@
-//! Gives doubles one order: zero equals minus zero, and NaN is above every number.
+//! Gives values one order: zero equals minus zero, NaN is above every number, and intervals go by
+//! their length.
 //!
-//! DataFusion mostly orders them by their bits. `0.0 / 0.0` has its sign bit set on x86, so it would
-//! be below every number, and a window would give `-0.0` a partition of its own. So whatever is
-//! compared is made canonical first. Values that are only passed on keep their bits.
+//! DataFusion mostly orders doubles by their bits. `0.0 / 0.0` has its sign bit set on x86, so it
+//! would be below every number, and a window would give `-0.0` a partition of its own. It orders
+//! intervals field by field, so 1,000 hours would be less than a day. So whatever is compared is
+//! made canonical first. Values that are only passed on keep their bits.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayData, ArrayRef, AsArray, make_array};
-use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
+use arrow::datatypes::{
+    DataType, FieldRef, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    IntervalUnit,
+};
+use arrow::error::ArrowError;
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::float_semantics::has_float_leaf;
@@ -26,16 +33,24 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 
+const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+const DAYS_IN_MONTH: i128 = 30;
+
 /// The functions, scalar or aggregate, that compare their arguments.
-const COMPARING: [&str; 15] = [
+const COMPARING: [&str; 20] = [
     "array_distinct",
+    "array_except",
     "array_has",
     "array_has_all",
     "array_has_any",
+    "array_intersect",
     "array_max",
     "array_min",
     "array_position",
+    "array_positions",
+    "array_remove_all",
     "array_sort",
+    "array_union",
     "greatest",
     "least",
     "max",
@@ -51,7 +66,7 @@ pub struct OneOrder;
 
 impl FunctionRewrite for OneOrder {
     fn name(&self) -> &str {
-        "compared_floats"
+        "compared_values"
     }
 
     fn rewrite(
@@ -64,14 +79,18 @@ impl FunctionRewrite for OneOrder {
         if matches!(&expr, Expr::BinaryExpr(it) if it.op == Operator::Eq) && expr.contains_outer() {
             return Ok(Transformed::no(expr));
         }
-        let changed = make_canonical(compared(&mut expr), schema);
+        // A difference of timestamps becomes an interval of nanoseconds alone.
+        let is_difference = matches!(&expr, Expr::Cast(cast)
+            if matches!(cast.expr.get_type(schema), Ok(DataType::Duration(_))));
+        let operands = if is_difference { vec![&mut expr] } else { compared(&mut expr) };
+        let changed = make_canonical(operands, schema);
         Ok(Transformed::new_transformed(expr, changed))
     }
 }
 
 impl AnalyzerRule for OneOrder {
     fn name(&self) -> &str {
-        "sorted_floats"
+        "sorted_values"
     }
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
@@ -110,7 +129,8 @@ fn canonical_keys(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         LogicalPlan::Aggregate(aggregate) => {
             let schema = aggregate.input.schema();
             let named = |key: Expr| {
-                if !may_be_odd(&key, schema) {
+                // A key is also output, and a month added to a date is not 30 days.
+                if !may_be_odd(&key, schema) || key.get_type(schema)? == INTERVAL {
                     return Ok(Transformed::no(key));
                 }
                 let ((table, name), mut key) = (key.qualified_name(), key.unalias());
@@ -142,7 +162,7 @@ fn canonical_keys(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     Ok(Transformed::yes(node))
 }
 
-fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
+pub fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
     use Operator::*;
     match expr {
         Expr::BinaryExpr(BinaryExpr {
@@ -196,7 +216,7 @@ fn may_be_odd(expr: &Expr, schema: &DFSchema) -> bool {
         }
         Expr::Cast(cast) if cast.expr.get_type(schema).is_ok_and(is_exact) => false,
         Expr::ScalarFunction(call) if call.func.inner().is::<Canonical>() => false,
-        _ => expr.get_type(schema).is_ok_and(|ty| has_float_leaf(&ty)),
+        _ => expr.get_type(schema).is_ok_and(|ty| ty == INTERVAL || has_float_leaf(&ty)),
     }
 }
 
@@ -238,6 +258,10 @@ fn canonical(values: ArrayRef) -> Result<ArrayRef> {
             (values.as_primitive::<Float64Type>())
                 .unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 }),
         ),
+        &INTERVAL => Arc::new(
+            (values.as_primitive::<IntervalMonthDayNanoType>())
+                .try_unary::<_, IntervalMonthDayNanoType, _>(days_and_rest)?,
+        ),
         ty if has_float_leaf(ty) => {
             let data = values.to_data();
             let part = |part: &ArrayData| Ok(canonical(make_array(part.clone()))?.to_data());
@@ -246,4 +270,14 @@ fn canonical(values: ArrayRef) -> Result<ArrayRef> {
         }
         _ => values,
     })
+}
+
+/// Whole days, and less than a day of the same sign.
+fn days_and_rest(span: IntervalMonthDayNano) -> Result<IntervalMonthDayNano, ArrowError> {
+    let day = i128::from(NANOSECONDS_IN_DAY);
+    let days = i128::from(span.months) * DAYS_IN_MONTH + i128::from(span.days);
+    let nanos = days * day + i128::from(span.nanoseconds);
+    let days = i32::try_from(nanos / day)
+        .map_err(|_| ArrowError::ComputeError("an interval is too long to compare".into()))?;
+    Ok(IntervalMonthDayNano::new(0, days, (nanos % day) as i64))
 }

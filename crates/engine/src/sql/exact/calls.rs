@@ -1,0 +1,152 @@
+//! Mends or refuses single functions and operators that mistake some of their arguments.
+
+use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
+use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::config::ConfigOptions;
+use datafusion::error::Result;
+use datafusion::functions_nested::expr_fn::{array_element, map_extract};
+use datafusion::logical_expr::expr::{NullTreatment, WindowFunctionParams};
+use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, lit};
+use regex::Regex;
+
+use super::refuse;
+
+/// Runs before type coercion.
+#[derive(Debug)]
+pub struct OddCalls;
+
+impl FunctionRewrite for OddCalls {
+    fn name(&self) -> &str {
+        "odd_calls"
+    }
+
+    fn rewrite(
+        &self,
+        mut expr: Expr,
+        schema: &DFSchema,
+        _: &ConfigOptions,
+    ) -> Result<Transformed<Expr>> {
+        use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+        check(&expr, schema)?;
+        match &mut expr {
+            Expr::BinaryExpr(BinaryExpr {
+                op: RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch,
+                right: pattern,
+                ..
+            }) => keep_backslashes(pattern),
+            Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
+                ("regexp_like", [_, pattern, ..]) => keep_backslashes(pattern),
+                // It takes only a constant of the keys' very type, which no text is for a table's map.
+                ("get_field", [map, key]) if matches!(map.get_type(schema)?, DataType::Map(..)) => {
+                    expr = array_element(map_extract(map.clone(), key.clone()), lit(1_i64));
+                }
+                _ => return Ok(Transformed::no(expr)),
+            },
+            _ => return Ok(Transformed::no(expr)),
+        }
+        Ok(Transformed::yes(expr))
+    }
+}
+
+/// A pattern of plain characters becomes a `LIKE`, in which a backslash escapes. A group prevents that.
+fn keep_backslashes(pattern: &mut Expr) {
+    if let Some(text) = constant(pattern).filter(|text| text.contains(r"\\")) {
+        *pattern = lit(format!("{text}()"));
+    }
+}
+
+fn constant(expr: &Expr) -> Option<&str> {
+    expr.as_literal()?.try_as_str()?
+}
+
+fn check(expr: &Expr, schema: &DFSchema) -> Result<()> {
+    let (name, arguments) = match expr {
+        Expr::ScalarFunction(call) => (call.name(), &call.args),
+        // It is what `array_agg(...)[n]` is planned as, and it would keep all rows.
+        Expr::AggregateFunction(call)
+            if call.func.name() == "nth_value"
+                && (call.params.distinct
+                    || call.params.null_treatment == Some(NullTreatment::IgnoreNulls)) =>
+        {
+            let what = "`array_agg(...)[n]` or `nth_value` with DISTINCT or IGNORE NULLS";
+            return refuse(what, "write `array_element(array_agg(...), n)`");
+        }
+        Expr::AggregateFunction(call) => (call.func.name(), &call.params.args),
+        Expr::WindowFunction(call) => {
+            check_range(&call.params, schema)?;
+            (call.fun.name(), &call.params.args)
+        }
+        _ => return Ok(()),
+    };
+    match (name, &arguments[..]) {
+        ("to_char", [_, format]) if constant(format).is_some_and(|it| !it.contains('%')) => refuse(
+            "a format of `to_char` with no `%`",
+            "write it as for strftime: '%Y-%m-%d %H:%M'",
+        ),
+        // A group that took no part is left out of the list, and the later ones move up.
+        ("regexp_match", [_, pattern, ..])
+            if let Some(Ok(regex)) = constant(pattern).map(Regex::new)
+                && regex.static_captures_len() != Some(regex.captures_len()) =>
+        {
+            let hint = "write `(x?)` for `(x)?`, and `(a|b)` for `(a)|(b)`";
+            refuse("a group of `regexp_match` that a match may leave out", hint)
+        }
+        ("generate_series" | "range", [start, _, step])
+            if let Some(ScalarValue::IntervalMonthDayNano(Some(step))) = step.as_literal() =>
+        {
+            check_step(start, *step, schema)
+        }
+        // The key is cast to the map's: 1.5 to 1, and '0x22' to the bytes of its characters.
+        ("get_field" | "map_extract", [map, key])
+            if let DataType::Map(entries, _) = map.get_type(schema)?
+                && let DataType::Struct(parts) = entries.data_type()
+                && let (keys, key) = (parts[0].data_type(), key.get_type(schema)?)
+                && (keys.is_floating(), keys.is_binary())
+                    != (key.is_floating(), key.is_binary()) =>
+        {
+            refuse("a key of another type than its map's", "cast it, and write bytes as `0xa0b8`")
+        }
+        // The total wraps around, after 292 years if it counts nanoseconds.
+        ("sum" | "avg", [value])
+            if let DataType::Duration(_) | DataType::Interval(_) = value.get_type(schema)? =>
+        {
+            let hint = format!("take seconds, as in `{name}(extract(epoch FROM x))`");
+            refuse(format!("`{name}` of intervals"), &hint)
+        }
+        // A null field equals any value, so the result depends on the order of rows.
+        ("min" | "max", [value]) if matches!(value.get_type(schema)?, DataType::Struct(_)) => {
+            refuse(format!("`{name}` of a struct"), "write `first_value(x ORDER BY a, b)`")
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_range(window: &WindowFunctionParams, schema: &DFSchema) -> Result<()> {
+    use WindowFrameBound::{Following, Preceding};
+    for bound in [&window.window_frame.start_bound, &window.window_frame.end_bound] {
+        // Only the bounds of a `RANGE` are still text.
+        if let Preceding(by) | Following(by) = bound
+            && let Some(Some(by)) = by.try_as_str()
+            && let Some(key) = window.order_by.first()
+            && key.expr.get_type(schema)?.is_temporal()
+        {
+            // It would count months.
+            if by.parse::<f64>().is_ok() {
+                let hint = "give its unit, as in `RANGE INTERVAL '7 days' PRECEDING`";
+                return refuse("a RANGE of a bare number over dates or times", hint);
+            }
+            check_step(&key.expr, parse_interval_month_day_nano(by)?, schema)?;
+        }
+    }
+    Ok(())
+}
+
+fn check_step(from: &Expr, step: IntervalMonthDayNano, schema: &DFSchema) -> Result<()> {
+    if step.nanoseconds != 0 && from.get_type(schema)? == DataType::Date32 {
+        return refuse("stepping from a date by part of a day", "cast the date to TIMESTAMP");
+    }
+    Ok(())
+}

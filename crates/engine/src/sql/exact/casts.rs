@@ -1,0 +1,84 @@
+//! Refuses casts whose result is not the value that was meant, whether written or implied.
+//!
+//! Arrow casts between numbers and times by their storage. A block's timestamp in seconds would be
+//! read as days or nanoseconds, and `timestamp > DATE '2024-01-01'` would be true of every block.
+
+use arrow::datatypes::{DataType, FieldRef, TimeUnit};
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::Transformed;
+use datafusion::config::ConfigOptions;
+use datafusion::error::Result;
+use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast};
+
+use super::refuse;
+
+/// Runs after type coercion.
+#[derive(Debug)]
+pub struct RefuseUnclearCasts;
+
+impl FunctionRewrite for RefuseUnclearCasts {
+    fn name(&self) -> &str {
+        "refuse_unclear_casts"
+    }
+
+    fn rewrite(
+        &self,
+        expr: Expr,
+        schema: &DFSchema,
+        _: &ConfigOptions,
+    ) -> Result<Transformed<Expr>> {
+        let (value, to) = match &expr {
+            Expr::Cast(Cast { expr: value, field })
+            | Expr::TryCast(TryCast { expr: value, field }) => (&**value, field.data_type()),
+            Expr::ScalarFunction(call) if call.name() == "to_date" => {
+                (&call.args[0], &DataType::Date32)
+            }
+            _ => return Ok(Transformed::no(expr)),
+        };
+        match value.get_type(schema).ok().and_then(|from| objection(&from, to)) {
+            Some((what, hint)) => {
+                let value = value.human_display().to_string();
+                refuse(format!("taking `{value:.80}`, {what}"), hint)
+            }
+            None => Ok(Transformed::no(expr)),
+        }
+    }
+}
+
+fn objection(from: &DataType, to: &DataType) -> Option<(&'static str, &'static str)> {
+    use DataType::*;
+    match (from, to) {
+        // DataFusion plans `BIGINT::TIMESTAMP` by way of this.
+        (Int64, Timestamp(TimeUnit::Second, _)) => None,
+        (_, Date32 | Date64 | Timestamp(..) | Time32(_) | Time64(_)) if from.is_numeric() => {
+            Some((
+                "a number, for a date or a time",
+                "write `to_timestamp(x)` for seconds since 1970, or `DATE '1970-01-01' + x` for days",
+            ))
+        }
+        (Timestamp(..) | Duration(_), _) if to.is_numeric() => {
+            Some(("a time, for a number", "write `extract(epoch FROM x)` for its seconds"))
+        }
+        // The bytes would be little-endian, and equal no word.
+        _ if from.is_numeric() && to.is_binary() => Some((
+            "a number, for bytes",
+            "write `unhex(lpad(to_hex(x), 64, '0'))` for a word of 32 bytes",
+        )),
+        // Fields are matched by name, and one with no match is dropped.
+        (Struct(from), Struct(to)) => {
+            let matched = |field: &FieldRef| to.find(field.name());
+            if from.iter().any(|it| matched(it).is_some())
+                && from.iter().any(|it| matched(it).is_none())
+            {
+                return Some((
+                    "a struct, for one with other fields",
+                    "pick the fields first, or give both the same ones with `named_struct`",
+                ));
+            }
+            from.iter().find_map(|it| objection(it.data_type(), matched(it)?.1.data_type()))
+        }
+        (List(from), List(to)) => objection(from.data_type(), to.data_type()),
+        _ => None,
+    }
+}
