@@ -10,6 +10,7 @@
 mod audit;
 mod check;
 mod clients;
+mod commands;
 mod coverage;
 mod faults;
 mod function;
@@ -134,6 +135,9 @@ fn exercise(
     let mut incidents = Vec::new();
 
     clients.run_past_a_stalled_worker(rng);
+    // Its repairs come after the imports below, and must read those.
+    let to_mend = clients.fill_for_mending(rng);
+    clients.recycle(rng);
     for round in 1..=options.rounds {
         clients.examine(rng, true);
         if round % ROUNDS_PER_EDITION == 0 {
@@ -141,6 +145,10 @@ fn exercise(
         }
     }
     clients.give_up(rng);
+    clients.mend(rng, &to_mend);
+    clients.recycle(rng);
+    coverage.sample(cluster);
+    clients.go_back_to_a_backup(rng);
     clients.widen(rng);
     coverage.sample(cluster);
     thread::scope(|scope| {
@@ -198,6 +206,7 @@ fn exercise(
         retention: retention.as_micros() as record::Time,
         run_expiry: RUN_EXPIRY.as_micros() as record::Time,
         calls,
+        forgotten: std::mem::take(&mut recorder.forgotten.lock()),
         faults: std::mem::take(&mut recorder.faults.lock()),
         settled_at,
         inventory,

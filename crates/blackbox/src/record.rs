@@ -28,6 +28,12 @@ pub const UNKNOWN: i32 = 4;
 /// The columns that say which run made a row, and from what.
 const LABELS: [&str; 2] = ["run", "input"];
 
+/// Tables and analysts that have one name in turn are recorded as `NAME#SERIAL`. The cluster is
+/// told only the name.
+pub fn name_of(bearer: &str) -> &str {
+    bearer.split_once('#').map_or(bearer, |(name, _)| name)
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     pub seed: u64,
@@ -41,6 +47,8 @@ pub struct Record {
     pub run_expiry: Time,
     /// In the order in which they ended.
     pub calls: Vec<Call>,
+    /// Those that were made between a backup and its restore. Nothing may show that they were.
+    pub forgotten: Vec<Call>,
     pub faults: Vec<Fault>,
     /// From here on nothing was broken, no run was unfinished, and no target changed.
     pub settled_at: Option<Time>,
@@ -126,14 +134,23 @@ pub enum Request {
     Hinted(String),
     /// A read by Polars or pyiceberg, while nothing is broken.
     Library(String),
+    /// `query`, of a whole table.
+    Query(String),
     Verify(String),
+    /// A current file was deleted or changed behind the cluster's back.
+    Damage {
+        table: String,
+        /// The job that staged it.
+        job: JobId,
+    },
     Gc,
     /// Adds an analyst who may write nothing.
     AddUser(String),
     Revoke(String),
-    /// An HTTP request to one process, with an analyst's token.
+    /// An HTTP request to one process, with an analyst's token or anybody's web session.
     AsUser {
         user: String,
+        in_session: bool,
         method: String,
         path: String,
     },
@@ -144,7 +161,12 @@ pub enum Work {
     Function(Function),
     Question(Question),
     Rollback(RunId),
-    /// Arguments of `run` that must be refused.
+    /// A `redo` that `verify` printed.
+    Redo {
+        earlier: RunId,
+        options: String,
+    },
+    /// A command that starts a run, and must be refused.
     Invalid(String),
 }
 
@@ -154,6 +176,8 @@ pub enum Answer {
     Runs(Vec<RunStatus>),
     Job(JobStatus),
     HttpStatus(u16),
+    /// The run whose function made each damaged bundle.
+    Damaged(BTreeMap<u64, RunId>),
     /// One version of a table. A bundle that is right has at most one part.
     Rows {
         version: Option<u64>,

@@ -7,17 +7,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rebundle_client::http_client;
-use rebundle_model::RunId;
 use rebundle_model::api::tables::TableDetail;
-use rebundle_model::connection::Connection;
-use rebundle_testkit::{Deployment, Node, Output, Signal, read_parquet};
+use rebundle_model::{RunId, layout};
+use rebundle_testkit::{Deployment, Node, Output, Signal};
 
+use crate::commands::{answer, command_line};
 use crate::iceberg;
-use crate::oracle::{LOGS, Oracle};
-use crate::record::{
-    Answer, Call, DONE, Fault, INVALID, NOT_DONE, Request, Time, UNKNOWN, Work, parts,
-};
-use crate::source::CHURN;
+use crate::oracle::Oracle;
+use crate::record::{Answer, Call, DONE, Fault, INVALID, NOT_DONE, Request, Time, UNKNOWN, parts};
+use crate::users::Pass;
 
 /// Longer than any pause, so that a node that wakes up deposed has the chance to answer.
 pub const HTTP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -25,6 +23,7 @@ pub const HTTP_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct Recorder<'a> {
     pub cluster: &'a Deployment,
     pub calls: Mutex<Vec<Call>>,
+    pub forgotten: Mutex<Vec<Call>>,
     pub faults: Mutex<Vec<Fault>>,
     /// Clients and faults start nothing new.
     pub winding_down: AtomicBool,
@@ -39,6 +38,7 @@ impl<'a> Recorder<'a> {
         Self {
             cluster,
             calls: Mutex::default(),
+            forgotten: Mutex::default(),
             faults: Mutex::default(),
             winding_down: false.into(),
             giving_up: false.into(),
@@ -53,6 +53,18 @@ impl<'a> Recorder<'a> {
 
     pub fn fresh_name(&self, prefix: &str) -> String {
         format!("{prefix}{}", self.serial.fetch_add(1, Relaxed))
+    }
+
+    /// Another table or analyst of this name: see [`crate::record::name_of`].
+    pub fn fresh_bearer(&self, name: &str) -> String {
+        self.fresh_name(&format!("{name}#"))
+    }
+
+    /// Sets aside the calls that `work` makes. No other client may be at work.
+    pub fn forget(&self, work: impl FnOnce()) {
+        let kept = self.calls.lock().len();
+        work();
+        self.forgotten.lock().extend(self.calls.lock().drain(kept..));
     }
 
     /// Sleeps, and says whether to go on afterwards. Winding down cuts it short.
@@ -126,21 +138,27 @@ impl<'a> Recorder<'a> {
         });
     }
 
-    pub fn send_as(&self, user: &str, node: &Node, (method, path): (&str, &str)) {
-        let file = fs::read(self.cluster.path(format!("{user}.json"))).unwrap();
-        let Connection { token, .. } = serde_json::from_slice(&file).unwrap();
+    pub fn send_as(&self, pass: &Pass, node: &Node, (method, path): (&str, &str)) {
+        let Pass { user, in_session, secret } = pass.clone();
+        let scheme = if in_session { "Session" } else { "Bearer" };
         let url = node.url();
         let http = (http_client(&url, None).unwrap())
             .request(method.parse().unwrap(), format!("{url}/api/v1/{path}"))
-            .bearer_auth(token.expose())
+            .header("authorization", format!("{scheme} {secret}"))
             .timeout(HTTP_TIMEOUT);
         let request =
-            Request::AsUser { user: user.into(), method: method.into(), path: path.into() };
+            Request::AsUser { user, in_session, method: method.into(), path: path.into() };
         self.note(request, || match self.cluster.block_on(async { http.send().await }) {
             Ok(reply) if reply.status() == 503 => ((UNKNOWN, "503".into()), Answer::Nothing),
             Ok(reply) => ((DONE, String::new()), Answer::HttpStatus(reply.status().as_u16())),
             Err(error) => ((UNKNOWN, error.to_string()), Answer::Nothing),
         });
+    }
+
+    pub fn note_damage(&self, table: &str, key: &str) {
+        let job = layout::job_of(key).expect("a job staged it");
+        let request = Request::Damage { table: table.into(), job };
+        self.note(request, || ((DONE, String::new()), Answer::Nothing));
     }
 
     /// Writes down a call that is no command, with the exit code and message that one would give.
@@ -152,11 +170,11 @@ impl<'a> Recorder<'a> {
 
     pub fn send(&self, request: Request) -> Call {
         let folder = self.fresh_name("read-");
-        let line = self.command_line(&request, &folder);
+        let line = command_line(self.cluster, &request, &folder);
         let begin = self.now();
         let output = self.run(&line);
         let end = self.now();
-        let answer = self.answer(&request, &output, &folder);
+        let answer = answer(&request, &output, &self.cluster.path(&folder));
         let _only_reads_make_it = fs::remove_dir_all(self.cluster.path(folder));
         let said = output.stderr.find("error:").map_or(&*output.stderr, |at| &output.stderr[at..]);
         let said = if output.code == DONE { String::new() } else { said.to_owned() };
@@ -183,81 +201,5 @@ impl<'a> Recorder<'a> {
             sleep(Duration::from_millis(5));
         }
         command.finish()
-    }
-
-    fn command_line(&self, request: &Request, folder: &str) -> String {
-        match request {
-            Request::Submit { run, work, follow } => {
-                let run_file = |(name, text): (String, String), arguments: String| {
-                    // Another client may be submitting the same run, so each has its own copy.
-                    fs::create_dir(self.cluster.path(folder)).unwrap();
-                    self.cluster.write(&format!("{folder}/{name}"), text);
-                    format!("run {folder}/{name} {arguments}")
-                };
-                let command = match work {
-                    Work::Function(function) => run_file(function.file(run), function.arguments()),
-                    Work::Question(it) => run_file(
-                        (format!("{run}.{}", it.extension), it.text.replace("$RUN", run.as_str())),
-                        format!("--from {LOGS} --into {}", it.into),
-                    ),
-                    Work::Rollback(earlier) => format!("rollback {earlier}"),
-                    Work::Invalid(arguments) => format!("run {arguments}"),
-                };
-                format!("{command} --id {run}{}", if *follow { "" } else { " --detach" })
-            }
-            Request::ReuseId(run) => format!("run plain.sql --into refused --id {run} --detach"),
-            Request::Wait(run) => format!("wait {run}"),
-            Request::Status(run) => format!("status {run} --bundles"),
-            Request::Runs => "runs --all".into(),
-            Request::Cancel(run) => format!("cancel {run}"),
-            Request::Resume(run) => format!("resume {run}"),
-            Request::Close(run) => format!("close {run}"),
-            Request::Job(job) => format!("job {job}"),
-            Request::Import { source, label } => format!("import {source} {label}"),
-            Request::ExportChurn => format!("export {CHURN} {folder}"),
-            Request::Publish { table, name } => format!("publish {table} --as {name}"),
-            Request::Drop(table) => format!("drop {table}"),
-            Request::Export(table) => format!("export {table} {folder}"),
-            Request::Table(table) => format!("table {table}"),
-            Request::AddUser(user) => format!("user add {user}"),
-            Request::Revoke(user) => format!("user revoke {user}"),
-            Request::Iceberg(_)
-            | Request::Travel { .. }
-            | Request::Hinted(_)
-            | Request::Library(_)
-            | Request::Outdated { .. }
-            | Request::AsUser { .. } => unreachable!("{request:?} is no command"),
-            Request::Verify(table) => format!("verify {table}"),
-            Request::Gc => "gc".into(),
-        }
-    }
-
-    fn answer(&self, request: &Request, output: &Output, folder: &str) -> Answer {
-        if !matches!(output.code, DONE | NOT_DONE) || output.stdout.is_empty() {
-            return Answer::Nothing;
-        }
-        match request {
-            Request::Submit { follow: true, .. }
-            | Request::Wait(_)
-            | Request::Status(_)
-            | Request::Cancel(_)
-            | Request::Close(_)
-            | Request::Resume(_) => Answer::Runs(vec![output.json()]),
-            Request::Runs => Answer::Runs(output.json()),
-            Request::Job(_) => Answer::Job(output.json()),
-            Request::Export(_) | Request::ExportChurn => {
-                let version = output.json::<serde_json::Value>()["version"].as_u64();
-                Answer::rows(version, &read_parquet(&self.cluster.path(folder)))
-            }
-            Request::Table(_) => {
-                let table: TableDetail = output.json();
-                let holders = table.written.iter().flat_map(|written| {
-                    written.blocks.bundles().map(|bundle| (bundle.0, written.run.clone()))
-                });
-                let (version, rows) = (table.summary.pin.version.0, table.summary.rows);
-                Answer::Holders { version, bundles: holders.collect(), rows }
-            }
-            _ => Answer::Nothing,
-        }
     }
 }

@@ -1,5 +1,6 @@
 //! An analyst's token works from its `user add` until a second after its `user revoke`, at every
-//! node and across every takeover, and never for more than it was given.
+//! node and across every takeover, and never for more than it was given. So does her
+//! web session, and the operator's opens no more than hers.
 
 use super::{Found, History, at, require};
 use crate::record::{Answer, DONE, Request, Time, UNKNOWN};
@@ -8,7 +9,7 @@ const REVOKED_WITHIN: Time = 1_000_000;
 
 pub(super) fn check(history: &History<'_>, found: &mut Found) {
     for call in &history.record.calls {
-        let (Request::AsUser { user, method, path }, Answer::HttpStatus(status)) =
+        let (Request::AsUser { user, in_session, method, path }, Answer::HttpStatus(status)) =
             (&call.request, &call.answer)
         else {
             continue;
@@ -22,10 +23,17 @@ pub(super) fn check(history: &History<'_>, found: &mut Found) {
         let fits = match status {
             401 => may_be_revoked,
             200 => !is_revoked && method == "GET",
-            403 => !is_revoked && method != "GET",
+            // A session is refused these whoever made it.
+            403 => (!is_revoked || *in_session) && method != "GET",
             _ => false,
         };
-        require!(found, Access, fits, "{}: {method} {path} as {user} gave {status}", at(call));
+        let (shown, pass) = (at(call), if *in_session { "session" } else { "token" });
+        require!(
+            found,
+            Access,
+            fits,
+            "{shown}: {method} {path} with {user}'s {pass} gave {status}"
+        );
         let is_lost = revokes.first().is_some_and(|it| !matches!(it.code, DONE | UNKNOWN));
         require!(found, Access, !is_lost, "{user} was added, but could not be revoked");
     }

@@ -3,7 +3,7 @@
 use rebundle_model::api::runs::{BundleState, Counts, RunState, RunStatus};
 
 use super::{Found, History, at, bundles, bundles_in, require};
-use crate::record::{Call, DONE, INVALID, NOT_DONE, OVERLOADED, Request, UNKNOWN, Work};
+use crate::record::{Answer, Call, DONE, INVALID, NOT_DONE, OVERLOADED, Request, UNKNOWN, Work};
 
 pub(super) fn check(history: &History<'_>, found: &mut Found) {
     for call in &history.record.calls {
@@ -52,9 +52,9 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
         Request::Submit { run, .. } if history.runs[run].accepted_by() < call.begin => {
             one_of(&[DONE])
         }
-        Request::Submit { work: Work::Function(_) | Work::Question(_), .. } => {
-            one_of(&[DONE, OVERLOADED])
-        }
+        Request::Submit {
+            work: Work::Function(_) | Work::Question(_) | Work::Redo { .. }, ..
+        } => one_of(&[DONE, OVERLOADED]),
         Request::Submit { work: Work::Rollback(_), .. } => one_of(&[DONE, INVALID, OVERLOADED]),
         Request::Submit { work: Work::Invalid(_), .. } => one_of(&[INVALID, OVERLOADED]),
         Request::ReuseId(_) => one_of(&[INVALID]),
@@ -62,7 +62,7 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
             one_of(&[DONE])
         }
         Request::ExportChurn | Request::Library(_) => one_of(&[DONE]),
-        Request::AddUser(_) | Request::AsUser { .. } => one_of(&[DONE]),
+        Request::AddUser(_) | Request::AsUser { .. } | Request::Damage { .. } => one_of(&[DONE]),
         Request::Cancel(_)
         | Request::Close(_)
         | Request::Drop(_)
@@ -80,7 +80,11 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
         | Request::Iceberg(_)
         | Request::Travel { .. }
         | Request::Hinted(_)
-        | Request::Verify(_) => one_of(&[DONE, INVALID]),
+        | Request::Query(_) => one_of(&[DONE, INVALID]),
+        Request::Verify(_) => match &call.answer {
+            Answer::Damaged(bundles) if !bundles.is_empty() => one_of(&[NOT_DONE]),
+            _ => one_of(&[DONE, INVALID]),
+        },
     }
 }
 

@@ -46,6 +46,8 @@ pub(super) fn check<'a>(history: &History<'a>, found: &mut Found) -> Commits<'a>
             words.iter().filter(move |(_, word)| wanted(*word)).map(|(call, _)| *call)
         };
         if let Some(by) = says(Word::is_committed).map(|call| call.end).min() {
+            // `wait` lists no bundles, but a run that is done has made all its commits.
+            let by = by.min(run.done_by());
             let after = says(Word::is_before_commit).map(|call| call.begin).max();
             let after = after.unwrap_or_default().max(run.submitted_at());
             let seq = run.last().map_or(RunSeq(0), |status| status.seq);
@@ -81,7 +83,9 @@ fn words<'a>(
             let replaced = job.generation > 0 || word == Word::Catalog(JobState::Failed);
             require!(found, SettledCommits, !replaced, "{} shows {job} as {word:?}", at(call));
             let work = history.runs.get(&job.run).map(|run| run.work);
-            if word.is_committed() && matches!(work, Some(Work::Function(_) | Work::Question(_))) {
+            let computes =
+                matches!(work, Some(Work::Function(_) | Work::Question(_) | Work::Redo { .. }));
+            if word.is_committed() && computes {
                 let right = *expected
                     .entry(job)
                     .or_insert_with(|| history.output(&job.run, job.bundle.0).rows);

@@ -8,7 +8,9 @@ mod access;
 mod calls;
 mod closing;
 mod jobs;
+mod names;
 mod reads;
+mod repairs;
 mod runs;
 mod sources;
 mod stored;
@@ -18,7 +20,7 @@ use std::collections::BTreeMap;
 use rebundle_model::RunId;
 use rebundle_model::api::runs::{BundleState, BundleStatus, RunState, RunStatus};
 
-use crate::record::{Call, Content, Inventory, Record, Request, Time, Work};
+use crate::record::{Call, Content, DONE, Inventory, Record, Request, Time, Work};
 use crate::source::Row;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +39,9 @@ pub enum Promise {
     FreshReads,
     /// A tag shows the table as its run left it, and the store alone shows every run that is done.
     Snapshots,
-    /// A token opens what it was given for, until it is revoked.
+    /// `verify` finds all damage and nothing else, and its commands redo just those bundles.
+    Repairs,
+    /// A token or session opens what it was given for, until it is revoked.
     Access,
     /// A cancel or resume acts at most once, and never after a later one.
     Revisions,
@@ -66,6 +70,10 @@ pub fn check(record: &Record) -> Vec<Violation> {
     if let Some(flaw) = record.inventory.as_ref().and_then(Inventory::flaw) {
         found.push(Promise::Recovery, flaw);
     }
+    // A restore proves nothing unless there was something to forget.
+    for call in record.forgotten.iter().filter(|call| call.code != DONE) {
+        found.push(Promise::Recovery, format!("{} after the backup: {}", at(call), call.said));
+    }
     let history = History::of(record);
     access::check(&history, &mut found);
     calls::check(&history, &mut found);
@@ -73,6 +81,7 @@ pub fn check(record: &Record) -> Vec<Violation> {
     closing::check(&history, &mut found);
     let commits = jobs::check(&history, &mut found);
     reads::check(&history, commits, &mut found);
+    repairs::check(&history, &mut found);
     sources::check(&history, &mut found);
     found.0
 }
@@ -145,8 +154,16 @@ impl<'a> History<'a> {
         match self.runs[run].work {
             Work::Function(function) => &function.table,
             Work::Question(question) => &question.into,
-            Work::Rollback(earlier) => self.table_of(earlier),
+            Work::Rollback(earlier) | Work::Redo { earlier, .. } => self.table_of(earlier),
             Work::Invalid(_) => "refused",
+        }
+    }
+
+    /// The run that was submitted with this one's function, and whose ID its rows bear.
+    fn origin(&self, run: &RunId) -> &Run<'a> {
+        match self.runs[run].work {
+            Work::Redo { earlier, .. } => self.origin(earlier),
+            _ => &self.runs[run],
         }
     }
 
@@ -159,7 +176,7 @@ impl<'a> History<'a> {
     }
 
     fn rows(&self, run: &RunId, bundle: u64) -> Vec<Row> {
-        let Work::Function(function) = self.runs[run].work else { return Vec::new() };
+        let Work::Function(function) = self.origin(run).work else { return Vec::new() };
         let input = match &function.reads_run {
             Some(earlier) => self.rows(earlier, bundle),
             None => self.record.source.rows(bundle),

@@ -11,19 +11,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use rebundle_model::RunId;
 
 use super::jobs::{Commit, Commits};
+use super::names::{Tenure, tables_named, tenures};
+use super::repairs::damage;
 use super::{Found, History, Promise, at, require};
 use crate::oracle::LOGS;
 use crate::record::{Answer, Call, Content, DONE, INVALID, Part, Request, Time, Work};
 use crate::source::{SOURCE, SPARSE};
-
-/// A span in which a name may have meant a table, or the source may have had a label.
-struct Tenure<'a> {
-    value: &'a str,
-    from: Time,
-    /// By when it had certainly begun.
-    begun_by: Time,
-    until: Time,
-}
 
 struct Reads<'a, 'h> {
     history: &'h History<'a>,
@@ -31,6 +24,8 @@ struct Reads<'a, 'h> {
     outputs: BTreeMap<(&'a RunId, u64), Content>,
     /// What each run's rows have named as their input.
     inputs: BTreeMap<&'a str, &'a str>,
+    /// For each function's first run and each bundle, the redos and by when they had committed.
+    redos: BTreeMap<(&'a str, u64), Vec<(Time, &'a RunId)>>,
 }
 
 /// When the version that a read shows must have been the current one.
@@ -47,13 +42,23 @@ type Explanation = Vec<(u64, usize)>;
 pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut Found) {
     let made = commits.iter().flat_map(|((_, bundle), all)| all.iter().map(|it| (it.run, *bundle)));
     let outputs = made.map(|(run, bundle)| ((run, bundle), history.output(run, bundle))).collect();
-    let mut reads = Reads { history, commits, outputs, inputs: BTreeMap::new() };
+    let mut redos = BTreeMap::<_, Vec<_>>::new();
+    for ((_, bundle), commits) in &commits {
+        for Commit { run, by, .. } in
+            commits.iter().filter(|it| history.origin(it.run).id != it.run)
+        {
+            let place = (history.origin(run).id.as_str(), *bundle);
+            redos.entry(place).or_default().push((*by, *run));
+        }
+    }
+    let mut reads = Reads { history, commits, outputs, inputs: BTreeMap::new(), redos };
     for call in &history.record.calls {
         if let Request::Export(name)
         | Request::Table(name)
         | Request::Iceberg(name)
         | Request::Travel { table: name, .. }
         | Request::Hinted(name)
+        | Request::Query(name)
         | Request::Verify(name)
         | Request::Library(name) = &call.request
         {
@@ -71,11 +76,11 @@ pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut
         let (input, now) = input.split_once('@').map_or((input, None), |(it, now)| (it, Some(now)));
         let is_fixed = now.is_none_or(|now| now == last.submitted_at.0.to_string());
         require!(found, ExactRows, is_fixed, "{now:?} is not when {} was submitted", run.id);
-        let (imports, reads_run) = match run.work {
+        let (imports, reads_run) = match history.origin(run.id).work {
             Work::Function(function) if function.from == SPARSE => (&sparse, None),
             Work::Function(function) => (&events, function.reads_run.as_ref()),
             Work::Question(_) => (&logs, None),
-            Work::Rollback(_) | Work::Invalid(_) => continue,
+            Work::Rollback(_) | Work::Redo { .. } | Work::Invalid(_) => continue,
         };
         let was_current =
             |it: &Tenure<'_>| it.from < run.accepted_by() && run.submitted_at() < it.until;
@@ -89,12 +94,14 @@ pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut
 
 impl<'a> Reads<'a, '_> {
     fn check(&mut self, call: &'a Call, name: &'a str, found: &mut Found) {
-        let tables = self.tables_named(name);
+        let tables = tables_named(self.history, name);
         if let (Request::Travel { run, .. }, INVALID) = (&call.request, call.code) {
             let is_due = self.must_have_a_tag(call, name, run);
             require!(found, Snapshots, !is_due, "{} of {run}: {}", at(call), call.said);
         } else if call.code == INVALID {
-            let exists = tables.iter().any(|it| it.begun_by < call.begin && call.end < it.until);
+            let exists = tables.iter().any(|it| it.begun_by < call.begin && call.end < it.lasts_to);
+            let is_damaged = matches!(call.request, Request::Export(_) | Request::Query(_))
+                && !damage(self.history, name, call.begin).is_empty();
             // A version can be collected while it is being read, if that outlasts its retention.
             let outrun = matches!(call.request, Request::Export(_) | Request::Iceberg(_))
                 && call.end - call.begin >= self.history.record.retention
@@ -104,7 +111,7 @@ impl<'a> Reads<'a, '_> {
             require!(
                 found,
                 NothingLost,
-                !exists || outrun,
+                !exists || outrun || is_damaged,
                 "{} of {name}: {}",
                 at(call),
                 call.said
@@ -115,9 +122,17 @@ impl<'a> Reads<'a, '_> {
         }
         if let Answer::Rows { bundles, in_order, .. } = &call.answer {
             require!(found, ExactRows, *in_order, "{}: a file of {name} is not sorted", at(call));
-            for Part { run, input, .. } in bundles.values().flatten() {
-                let first = *self.inputs.entry(run).or_insert(input);
-                require!(found, ExactRows, first == input, "{run} read both {first} and {input}");
+            for (bundle, parts) in bundles {
+                for Part { run, input, .. } in parts {
+                    let run = self.maker(call, run, *bundle);
+                    let first = *self.inputs.entry(run).or_insert(input);
+                    require!(
+                        found,
+                        ExactRows,
+                        first == input,
+                        "{run} read both {first} and {input}"
+                    );
+                }
             }
         }
         let current = tables.iter().filter(|it| it.from < call.end && call.begin < it.until);
@@ -138,6 +153,13 @@ impl<'a> Reads<'a, '_> {
             }
             _ => {}
         }
+    }
+
+    /// Rows bear the ID of their function's first run, also when a redo has made them again.
+    fn maker(&self, call: &Call, label: &'a str, bundle: u64) -> &'a str {
+        let redos = self.redos.get(&(label, bundle)).into_iter().flatten();
+        let last = redos.filter(|(by, _)| *by < call.begin).max();
+        last.map_or(label, |(_, redo)| redo.as_str())
     }
 
     fn commits_to(&self, table: &'a str) -> impl Iterator<Item = &Commit<'a>> {
@@ -169,30 +191,6 @@ impl<'a> Reads<'a, '_> {
         self.history.runs[run].done_by() < call.begin
             && self.commits_to(table).any(|commit| commit.run == run)
             && !self.commits_to(table).any(may_have_ended_it)
-    }
-
-    fn tables_named(&self, name: &'a str) -> Vec<Tenure<'a>> {
-        let published = tenures(self.history, |request| match request {
-            Request::Publish { table, name: to } if to == name => Some(table),
-            _ => None,
-        });
-        let writers =
-            || self.history.accepted().filter(|(run, _)| self.history.table_of(run.id) == name);
-        let moves = |it: &Request| matches!(it, Request::Publish { table, .. } if table == name);
-        let mut drops =
-            self.history.calls(|it| matches!(it, Request::Drop(table) if table == name));
-        let own = writers().map(|(run, _)| run.submitted_at()).min().map(|from| Tenure {
-            value: name,
-            from,
-            // Only its publisher reads a table that is about to move, to learn whether it has.
-            begun_by: match self.history.calls(moves).next() {
-                Some(_) => Time::MAX,
-                None => writers().map(|(run, _)| run.accepted_by()).min().unwrap_or(Time::MAX),
-            },
-            // Whoever drops a table reads it next only once the drop is known to have happened.
-            until: drops.next().map_or(Time::MAX, |call| call.end),
-        });
-        own.into_iter().chain(published).collect()
     }
 
     fn explain(&self, call: &Call, table: &'a str) -> Result<Explanation, (Promise, String)> {
@@ -267,7 +265,8 @@ impl<'a> Reads<'a, '_> {
                 holder == author || holder.is_some() && holder == commits.last().map(|it| it.run)
             }
             Answer::Rows { bundles, .. } => {
-                let made = author.map(|run| (run.as_str(), self.outputs[&(run, bundle)]));
+                let label = |run| self.history.origin(run).id.as_str();
+                let made = author.map(|run| (label(run), self.outputs[&(run, bundle)]));
                 let parts = bundles.get(&bundle).into_iter().flatten();
                 parts.map(|part| (&*part.run, part.content)).eq(made.filter(|(_, it)| it.rows > 0))
             }
@@ -283,28 +282,4 @@ impl<'a> Reads<'a, '_> {
             _ => Some(last.run),
         }
     }
-}
-
-/// For changes that one client makes in turn, each repeated until it is known to have happened.
-fn tenures<'a>(
-    history: &History<'a>,
-    value: impl Fn(&'a Request) -> Option<&'a String>,
-) -> Vec<Tenure<'a>> {
-    let mut tenures: Vec<Tenure<'a>> = Vec::new();
-    for call in &history.record.calls {
-        let Some(value) = value(&call.request) else { continue };
-        match tenures.last_mut() {
-            Some(last) if last.value == value => last.begun_by = call.end,
-            _ => tenures.push(Tenure {
-                value,
-                from: call.begin,
-                begun_by: call.end,
-                until: Time::MAX,
-            }),
-        }
-    }
-    for next in 1..tenures.len() {
-        tenures[next - 1].until = tenures[next].begun_by;
-    }
-    tenures
 }

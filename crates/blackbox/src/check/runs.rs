@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::runs::{BundleState, RunState, RunStatus};
 
+use super::repairs::damage;
 use super::{Found, History, Promise, Run, at, bundles, bundles_in, in_order, require};
 use crate::record::{Call, DONE, Request, UNKNOWN, Work};
 
@@ -76,6 +77,11 @@ fn covers_what_was_asked(
                     && covered.is_subset(&committed(u64::MAX)),
                 None,
             )
+        }
+        Work::Redo { earlier, .. } => {
+            let damaged = damage(history, history.table_of(id), run.submitted_at());
+            let its = damaged.iter().filter(|(_, made_by)| *made_by == earlier);
+            (covered.iter().eq(its.map(|(bundle, _)| bundle)), None)
         }
         Work::Invalid(_) => (false, None),
     };

@@ -1,7 +1,10 @@
 //! The fixed share of the black-box test, and proof that its checker can fail.
 
+mod second_lives;
+
 use std::time::Duration;
 
+use rayon::prelude::*;
 use rebundle_blackbox::record::{
     Answer, Call, DONE, INVALID, Inventory, NOT_DONE, OVERLOADED, Part, Record, Request, UNKNOWN,
     Work,
@@ -15,7 +18,7 @@ use rebundle_testkit::python;
 type Forge = fn(&mut Record);
 
 /// What is done to a true record, and the promise that must then be found broken.
-const FORGERIES: [(&str, Forge, Promise); 53] = [
+const FORGERIES: [(&str, Forge, Promise); 56] = [
     ("a row doubled", |it| parts(it)[0].content.rows += 1, Promise::ExactRows),
     ("a value changed", |it| parts(it)[0].content.digest ^= 1, Promise::ExactRows),
     ("two runs mixed", mix_two_runs, Promise::ExactRows),
@@ -71,9 +74,12 @@ const FORGERIES: [(&str, Forge, Promise); 53] = [
     ),
     ("a tag that shows later runs", move_a_tag, Promise::Snapshots),
     ("a stale hint", |it| last(it, is_hinted).answer = Answer::rows(None, &[]), Promise::Snapshots),
-    ("a revoked token that works", |it| change_a_status(it, 401, 200), Promise::Access),
-    ("a token that is forgotten", |it| change_a_status(it, 200, 401), Promise::Access),
-    ("an analyst who is not stopped", |it| change_a_status(it, 403, 200), Promise::Access),
+    ("a revoked token that works", |it| change_a_status(it, false, 401, 200), Promise::Access),
+    ("a token that is forgotten", |it| change_a_status(it, false, 200, 401), Promise::Access),
+    ("an analyst who is not stopped", |it| change_a_status(it, false, 403, 200), Promise::Access),
+    ("a session that outlives its user", |it| change_a_status(it, true, 401, 200), Promise::Access),
+    ("a session that ends too soon", |it| change_a_status(it, true, 200, 401), Promise::Access),
+    ("a session that writes", |it| change_a_status(it, true, 403, 200), Promise::Access),
     ("a current file collected", |it| inventory(it).stored.clear(), Promise::Recovery),
     ("a dropped table's metadata left", |it| inventory(it).tables.clear(), Promise::Recovery),
     ("an overwrite that is not shown", hide_every_overwrite, Promise::Contract),
@@ -101,12 +107,13 @@ fn every_promise_holds_under_faults_and_a_forged_record_is_caught() {
     let record = run(&options).unwrap_or_else(|failure| panic!("{failure}"));
     println!("{}", report(&record, &[]));
 
-    for (forgery, forge, promise) in FORGERIES {
+    let forgeries = FORGERIES.into_par_iter().chain(second_lives::FORGERIES);
+    forgeries.for_each(|(forgery, forge, promise)| {
         let mut forged = record.clone();
         forge(&mut forged);
         let found = check(&forged);
         assert!(found.iter().any(|it| it.promise == promise), "{forgery} gave only {found:#?}");
-    }
+    });
 }
 
 /// A bundle of the last read of a target that has rows.
@@ -186,9 +193,11 @@ fn miscount_a_table(record: &mut Record) {
     }
 }
 
-fn change_a_status(record: &mut Record, from: u16, to: u16) {
+fn change_a_status(record: &mut Record, of_sessions: bool, from: u16, to: u16) {
     for call in &mut record.calls {
-        if matches!(call.answer, Answer::HttpStatus(status) if status == from) {
+        if matches!(call.request, Request::AsUser { in_session, .. } if in_session == of_sessions)
+            && matches!(call.answer, Answer::HttpStatus(status) if status == from)
+        {
             call.answer = Answer::HttpStatus(to);
         }
     }

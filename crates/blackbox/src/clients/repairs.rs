@@ -1,0 +1,99 @@
+//! The client that damages its own table in the store, and repairs it as `verify` says to.
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use rebundle_model::RunId;
+
+use super::{Clients, MENDED};
+use crate::function::Function;
+use crate::record::{Request, Work};
+
+const FILES_TO_DAMAGE: usize = 3;
+
+/// A table that no other client knows, and its first run.
+pub struct Patient {
+    table: String,
+    first: RunId,
+}
+
+impl Clients<'_> {
+    pub(super) fn mender(&self, rng: &mut ChaCha8Rng) {
+        while self.recorder.pause(rng.random_range(2000..10_000)) {
+            let patient = self.fill_for_mending(rng);
+            self.mend(rng, &patient);
+        }
+    }
+
+    /// After the rollback, a bundle's job is not the one that made its files.
+    pub fn fill_for_mending(&self, rng: &mut ChaCha8Rng) -> Patient {
+        let table = self.recorder.fresh_name(MENDED);
+        let first = self.insist(Work::Function(self.function(rng, &table)));
+        let second = self.insist(Work::Function(self.function(rng, &table)));
+        if rng.random_bool(0.5) {
+            self.insist(Work::Rollback(second));
+        }
+        Patient { table, first }
+    }
+
+    /// Damages and repairs a table twice. In between, half of it gains a column.
+    pub fn mend(&self, rng: &mut ChaCha8Rng, Patient { table, first }: &Patient) {
+        self.damage(rng, table);
+        self.repair(rng, table);
+        let wide = Function::random(rng, self.source, table, false);
+        let bundles = 0..self.source.bundles / 2;
+        self.insist(Work::Function(Function { bundles, widens: true, ..wide }));
+        // It would erase the new column. The table is never dropped, or a late copy could pass.
+        self.insist(Work::Invalid(format!("redo {first}")));
+        self.damage(rng, table);
+        self.repair(rng, table);
+    }
+
+    fn damage(&self, rng: &mut ChaCha8Rng, table: &str) {
+        let cluster = self.recorder.cluster;
+        let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
+        for key in self.keys_of(table).sample(rng, FILES_TO_DAMAGE) {
+            let (path, deletes) = (Path::from(key.as_str()), rng.random_bool(0.5));
+            let harm = async || match deletes {
+                true => store.delete(&path).await,
+                false => store.put(&path, "not what was written".into()).await.map(drop),
+            };
+            self.persist(|| cluster.block_on(harm()).ok());
+            self.recorder.note_damage(table, key);
+        }
+        for read in [Request::Export, Request::Query] {
+            self.recorder.send(read(table.into()));
+        }
+    }
+
+    /// Runs each command that `verify` prints, and reads the table.
+    pub(super) fn repair(&self, rng: &mut ChaCha8Rng, table: &str) {
+        // It says so if it lost the cluster after finding the damage.
+        let verdict = self.persist(|| {
+            let said = self.recorder.until_known(&Request::Verify(table.into())).said;
+            Some(said).filter(|said| !said.contains("verify it again"))
+        });
+        for line in verdict.unwrap_or_default().lines() {
+            if let Some(command) = line.trim().strip_prefix("rebundle redo ")
+                && let Some((earlier, options)) = command.split_once(' ')
+            {
+                self.insist(Work::Redo {
+                    earlier: earlier.parse().unwrap(),
+                    options: options.into(),
+                });
+            }
+        }
+        self.read_every_way(rng, table);
+    }
+
+    /// Those of a table's current files.
+    pub(super) fn keys_of(&self, table: &str) -> Vec<String> {
+        let (cluster, name) = (self.recorder.cluster, table.parse().unwrap());
+        let listed = self.persist(|| cluster.block_on(cluster.client().table_files(&name)).ok());
+        let bucket = &cluster.client().connection().store.bucket;
+        let files = listed.into_iter().flat_map(|listed| listed.content.source_files(bucket));
+        files.map(|file| file.key).collect()
+    }
+}
