@@ -46,8 +46,24 @@ in a write of its own. A `gc` also waits for the pass before it. Now one snapsho
 are checked at once, and up to 1,000 areas share a write.
 
 With 170 tables of two bundles, 25 ms to the store and no faults, three runs side by side took 31 to 37 s
-before and 1.3 to 1.7 s after, in a development build. Files are still judged 1,000 at a time, so as
-to leave the state's reads to commits: 192,000 of them took about 75 s with that delay.
+before and 1.3 to 1.7 s after, in a development build.
+
+## Many files (d0beb52)
+
+With 25 ms to the store, `gc` took 190 s for 240,000 replaced files. We suspected the listing and the
+deletes, but timers on a run of 60,000 showed that the time went to reads of the state:
+
+| Step | Seconds | Why | Change |
+|---|---|---|---|
+| Expiry | 23 | Three scans in each transaction of 1,000 versions, at about 50 ms each | One of them is made only in a table's last transaction |
+| Judging | 16 | Listed files' records are neighbours, so the 256 reads in flight waited for the same few blocks | Reads start in bit-reversed order. That alone halved it |
+| Listing and deleting | 4 and 3 | They took turns with judging | Three batches at once |
+| Iceberg metadata | 3 | | None |
+
+Alternating runs of `5000 2 25`, in a development build at a load average of 27 to 66, took 48.6, 53.1 and
+54.0 s before, and 27.8, 30.1 and 30.0 s after. Expiry's other two scans remain, and commits wait behind
+each transaction. Larger transactions would lengthen that wait, and caching what scans read would
+fill the cache that commits need. Neither was tried.
 
 ## What it does not do
 
