@@ -67,6 +67,7 @@ impl Scheduler {
             rows: run.rows,
             // Until the summary is durable, a takeover could take these back.
             ended_at: None,
+            stopping: run.header.stop.is_some(),
             resumable: false,
             queue_position: run.queue_position,
             waiting_for: self.waiting_for(now, run),

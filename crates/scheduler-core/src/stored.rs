@@ -169,6 +169,7 @@ impl Header {
             rows: summary.map_or(0, |summary| summary.rows),
             submitted_at: self.submitted_at,
             ended_at: summary.map(|summary| summary.ended_at),
+            stopping: false,
             resumable: summary.is_some() && !self.closing,
             revision: self.revision,
             queue_position: None,

@@ -12,13 +12,13 @@ export class Problem extends Error {
 async function request(method, path, authorization, query = "") {
   const url = `/api/v1/${path.map(encodeURIComponent).join("/")}${query}`;
   const signal = AbortSignal.timeout(15_000);
-  let response;
+  let response, body;
   try {
     response = await fetch(url, { method, headers: { authorization }, signal });
+    body = await response.json();
   } catch {
     throw new Problem({ kind: "unavailable", message: "the scheduler does not answer" });
   }
-  const body = await response.json();
   if (!response.ok) throw new Problem(body);
   return body;
 }

@@ -12,6 +12,8 @@ const trouble = document.querySelector("#trouble");
 
 let latest = 0;
 let timer;
+// The address that `main` shows.
+let shown;
 // Learnt while this scheduler answers, for when it does not.
 let schedulers;
 
@@ -46,7 +48,8 @@ function signInView() {
 function outOfDate({ message }) {
   const others = (schedulers ?? []).filter((url) => new URL(url).origin !== location.origin);
   const links = others.map((url) => [" ", h("a", { href: linkTo(url) }, url)]);
-  return h("span", {}, `This page is out of date: ${message}.`, others.length > 0 && [" After a takeover, try", links]);
+  const what = main.hasChildNodes() ? "is out of date" : "cannot be loaded";
+  return h("span", {}, `This page ${what}: ${message}.`, others.length > 0 && [" After a takeover, try", links]);
 }
 
 async function refresh() {
@@ -77,8 +80,10 @@ async function refresh() {
     main.replaceChildren(signInView());
     return;
   } else if (!trouble.hidden) {
+    if (shown !== location.hash) main.replaceChildren();
     update(trouble, [outOfDate(problem)]);
   } else {
+    shown = location.hash;
     update(main, [content ?? h("p", { role: "alert" }, problem.message)]);
   }
   if (!document.hidden) timer = setTimeout(refresh, REFRESH_MILLIS);

@@ -17,6 +17,7 @@ const left = (run) => (run.seconds_left == null ? null : duration(run.seconds_le
 const took = (run) => (run.ended_at == null ? null : duration(run.ended_at - run.submitted_at));
 
 function waiting(run) {
+  if (run.stopping) return "stopping once its commits are settled";
   if (run.queue_position) return `place ${run.queue_position} in the queue`;
   return run.waiting_for && `waiting for ${run.waiting_for}`;
 }
@@ -79,8 +80,14 @@ function bundlePanel(bundle) {
   );
 }
 
+function printed({ entries, dropped_bytes }) {
+  const lines = entries.map(({ job, text }) => text.trimEnd().replace(/^/gm, `${job}  `));
+  const dropped = dropped_bytes > 0 && h("p", {}, faint(`${size(dropped_bytes)} more was printed, and not kept.`));
+  return [h("pre", {}, lines.join("\n")), dropped];
+}
+
 function control(run, act) {
-  if (run.resumable) {
+  if (run.resumable || run.stopping) {
     return h("button", { onclick: () => act(order(run, "resume")) }, "Resume");
   }
   const question = `Cancel ${run.run}? What it has committed stays, and it can be resumed.`;
@@ -123,6 +130,6 @@ export async function runView(id, block, act) {
     bundle ? bundlePanel(bundle) : h("p", {}, faint("Click a bundle for its job, attempts and error.")),
     unresolved.length > 0 && [h("h2", {}, "Unresolved"), h("div", { id: "unresolved" }, bundleLinks(id, unresolved))],
     run.errors.length > 0 && [h("h2", {}, "Errors"), run.errors.map(errorPanel)],
-    logs.entries.length > 0 && [h("h2", {}, "Printed"), h("pre", {}, logs.entries.map(({ text }) => text).join(""))],
+    logs.entries.length > 0 && [h("h2", {}, "Printed"), printed(logs)],
   );
 }

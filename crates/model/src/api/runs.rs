@@ -214,7 +214,9 @@ pub struct RunStatus {
     pub rows: u64,
     pub submitted_at: UnixMillis,
     pub ended_at: Option<UnixMillis>,
-    /// Whether `resume` would be accepted.
+    /// It was cancelled or has failed, and starts no more work, but has not ended yet.
+    pub stopping: bool,
+    /// Whether it has ended, and `resume` would be accepted.
     pub resumable: bool,
     /// How many cancels and resumes it has been given.
     pub revision: u64,

@@ -126,7 +126,7 @@ impl Progress {
     }
 }
 
-pub fn settled(counts: &Counts) -> u64 {
+fn settled(counts: &Counts) -> u64 {
     counts.committed + counts.superseded + counts.failed
 }
 
@@ -141,6 +141,7 @@ pub fn describe_progress(status: &RunStatus) -> String {
         WaitingFor::Store => "waiting for the store",
     });
     let parts = [
+        status.stopping.then(|| "stopping".to_owned()),
         status.bundles_per_second.map(|rate| format!("{rate:.1} bundles/s")),
         left.map(|left| format!("{} left", output::duration(left))),
         waiting.map(str::to_owned),

@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use rebundle_client::http_client;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::RunState;
-use rebundle_testkit::{Browser, Cluster, Signal, numbers, write_parquet};
+use rebundle_testkit::{Browser, Cluster, Signal, numbers, python, write_parquet};
 
 fn signed_in(cluster: &Cluster) -> Browser {
     let browser = Browser::start();
@@ -61,6 +61,45 @@ fn a_browser_cancels_and_resumes() {
     browser.click("button");
     browser.until_it_shows("4 committed");
     assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n));
+}
+
+#[test]
+fn a_browser_shows_that_a_cancel_is_under_way() {
+    let cluster = crate::with_numbers("", 1);
+    cluster.ok("faults --drop-reply 1");
+    cluster.ok("run double.sql --into t --id r --detach");
+    let browser = signed_in(&cluster);
+    browser.until_it_shows("1 unresolved");
+    browser.click("a[href='#/runs/r']");
+    browser.click("button");
+    browser.accept_dialog();
+    browser.until_it_shows("stopping");
+    browser.until_it_shows("Resume");
+}
+
+#[test]
+fn a_browser_shows_which_job_printed_each_line() {
+    let cluster = crate::with_numbers(&format!("--python {}", python()), 2);
+    let function = "def transform(batch):\n    print('one\\ntwo', end='')\n    return batch\n";
+    cluster.write("f.py", function);
+    cluster.ok("run f.py --from numbers --into t --id r");
+    let browser = signed_in(&cluster);
+    browser.click("a[href='#/runs/r']");
+    browser.until_it_shows("r.0.0  one\nr.0.0  two");
+    browser.until_it_shows("r.1000.0  one\nr.1000.0  two");
+}
+
+#[test]
+fn in_an_outage_a_browser_does_not_pass_one_page_off_as_another() {
+    let mut cluster = Cluster::start("");
+    let browser = signed_in(&cluster);
+    browser.until_it_shows("No runs yet");
+    cluster.stop(Signal::TERM);
+    browser.until_it_shows("out of date");
+    browser.until_it_shows("No runs yet");
+    browser.click("a[href='#/tables']");
+    browser.until_it_shows("cannot be loaded");
+    assert_eq!(browser.evaluate("document.querySelector('main').innerText"), "");
 }
 
 #[test]
