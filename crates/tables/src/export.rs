@@ -61,6 +61,10 @@ pub async fn export(
 
 /// Files of another version in the same folder would double rows for whoever reads it.
 fn prepare(dir: &Path) -> Result<(), Problem> {
+    if dir.to_string_lossy().contains("://") {
+        return Err(Problem::invalid(format!("cannot export to the address {}", dir.display()))
+            .hint("name a local folder, and copy the files on from there"));
+    }
     let unusable = |error| Problem::invalid(format!("cannot write to {}: {error}", dir.display()));
     fs::create_dir_all(dir).map_err(unusable)?;
     match fs::read_dir(dir).map_err(unusable)?.next() {

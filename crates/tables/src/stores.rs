@@ -40,7 +40,10 @@ pub fn store_problem(error: object_store::Error) -> Problem {
     match error {
         NotFound { path, .. } => Problem::conflict(format!("{path} is missing")),
         Precondition { path, .. } => Problem::conflict(format!("{path} has changed")),
-        PermissionDenied { .. } | Unauthenticated { .. } => Problem::invalid(error.to_string()),
+        PermissionDenied { .. } | Unauthenticated { .. } => Problem::invalid(error.to_string()).hint(
+            "the `store` keys in the connection file have expired, or may not read this: ask the \
+             operator",
+        ),
         // S3 allows keys such as `a//b`, and one of them fails the whole listing.
         InvalidPath { source } => Problem::invalid(format!("a key cannot be used: {source}"))
             .hint("rename that object, or name a prefix that leaves it out"),

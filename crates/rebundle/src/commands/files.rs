@@ -27,6 +27,9 @@ pub struct ImportArgs {
     /// A file or folder, which is uploaded, or a prefix on the cluster's store, read in place
     #[arg(value_name = "PATH_OR_URL")]
     location: String,
+    /// What a shell makes of `logs/*.parquet`
+    #[arg(hide = true)]
+    more_locations: Vec<String>,
     /// The column of block numbers [default: the last import's, or block_number]
     #[arg(long, value_name = "COLUMN")]
     block_column: Option<String>,
@@ -78,7 +81,12 @@ impl Progress for Bar {
 }
 
 pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
-    let ImportArgs { name, location, block_column, only } = args;
+    let ImportArgs { name, location, more_locations, block_column, only } = args;
+    if !more_locations.is_empty() {
+        let message = format!("an import takes one path, not {}", more_locations.len() + 1);
+        let hint = "name the folder, and give a pattern in quotes as `--only`";
+        return Err(Problem::invalid(message).hint(hint).into());
+    }
     let options = ImportOptions { location, block_column, only };
     let imported = rebundle_tables::import(&global.client()?, &name, &options, &Bar::new()).await?;
     if let Some(first) = imported.unplaced.first() {
@@ -88,6 +96,20 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
     }
     if !imported.gaps.is_empty() {
         note(format_args!("No file covers blocks {}", list_ranges(&imported.gaps)));
+    }
+    if !imported.holes.is_empty() {
+        note(format_args!(
+            "warning: the files' names leave out blocks {}. Files cover the rest of their bundles, \
+             so these are no gaps: a run writes those bundles without them",
+            list_ranges(&imported.holes)
+        ));
+    }
+    if !imported.partial_columns.is_empty() {
+        note(format_args!(
+            "warning: some files lack `{}`, and give null there. If they are different datasets, \
+             import one with `--only`",
+            printable(&imported.partial_columns.join("`, `"))
+        ));
     }
     if imported.bundles_dropped > 0 {
         let bundles = counted(imported.bundles_dropped, "bundle");

@@ -1,6 +1,9 @@
 //! `query`: a quick look at tables from the terminal.
 
 use std::io;
+use std::path::Path;
+
+use rebundle_model::Problem;
 
 use crate::global::Global;
 use crate::output::{self, note};
@@ -23,6 +26,10 @@ pub struct QueryArgs {
 }
 
 pub async fn query(global: &Global, args: QueryArgs) -> anyhow::Result<()> {
+    if Path::new(&args.sql).is_file() {
+        let hint = format!("write `rebundle query \"$(cat {})\"`", shlex::try_quote(&args.sql)?);
+        return Err(Problem::invalid("`query` takes SQL, not a file's name").hint(hint).into());
+    }
     let now = rebundle_node::now().wall;
     let answer = rebundle_tables::query(&global.client()?, &args.sql, now).await?;
     if args.csv {

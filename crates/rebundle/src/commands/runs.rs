@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use rebundle_model::api::runs::{BundleStatus, ListQuery, RunState, RunStatus, StatusQuery};
+use rebundle_model::api::runs::{
+    BundleStatus, Counts, ListQuery, RunState, RunStatus, StatusQuery,
+};
 use rebundle_model::{JobId, RunId};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -54,7 +56,9 @@ pub async fn cancel(global: &Global, run: &RunId) -> anyhow::Result<()> {
     let status = (global.client()?.cancel(run).await)
         .map_err(|error| Exit::asking(error, &format!("rebundle status {run}")))?;
     global.show(&status, |status| {
-        if status.state.has_ended() {
+        if status.state == RunState::Done {
+            format!("Run {run} is done already; `rebundle rollback {run}` undoes it")
+        } else if status.state.has_ended() {
             format!("Run {run} is {}: {}", status.state, describe_counts(&status.counts))
         } else {
             format!("Run {run} starts no more work, and ends once its commits are settled")
@@ -85,12 +89,13 @@ pub async fn close(global: &Global, run: &RunId) -> anyhow::Result<()> {
 
 pub async fn list(global: &Global, all: bool) -> anyhow::Result<()> {
     let row = |status: &RunStatus| {
+        let Counts { total, committed, superseded, .. } = status.counts;
         [
             status.run.to_string(),
             status.state.to_string(),
             status.table.to_string(),
             status.user.to_string(),
-            format!("{}/{}", number(follow::settled(&status.counts)), number(status.counts.total)),
+            format!("{}/{}", number(committed + superseded), number(total)),
             number(status.rows),
             output::local_time(status.submitted_at),
         ]
@@ -114,6 +119,9 @@ pub async fn logs(global: &Global, run: &RunId) -> anyhow::Result<()> {
         for line in entry.text.lines() {
             print(format_args!("{}  {}", entry.job, printable(line)))?;
         }
+    }
+    if logs.entries.is_empty() {
+        note(format_args!("Run {run} has printed nothing. `rebundle status {run}` shows errors"));
     }
     if logs.dropped_bytes > 0 {
         note(format_args!("{} more was printed, and not kept", output::size(logs.dropped_bytes)));

@@ -1,12 +1,13 @@
 //! The commands that describe, rename and drop tables.
 
+use rebundle_client::Client;
 use rebundle_model::api::tables::{IcebergLocation, Publish, TableDetail, TableSummary, Written};
 use rebundle_model::schema::Columns;
-use rebundle_model::{TableName, list_ranges};
+use rebundle_model::{TableName, layout, list_ranges};
 
 use crate::exit::Exit;
 use crate::global::Global;
-use crate::output::{self, counted, number, size};
+use crate::output::{self, counted, note, number, size};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -43,16 +44,37 @@ pub async fn show(global: &Global, table: &TableName) -> anyhow::Result<()> {
 
 pub async fn publish(global: &Global, args: PublishArgs) -> anyhow::Result<()> {
     let PublishArgs { new, name } = args;
-    let table = (global.client()?.publish(&new, &Publish { name: name.clone() }).await)
+    let client = global.client()?;
+    let replaced = client.tables().await?.into_iter().find(|table| table.pin.name == name);
+    let table = (client.publish(&new, &Publish { name: name.clone() }).await)
         .map_err(|error| Exit::asking(error, "rebundle tables"))?;
+    if let Some(replaced) = replaced {
+        note_remains(&client, &replaced);
+    }
     global
         .show(&table, |table| format!("Published {new} as {name}: {}", counted(table.rows, "row")))
 }
 
 pub async fn drop(global: &Global, name: &TableName) -> anyhow::Result<()> {
-    let table = (global.client()?.drop_table(name).await)
-        .map_err(|error| Exit::asking(error, "rebundle tables"))?;
+    let client = global.client()?;
+    let table =
+        (client.drop_table(name).await).map_err(|error| Exit::asking(error, "rebundle tables"))?;
+    note_remains(&client, &table);
     global.show(&table, |table| format!("Dropped {name}: {}", counted(table.rows, "row")))
+}
+
+/// No command brings a table back, and once its name has gone none shows its location.
+fn note_remains(client: &Client, gone: &TableSummary) {
+    if let Columns::Target(_) = gone.pin.columns {
+        note(format_args!(
+            "The old {} had {} in {}. Until its retention ends, Iceberg readers find it at s3://{}/{}",
+            gone.pin.name,
+            counted(gone.rows, "row"),
+            counted(gone.bundles, "bundle"),
+            client.connection().store.bucket,
+            layout::table(gone.pin.id),
+        ));
+    }
 }
 
 fn kind(table: &TableSummary) -> &'static str {

@@ -194,6 +194,9 @@ fn a_newcomers_mistakes_are_named() {
     let cluster = crate::with_numbers("", 1);
     cluster.run("import logs nowhere").exits(2).says("cannot read nowhere: No such file");
     cluster.run("import logs logs/*.parquet").exits(2).says("`--only`");
+    cluster.run("import logs a.parquet b.parquet").exits(2).says("`--only`");
+    cluster.run("export numbers s3://bucket/out").exits(2).says("a local folder");
+    cluster.run("query double.sql").exits(2).says(r#""$(cat double.sql)""#);
     cluster.run("import ./chain/logs").exits(2).says("the name comes first");
     cluster.run("query 'describe numbers'").exits(2).says("`rebundle table NAME`");
     let sum = cluster.run("query \"select sum('a')\"").exits(2).says("sum(Int64)");
@@ -202,8 +205,31 @@ fn a_newcomers_mistakes_are_named() {
     assert!(!cluster.ok("run double.sql --into t --id r").stderr.contains("already"));
     cluster.ok("run double.sql --into t --id r").says("is not run again");
     assert!(cluster.ok("resume r").stdout.contains("is done already"));
+    assert!(cluster.ok("cancel r").stdout.contains("`rebundle rollback r`"));
+    cluster.ok("logs r").says("printed nothing");
 
     cluster.write("mangled.json", r#"{"store": "misplaced-key"}"#);
     let mangled = cluster.run("tables --cluster mangled.json").exits(2).says("on line 1");
     assert!(!mangled.stderr.contains("misplaced-key"), "{mangled}");
+}
+
+#[test]
+fn the_list_of_runs_does_not_count_failed_bundles_as_progress() {
+    let cluster = with_numbers("", 4);
+    cluster.write("f.sql", "select block_number, 1 / (n - 25) as n from numbers");
+    cluster.run("run f.sql --into t --id r").exits(1);
+    let list = cluster.ok("runs").stdout;
+    assert!(list.contains(" 3/4 "), "{list}");
+}
+
+#[test]
+fn a_cancelled_run_says_that_it_is_stopping_while_it_settles() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("faults --drop-reply 1");
+    cluster.ok("run double.sql --into t --id r --detach");
+    cluster.until("r", "its commit is unresolved", |status| status.counts.unresolved == 1);
+    let stopping = |line| cluster.json::<serde_json::Value>(line)["stopping"].clone();
+    assert_eq!(stopping("cancel r"), true);
+    assert!(cluster.ok("status r").stdout.contains("stopping"));
+    assert_eq!(stopping("resume r"), false);
 }

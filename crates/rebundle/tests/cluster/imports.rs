@@ -9,6 +9,7 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use object_store::ObjectStoreExt;
 use rebundle_model::api::tables::{TableDetail, TableSummary};
 use rebundle_testkit::{Cluster, numbers, python, write_parquet};
+use serde_json::{Value, json};
 
 const TOPICS: &str = "topic0, topic1, topic2, topic3";
 
@@ -263,4 +264,41 @@ fn a_pasted_character_or_an_unquoted_name_is_explained() {
     cluster.run("query 'select n from my-numbers'").exits(2).says("goes in double quotes");
     cluster.run("query '\u{200b}select 1'").exits(2).says("U+200B");
     cluster.ok(r#"query 'select n from "my-numbers"'"#);
+}
+
+#[test]
+fn a_missing_file_that_is_smaller_than_a_bundle_is_reported() {
+    let cluster = Cluster::start("");
+    for (first, last) in [(0, 499), (600, 1999), (5000, 5249)] {
+        let name = format!("logs/logs__{first}_to_{last}.parquet");
+        write_parquet(&cluster.path(name), &blocks([Some(first)]));
+    }
+    let imported = cluster.ok("import logs logs --json").says("blocks 500:600, 5250:6000");
+    let holes = json!([{ "start": 500, "end": 600 }, { "start": 5250, "end": 6000 }]);
+    assert_eq!(imported.json::<Value>()["holes"], holes);
+
+    // Rows alone do not say which blocks a file stands for, so this one may fill its bundle.
+    write_parquet(&cluster.path("logs/more.parquet"), &blocks([Some(550)]));
+    let holes = json!([{ "start": 5250, "end": 6000 }]);
+    assert_eq!(cluster.json::<Value>("import logs logs")["holes"], holes);
+}
+
+#[test]
+fn two_datasets_in_one_folder_are_pointed_out() {
+    let cluster = Cluster::start("");
+    let write = |file: &str, column: &str| {
+        let values: ArrayRef = Arc::new(Int64Array::from(vec![file.len() as i64]));
+        let batch =
+            RecordBatch::try_from_iter([("block_number", values.clone()), (column, values)]);
+        write_parquet(&cluster.path(file), &batch.unwrap());
+    };
+    write("cryo/logs__0_to_999.parquet", "topic0");
+    write("cryo/blocks__0_to_999.parquet", "author");
+    let refusal = cluster.run("import logs cryo").exits(2).says("different datasets");
+    assert!(!refusal.stderr.contains("remove"), "{refusal}");
+
+    write("aws/logs/part-0.parquet", "topic0");
+    write("aws/blocks/part-0.parquet", "author");
+    cluster.ok("import logs aws").says("some files lack `author`, `topic0`");
+    assert!(!cluster.ok("import logs aws/logs").stderr.contains("lack"));
 }

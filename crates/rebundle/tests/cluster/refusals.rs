@@ -98,7 +98,7 @@ fn a_gap_unless_it_is_skipped() {
     --- stdout
     --- stderr
     error: source `numbers` has a gap: no file covers blocks 2000:4000
-    hint: import the missing files, or pass `--skip-gaps` to leave those bundles of the target alone
+    hint: import the missing files or finish the run that writes them, or pass `--skip-gaps` to leave those bundles of the target alone
     ");
 
     cluster.ok("run bad.sql --id bad --into t --skip-gaps");

@@ -3,7 +3,9 @@
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::api::tables::{Collected, JobState, JobStatus, TableDetail};
 use rebundle_testkit::{Cluster, eventually, numbers};
+use serde_json::json;
 
+use crate::iceberg_readers::{Readers, located};
 use crate::with_numbers;
 
 /// The staged files of one run's jobs.
@@ -64,6 +66,19 @@ fn publish_swaps_a_whole_table_in_even_with_other_columns() {
     cluster.ok("publish next --as live");
     assert_eq!(cluster.numbers("live"), numbers(1..3, |n| n * 3));
     cluster.run("table next").exits(2);
+}
+
+#[test]
+fn publish_and_drop_say_what_went_and_where_it_can_still_be_read() {
+    let cluster = with_numbers("", 3);
+    cluster.ok("run double.sql --into live");
+    cluster.ok("run triple.sql --into next --blocks 2k:");
+    let [old, new] = ["live", "next"].map(|table| located(&cluster, table).location);
+    cluster.ok("publish next --as live").says("30 rows in 3 bundles").says(&old);
+    cluster.ok("drop live").says(&new);
+    let mut readers = Readers::start(&cluster);
+    assert_eq!(readers.numbers(json!({ "table": old })), numbers(0..3, |n| n * 2));
+    assert_eq!(readers.numbers(json!({ "table": new })), numbers(2..3, |n| n * 3));
 }
 
 #[test]

@@ -116,7 +116,7 @@ fn outside(shown: &str, extent: &Range<u64>) -> Problem {
 fn gap_refusal(source: &TableName, gaps: &[Range<u64>]) -> Problem {
     let shown = list_ranges(bundle_set(&gaps.iter().cloned().collect()).ranges());
     Problem::invalid(format!("source `{source}` has a gap: no file covers blocks {shown}")).hint(
-        "import the missing files, or pass `--skip-gaps` to leave those bundles of the target alone",
+        "import the missing files or finish the run that writes them, or pass `--skip-gaps` to leave those bundles of the target alone",
     )
 }
 

@@ -54,7 +54,7 @@ pub async fn refuse(
         for (block, print) in prints {
             let holders = by_block.entry(block).or_default();
             let same_rows = |(other, theirs): &&(&Inspected, Fingerprint)| {
-                let shared = |name| [file, other].iter().all(|f| f.schema.index_of(name).is_ok());
+                let shared = |name| [file, other].iter().all(|file| file.has_column(name));
                 (schema.fields().iter().zip(print.iter().zip(theirs)))
                     .all(|(field, (ours, theirs))| ours == theirs || !shared(field.name()))
             };
@@ -84,6 +84,14 @@ fn refuse_by_name(files: &[Inspected]) -> Result<(), Problem> {
 }
 
 fn copies(a: &Inspected, b: &Inspected, what: String) -> Problem {
+    let has_more = |a: &Inspected, b: &Inspected| {
+        a.schema.fields().iter().any(|field| !b.has_column(field.name()))
+    };
+    if has_more(a, b) && has_more(b, a) {
+        let (a, b) = (&a.name, &b.name);
+        return Problem::invalid(format!("{a} and {b} both hold {what}, with different columns"))
+            .hint("import different datasets one at a time, as with `--only '*__logs__*'`");
+    }
     Problem::invalid(format!("two copies of one range: {} and {} both hold {what}", a.name, b.name))
         .hint("remove one, or choose files with `--only`; nothing was imported")
 }

@@ -26,6 +26,12 @@ pub struct Inspected {
     pub covers: Option<BlockRange>,
 }
 
+impl Inspected {
+    pub fn has_column(&self, name: &str) -> bool {
+        self.schema.column_with_name(name).is_some()
+    }
+}
+
 pub async fn inspect(found: Found, block_column: String) -> anyhow::Result<Inspected> {
     let Found { name, bucket, store, meta } = found;
     let (key, etag) = (meta.location.to_string(), meta.e_tag.unwrap_or_default());

@@ -5,6 +5,7 @@
 
 mod copies;
 mod find;
+mod holes;
 mod inspect;
 mod names;
 mod upload;
@@ -38,6 +39,10 @@ pub struct Imported {
     pub table: TableSummary,
     /// Between the first and the last covered bundle.
     pub gaps: Vec<BlockRange>,
+    /// Blocks of covered bundles that the files' names leave out.
+    pub holes: Vec<BlockRange>,
+    /// Columns that some files lack.
+    pub partial_columns: Vec<String>,
     /// Bundles of the previous version that this one has no file for.
     pub bundles_dropped: u64,
     /// Files with no rows whose names give no blocks. They cover nothing.
@@ -78,8 +83,12 @@ pub async fn import(
         let problem = Problem::invalid(format!("{} has no rows and names no blocks", unplaced[0]));
         return Err(problem.hint("name an empty file like `logs__1000_to_1999.parquet`").into());
     }
+    let holes = holes::find(&files, &covered);
 
     let files: Vec<_> = files.into_iter().filter(|file| file.input.file.rows > 0).collect();
+    let partial_columns = (columns.iter().map(|column| column.name.clone()))
+        .filter(|name| !files.iter().all(|file| file.has_column(name)))
+        .collect();
     copies::refuse(&files, &columns, &block_column, progress).await?;
     let mut files = upload::place_in_store(client, table, files, progress).await?;
     files.sort_by(|a, b| (a.blocks.start, &a.key).cmp(&(b.blocks.start, &b.key)));
@@ -92,5 +101,5 @@ pub async fn import(
     let gaps = covered.gaps();
     let import = Import { columns, block_column, listing: Listing { covered, files } };
     let table = client.import(table, &import, revision).await?;
-    Ok(Imported { table, gaps, bundles_dropped, unplaced })
+    Ok(Imported { table, gaps, holes, partial_columns, bundles_dropped, unplaced })
 }
