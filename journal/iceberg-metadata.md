@@ -73,9 +73,13 @@ It met its target unchanged: 39 to 53 s from a folder, and 7 to 12 s in place. I
 profile of the local import, a third of the samples were in the kernel's task switching. Each small
 file is read three times and costs three requests, so that is where to look if it must be faster.
 
-## DuckDB
+## Other readers
 
-Its `iceberg` and `avro` extensions were only to be had as a third party's wheels, so it was tried
+Trino 434 plans with Apache's own Iceberg library (1.4.2) and decodes with its own Parquet reader.
+ClickHouse has its own code for both. Neither needed a change to read a table of every type
+([the comparison](../docs/tables.md#what-has-been-checked)).
+
+DuckDB's `iceberg` and `avro` extensions were only to be had as a third party's wheels, so it was tried
 in a scratch environment and is not in the tests. Version 1.5.5 read every column type, an added
 column, an empty table, an old snapshot and a bare location, also through a standby. It reported one
 file read for one bundle, and showed our refusal for `DROP` and `CREATE`.

@@ -12,6 +12,8 @@ Taking the last two numbers of any name would read `part-00001-00128` or `2024-0
 
 Two of the forms were at first too generous. Any folder that ended in `000` passed for Xatu's size of a file, so `1700000000000/0.parquet` covered every block there is. And an empty `20240101-20240131.parquet` covered a bundle of Ethereum's. Both were found by reading the patterns, not by the survey.
 
+Coverage counts whole bundles, so a lost file of 100 blocks is no gap. Making it one would refuse every extraction that starts or ends inside a bundle, as SQD's chunks and the 51 blocks of the mainnet sample do, with no way to run it but to rename files. So `import` names those blocks and goes on.
+
 ## Copies
 
 | Option | Finding |
