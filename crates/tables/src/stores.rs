@@ -1,5 +1,6 @@
 //! Reading the files that a table names, and saying what it means when that fails.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -33,29 +34,32 @@ pub fn inputs(
     Ok(inputs)
 }
 
-pub fn store_problem(error: object_store::Error) -> Problem {
+pub fn store_problem(error: impl Borrow<object_store::Error>) -> Problem {
     use object_store::Error::{
         InvalidPath, NotFound, PermissionDenied, Precondition, Unauthenticated,
     };
-    match error {
+    match error.borrow() {
         NotFound { path, .. } => Problem::conflict(format!("{path} is missing")),
         Precondition { path, .. } => Problem::conflict(format!("{path} has changed")),
-        PermissionDenied { .. } | Unauthenticated { .. } => Problem::invalid(error.to_string()).hint(
-            "the `store` keys in the connection file have expired, or may not read this: ask the \
-             operator",
-        ),
+        PermissionDenied { source, .. } | Unauthenticated { source, .. } => {
+            Problem::invalid(format!("the store refused the connection file's keys: {source}"))
+                .hint("ask the operator whether they have expired, and may read that bucket")
+        }
         // S3 allows keys such as `a//b`, and one of them fails the whole listing.
         InvalidPath { source } => Problem::invalid(format!("a key cannot be used: {source}"))
             .hint("rename that object, or name a prefix that leaves it out"),
-        _ => Problem::unavailable(error.to_string()),
+        error => Problem::unavailable(format!("the store failed: {error}"))
+            .hint("check that this machine reaches the connection file's `store`, and try again"),
     }
 }
 
 pub fn read_problem(error: rebundle_columnar::Error) -> Problem {
-    if error.is_transient() {
-        Problem::unavailable(error.to_string())
-    } else {
-        Problem::invalid(error.to_string())
+    use rebundle_columnar::Error::{Changed, Corrupt, Output, Store, TooLarge};
+    match error {
+        Store { source, .. } => store_problem(source),
+        Changed { key, reason } => Problem::conflict(format!("{key} has changed: {reason}"))
+            .hint("`rebundle verify` names a target's damaged bundles; import a source again"),
+        Corrupt { .. } | TooLarge { .. } | Output(_) => Problem::invalid(error.to_string()),
     }
 }
 

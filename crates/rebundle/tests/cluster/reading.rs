@@ -114,6 +114,7 @@ fn verify_names_damaged_bundles_and_its_command_redoes_only_those() {
 
     cluster.run("export t out").exits(2).says("rebundle verify t");
     assert_eq!(std::fs::read_dir(cluster.path("out")).unwrap().count(), 0);
+    cluster.run("query 'select sum(n) from t'").exits(2).says("rebundle verify");
     let verified = cluster.run("verify t").exits(1).says("2 damaged bundles");
     let command = verified.stderr.lines().last().unwrap().trim().strip_prefix("rebundle ").unwrap();
     assert_eq!(command, "redo first --into t --blocks 1000:2000 --blocks 3000:4000");
@@ -121,6 +122,18 @@ fn verify_names_damaged_bundles_and_its_command_redoes_only_those() {
     assert_eq!(cluster.json::<RunStatus>(command).counts.total, 2);
     cluster.ok("verify t");
     assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * 2));
+}
+
+#[test]
+fn keys_that_the_store_refuses_are_named_and_are_no_outage() {
+    let cluster = with_table();
+    let mut connection = cluster.connection();
+    connection.store.secret_key = "expired".to_owned().into();
+    cluster.write("old.json", serde_json::to_string(&connection).unwrap());
+    for line in ["query 'select sum(n) from t'", "export t out", "verify t", "import l numbers"] {
+        let refusal = cluster.run(&format!("{line} --cluster old.json")).exits(2);
+        refusal.says("the store refused the connection file's keys");
+    }
 }
 
 #[test]

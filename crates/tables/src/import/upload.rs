@@ -82,23 +82,22 @@ struct Uploader {
 
 impl Uploader {
     async fn upload(self: Arc<Self>, local: Input, to: Upload) -> anyhow::Result<SourceFile> {
-        let etag = (|| self.ensure(&local, &to))
-            .retry(ExponentialBuilder::new().with_jitter().with_max_times(5))
-            .when(|problem| problem.kind == ProblemKind::Unavailable)
-            .await?;
+        // The store's client retries by itself, so only the signed PUT is repeated here.
+        let etag = match self.store.head(&Path::from(&*to.key)).await {
+            Ok(stored) if stored.size == local.file.bytes => stored.e_tag.unwrap_or_default(),
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => {
+                (|| self.put(&local, &to))
+                    .retry(ExponentialBuilder::new().with_jitter().with_max_times(5))
+                    .when(|problem| problem.kind == ProblemKind::Unavailable)
+                    .await?
+            }
+            Err(error) => return Err(store_problem(error).into()),
+        };
         Ok(SourceFile { bucket: self.bucket.clone(), key: to.key, etag, ..local.file })
     }
 
     /// Returns the stored object's ETag.
-    async fn ensure(&self, local: &Input, to: &Upload) -> Result<String, Problem> {
-        let key = Path::from(&*to.key);
-        match self.store.head(&key).await {
-            Ok(stored) if stored.size == local.file.bytes => {
-                return Ok(stored.e_tag.unwrap_or_default());
-            }
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-            Err(error) => return Err(store_problem(error)),
-        }
+    async fn put(&self, local: &Input, to: &Upload) -> Result<String, Problem> {
         let path = Path::parse(&local.file.key).expect("the key came from a path");
         let unchanged = || GetOptions::new().with_if_match(Some(&local.file.etag));
         let body = local.store.get_opts(&path, unchanged()).await.map_err(store_problem)?;
@@ -122,6 +121,7 @@ impl Uploader {
 
 #[cfg(test)]
 mod tests {
+    use object_store::local::LocalFileSystem;
     use object_store::memory::InMemory;
     use rebundle_model::BundleId;
     use tokio::io::AsyncReadExt;
@@ -129,6 +129,23 @@ mod tests {
     use tokio::time::{Instant, timeout};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lookup_that_the_store_client_gave_up_on_is_not_repeated() {
+        // No file can have so long a name, so every lookup fails.
+        let (store, key) = (Box::new(LocalFileSystem::new()), "k".repeat(300));
+        let (url, blocks) = ("http://127.0.0.1".to_owned(), BundleId(0).blocks());
+        let http = rebundle_client::http_client(&url, None).unwrap();
+        let uploader = Arc::new(Uploader { http, store, bucket: String::new() });
+        let (bucket, etag) = Default::default();
+        let file = SourceFile { bucket, key: "a".into(), bytes: 1, rows: 1, etag, blocks };
+        let local = Input { store: Arc::new(InMemory::new()), file };
+
+        let began = Instant::now();
+        let error = uploader.upload(local, Upload { url, key }).await.unwrap_err();
+        assert_eq!(error.downcast::<Problem>().unwrap().kind, ProblemKind::Unavailable);
+        assert_eq!(began.elapsed(), Duration::ZERO, "it backed off");
+    }
 
     #[tokio::test]
     async fn an_upload_to_a_silent_store_fails_after_a_time_that_grows_with_its_size() {
@@ -152,7 +169,7 @@ mod tests {
             socket
         };
         let began = Instant::now();
-        let upload = timeout(Duration::from_hours(1), uploader.ensure(&local, &to));
+        let upload = timeout(Duration::from_hours(1), uploader.put(&local, &to));
         let (outcome, _still_open) = tokio::join!(upload, silent_store);
         assert_eq!(outcome.expect("it has a deadline").unwrap_err().kind, ProblemKind::Unavailable);
         assert!(began.elapsed() >= ANSWER_TIME + Duration::from_secs(600));
