@@ -2,6 +2,7 @@
 
 Everything is timed on two clusters, of which one has a store that answers late. The peer reads and
 writes local files, and its rows must equal ours. The default sizes need about 10 GB in --scratch.
+With --hot, the work is functions that cannot be split, on one bundle that outgrows a slot.
 """
 
 import argparse
@@ -31,7 +32,13 @@ from work import RELEASE, ROOT, A, Job, Timing, cpu_seconds
 
 FILES = sorted((ROOT / "bench" / "kinds").glob("*.*"))
 KINDS = {file.stem: Job(file) for file in FILES if not file.name.endswith(".duckdb.sql")}
-SIZES = {"small": "--bundles 8 --mean-rows 5000", "large": "--bundles 64 --mean-rows 150000"}
+HOT = {file.stem: Job(file) for file in sorted((ROOT / "bench" / "hot").glob("*.sql"))}
+SIZES = {
+    "small": "--bundles 8 --mean-rows 5000",
+    "large": "--bundles 64 --mean-rows 150000",
+    "hot": "--bundles 1 --hot 1 --mean-rows 150000",
+}
+SLOT_MEMORY = "512MiB"
 SOURCES = {"logs": "binary/logs", "transactions": "binary/transactions", "hex_logs": "hex/logs"}
 QUERY = "SELECT address, count(*) AS n FROM logs GROUP BY address ORDER BY n DESC LIMIT 10"
 TARGETS = (f"target_{number}" for number in itertools.count())
@@ -44,20 +51,26 @@ def arguments() -> argparse.Namespace:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add, works = parser.add_argument, [*KINDS, "commands"]
-    add("--work", nargs="+", choices=works, default=works, help="what to time")
-    add("--sizes", nargs="+", choices=SIZES, default=list(SIZES), help="of the chain")
+    add("--work", nargs="+", choices=[*works, *HOT], default=works, help="what to time")
+    add("--sizes", nargs="+", choices=SIZES, default=["small", "large"], help="of the chain")
+    add("--hot", action="store_true", help="default to the size `hot` and the work in bench/hot")
     add("--delay-ms", type=int, default=30, help="added to each request to the second store")
     add("--repeats", type=int, default=1, help="timed runs, after one that is not")
     add("--seed", type=int, default=1, help="of the chain")
     add("--cores", type=int, default=8, help="how many are measured; the stores get the rest")
     add("--binary", type=Path, default=RELEASE / "rebundle", help="the rebundle to time")
     add("--scratch", type=Path, default=Path("/dev/shm"), help="a tmpfs")
+    if parser.parse_args().hot:
+        parser.set_defaults(work=list(HOT), sizes=["hot"])
     return parser.parse_args()
 
 
 @functools.cache
-def database() -> duckdb.DuckDBPyConnection:
+def database(scratch: Path) -> duckdb.DuckDBPyConnection:
+    """Has what a slot has: one thread, its memory, and a folder to spill to."""
     connection = duckdb.connect(config={"threads": 1, "autoinstall_known_extensions": False})
+    connection.execute(f"SET memory_limit = '{SLOT_MEMORY}'")
+    connection.execute(f"SET temp_directory = '{scratch / f'spill_{os.getpid()}'}'")
     connection.execute("SET enable_progress_bar = false")
     return connection
 
@@ -79,7 +92,7 @@ def peer_file(job: Job, chain: Path, logs: Path, out: Path) -> None:
     text = (dialect if dialect.exists() else job.file).read_text()
     select = re.sub(r"(FROM|JOIN) (\w+)", file, text)
     options = "COMPRESSION zstd, COMPRESSION_LEVEL 1"
-    database().execute(f"COPY ({select}) TO '{out / logs.name}' ({options})")
+    database(chain.parent).execute(f"COPY ({select}) TO '{out / logs.name}' ({options})")
 
 
 def digest(folder: Path) -> object:
@@ -218,7 +231,7 @@ def main() -> None:
                 if work == "commands":
                     bench.commands()
                 else:
-                    bench.function(KINDS[work])
+                    bench.function((KINDS | HOT)[work])
             for nodes in near, far:
                 discard(nodes, *SOURCES)
     for cells in heads, ["---"] * len(heads), *([name, *row] for name, row in table.items()):

@@ -1,0 +1,4 @@
+SELECT transaction_hash, min(block_number) AS block_number, count(*) AS logs,
+    count(DISTINCT address) AS contracts, sum(n_data_bytes) AS bytes
+FROM logs
+GROUP BY transaction_hash

@@ -1,0 +1,3 @@
+SELECT transaction_hash, min(block_number) AS block_number, count(*) AS logs, sum(n_data_bytes) AS bytes
+FROM logs
+GROUP BY transaction_hash
