@@ -220,7 +220,7 @@ def main() -> None:
             chain = scratch / size
             for form, option in [("binary", "--transactions"), ("hex", "--hex")]:
                 options = [*SIZES[size].split(), option, "--seed", str(args.seed)]
-                subprocess.run([args.binary, "generate", chain / form, *options], check=True)
+                subprocess.run([near.binary, "generate", chain / form, *options], check=True)
             for nodes, (source, folder) in itertools.product([near, far], SOURCES.items()):
                 nodes.command("import", source, chain / folder)
             files = (chain / SOURCES["logs"]).glob("*.parquet")

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use datafusion::execution::DiskManager;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use rebundle_model::plan::{self, Language, RunPlan};
 use rebundle_model::slot_link::{Check, Checked, SlotSetup};
@@ -9,7 +10,7 @@ use rebundle_model::{Problem, TableName};
 
 use crate::budget::Budget;
 use crate::python::{self, PythonFunction};
-use crate::sql::{EvenPool, Select, SqlFunction};
+use crate::sql::{EvenPool, ScratchFolder, Select, SqlFunction};
 use crate::task::Stores;
 use crate::{Function, check};
 
@@ -22,9 +23,10 @@ pub struct Languages {
 impl Languages {
     pub fn new(setup: &SlotSetup) -> anyhow::Result<Self> {
         let pool = EvenPool::new(Budget::new(setup.memory).operators());
+        let files = Arc::new(ScratchFolder(setup.scratch.clone()));
         let operators = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(pool))
-            .with_temp_file_path(&setup.scratch)
+            .with_disk_manager_builder(DiskManager::builder().with_temp_file_factory(files))
             .build_arc()?;
         Ok(Self { operators, python: rebundle_python::Host::new(setup) })
     }

@@ -17,5 +17,5 @@ mod table;
 
 pub use errors::problem;
 pub(crate) use function::SqlFunction;
-pub(crate) use operators::EvenPool;
+pub(crate) use operators::{EvenPool, ScratchFolder};
 pub use select::{Select, session};

@@ -9,6 +9,7 @@ mod harness;
 mod memory;
 mod nested;
 mod operators;
+mod parts;
 mod sharing;
 mod splitting;
 mod times;

@@ -50,8 +50,11 @@ fn a_join_fits_whether_or_not_its_small_side_is_about_to_spill() {
         let name = format!("small_{rows}");
         let small = logs(&Shape { rows, width: 32, ..Shape::default() });
         let small = world.table(&name, &[small], usize::MAX);
-        let run = slot.submit(&JOIN.replace("logs b", &format!("{name} b")), &[&wide, &small]);
-        assert_eq!(slot.complete(&run, run.all()).row_count(), rows as u64);
+        // Only a join on doubles sorts.
+        for text in [JOIN.into(), JOIN.replace(".id", ".id::DOUBLE")] {
+            let run = slot.submit(&text.replace("logs b", &format!("{name} b")), &[&wide, &small]);
+            assert_eq!(slot.complete(&run, run.all()).row_count(), rows as u64);
+        }
     }
 }
 
@@ -108,20 +111,24 @@ fn state_that_cannot_spill_is_unshared_and_then_fails_with_a_hint() {
 }
 
 /// The rows of `text` in a 160 MiB slot, against those that DataFusion gives with no limit.
-fn assert_spills(rows: usize, width: usize, texts: &[&str]) {
+/// Says of each text whether its rows came in the order of their first column, a number.
+pub fn assert_spills(rows: usize, width: usize, texts: &[&str]) -> Vec<bool> {
     let world = World::new();
     let batch = logs(&Shape { rows, width, ..Shape::default() });
     let table = world.table("logs", std::slice::from_ref(&batch), 20_000);
     let mut slot = world.slot_with(world.access(), 160 << 20, rebundle_engine::CHECKPOINT_INTERVAL);
+    let mut in_order = Vec::new();
     for text in texts {
         let text = format!("SELECT 1000 AS block_number, * FROM ({text})");
         let run = slot.submit(&text, &[&table]);
         let mut ours = world.rows(&slot.complete(&run, run.all()).results);
         let mut theirs = world.runtime.block_on(expected(&text, &[("logs", &batch)]));
+        in_order.push(ours.is_sorted_by_key(|row| row.split('|').nth(1)?.parse::<i64>().ok()));
         ours.sort_unstable();
         theirs.sort_unstable();
         assert!(ours == theirs, "{text}");
     }
+    in_order
 }
 
 #[test]
@@ -161,7 +168,11 @@ fn a_join_that_spills_matches_minus_zero_with_zero() {
     let zeros = |key| format!("(SELECT id, data, (id % {key} - 1) * 0.0 AS f FROM logs)");
     let (a, b) = (zeros(2), zeros(3));
     let text = format!("SELECT a.id, a.data = b.data AS same FROM {a} a JOIN {b} b USING (f, id)");
-    assert_spills(100_000, 256, &[&text]);
+    assert_spills(
+        100_000,
+        256,
+        &[&text, &text.replace("(SELECT id,", "(SELECT id::DOUBLE AS id,")],
+    );
 }
 
 #[test]
@@ -169,7 +180,11 @@ fn an_outer_join_that_spills_leaves_each_group_whole() {
     let text = "SELECT a.k, b.k AS other, count(*) AS rows, max(a.data) AS data \
         FROM (SELECT id / 50 AS k, * FROM logs) a LEFT JOIN (SELECT id AS k, * FROM logs) b \
         ON a.k = b.k AND a.data < b.data GROUP BY 1, 2";
-    assert_spills(100_000, 256, &[text]);
+    assert_spills(
+        100_000,
+        256,
+        &[text, &text.replace(" AS k", "::DOUBLE AS k").replace("id / 50", "(id / 50)")],
+    );
 }
 
 #[test]

@@ -12,7 +12,6 @@ use datafusion::error::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -32,6 +31,8 @@ use super::sort::Sort;
 use super::unnest::ShortLists;
 use super::window::Windows;
 
+pub type Rows = BoxStream<'static, Result<RecordBatch>>;
+
 /// An operator with one input.
 pub trait Operator: fmt::Debug + Send + Sync {
     fn run(
@@ -39,6 +40,25 @@ pub trait Operator: fmt::Debug + Send + Sync {
         input: SendableRecordBatchStream,
         context: Arc<TaskContext>,
     ) -> BoxStream<'static, Result<RecordBatch>>;
+}
+
+/// An operator with any number of inputs.
+pub trait ManyInputs: fmt::Debug + Send + Sync {
+    fn start(
+        self: Arc<Self>,
+        inputs: Vec<SendableRecordBatchStream>,
+        context: Arc<TaskContext>,
+    ) -> Rows;
+}
+
+impl<T: Operator> ManyInputs for T {
+    fn start(
+        self: Arc<Self>,
+        mut inputs: Vec<SendableRecordBatchStream>,
+        context: Arc<TaskContext>,
+    ) -> Rows {
+        self.run(inputs.remove(0), context)
+    }
 }
 
 /// Must come last, after the rules that put sorts in place.
@@ -53,13 +73,13 @@ impl PhysicalOptimizerRule for BoundMemory {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         plan.transform_up(|node| {
             if let Some(window) = node.downcast_ref::<WindowAggExec>() {
-                let windows = Node::over(window.input(), Windows::whole(window)?, &node);
+                let windows = Node::instead_of(&node, Windows::whole(window)?);
                 return Ok(Transformed::yes(windows));
             }
             if let Some(sort) = node.downcast_ref::<SortExec>()
                 && let Some(ours) = Sort::new(sort)
             {
-                return Ok(Transformed::yes(Node::over(sort.input(), ours, &node)));
+                return Ok(Transformed::yes(Node::instead_of(&node, ours)));
             }
             if let Some(projection) = node.downcast_ref::<ProjectionExec>()
                 && let Some(cut) = FewRows::before(projection, config.execution.batch_size.into())
@@ -97,7 +117,7 @@ impl PhysicalOptimizerRule for InMemory {
             if let Some(window) = node.downcast_ref::<BoundedWindowAggExec>()
                 && let Some(ours) = Windows::streaming(window)?
             {
-                return Ok(Transformed::yes(Node::over(window.input(), ours, &node)));
+                return Ok(Transformed::yes(Node::instead_of(&node, ours)));
             }
             Ok(Transformed::no(node))
         })
@@ -121,26 +141,35 @@ pub fn hand_over(
     rest: SendableRecordBatchStream,
     context: Arc<TaskContext>,
 ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
-    let nothing: Arc<dyn ExecutionPlan> = Arc::new(EmptyExec::new(rest.schema()));
-    let rows = Replay(Mutex::new(Some(stream::iter(held).map(Ok).chain(rest).boxed())));
-    let input = Node::over(&nothing, rows, replaced.children()[0]);
-    let plan = Arc::clone(replaced).map_children(|_| Ok(Transformed::yes(Arc::clone(&input))))?;
-    Ok(reset_plan_states(plan.data)?.execute(0, context)?.boxed())
+    let rows = stream::iter(held).map(Ok).chain(rest).boxed();
+    Ok(with_inputs(replaced, vec![rows])?.execute(0, context)?.boxed())
 }
 
-/// Makes files that count against the same limit as DataFusion's, and are removed when dropped.
+/// A fresh copy of `plan`, which reads `inputs` in place of its own and can run once.
+pub fn with_inputs(
+    plan: &Arc<dyn ExecutionPlan>,
+    inputs: Vec<Rows>,
+) -> Result<Arc<dyn ExecutionPlan>> {
+    let mut inputs = inputs.into_iter();
+    let plan = Arc::clone(plan).map_children(|input| {
+        Ok(Transformed::yes(Node::over(Vec::new(), Replay(Mutex::new(inputs.next())), &input)))
+    })?;
+    reset_plan_states(plan.data)
+}
+
+/// Makes files in the slot's scratch folder, which are removed when dropped.
 pub fn scratch(context: &TaskContext, schema: SchemaRef) -> SpillManager {
     let metrics = SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0);
     SpillManager::new(context.runtime_env(), metrics, schema)
 }
 
-/// Gives its own rows, once, in place of its input.
+/// Gives its own rows, once.
 struct Replay(Mutex<Option<BoxStream<'static, Result<RecordBatch>>>>);
 
-impl Operator for Replay {
-    fn run(
+impl ManyInputs for Replay {
+    fn start(
         self: Arc<Self>,
-        _input: SendableRecordBatchStream,
+        _inputs: Vec<SendableRecordBatchStream>,
         _context: Arc<TaskContext>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
         self.0.lock().take().expect("an operator with one partition opens its input once")
@@ -154,9 +183,9 @@ impl fmt::Debug for Replay {
 }
 
 #[derive(Clone, Debug)]
-struct Node {
-    input: Arc<dyn ExecutionPlan>,
-    operator: Arc<dyn Operator>,
+pub struct Node {
+    inputs: Vec<Arc<dyn ExecutionPlan>>,
+    operator: Arc<dyn ManyInputs>,
     properties: Arc<PlanProperties>,
 }
 
@@ -166,17 +195,26 @@ impl Node {
         node: Arc<dyn ExecutionPlan>,
         cut: &(impl Operator + Clone + 'static),
     ) -> Result<Transformed<Arc<dyn ExecutionPlan>>> {
-        node.map_children(|input| Ok(Transformed::yes(Self::over(&input, cut.clone(), &input))))
+        node.map_children(|input| {
+            Ok(Transformed::yes(Self::over(vec![Arc::clone(&input)], cut.clone(), &input)))
+        })
+    }
+
+    pub fn instead_of(
+        node: &Arc<dyn ExecutionPlan>,
+        operator: impl ManyInputs + 'static,
+    ) -> Arc<dyn ExecutionPlan> {
+        Self::over(node.children().into_iter().cloned().collect(), operator, node)
     }
 
     /// A node whose output has the schema and order of `like`'s.
     fn over(
-        input: &Arc<dyn ExecutionPlan>,
-        operator: impl Operator + 'static,
+        inputs: Vec<Arc<dyn ExecutionPlan>>,
+        operator: impl ManyInputs + 'static,
         like: &Arc<dyn ExecutionPlan>,
     ) -> Arc<dyn ExecutionPlan> {
         let properties = Arc::clone(like.properties());
-        Arc::new(Self { input: Arc::clone(input), operator: Arc::new(operator), properties })
+        Arc::new(Self { inputs, operator: Arc::new(operator), properties })
     }
 }
 
@@ -190,7 +228,7 @@ impl ExecutionPlan for Node {
     }
 
     fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-        vec![&self.input]
+        self.inputs.iter().collect()
     }
 
     fn apply_expressions(
@@ -203,14 +241,14 @@ impl ExecutionPlan for Node {
 
     fn with_new_children(
         self: Arc<Self>,
-        mut children: Vec<Arc<dyn ExecutionPlan>>,
+        inputs: Vec<Arc<dyn ExecutionPlan>>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(Self { input: children.remove(0), ..Arc::unwrap_or_clone(self) }))
+        Ok(Arc::new(Self { inputs, ..Arc::unwrap_or_clone(self) }))
     }
 
     fn execute(&self, part: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let input = self.input.execute(part, Arc::clone(&context))?;
-        let output = Arc::clone(&self.operator).run(input, context);
+        let inputs = self.inputs.iter().map(|input| input.execute(part, Arc::clone(&context)));
+        let output = Arc::clone(&self.operator).start(inputs.collect::<Result<_>>()?, context);
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), output)))
     }
 }

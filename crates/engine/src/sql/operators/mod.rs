@@ -2,9 +2,11 @@
 
 mod bounded;
 mod constants;
+mod files;
 mod frugal;
 mod joins;
 mod ordered;
+mod parts;
 mod pool;
 mod sort;
 mod unnest;
@@ -24,9 +26,11 @@ use rebundle_model::plan::Splitting;
 use tokio::sync::Mutex;
 
 use self::bounded::{BoundMemory, InMemory};
+pub use self::files::ScratchFolder;
 use self::frugal::{SpillingJoins, without_not_in};
 use self::joins::smaller_sides_first;
 use self::ordered::SortFirst;
+use self::parts::{InParts, SourceRows};
 pub use self::pool::EvenPool;
 use crate::Call;
 use crate::sql::class::any_node;
@@ -68,6 +72,10 @@ impl Operators {
                 true => rules.insert(0, Arc::new(SpillingJoins)),
                 false => rules.push(Arc::new(InMemory)),
             }
+            // Other functions are called on pieces that fit.
+            if !frugal && splitting == Splitting::Never {
+                rules.push(Arc::new(InParts));
+            }
             rules
         };
         let (session, mut frugal) =
@@ -95,7 +103,9 @@ impl Operators {
             true => physical(&without_not_in(self.plan.clone())?, session).await?,
             false => self.quick_plan(&call.rows).await?,
         };
-        let config = session.config().clone().with_extension(Arc::new(CallInputs(call.inputs)));
+        let config = (session.config().clone())
+            .with_extension(Arc::new(CallInputs(call.inputs)))
+            .with_extension(Arc::new(SourceRows(call.rows.into_iter().max().unwrap_or(0))));
         // Functions are bound when planning, so the context needs none.
         let context = TaskContext::new(
             None,
