@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use alloy_dyn_abi::Specifier;
 use alloy_json_abi::{Event, Function, JsonAbi, Param};
 use rebundle_model::Problem;
-use serde_json::Value;
+use serde::Deserialize;
 
 use crate::decoder::{Argument, Decoder, Framing, Source};
 use crate::types::{Scalar, Type, WORD, field_names};
 
 const MAX_SIGNATURE_BYTES: usize = 8 << 10;
+/// Alloy would take a name such as `Book.Order` for an enum, and a struct would then match nothing.
+const NAMED_TYPE: &str = "write a struct as the tuple of its members, and an enum as uint8";
 
 /// What a signature describes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,10 +69,7 @@ impl Abis {
                 let functions = self.named(abi)?.functions();
                 call(pick(abi, item, functions.map(|function| (function.signature(), function)))?)
             }
-            // Alloy would take such a name for an enum, and a struct would then match nothing.
-            _ if text.contains('.') => {
-                Err("write a struct as the tuple of its members, and an enum as uint8".into())
-            }
+            _ if text.contains('.') => Err(NAMED_TYPE.into()),
             (Kind::Event, None) => Event::parse(text).map_err(cause).and_then(|e| event(&e)),
             (Kind::Call, None) => Function::parse(text).map_err(cause).and_then(|f| call(&f)),
             (Kind::Values, _) => Function::parse(&format!("values({text})"))
@@ -93,9 +92,15 @@ impl Abis {
 }
 
 fn parse_file(text: &str) -> serde_json::Result<JsonAbi> {
-    let json: Value = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
-    // Alloy borrows from the text that it parses, so it cannot read a `Value`.
-    serde_json::from_str(&json.get("abi").unwrap_or(&json).to_string())
+    #[derive(Deserialize)]
+    struct Artifact {
+        abi: JsonAbi,
+    }
+    let text = text.trim_start_matches('\u{feff}');
+    match text.trim_start().starts_with('{') {
+        true => serde_json::from_str(text).map(|Artifact { abi }| abi),
+        false => serde_json::from_str(text),
+    }
 }
 
 /// The one item that `typed` names, by its name or, among overloads, by its signature.
@@ -149,13 +154,23 @@ fn event(event: &Event) -> Result<Decoder, String> {
             }
         })
     });
-    let topic0 = (!event.anonymous).then(|| event.selector().0);
+    let topic0 = Some(hash(&event.signature())?).filter(|_| !event.anonymous);
     let framing = Framing::Log { topic0, topics: event.num_topics() };
     Ok(Decoder::new(&event.name, framing, arguments.collect::<Result<_, String>>()?))
 }
 
 fn call(function: &Function) -> Result<Decoder, String> {
-    parameters(function, Framing::Call { selector: function.selector().0 })
+    let [a, b, c, d, ..] = hash(&function.signature())?;
+    parameters(function, Framing::Call { selector: [a, b, c, d] })
+}
+
+/// Parses the signature again, since Alloy keeps an ABI file's types as they are written, and the
+/// hash of one with `uint` for `uint256` would match nothing.
+fn hash(signature: &str) -> Result<[u8; WORD], String> {
+    match signature.contains('.') {
+        true => Err(NAMED_TYPE.into()),
+        false => Ok(Event::parse(signature).map_err(cause)?.selector().0),
+    }
 }
 
 fn parameters(function: &Function, framing: Framing) -> Result<Decoder, String> {

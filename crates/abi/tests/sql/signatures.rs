@@ -75,6 +75,35 @@ async fn abi_files_may_be_lists_or_artifacts_with_a_bom() {
     }
 }
 
+#[tokio::test]
+async fn an_abi_file_may_spell_types_as_solidity_does_but_not_name_its_own() {
+    let item = |kind, name, ty| {
+        let inputs = json!([{"name": "n", "type": ty}]);
+        json!({"type": kind, "name": name, "inputs": inputs, "outputs": [], "anonymous": false})
+    };
+    let items = [("event", "Paid", "uint"), ("function", "pay", "int[1]"), ("event", "Odd", "A.B")];
+    let file = json!(items.map(|(kind, name, ty)| item(kind, name, ty)));
+    let session = session_with_abis(&BTreeMap::from([("book".into(), file.to_string())]));
+    let paid = (vec![topic("Paid(uint256)")], word(4).to_vec());
+    let call = (vec![], [&topic("pay(int256[1])")[..4], &word(5)].concat());
+    session.register_batch("logs", batch(&[paid, call])).unwrap();
+    let sql =
+        format!("SELECT event_status('book.Paid', {LOG}), call_status('book.pay', data) FROM logs");
+    assert_eq!(rows(&session, &sql).await, ["ok,null", "null,ok"]);
+    let odd = refusal(&session, &format!("SELECT decode_event('book.Odd', {LOG}) FROM logs")).await;
+    assert!(odd.contains("write a struct as the tuple of its members"), "{odd}");
+}
+
+#[test]
+fn a_mistake_in_an_abi_file_is_named_with_its_line() {
+    let items = "[\n{\"type\": \"event\",\n\"name\": null}]";
+    for file in [items.to_owned(), format!("{{\"abi\": {items}}}")] {
+        let abis = BTreeMap::from([("book".into(), file)]);
+        let problem = rebundle_abi::register(&session(), &abis).unwrap_err();
+        assert!(problem.message.contains("at line 3"), "{problem}");
+    }
+}
+
 #[test]
 fn a_file_that_is_no_abi_is_named() {
     for file in ["", "[1]", r#"{"name": "x"}"#] {
