@@ -181,11 +181,6 @@ impl Scan {
         self.span.end = self.span.end.min(position);
     }
 
-    /// Every row before this one has been delivered or filtered out.
-    pub fn position(&self) -> u64 {
-        self.span.start
-    }
-
     pub fn fetched_bytes(&self) -> u64 {
         self.fetched.load(Ordering::Relaxed)
     }

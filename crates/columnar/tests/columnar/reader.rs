@@ -223,13 +223,16 @@ async fn a_scan_that_is_interrupted_and_stopped_early_loses_no_row() {
     let store = Watched::with_latency(Duration::from_millis(30));
     let (input, options) = import_hashes(&store, 100_000, 60_000).await;
     let mut scan = Scan::start(vec![input], ScanOptions { memory: 1 << 20, ..options });
-    let mut blocks = Vec::<u32>::new();
+    let (mut blocks, mut position) = (Vec::<u32>::new(), 0);
     scan.stop_at(70_001);
-    while scan.position() < 70_001 {
+    while position < 70_001 {
         match tokio::time::timeout(Duration::from_millis(7), scan.next()).await {
-            Ok(next) => blocks.extend(
-                next.unwrap().unwrap().batch["block"].as_primitive::<UInt32Type>().values(),
-            ),
+            Ok(next) => {
+                let read = next.unwrap().unwrap();
+                blocks.extend(read.batch["block"].as_primitive::<UInt32Type>().values());
+                position = read.position;
+                assert_eq!(position, blocks.len() as u64);
+            }
             Err(_) => assert!(scan.next().now_or_never().is_none()),
         }
     }
