@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{concat, filter};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use parquet::basic::Type;
 use parquet::errors::Result as ParquetResult;
 
@@ -88,7 +88,7 @@ impl ColumnReader {
             let pages = pages.next().expect("a column has a leaf");
             Decoder::Picker(Box::new(Picker::new(pages, ty, limits)))
         } else {
-            let leaves = pages.map(Leaf::new).collect();
+            let leaves = pages.map(|pages| Leaf::new(pages, has_nanoseconds(&ty))).collect();
             Decoder::Steps(Steps::new(file, group, leaf_range, leaves, limits))
         };
         let (picked, passed) = (VecDeque::new(), BooleanBufferBuilder::new(0));
@@ -173,5 +173,14 @@ impl ColumnReader {
 
     pub fn passed(&mut self) -> BooleanBuffer {
         self.passed.finish()
+    }
+}
+
+/// For a type as a scan gives it.
+fn has_nanoseconds(ty: &DataType) -> bool {
+    match ty {
+        DataType::List(part) | DataType::Map(part, _) => has_nanoseconds(part.data_type()),
+        DataType::Struct(parts) => parts.iter().any(|part| has_nanoseconds(part.data_type())),
+        other => matches!(other, DataType::Timestamp(TimeUnit::Nanosecond, _)),
     }
 }

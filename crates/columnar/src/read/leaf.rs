@@ -7,11 +7,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use parquet::basic::Type;
 use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::Result as ParquetResult;
 
 use super::footer::guarded;
-use super::page::Sections;
+use super::page::{Sections, check_int96_nanoseconds};
 use super::pages::{MAX_PAGE_BYTES, Pages, StoredPage};
 use crate::Error;
 
@@ -20,11 +21,13 @@ pub(super) struct Leaf {
     pub queue: PageQueue,
     /// Rows that start in queued pages, less those read.
     rows: usize,
+    /// Whether the timestamps of its top-level column are read as nanoseconds.
+    has_nanoseconds: bool,
 }
 
 impl Leaf {
-    pub fn new(pages: Pages) -> Self {
-        Self { pages, queue: PageQueue::default(), rows: 0 }
+    pub fn new(pages: Pages, has_nanoseconds: bool) -> Self {
+        Self { pages, queue: PageQueue::default(), rows: 0, has_nanoseconds }
     }
 
     pub fn is_repeated(&self) -> bool {
@@ -73,6 +76,9 @@ impl Leaf {
         let column = &self.pages.column;
         let (page, rows) = guarded(self.pages.key(), || {
             let page = stored.open(column)?;
+            if self.has_nanoseconds && column.physical_type() == Type::INT96 {
+                check_int96_nanoseconds(&page, column)?;
+            }
             let rows = match page.is_data_page() {
                 true if self.is_repeated() => {
                     Sections::of(&page, column)?.repetition.count_zeros(page.num_values())?

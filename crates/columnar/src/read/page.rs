@@ -139,6 +139,30 @@ fn check_lengths(encoding: Encoding, mut values: Bytes, most: u32) -> Result<()>
     Ok(())
 }
 
+/// An INT96 timestamp is a Julian day and a time. The `parquet` crate makes one count of
+/// nanoseconds of them, which wraps around for a date such as 9999-12-31.
+pub(super) fn check_int96_nanoseconds(page: &Page, column: &ColumnDescriptor) -> Result<()> {
+    const EPOCH_DAY: i128 = 2_440_588;
+    const DAY_NANOSECONDS: i128 = 86_400_000_000_000;
+    let values = match page {
+        Page::DictionaryPage { buf, .. } => buf.clone(),
+        _ if page.encoding() == Encoding::PLAIN => Sections::of(page, column)?.values,
+        _ => return Ok(()),
+    };
+    let fits = |&[time @ .., a, b, c, d]: &[u8; 12]| {
+        let days = i128::from(i32::from_le_bytes([a, b, c, d])) - EPOCH_DAY;
+        i64::try_from(days * DAY_NANOSECONDS + i128::from(i64::from_le_bytes(time))).is_ok()
+    };
+    if values.as_chunks().0.iter().all(fits) {
+        return Ok(());
+    }
+    Err(invalid(&format!(
+        "column `{}` has an INT96 timestamp outside the years 1677 to 2262; write the file with \
+         timestamps in microseconds",
+        column.path().string()
+    )))
+}
+
 /// The parts of a data page.
 pub(super) struct Sections {
     pub repetition: Runs,

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use rebundle_columnar::{Error, conform, target_schema};
+use rebundle_columnar::{Error, conform, target_schema, to_text};
 
 use crate::random::Random;
 use crate::size::changing_table;
@@ -55,4 +55,29 @@ async fn other_tools_read_our_files_and_we_read_theirs() {
         matches!(error, Error::Corrupt { .. }) && error.to_string().contains("checksum"),
         "{error}"
     );
+}
+
+#[tokio::test]
+async fn an_int96_timestamp_is_read_exactly_or_refused() {
+    let python = std::env::var("REBUNDLE_TEST_PYTHON").unwrap();
+    let read = async |year: u32, options: &str| {
+        let script = format!(
+            "import datetime, sys, pyarrow as pa, pyarrow.parquet as pq
+table = pa.table({{'at': [[None, datetime.datetime({year}, 1, 2)]]}})
+pq.write_table(table, sys.stdout.buffer, use_deprecated_int96_timestamps=True, {options})"
+        );
+        let file = Command::new(&python).args(["-c", &script]).output().unwrap().stdout;
+        let (input, options) = import(Arc::new(Watched::default()), "file", file.into()).await;
+        let rows = read_all(vec![input], options).await?;
+        Ok::<_, Error>(to_text(&rows["at"]).unwrap().value(0).to_owned())
+    };
+    for options in ["store_schema=False", "store_schema=False, use_dictionary=False"] {
+        assert_eq!(read(2262, options).await.unwrap(), "[null, 2262-01-02T00:00:00]");
+        for year in [1, 9999] {
+            let error = read(year, options).await.unwrap_err();
+            assert!(error.to_string().contains("outside the years 1677 to 2262"), "{error}");
+        }
+    }
+    // The stored schema says that they are microseconds.
+    assert_eq!(read(9999, "").await.unwrap(), "[null, 9999-01-02T00:00:00]");
 }
