@@ -212,6 +212,14 @@ fn a_window_partition_that_cannot_fit_fails_before_it_is_held() {
     assert!(failure.detail.unwrap().contains("a window's partition"));
 }
 
+/// The join gives 14 MB at once, or 12 MB when it is frugal. The window counts that twice, and has
+/// 21 MiB.
+#[test]
+fn a_window_takes_its_first_batch_even_if_that_is_over_its_memory() {
+    let pairs = "logs a JOIN logs b ON a.id / 100 = b.id / 100";
+    assert_spills(24, 24_000, &[&format!("SELECT a.data, count(*) OVER () AS n FROM {pairs}")]);
+}
+
 #[test]
 fn window_partitions_that_cross_batches_are_whole() {
     let world = World::new();
