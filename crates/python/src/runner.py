@@ -145,7 +145,7 @@ def batches_of(result: Any) -> Iterator[pa.RecordBatch]:
     if isinstance(result, pa.RecordBatch):
         yield result
     elif hasattr(result, "__arrow_c_stream__"):
-        reader = pa.RecordBatchReader.from_stream(with_index(result))
+        reader = reader_of(result)
         yield from reader
         yield no_rows(reader.schema)
     elif hasattr(result, "__arrow_c_array__"):
@@ -162,14 +162,52 @@ def batches_of(result: Any) -> Iterator[pa.RecordBatch]:
         )
 
 
-def with_index(result: Any) -> Any:
-    """pandas keeps an index of evenly spaced numbers as a range, which Arrow makes no column of."""
-    pandas = sys.modules.get("pandas")
+def reader_of(result: Any) -> pa.RecordBatchReader:
+    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
     if pandas and isinstance(result, pandas.DataFrame):
-        index = result.index
-        if isinstance(index, pandas.RangeIndex) and index.name not in (None, *result.columns):
-            return result.reset_index()
-    return result
+        return pandas_reader(pandas, result)
+    if polars and isinstance(result, polars.Series):
+        check_polars_type(polars, result.name, result.dtype)
+    elif polars and isinstance(result, polars.DataFrame | polars.LazyFrame):
+        for name, kind in result.collect_schema().items():
+            check_polars_type(polars, name, kind)
+    return pa.RecordBatchReader.from_stream(result)
+
+
+def pandas_reader(pandas: Any, frame: Any) -> pa.RecordBatchReader:
+    # An index of evenly spaced numbers is kept as a range, which Arrow makes no column of.
+    index = frame.index
+    if isinstance(index, pandas.RangeIndex) and index.name not in (None, *frame.columns):
+        frame = frame.reset_index()
+    try:
+        return pa.RecordBatchReader.from_stream(frame)
+    except (pa.ArrowException, OverflowError, TypeError):
+        for name, column in frame.items():  # Not every error says which it was.
+            try:
+                pa.array(column)
+            except (pa.ArrowException, OverflowError, TypeError) as error:
+                raise Misuse(
+                    f"column `{name}` ({column.dtype}) cannot become Arrow data: {error}",
+                    "give all its values one plain type; an integer beyond 63 bits must be a "
+                    "`Decimal`, text or bytes",
+                ) from None
+        raise
+
+
+def check_polars_type(polars: Any, name: str, kind: Any) -> None:
+    """Polars gives Arrow an object's address in memory, and wide integers in a form of its own."""
+    if kind == polars.Object:
+        raise unstorable(name, "Python objects", "make them text, bytes or numbers")
+    if str(kind) in ("Int128", "UInt128"):
+        raise unstorable(name, str(kind), "cast it to `pl.Decimal(38, 0)` or `pl.String`")
+    for field in getattr(kind, "fields", ()):
+        check_polars_type(polars, f"{name}.{field.name}", field.dtype)
+    if hasattr(kind, "inner"):
+        check_polars_type(polars, name, kind.inner)
+
+
+def unstorable(column: str, what: str, hint: str) -> Misuse:
+    return Misuse(f"column `{column}` holds {what}, which a table cannot store", hint)
 
 
 def with_return_value(parts: Any) -> Iterator[object]:
@@ -184,7 +222,9 @@ def no_rows(schema: pa.Schema) -> pa.RecordBatch:
 def slices_of(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
     if batch.schema.pandas_metadata:
         batch = batch.select([n for n in batch.schema.names if not PANDAS_INDEX.fullmatch(n)])
-    schema = pa.schema([field.with_type(plain(field.type)) for field in batch.schema])
+    for field in batch.schema:
+        check_arrow_type(field.name, field.type)
+    schema = pa.schema([plain(field) for field in batch.schema])
     if schema == batch.schema:
         rows = SLICE_ROWS  # `send_batch` halves what is too large, which costs nothing.
     else:
@@ -198,26 +238,54 @@ def slices_of(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
         yield piece
 
 
-def plain(kind: pa.DataType) -> pa.DataType:
-    """The type without views or dictionaries, whose every slice would carry all their values."""
-    if pa.types.is_binary_view(kind):
-        return pa.large_binary()
-    if pa.types.is_string_view(kind):
-        return pa.large_string()
+def check_arrow_type(name: str, kind: pa.DataType) -> None:
+    """An extension type is stored as what it extends, and a period would be a bare count."""
+    if getattr(kind, "extension_name", None) == "pandas.period":
+        raise unstorable(name, "pandas periods", "convert them with `.dt.to_timestamp()`")
     if pa.types.is_dictionary(kind):
-        return plain(kind.value_type)
-    if pa.types.is_struct(kind):
-        return pa.struct([field.with_type(plain(field.type)) for field in kind])
-    if pa.types.is_list(kind) or pa.types.is_large_list(kind):
-        wrap = pa.list_ if pa.types.is_list(kind) else pa.large_list
-        return wrap(kind.value_field.with_type(plain(kind.value_type)))
-    return kind
+        check_arrow_type(name, kind.value_type)
+    for index in range(kind.num_fields):
+        check_arrow_type(name, kind.field(index).type)
+
+
+def plain(field: pa.Field) -> pa.Field:
+    """The field without views or dictionaries, whose every slice would carry all their values."""
+    kind = field.type
+    if pa.types.is_binary_view(kind):
+        kind = pa.large_binary()
+    elif pa.types.is_string_view(kind):
+        kind = pa.large_string()
+    elif pa.types.is_dictionary(kind):
+        kind = plain(field.with_type(kind.value_type)).type
+    elif pa.types.is_struct(kind):
+        kind = pa.struct([plain(member) for member in kind])
+    elif pa.types.is_map(kind):
+        kind = pa.map_(plain(kind.key_field), plain(kind.item_field), kind.keys_sorted)
+    elif pa.types.is_list(kind):
+        kind = pa.list_(plain(kind.value_field))
+    elif pa.types.is_large_list(kind):
+        kind = pa.large_list(plain(kind.value_field))
+    elif pa.types.is_fixed_size_list(kind):
+        kind = pa.list_(plain(kind.value_field), kind.list_size)
+    return field.with_type(kind)
 
 
 def plain_array(array: pa.Array, kind: pa.DataType) -> pa.Array:
-    if pa.types.is_dictionary(array.type):  # pyarrow cannot take from views.
-        return array.dictionary.cast(kind).take(array.indices)
-    return array.cast(kind)
+    """pyarrow's own cast cannot look values up among views, so this takes the array apart."""
+    if array.type == kind:
+        return array
+    if pa.types.is_dictionary(array.type):
+        return plain_array(array.dictionary, kind).take(array.indices)
+    if not kind.num_fields:
+        return array.cast(kind)
+    array = pa.concat_arrays([array])  # A slice would still have all the values of its whole.
+    is_struct = pa.types.is_struct(kind)
+    parts = [
+        plain_array(array.field(index) if is_struct else array.values, kind.field(index).type)
+        for index in range(kind.num_fields)
+    ]
+    own_buffers = array.buffers()[: kind.num_buffers]
+    return pa.Array.from_buffers(kind, len(array), own_buffers, children=parts)
 
 
 class PandasOnDemand:
@@ -380,15 +448,21 @@ def serve(link: Link) -> None:
                 link.send_batch(piece)
             del batch, piece
 
+    function: Function | None = None
     while True:
         kind, request = link.receive()
         answer: tuple[bytes, object] = (END, None)
         try:
             if kind == LOAD:
+                if sys.modules.pop("function", None):  # Two copies of its tables may not fit.
+                    function = None
+                    gc.collect()
                 function = Function(**request)
                 if function.schema is not None:
                     link.send_batch(no_rows(function.schema))
                 answer = (END, {"entry": function.entry, "columns": function.columns})
+            elif function is None:
+                raise RuntimeError("no function is loaded")
             elif kind == BUNDLE:
                 with readers(link, function.sources) as sources:
                     emit(function.call(**sources))

@@ -20,6 +20,7 @@ mod python;
 mod python_failures;
 mod python_packages;
 mod python_sandbox;
+mod python_types;
 mod reading;
 mod readme;
 mod real_data;
