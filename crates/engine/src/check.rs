@@ -9,23 +9,20 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use rebundle_columnar::{Footer, ScanOptions, to_text};
+use rebundle_columnar::{Footer, to_text};
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::Column;
 use rebundle_model::slot_link::{Check, Checked, SAMPLE_TIME};
-use rebundle_model::table::{SourceFile, TablePin};
-use rebundle_model::{BundleId, Problem};
+use rebundle_model::table::SourceFile;
+use rebundle_model::{Problem, ProblemKind};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use crate::batches::{unpin, visible_bytes};
+use crate::sample::{self, SAMPLE_ROWS};
 use crate::sql::SqlFunction;
-use crate::task::{Pace, Source, Stores};
+use crate::task::{Pace, Stores};
 use crate::{Call, Fault, Function, Input};
 
-/// For each source and sampled bundle.
-const SAMPLE_ROWS: usize = 8192;
-const SAMPLE_BYTES: usize = 8 << 20;
 const MAX_CELL_CHARS: usize = 200;
 
 pub type Row = Vec<Option<String>>;
@@ -43,7 +40,8 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     );
     match outcome {
         Ok(Ok(())) => {}
-        Ok(Err(fault)) => explain += &format!("\nThe sample failed: {fault}"),
+        Ok(Err(problem)) if problem.kind == ProblemKind::Outdated => return Err(problem),
+        Ok(Err(problem)) => explain += &format!("\nThe sample failed: {problem}"),
         Err(_) => explain += "\nThe sample was cut short, as it was slow.",
     }
     let read_share = share.ok().and_then(Result::ok).unwrap_or(1.0);
@@ -78,34 +76,6 @@ fn fitted(output: &SchemaRef, target: &[Column]) -> Result<Vec<Column>, Problem>
     output.fields().iter().map(column).collect()
 }
 
-/// The first rows of each source in one bundle.
-pub async fn sample(
-    sources: &[TablePin],
-    reads: &[SchemaRef],
-    (bundle, files): &(BundleId, Vec<Vec<SourceFile>>),
-    stores: &Stores,
-) -> Result<Vec<Vec<RecordBatch>>, Fault> {
-    let first_rows = |((pin, schema), files): ((&TablePin, &SchemaRef), &Vec<SourceFile>)| {
-        let mut options = ScanOptions::new(Arc::clone(schema));
-        options.memory = 2 * SAMPLE_BYTES;
-        let source = Source::new(stores, files, &pin.block_column, options);
-        async move {
-            let mut scan = source?.scan(bundle.blocks(), |_| {});
-            let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
-            while rows < SAMPLE_ROWS
-                && bytes < SAMPLE_BYTES
-                && let Some(read) = scan.next().await?
-            {
-                rows += read.batch.num_rows();
-                bytes += visible_bytes(&read.batch);
-                batches.push(unpin(read.batch)?);
-            }
-            Ok(batches)
-        }
-    };
-    try_join_all(sources.iter().zip(reads).zip(files).map(first_rows)).await
-}
-
 /// Fills `preview` as rows come, so that a deadline keeps what there is.
 async fn try_out(
     function: &Arc<dyn Function>,
@@ -113,12 +83,12 @@ async fn try_out(
     check: &Check,
     stores: &Stores,
     preview: &mut Vec<Row>,
-) -> Result<(), Fault> {
+) -> Result<(), Problem> {
     for bundle in &check.samples {
         if preview.len() >= check.preview_rows {
             break;
         }
-        let inputs = sample(&check.sources, function.reads(), bundle, stores).await?;
+        let inputs = sample::first_rows(&check.sources, function.reads(), bundle, stores).await?;
         // One call may compute for hours without yielding, so it gets a thread that can be left.
         let (sender, mut rows) = mpsc::channel(1);
         let function = Arc::clone(function);
@@ -132,7 +102,8 @@ async fn try_out(
             }
         }
         if preview.len() < check.preview_rows {
-            call.await.map_err(|error| Fault::failed(error.to_string()))??;
+            let outcome = call.await.unwrap_or_else(|error| Err(Fault::failed(error.to_string())));
+            outcome.map_err(|fault| Problem::invalid(fault.to_string()))?;
         }
     }
     Ok(())

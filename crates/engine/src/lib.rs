@@ -10,6 +10,7 @@ mod fault;
 mod function;
 mod language;
 mod python;
+mod sample;
 mod slot;
 pub mod sql;
 mod task;

@@ -13,7 +13,7 @@ use crate::api::{self, App};
 use crate::driver::Core;
 use crate::listings::Listings;
 use crate::runs::Runs;
-use crate::submit::{Checker, DataBucket, Submitter};
+use crate::submit::{Checker, Submitter};
 use crate::web::sessions::Sessions;
 use crate::{links, metrics, web};
 
@@ -36,12 +36,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let state = node.take_over().await?;
     let scheduler = recover(node.settings(), &state).await.map_err(|error| state.explain(error))?;
-    let store = Arc::new(node.store().clone());
-    let listings = Listings::new(store.clone());
+    let listings = Listings::new(Arc::new(node.store().clone()));
     let (core, core_stopped) = Core::start(scheduler, state.clone(), listings.clone())?;
     let runs = Runs::new(core.clone(), state.clone());
-    let data = DataBucket { name: node.settings().store.bucket.clone(), store };
-    let submitter = Submitter::new(core.clone(), listings, data, Checker::new(launcher));
+    let submitter = Submitter::new(core.clone(), listings, Checker::new(launcher));
     tokio::spawn(metrics::keep_current(node.clone(), core.clone()));
     let app = Arc::new(App {
         core: core.clone(),

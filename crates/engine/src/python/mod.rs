@@ -5,7 +5,10 @@
 
 mod check;
 mod cuts;
+mod digest;
+mod recut;
 mod sources;
+mod trials;
 
 use std::sync::Arc;
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rebundle_columnar::{Keep, Scan, ScanBatch, ScanOptions};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::table::SourceFile;
-use rebundle_model::{BlockRange, Problem};
+use rebundle_model::{BlockRange, Problem, layout};
 
 use super::Lease;
 use crate::{Batches, Fault};
@@ -37,6 +37,12 @@ impl Stores {
     /// Where targets are written.
     pub fn data(&self) -> Result<Arc<dyn ObjectStore>, Problem> {
         self.bucket(&self.access.bucket)
+    }
+
+    /// Whether the cluster deletes this file once no version that it keeps refers to it.
+    pub fn collects(&self, file: &SourceFile) -> bool {
+        file.bucket == self.access.bucket
+            && (layout::is_managed(&file.key) || file.key.starts_with(layout::UPLOADS))
     }
 }
 

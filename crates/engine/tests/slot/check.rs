@@ -1,11 +1,15 @@
 //! The check at submit refuses what is wrong for all input, and nothing else.
 
 use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use rebundle_model::ProblemKind;
+use rebundle_model::plan::{Function, Language};
 use rebundle_model::schema::{Column, ColumnType};
+use rebundle_testkit::Condition;
 
 use crate::control::ENDLESS;
 use crate::data::{Shape, logs};
-use crate::harness::World;
+use crate::harness::{World, sql};
 
 #[test]
 fn refusals_name_the_cause_and_give_a_hint() {
@@ -110,4 +114,33 @@ fn a_sample_that_is_empty_fails_or_never_ends_refuses_nothing() {
     assert!(failing.explain.contains("The sample failed"), "{}", failing.explain);
     let endless = check(ENDLESS);
     assert!(endless.explain.contains("cut short"), "{}", endless.explain);
+}
+
+/// Its columns are known, so only the comparison of its cuts needs a sample.
+fn first_row_in_python() -> Function {
+    let text = "COLUMNS = ['block_number']
+SCHEMA = [('block_number', 'int64')]
+def transform(batch): return batch[:1]";
+    Function { language: Language::Python, ..sql(text) }
+}
+
+#[test]
+fn a_sample_that_was_collected_is_outdated_in_either_language() {
+    let world = World::new();
+    let logs = [world.table("logs", &[logs(&Shape::default())], 500)];
+    world.runtime.block_on(world.store.delete(&logs[0].files[0].key.as_str().into())).unwrap();
+    for function in [sql("SELECT block_number FROM logs"), first_row_in_python()] {
+        let problem = world.slot().check_function(function, &logs, None, 5).unwrap_err();
+        assert_eq!(problem.kind, ProblemKind::Outdated, "{problem}");
+    }
+}
+
+#[test]
+fn a_transform_is_not_accepted_untried_while_the_store_is_out_of_reach() {
+    let world = World::new();
+    let logs = [world.table("logs", &[logs(&Shape::default())], 500)];
+    let (access, _link) = world.access_over(Condition::Cut);
+    let mut slot = world.slot_with(access, 512 << 20, rebundle_engine::CHECKPOINT_INTERVAL);
+    let problem = slot.check_function(first_row_in_python(), &logs, None, 0).unwrap_err();
+    assert_eq!(problem.kind, ProblemKind::Unavailable, "{problem}");
 }

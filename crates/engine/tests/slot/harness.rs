@@ -16,7 +16,7 @@ use rebundle_columnar::Footer;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::plan::{Function, Language, RunPlan};
 use rebundle_model::schema::{Column, Columns};
-use rebundle_model::slot_link::{Check, Checked, FromSlot, SlotSetup, ToSlot};
+use rebundle_model::slot_link::{Check, Checked, FromSlot, PythonSetup, SlotSetup, ToSlot};
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
 use rebundle_model::*;
@@ -130,7 +130,9 @@ impl World {
         memory: u64,
     ) -> Slot {
         let scratch = self.dir.path().join(Uuid::new_v4().to_string());
-        let setup = SlotSetup { store, memory, scratch, python: Default::default() };
+        let interpreter = std::env::var_os("REBUNDLE_TEST_PYTHON").map(Into::into);
+        let python = PythonSetup { interpreter, ..PythonSetup::default() };
+        let setup = SlotSetup { store, memory, scratch, python };
         writeln!(input, "{}", serde_json::to_string(&setup).unwrap()).unwrap();
         let (sender, messages) = mpsc::channel();
         thread::spawn(move || {
@@ -225,8 +227,18 @@ impl Slot {
         let names = self.sources(text)?;
         let used = tables.iter().filter(|table| names.contains(&table.pin.name));
         let used: Vec<Table> = used.map(|table| (*table).clone()).collect();
+        self.check_function(sql(text), &used, target, preview_rows).map(|checked| (checked, used))
+    }
+
+    pub fn check_function(
+        &mut self,
+        function: Function,
+        used: &[Table],
+        target: Option<Vec<Column>>,
+        preview_rows: usize,
+    ) -> Result<Checked, Problem> {
         self.send(ToSlot::Check(Box::new(Check {
-            function: sql(text),
+            function,
             sources: used.iter().map(|table| table.pin.clone()).collect(),
             target,
             block_column: "block_number".into(),
@@ -235,7 +247,7 @@ impl Slot {
             preview_rows,
         })));
         match self.next() {
-            FromSlot::Checked(answer) => answer.map(|checked| (checked, used)),
+            FromSlot::Checked(answer) => answer,
             other => panic!("{other:?}"),
         }
     }

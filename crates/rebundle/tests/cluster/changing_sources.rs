@@ -6,10 +6,12 @@ use rebundle_testkit::{Cluster, Signal, eventually, numbers};
 
 use crate::python::{SCHEMA, with_python};
 
+const COPY: &str = "def transform(b): return b";
+
 /// Copies `source` into `t`. Its check is held, once it has pinned the source, until `change` is
 /// over. The function is Python, whose check asks the catalog before it asks a slot.
-fn copy_across(cluster: &Cluster, source: &str, schema: &str, change: impl FnOnce()) {
-    cluster.write("f.py", format!("import pyarrow as pa\n{schema}def transform(b): return b\n"));
+fn copy_across(cluster: &Cluster, source: &str, code: &str, change: impl FnOnce()) {
+    cluster.write("f.py", format!("import pyarrow as pa\n{code}\n"));
     let scheduler = cluster.active(Role::Scheduler);
     let slots: Vec<_> = family(scheduler).into_iter().filter(|pid| *pid != scheduler).collect();
     slots.iter().for_each(|slot| cluster.signal(*slot, Signal::STOP));
@@ -26,10 +28,11 @@ fn copy_across(cluster: &Cluster, source: &str, schema: &str, change: impl FnOnc
 
 #[test]
 fn a_source_that_is_replaced_and_collected_during_the_check_is_checked_again() {
-    // With a schema the check passes, and the catalog notices. Without, it has no sample.
-    for schema in [SCHEMA, ""] {
+    // The first needs no sample, so its check passes and the catalog notices.
+    let whole = format!("{SCHEMA}def transform_bundle(numbers): return numbers");
+    for code in [&whole, &format!("{SCHEMA}{COPY}"), COPY] {
         let cluster = with_python("--retention 0s", 1);
-        copy_across(&cluster, "numbers", schema, || {
+        copy_across(&cluster, "numbers", code, || {
             std::fs::remove_dir_all(cluster.path("numbers")).unwrap();
             cluster.import_numbers("numbers", 1..3);
             cluster.ok("gc");
@@ -47,7 +50,7 @@ fn a_source_whose_rewriting_ends_during_the_check_is_checked_again() {
         cluster.ok("run old.sql --into middle");
         cluster.ok("faults --drop-request 1");
         cluster.ok("run new.sql --into middle --id new --detach");
-        copy_across(&cluster, "middle", "", || {
+        copy_across(&cluster, "middle", COPY, || {
             cluster.ok("faults --clear");
             cluster.ok("wait new");
             cluster.ok("gc");

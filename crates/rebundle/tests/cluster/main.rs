@@ -17,6 +17,7 @@ mod late_requests;
 mod on_minio;
 mod permissions;
 mod python;
+mod python_cuts;
 mod python_failures;
 mod python_packages;
 mod python_sandbox;

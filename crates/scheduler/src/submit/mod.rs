@@ -36,7 +36,6 @@ use uuid::Uuid;
 
 use self::bundles::Chosen;
 pub use self::checker::Checker;
-pub use self::sample::DataBucket;
 use crate::driver::{Core, stopping};
 use crate::listings::Listings;
 
@@ -49,7 +48,6 @@ const MAX_CHECKS: usize = 8;
 pub struct Submitter {
     core: Core,
     listings: Listings,
-    data: DataBucket,
     checker: Checker,
     unchecked: Semaphore,
     /// One lock for each run ID that is being submitted.
@@ -66,9 +64,9 @@ struct Examined {
 }
 
 impl Submitter {
-    pub fn new(core: Core, listings: Listings, data: DataBucket, checker: Checker) -> Arc<Self> {
+    pub fn new(core: Core, listings: Listings, checker: Checker) -> Arc<Self> {
         let unchecked = Semaphore::new(MAX_UNCHECKED);
-        Arc::new(Self { core, listings, data, checker, unchecked, turns: Mutex::default() })
+        Arc::new(Self { core, listings, checker, unchecked, turns: Mutex::default() })
     }
 
     /// Goes on if the client goes away, whose next try then attaches instead of starting over.
@@ -199,23 +197,18 @@ impl Submitter {
             pins.iter().zip(&listings).map(|(pin, listing)| (&pin.name, &listing.covered));
         let chosen = bundles::choose(&request.blocks, request.skip_gaps, &covered.collect_vec())?;
 
-        let samples = sample::pick(&chosen.bundles, &listings);
         let check = Check {
             function: request.function.clone(),
             sources: pins.clone(),
             target: target_columns,
             block_column: block_column.clone(),
             submitted_at,
-            samples: samples.clone(),
+            samples: sample::pick(&chosen.bundles, &listings),
             preview_rows,
         };
         tracing::info!(table = %request.into, "trying a function");
-        let checked = self.checker.check(check).await;
-        // Python's columns may come from its sample, so it is refused if that cannot be read.
-        if checked.is_err() && request.function.language == Language::Python {
-            self.data.still_has(samples, pins).await?;
-        }
-        Ok(Examined { described, listings, chosen, block_column, checked: checked? })
+        let checked = self.checker.check(check).await?;
+        Ok(Examined { described, listings, chosen, block_column, checked })
     }
 
     async fn sources(&self, request: &FunctionRun) -> Result<Vec<TableName>, Problem> {

@@ -2,49 +2,12 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use object_store::{ObjectStore, ObjectStoreExt};
-use rebundle_model::table::{Listing, SourceFile, TablePin};
-use rebundle_model::{BundleId, BundleSet, Problem, layout};
-
-const LOOKUPS_AT_ONCE: usize = 32;
+use rebundle_model::table::{Listing, SourceFile};
+use rebundle_model::{BundleId, BundleSet};
 
 /// Bundles, each with its files for every source.
-pub type Samples = Vec<(BundleId, Vec<Vec<SourceFile>>)>;
-
-/// The bucket in which the cluster collects what it no longer needs.
-pub struct DataBucket {
-    pub name: String,
-    pub store: Arc<dyn ObjectStore>,
-}
-
-impl DataBucket {
-    /// Fails if a sampled file has been collected, or the store cannot say.
-    pub async fn still_has(&self, samples: Samples, sources: &[TablePin]) -> Result<(), Problem> {
-        let is_ours = |file: &SourceFile| {
-            file.bucket == self.name
-                && (layout::is_managed(&file.key) || file.key.starts_with(layout::UPLOADS))
-        };
-        let mut keys = Vec::new();
-        for (files, source) in samples.into_iter().flat_map(|(_, all)| all.into_iter().zip(sources))
-        {
-            let ours = files.into_iter().filter(is_ours);
-            keys.extend(ours.map(|file| (file.key, source.name.clone())));
-        }
-        let lookups = stream::iter(keys).map(Ok);
-        let lookups =
-            lookups.try_for_each_concurrent(LOOKUPS_AT_ONCE, |(key, source)| async move {
-                self.store.head(&key.into()).await.map(drop).map_err(|error| match error {
-                    object_store::Error::NotFound { .. } => Problem::outdated(&source),
-                    _ => {
-                        Problem::unavailable(format!("cannot read a sample of `{source}`: {error}"))
-                    }
-                })
-            });
-        lookups.await
-    }
-}
+type Samples = Vec<(BundleId, Vec<Vec<SourceFile>>)>;
 
 /// The first, middle and last bundles that may have rows.
 /// Old and new blocks often differ, and a function should meet both.
