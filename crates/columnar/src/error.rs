@@ -10,7 +10,7 @@ pub enum Error {
     /// Nothing is known to be wrong with the data. Try again.
     #[error("the store failed on {key}: {source}")]
     Store { key: String, source: Arc<object_store::Error> },
-    #[error("{key} has changed since it was imported: {reason}")]
+    #[error("{key} has changed since it was imported or committed: {reason}")]
     Changed { key: String, reason: String },
     #[error("{key} is not a readable Parquet file: {reason}")]
     Corrupt { key: String, reason: String },

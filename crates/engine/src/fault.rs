@@ -75,7 +75,7 @@ impl From<rebundle_columnar::Error> for Fault {
         let cause = match error {
             Error::Store { .. } => return Self::Store(error.to_string()),
             Error::Output(problem) => return problem.into(),
-            Error::Changed { .. } => "a source file has changed or gone since it was imported",
+            Error::Changed { .. } => "a source file has changed or gone",
             Error::Corrupt { .. } => "a source file is damaged",
             Error::TooLarge { .. } => "a page of a source file does not fit in the slot's memory",
         };

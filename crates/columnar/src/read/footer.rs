@@ -61,7 +61,12 @@ impl Footer {
             Some([.., b'P', b'A', b'R', b'E']) => {
                 return Err(Error::corrupt(key, "it is encrypted"));
             }
-            _ => return Err(Error::corrupt(key, "it has no footer, so it may be cut short")),
+            _ => {
+                return Err(Error::corrupt(
+                    key,
+                    "it has no footer, so it is cut short or of another format",
+                ));
+            }
         };
         match u64::from(length) + TRAILER_BYTES {
             length if length > file_bytes => Err(Error::corrupt(key, "its footer is cut short")),

@@ -179,7 +179,8 @@ pub fn describe_errors(status: &RunStatus) -> String {
             counted(count, "bundle"),
             group.failure.cause
         );
-        for line in group.failure.detail.iter().flat_map(|detail| detail.lines()) {
+        let detail = group.failure.detail.iter().flat_map(|detail| detail.lines());
+        for line in detail.skip_while(|line| *line == group.failure.cause) {
             let _ = write!(text, "\n    {line}");
         }
     }
