@@ -64,6 +64,36 @@ Drawing the simulator's closes among a run's other deeds changed every later dra
 they are drawn last. Even so the test's 600 seeds lost `stopped_early`, which 20,000 seeds took only
 115 times. Some seeds now have a run that is made for it, and the 600 take it 19 times.
 
+## A rollback's files are checked too
+
+A rollback's commit lists no files, and the catalog checked only those that a commit listed. We had
+reasoned that a retained version's files exist, since collection keeps them. They do not after damage, or
+after an older state is restored. Rolling back the `redo` that repaired a lost file made the table
+unreadable again, and ended `done`. The simulator could not see it: it loses no committed file.
+
+The first look at a commit now works out the content that it would swap in, whatever its manifest,
+and those files are checked. The second look accepts the verdict only for the same files. The limit of
+10,000 files is the catalog's too, since the scheduler cannot count a rollback's. The simulator requires
+that each file of a swap was found in the store after its commit was first sent.
+
+That alone made such a rollback crawl. The scheduler took many `open` answers for a limit on swaps, and
+sent two commits at a time, each for 5 s.
+
+| A rollback whose old files are all missing | Ends after |
+|---|---|
+| 3,000 bundles in virtual time, with doubt answered as a plain `open` | Over an hour, at 0.67 bundles a second |
+| 4,000 bundles on a local cluster, with doubt as an answer of its own | 5.6 s, in one run |
+
+With sound files, a rollback of those 4,000 took 0.43 to 1.70 s before (median 1.08) and 0.58 to 1.42 s
+after (0.89). These are six alternate runs each of a test build, with the store on a RAM disk and a load of 55,
+so the check's cost is lost in the noise. A distant store was not measured.
+
+A failed bundle waits for `resume` before its next generation. Retrying at once, as a function's
+bundles do, would use up all eight on the same missing file.
+
+A run's pinned listing can be missing for the same reason, and the scheduler looked for it without end.
+It now applies the catalog's rule for a 404, and fails the bundles that are not sealed.
+
 ## Speed
 
 `cargo bench -p rebundle-catalog -- BUNDLES 2 25`: twelve tables written, a takeover, and the same

@@ -1,17 +1,19 @@
 //! Commits and asks.
 //!
 //! A job gets one outcome, for good. The recorded outcome is looked at first, then the run order,
-//! then the staged files, and the swap is in the same transaction as all three.
+//! then the files to swap in, and the swap is in the same transaction as all three.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use rebundle_model::catalog_link::{Commit, JobAnswer};
-use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::{JobId, RunId, TableId, UnixMillis};
 
 use crate::probes::Sabotage;
-use crate::records::{Content, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table};
-use crate::staged::{self, Verdict};
+use crate::records::{
+    Content, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, files_of,
+};
+use crate::staged::{self, Checked, Verdict};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::{Note, Rare, Records, Result, Sabotaged, keys, runs};
@@ -22,7 +24,8 @@ enum Ruling {
     Answer(JobAnswer),
     /// This is recorded, without a swap.
     Refuse(Outcome),
-    Swap(Option<Held>),
+    /// This content takes the place of what is held, if its files are sound.
+    Swap { held: Option<Held>, content: Option<Content> },
 }
 
 /// The runs and tables of one request, each decoded and stored once however many jobs it has.
@@ -50,17 +53,36 @@ impl<'t, 'a> Ledger<'t, 'a> {
         });
         let outcomes = jobs().map(|job| String::from(keys::jobs(&job.run, job.bundle)));
         txn.preload(outcomes.chain(partitions))?;
+        let mut undone_steps = Vec::new();
+        for Commit { job, .. } in commits.iter().filter(|it| it.manifest == Manifest::Restore) {
+            let Some(table) = runs.get(&job.run).map(|(run, _)| run.opened.table) else { continue };
+            let held = txn.find(&keys::partition(table, job.bundle))?;
+            undone_steps.extend(held.map(|held| keys::step(table, held.version)));
+        }
+        txn.preload(undone_steps)?;
         Ok(Self { txn, sabotaged, runs, tables })
     }
 
-    /// Whether only its files stand between this commit and a swap.
-    pub fn would_swap(&self, commit: &Commit) -> Result<bool> {
-        Ok(matches!(self.rule(commit)?, Ruling::Swap(_)))
+    /// The files that this commit would swap in, if only they stand between it and a swap.
+    pub fn would_swap(&self, commit: &Commit) -> Result<Option<Vec<DataFile>>> {
+        Ok(match self.rule(commit)? {
+            Ruling::Swap { content, .. } => Some(files_of(content.as_ref()).to_vec()),
+            Ruling::Answer(_) | Ruling::Refuse(_) => None,
+        })
     }
 
-    pub fn commit(&mut self, commit: &Commit, files: &Verdict) -> Result<JobAnswer> {
-        let job = &commit.job;
-        let (outcome, content) = match (self.rule(commit)?, files) {
+    pub fn commit(&mut self, commit: &Commit, checked: Option<&Checked>) -> Result<JobAnswer> {
+        let (job, ruling) = (&commit.job, self.rule(commit)?);
+        // What a rollback would put back may have changed while the store was being asked.
+        let verdict = match (&ruling, checked) {
+            (Ruling::Swap { content, .. }, Some(Checked { files, verdict }))
+                if files == files_of(content.as_ref()) =>
+            {
+                verdict
+            }
+            _ => &Verdict::Unchecked,
+        };
+        let (outcome, content) = match (ruling, verdict) {
             (Ruling::Answer(answer), _) => {
                 match &answer {
                     JobAnswer::Rejected(why) => {
@@ -69,22 +91,25 @@ impl<'t, 'a> Ledger<'t, 'a> {
                     JobAnswer::Recorded(Outcome::Abandoned) => {
                         self.txn.rare(Rare::CommitAfterClose);
                     }
-                    JobAnswer::Recorded(_) | JobAnswer::Open => self.txn.rare(Rare::CommitRepeated),
+                    JobAnswer::Recorded(_) | JobAnswer::Open | JobAnswer::Doubted => {
+                        self.txn.rare(Rare::CommitRepeated)
+                    }
                 }
                 return Ok(answer);
             }
             (Ruling::Refuse(outcome), _) => (outcome, None),
-            (Ruling::Swap(_), Verdict::Bad(why)) => (Outcome::Failed { reason: why.clone() }, None),
-            (Ruling::Swap(_), Verdict::Suspect) => {
-                self.txn.rare(Rare::FileSuspected);
-                return Ok(JobAnswer::Open);
+            (Ruling::Swap { .. }, Verdict::Bad(why)) => {
+                (Outcome::Failed { reason: why.clone() }, None)
             }
-            (Ruling::Swap(_), Verdict::Unchecked) => {
+            (Ruling::Swap { .. }, Verdict::Suspect) => {
+                self.txn.rare(Rare::FileSuspected);
+                return Ok(JobAnswer::Doubted);
+            }
+            (Ruling::Swap { .. }, Verdict::Unchecked) => {
                 self.txn.rare(Rare::FileUnchecked);
                 return Ok(JobAnswer::Open);
             }
-            (Ruling::Swap(held), Verdict::Sound) => {
-                let content = self.new_content(commit, held.as_ref())?;
+            (Ruling::Swap { held, content }, Verdict::Sound) => {
                 self.swap(job, held, content.clone());
                 (Outcome::Committed { rows: content.as_ref().map_or(0, Content::rows) }, content)
             }
@@ -148,9 +173,17 @@ impl<'t, 'a> Ledger<'t, 'a> {
             return Ok(Ruling::Refuse(Outcome::Superseded { by }));
         }
         match (manifest, &run.rolls_back) {
-            (Manifest::Files(files), None) => Ok(staged::flaw(run.opened.table, job, files)
-                .map_or(Ruling::Swap(held), |reason| Ruling::Refuse(Outcome::Failed { reason }))),
-            (Manifest::Restore, Some(_)) => Ok(Ruling::Swap(held)),
+            (Manifest::Files(files), None) => {
+                if let Some(reason) = staged::flaw(run.opened.table, job, files) {
+                    return Ok(Ruling::Refuse(Outcome::Failed { reason }));
+                }
+                let content = Some(Content { staged_by: job.clone(), files: files.clone() });
+                Ok(Ruling::Swap { held, content })
+            }
+            (Manifest::Restore, Some((undone, _))) => {
+                let content = self.content_before(undone, run.opened.table, held.as_ref())?;
+                Ok(Ruling::Swap { held, content })
+            }
             (Manifest::Yield, _) => reject(format!("job {job} yields, but to no newer run")),
             (Manifest::Files(_), Some(_)) => reject(format!("job {job} can only restore")),
             (Manifest::Restore, None) => reject(format!("job {job} is not part of a rollback")),
@@ -167,18 +200,18 @@ impl<'t, 'a> Ledger<'t, 'a> {
         published.or_else(|| held.filter(|held| held.seq > rank).map(|held| held.job.run.clone()))
     }
 
-    fn new_content(&self, commit: &Commit, held: Option<&Held>) -> Result<Option<Content>> {
-        if let Manifest::Files(files) = &commit.manifest {
-            return Ok(Some(Content { staged_by: commit.job.clone(), files: files.clone() }));
-        }
-        let (run, _) = &self.runs[&commit.job.run];
-        let (undone, _) = run.rolls_back.as_ref().expect("only a rollback restores");
+    fn content_before(
+        &self,
+        undone: &RunId,
+        table: TableId,
+        held: Option<&Held>,
+    ) -> Result<Option<Content>> {
         let Some(held) = held.filter(|held| held.job.run == *undone) else {
             // That run never got here. The bundle keeps its rows, and is now fenced against it.
             return Ok(held.and_then(|held| held.content.clone()));
         };
         // The rollback pinned this step when it opened.
-        match self.txn.require(&keys::step(run.opened.table, held.version))?.kind {
+        match self.txn.require(&keys::step(table, held.version))?.kind {
             StepKind::Swap { replaced, .. } => Ok(replaced.and_then(|held| held.content)),
             StepKind::AddedColumns | StepKind::Import => panic!("{} made no swap", held.job),
         }

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::{
-    Call, Commit, JobAnswer, MAX_CALLS_PER_REQUEST, Reply, ReplyBody, Request, RequestBody,
-    RequestId,
+    Call, Commit, FILES_PER_REQUEST, JobAnswer, MAX_CALLS_PER_REQUEST, Reply, ReplyBody, Request,
+    RequestBody, RequestId,
 };
+use rebundle_model::job::DataFile;
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
 use rebundle_model::{JobId, Problem, Tick};
@@ -19,7 +20,7 @@ use rebundle_model::{JobId, Problem, Tick};
 use crate::commit::Ledger;
 use crate::faults::{self, Fate, FaultPlayer};
 use crate::probes::Sabotage;
-use crate::staged::{Suspects, Verdict};
+use crate::staged::{Checked, Suspects};
 use crate::txn::{Batch, Txn};
 use crate::{
     Action, Answer, CheckId, Command, Edit, Event, Note, Peer, Rare, Records, Result, Sabotaged,
@@ -61,8 +62,8 @@ struct JobsRequest {
     id: RequestId,
     commits: Vec<Commit>,
     asks: Vec<JobId>,
-    /// Positions in `commits` of those that may swap if their files are sound.
-    admitted: Vec<usize>,
+    /// Positions in `commits` of those that may swap, each with the files that must be sound.
+    admitted: Vec<(usize, Vec<DataFile>)>,
 }
 
 enum Later {
@@ -185,22 +186,17 @@ impl Catalog {
 
     fn admit(&mut self, at: Moment, mut request: JobsRequest) {
         let mut txn = Txn::new(at.now.wall, at.records, &self.in_flight);
-        let swapping = Ledger::load(&mut txn, self.config.sabotaged, &request.commits, &[])
-            .and_then(|ledger| {
-                request.commits.iter().map(|commit| ledger.would_swap(commit)).collect()
-            });
-        let Ok::<Vec<bool>, _>(swapping) = swapping else {
+        let Ok(admitted) = worth_checking(&mut txn, self.config.sabotaged, &request.commits) else {
             return self.rare(Rare::RecordsUnreadable);
         };
-        request.admitted = (0..swapping.len()).filter(|index| swapping[*index]).collect();
+        request.admitted = admitted;
         let (allowed, wait) = self.faults.swaps(at.now.tick, request.admitted.len());
         request.admitted.truncate(allowed);
         self.later(at.now.tick + wait, Later::Check(request));
     }
 
     fn check(&mut self, at: Moment, request: JobsRequest) {
-        let files =
-            request.admitted.iter().flat_map(|index| request.commits[*index].manifest.files());
+        let files = request.admitted.iter().flat_map(|(_, files)| files);
         let keys: Vec<String> = files.map(|file| file.key.clone()).collect();
         if keys.is_empty() {
             return self.decide(at, request, Vec::new(), 0);
@@ -219,18 +215,18 @@ impl Catalog {
     ) {
         let JobsRequest { peer, id, commits, asks, admitted } = request;
         let mut sightings = sightings.into_iter().chain(std::iter::repeat(Sighting::StoreError));
-        let mut verdicts = vec![Verdict::Unchecked; commits.len()];
+        let mut checked = BTreeMap::new();
         self.suspects.forget_old(at.now.tick);
-        for index in admitted {
-            let files = commits[index].manifest.files();
-            verdicts[index] = self.suspects.judge(at.now.tick, files, &mut sightings);
+        for (index, files) in admitted {
+            let verdict = self.suspects.judge(at.now.tick, &files, &mut sightings);
+            checked.insert(index, Checked { files, verdict });
         }
         let sabotaged = self.config.sabotaged;
         self.reply_after(at, peer, id, lookup_ms, |txn| {
             let mut ledger = Ledger::load(txn, sabotaged, &commits, &asks)?;
             let mut answers = Vec::new();
-            for (commit, verdict) in commits.iter().zip(&verdicts) {
-                answers.push((commit.job.clone(), ledger.commit(commit, verdict)?));
+            for (index, commit) in commits.iter().enumerate() {
+                answers.push((commit.job.clone(), ledger.commit(commit, checked.get(&index))?));
             }
             for job in &asks {
                 answers.push((job.clone(), ledger.ask(job)?));
@@ -342,4 +338,23 @@ impl Catalog {
     fn rare(&mut self, path: Rare) {
         self.actions.push(Action::Note(Note::Rare(path)));
     }
+}
+
+/// A rollback's commits list no files, so the scheduler cannot bound them. The rest stay open.
+fn worth_checking(
+    txn: &mut Txn,
+    sabotaged: Sabotaged,
+    commits: &[Commit],
+) -> Result<Vec<(usize, Vec<DataFile>)>> {
+    let ledger = Ledger::load(txn, sabotaged, commits, &[])?;
+    let (mut admitted, mut count) = (Vec::new(), 0);
+    for (index, commit) in commits.iter().enumerate() {
+        if count < FILES_PER_REQUEST
+            && let Some(files) = ledger.would_swap(commit)?
+        {
+            count += files.len();
+            admitted.push((index, files));
+        }
+    }
+    Ok(admitted)
 }

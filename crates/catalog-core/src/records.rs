@@ -115,6 +115,11 @@ impl Content {
     }
 }
 
+/// A bundle with no content has none.
+pub(crate) fn files_of(content: Option<&Content>) -> &[DataFile] {
+    content.map_or(&[], |content| &content.files)
+}
+
 /// One entry in a table's undo log: how a version differs from the one before it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {

@@ -1,16 +1,12 @@
-//! Decides whether a commit's staged files are sound, definitely bad, or not known to be either.
-//!
-//! A replicated store has been seen to answer 404 for a stored key while one of its nodes
-//! restarted. So a file is missing only once every look at it, for some seconds, has said so.
+//! Decides whether the files that a commit would swap in are sound, definitely bad, or not known to
+//! be either. It makes no difference whether its job staged them or puts them back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rebundle_model::job::DataFile;
+use rebundle_model::job::{DataFile, MISSES_NEEDED, MISSING_FOR};
 use rebundle_model::{JobId, TableId, Tick, layout};
 
-const MISSES_NEEDED: u32 = 3;
-const MISSING_FOR: Duration = Duration::from_secs(5);
 /// A suspect that nobody has looked at for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
 
@@ -29,6 +25,12 @@ pub enum Verdict {
     /// Not found, but not yet often enough.
     Suspect,
     Unchecked,
+}
+
+/// What looking these files up came to.
+pub struct Checked {
+    pub files: Vec<DataFile>,
+    pub verdict: Verdict,
 }
 
 /// Files that were not found when last looked at.
@@ -70,9 +72,9 @@ impl Suspects {
             Sighting::Found { bytes, etag } => {
                 self.0.remove(key);
                 if bytes != file.bytes {
-                    Verdict::Bad(format!("staged file {key} has {bytes} bytes, not {}", file.bytes))
+                    Verdict::Bad(format!("file {key} has {bytes} bytes, not {}", file.bytes))
                 } else if etag.trim_matches('"') != file.etag.trim_matches('"') {
-                    Verdict::Bad(format!("staged file {key} has changed since it was uploaded"))
+                    Verdict::Bad(format!("file {key} has changed since it was uploaded"))
                 } else {
                     Verdict::Sound
                 }
@@ -83,7 +85,7 @@ impl Suspects {
                 misses.count += 1;
                 misses.last = now;
                 if misses.count >= MISSES_NEEDED && now - misses.first >= MISSING_FOR {
-                    Verdict::Bad(format!("staged file {key} is missing"))
+                    Verdict::Bad(format!("file {key} is missing"))
                 } else {
                     Verdict::Suspect
                 }

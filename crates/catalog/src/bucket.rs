@@ -54,7 +54,7 @@ impl Bucket {
             }
             Ok(Err(Error::NotFound { .. })) => Sighting::NotFound,
             Ok(Err(error)) => {
-                tracing::debug!(key, %error, "cannot check a staged file");
+                tracing::debug!(key, %error, "cannot check a file");
                 Sighting::StoreError
             }
             Err(_elapsed) => Sighting::StoreError,

@@ -12,6 +12,9 @@ use crate::{BundleSet, Epoch, JobId, Problem, RunId, RunSeq, TableId, TableName,
 
 /// The most commits and asks, or control calls, in one request.
 pub const MAX_CALLS_PER_REQUEST: usize = 500;
+/// The commits that bring a request to this many files are the last to be sent in it, and the last
+/// whose files are checked. A slow job has a file for each checkpoint.
+pub const FILES_PER_REQUEST: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId {
@@ -106,6 +109,9 @@ pub enum JobAnswer {
     Recorded(Outcome),
     /// Settles nothing: the commit may be lost, still on its way, or waiting for the store.
     Open,
+    /// Still open, as a file was not found, and not yet for long enough to be sure. That is the
+    /// job's own trouble, and no sign of a busy catalog.
+    Doubted,
     /// The request broke the protocol, such as with a second manifest under one ID.
     Rejected(String),
 }

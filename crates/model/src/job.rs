@@ -1,5 +1,7 @@
 //! A write job's content and its outcome.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -69,7 +71,7 @@ pub enum Outcome {
     Superseded {
         by: RunId,
     },
-    /// A staged file is definitely missing or wrong. The next generation may now be sent.
+    /// A file to swap in is definitely missing or wrong. The next generation may now be sent.
     Failed {
         reason: String,
     },
@@ -79,3 +81,8 @@ pub enum Outcome {
 
 /// The generations that a bundle may use in one run.
 pub const MAX_GENERATIONS: u8 = 8;
+
+/// A replicated store has been seen to answer 404 for a stored key while one of its nodes
+/// restarted. So a file is missing only once this many looks, over [`MISSING_FOR`], have said so.
+pub const MISSES_NEEDED: u32 = 3;
+pub const MISSING_FOR: Duration = Duration::from_secs(5);

@@ -40,7 +40,8 @@ pub enum Event {
     Listing {
         table: TableId,
         version: TableVersion,
-        listing: Arc<Listing>,
+        /// None if it is definitely missing from the store.
+        listing: Option<Arc<Listing>>,
     },
     FromWorker {
         link: LinkId,

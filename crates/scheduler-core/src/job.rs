@@ -89,8 +89,12 @@ pub(crate) enum Verdict {
         rows: u64,
     },
     Superseded,
-    /// The function kept failing. The job is still open, so a resumed run tries it again.
+    /// The function kept failing, or its input could not be listed. The job is still open, so a
+    /// resumed run tries it again.
     GaveUp(Box<Failure>),
+    /// The files that a rollback would put back were unsound. A resumed one looks again, in the
+    /// next generation.
+    Unrestored(Box<Failure>),
     /// The catalog will take no further generation.
     Refused(Box<Failure>),
 }
@@ -100,20 +104,22 @@ impl Verdict {
         match self {
             Self::Committed { .. } => BundleState::Committed,
             Self::Superseded => BundleState::Superseded,
-            Self::GaveUp(_) | Self::Refused(_) => BundleState::Failed,
+            Self::GaveUp(_) | Self::Unrestored(_) | Self::Refused(_) => BundleState::Failed,
         }
     }
 
     pub fn rows(&self) -> Option<u64> {
         match self {
             Self::Committed { rows } => Some(*rows),
-            Self::Superseded | Self::GaveUp(_) | Self::Refused(_) => None,
+            Self::Superseded | Self::GaveUp(_) | Self::Unrestored(_) | Self::Refused(_) => None,
         }
     }
 
     pub fn failure(&self) -> Option<&Failure> {
         match self {
-            Self::GaveUp(failure) | Self::Refused(failure) => Some(failure),
+            Self::GaveUp(failure) | Self::Unrestored(failure) | Self::Refused(failure) => {
+                Some(failure)
+            }
             Self::Committed { .. } | Self::Superseded => None,
         }
     }
@@ -122,6 +128,17 @@ impl Verdict {
 impl Job {
     pub fn id(&self, run: &RunId, bundle: BundleId) -> JobId {
         JobId { run: run.clone(), bundle, generation: self.generation }
+    }
+
+    /// Only for a job that the catalog has recorded as failed.
+    pub fn successor(&self, working: Working) -> Self {
+        Self {
+            generation: self.generation + 1,
+            attempts: self.attempts,
+            shown: self.shown,
+            stage: Stage::Working(Box::new(working)),
+            ..Self::default()
+        }
     }
 
     pub fn working(&self) -> Option<&Working> {

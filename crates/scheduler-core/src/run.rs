@@ -184,6 +184,10 @@ impl Run {
         self.jobs.get(&bundle).is_none_or(|job| job.working().is_some())
     }
 
+    pub fn unsealed_bundles(&self) -> Vec<BundleId> {
+        self.spec.bundles.iter().filter(|bundle| self.is_unsealed(*bundle)).collect()
+    }
+
     /// The job that a worker speaks of, if the run still needs work on it.
     pub fn needs(&mut self, id: &JobId) -> Option<&mut Working> {
         if !self.is_working() || self.function().is_none() || !self.spec.bundles.contains(id.bundle)

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use backon::{ExponentialBuilder, Retryable};
+use backon::{ConstantBuilder, ExponentialBuilder, Retryable};
 use moka::future::Cache;
 use object_store::{ObjectStore, ObjectStoreExt};
+use rebundle_model::job::{MISSES_NEEDED, MISSING_FOR};
 use rebundle_model::table::{Listing, TablePin, TableVersion};
 use rebundle_model::{Problem, TableId, layout};
 
@@ -34,25 +35,37 @@ impl Listings {
 
     /// For a submit. Until its run is open, nothing keeps the version from being collected.
     pub async fn of(&self, source: &TablePin) -> Result<Arc<Listing>, Problem> {
-        self.get(source.id, source.version).await.map_err(|error| match error.downcast_ref() {
-            Some(object_store::Error::NotFound { .. }) => Problem::outdated(&source.name),
-            _ => Problem::unavailable(format!("{error:#}"))
-                .hint("check that the store is up, then try again"),
+        self.get(source.id, source.version).await.map_err(|error| {
+            if is_not_found(&error) {
+                return Problem::outdated(&source.name);
+            }
+            Problem::unavailable(format!("{error:#}"))
+                .hint("check that the store is up, then try again")
         })
     }
 
-    /// For an accepted run, which a store that is down may only delay.
-    pub async fn get_eventually(&self, table: TableId, version: TableVersion) -> Arc<Listing> {
+    /// For an accepted run, which a store that is down may only delay. None if it is gone, as it
+    /// can be once an older state has been restored.
+    pub async fn get_eventually(
+        &self,
+        table: TableId,
+        version: TableVersion,
+    ) -> Option<Arc<Listing>> {
         let backoff = ExponentialBuilder::new()
             .with_min_delay(Duration::from_millis(100))
             .with_max_delay(Duration::from_secs(5))
             .with_jitter()
             .without_max_times();
-        (|| self.get(table, version))
-            .retry(backoff)
-            .notify(|error, _| tracing::warn!("{error:#}"))
-            .await
-            .expect("it is retried without end")
+        let look = || {
+            (|| self.get(table, version))
+                .retry(backoff)
+                .when(|error| !is_not_found(error))
+                .notify(|error, _| tracing::warn!("{error:#}"))
+        };
+        let again = MISSES_NEEDED - 1;
+        let until_sure =
+            ConstantBuilder::new().with_delay(MISSING_FOR / again).with_max_times(again as usize);
+        look.retry(until_sure).await.inspect_err(|error| tracing::error!("{error:#}")).ok()
     }
 
     /// Callers that want the same one at once share a single read.
@@ -71,6 +84,10 @@ impl Listings {
         let json = self.store.get(&key.into()).await?.bytes().await?;
         Ok(tokio::task::spawn_blocking(move || serde_json::from_slice(&json)).await??)
     }
+}
+
+fn is_not_found(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }))
 }
 
 #[cfg(test)]

@@ -147,10 +147,10 @@ fn a_missing_file_fails_its_job_only_after_seconds_and_holds_up_no_other() {
     catalog.bucket.clear();
     let sound = catalog.stage("fix.1000.0", 6);
     catalog.send_jobs(&[lost.clone(), sound], &[]);
-    assert_eq!(catalog.job_answers(), [JobAnswer::Open, committed(6)]);
+    assert_eq!(catalog.job_answers(), [JobAnswer::Doubted, committed(6)]);
     for _ in 0..4 {
         catalog.wait(Duration::from_secs(1));
-        assert_eq!(catalog.commit(&lost), JobAnswer::Open);
+        assert_eq!(catalog.commit(&lost), JobAnswer::Doubted);
     }
     catalog.wait(Duration::from_secs(1));
     assert!(has_failed(&catalog.commit(&lost), "is missing"));
@@ -161,9 +161,11 @@ fn a_false_404_or_a_store_error_leaves_the_job_open() {
     let mut catalog = with_run();
     let commit = catalog.stage("fix.0.0", 5);
     let (key, found) = catalog.bucket.pop_first().unwrap();
-    for sighting in [Sighting::NotFound, Sighting::StoreError, Sighting::NotFound] {
+    let denied = (Sighting::NotFound, JobAnswer::Doubted);
+    for (sighting, answer) in [denied.clone(), (Sighting::StoreError, JobAnswer::Open), denied] {
         catalog.bucket.insert(key.clone(), sighting);
-        assert_eq!(catalog.commit(&commit), JobAnswer::Open);
+        assert_eq!(catalog.commit(&commit), answer);
+        assert_eq!(catalog.ask("fix.0.0"), JobAnswer::Open);
         catalog.wait(Duration::from_secs(60));
     }
     catalog.bucket.insert(key, found);

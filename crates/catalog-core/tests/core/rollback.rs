@@ -1,8 +1,9 @@
 use std::ops::Range;
+use std::time::Duration;
 
-use rebundle_catalog_core::{Result, read};
+use rebundle_catalog_core::{Result, Sighting, read};
 use rebundle_model::catalog_link::{Commit, JobAnswer, Open, OpenKind, Opened};
-use rebundle_model::job::Manifest;
+use rebundle_model::job::{Manifest, Outcome};
 
 use crate::harness::{Harness, RETENTION, committed, id, superseded};
 
@@ -13,8 +14,20 @@ impl Harness {
     }
 
     fn restore(&mut self, job: &str) -> JobAnswer {
-        self.commit(&Commit { job: id(job), manifest: Manifest::Restore })
+        self.commit(&restoring(job))
     }
+
+    fn file_of(&self, job: &str) -> String {
+        read::job(&self.state, &id(job)).unwrap().files.remove(0).key
+    }
+}
+
+fn restoring(job: &str) -> Commit {
+    Commit { job: id(job), manifest: Manifest::Restore }
+}
+
+fn failed(reason: String) -> JobAnswer {
+    JobAnswer::Recorded(Outcome::Failed { reason })
 }
 
 #[test]
@@ -108,4 +121,64 @@ fn a_run_that_committed_nothing_or_never_was_has_no_rollback() {
         assert!(catalog.open_rollback("undo", undone, 0..1).unwrap_err().message.contains(cause));
     }
     assert!(matches!(catalog.restore("idle.0.0"), JobAnswer::Rejected(_)));
+}
+
+#[test]
+fn a_bundle_keeps_its_rows_unless_the_files_to_put_back_are_sound() {
+    let mut catalog = Harness::new();
+    catalog.write("good", "swaps", 0..4, 1);
+    catalog.write("bad", "swaps", 0..4, 2);
+    let [lost, changed, unseen] =
+        [0, 1000, 2000].map(|it| catalog.file_of(&format!("good.{it}.0")));
+    let found = catalog.bucket.remove(&lost).unwrap();
+    catalog.bucket.insert(changed.clone(), Sighting::Found { bytes: 10, etag: "other".into() });
+    catalog.bucket.insert(unseen, Sighting::StoreError);
+    catalog.open_rollback("undo", "bad", 0..4).unwrap();
+
+    let reason = format!("file {changed} has changed since it was uploaded");
+    assert_eq!(catalog.restore("undo.1000.0"), failed(reason));
+    assert_eq!(catalog.restore("undo.3000.0"), committed(1));
+    for _ in 0..2 {
+        assert_eq!(catalog.restore("undo.0.0"), JobAnswer::Doubted);
+        catalog.wait(Duration::from_secs(3));
+    }
+    assert_eq!(catalog.restore("undo.0.0"), failed(format!("file {lost} is missing")));
+    assert_eq!(catalog.restore("undo.2000.0"), JobAnswer::Open);
+    assert_eq!(catalog.rows("swaps"), [(0, 2), (1, 2), (2, 2), (3, 1)]);
+
+    catalog.bucket.insert(lost, found);
+    assert_eq!(catalog.restore("undo.0.1"), committed(1));
+}
+
+#[test]
+fn a_rollback_swaps_in_only_the_files_that_were_checked() {
+    let mut catalog = Harness::new();
+    catalog.write("good", "swaps", 0..2, 1);
+    catalog.open("older", "swaps", 1..2);
+    catalog.write("bad", "swaps", 0..1, 2);
+    catalog.open_rollback("undo", "bad", 0..2).unwrap();
+    let late = catalog.stage("older.1000.0", 3);
+
+    // `older` takes the bundle while the files of `good` are being looked up for `undo`.
+    catalog.hold_checks = true;
+    catalog.send_jobs(&[late, restoring("undo.1000.0")], &[]);
+    catalog.release();
+    assert_eq!(catalog.job_answers(), [committed(3), JobAnswer::Open]);
+    assert_eq!(catalog.restore("undo.1000.0"), committed(3));
+}
+
+#[test]
+fn one_request_has_a_bounded_number_of_files_checked_though_it_lists_none() {
+    let mut catalog = Harness::new();
+    catalog.open("good", "swaps", 0..3);
+    for job in ["good.0.0", "good.1000.0", "good.2000.0"] {
+        let files = (0..6000).map(|attempt| catalog.upload(job, attempt, 1)).collect();
+        let commit = Commit { job: id(job), manifest: Manifest::Files(files) };
+        assert_eq!(catalog.commit(&commit), committed(6000));
+    }
+    catalog.write("bad", "swaps", 0..3, 2);
+    catalog.open_rollback("undo", "bad", 0..3).unwrap();
+    catalog.send_jobs(&["undo.0.0", "undo.1000.0", "undo.2000.0"].map(restoring), &[]);
+    assert_eq!(catalog.job_answers(), [committed(6000), committed(6000), JobAnswer::Open]);
+    assert_eq!(catalog.restore("undo.2000.0"), committed(6000));
 }

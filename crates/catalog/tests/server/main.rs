@@ -171,7 +171,7 @@ async fn staged_files_are_checked_in_the_bucket() {
     cluster.bucket.delete(&path("fix.2000.0")).await.unwrap();
 
     let answers = cluster.commit(&commits).await;
-    assert_eq!((&answers[0], &answers[2]), (&COMMITTED, &JobAnswer::Open));
+    assert_eq!((&answers[0], &answers[2]), (&COMMITTED, &JobAnswer::Doubted));
     let changed = cluster.client.job(&id("fix.1000.0")).await.unwrap();
     assert!(changed.state == JobState::Failed && changed.reason.unwrap().contains("has changed"));
 }

@@ -204,9 +204,15 @@ impl Directory {
             if stored.accounts.contains_key(&hash) {
                 return Ok(());
             }
-            if stored.accounts.values().any(|it| it.caller.name() == name) {
-                return Err(Problem::conflict(format!("there is already a user `{name}`"))
-                    .hint("choose another name, or revoke that user first"));
+            if let Some(namesake) = stored.accounts.values().find(|it| it.caller.name() == name) {
+                return Err(match namesake.user() {
+                    Some(_) => Problem::conflict(format!("there is already a user `{name}`"))
+                        .hint("choose another name, or revoke that user first"),
+                    None => Problem::conflict(format!(
+                        "`{name}` is the name of one of the cluster's own roles"
+                    ))
+                    .hint("choose another name"),
+                });
             }
             stored.claim(&name, seen)?;
             stored.accounts.insert(hash.clone(), account.clone());
@@ -226,6 +232,7 @@ impl Directory {
         let users = self.analysts().await?;
         let Some(user) = users.iter().find(|user| user.name == *name) else {
             return Err(Problem::not_found(format!("there is no analyst `{name}`"))
+                .hint("`rebundle user list` shows who there is")
                 .suggest(name.as_str(), users.iter().map(|user| user.name.as_str())));
         };
         self.update(|stored| {

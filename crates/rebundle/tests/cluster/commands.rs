@@ -169,6 +169,11 @@ fn an_analysts_file_is_private_and_works_until_it_is_revoked() {
     let mode = fs::metadata(cluster.path("dex-team.json")).unwrap().permissions().mode();
     assert_eq!(mode & 0o777, 0o600);
     cluster.run("user add other --out dex-team.json").exits(2).says("cannot create");
+    cluster
+        .run("user add operator")
+        .exits(2)
+        .says("`operator` is the name of one of the cluster's own");
+    cluster.run("user revoke nobody").exits(2).says("rebundle user list");
     assert_eq!(cluster.json::<Vec<serde_json::Value>>("user list").len(), 1);
 
     cluster.ok("run double.sql --into dex.swaps --cluster dex-team.json");

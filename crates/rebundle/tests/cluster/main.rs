@@ -14,6 +14,7 @@ mod iceberg_readers;
 mod iceberg_rows;
 mod imports;
 mod late_requests;
+mod lost_files;
 mod on_minio;
 mod permissions;
 mod python;

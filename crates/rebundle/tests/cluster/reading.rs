@@ -18,7 +18,7 @@ fn with_table() -> Cluster {
     cluster
 }
 
-fn file_of(cluster: &Cluster, job: &str) -> object_store::path::Path {
+pub fn file_of(cluster: &Cluster, job: &str) -> object_store::path::Path {
     let status: Value = cluster.json(&format!("job {job}"));
     status["files"][0]["key"].as_str().unwrap().into()
 }

@@ -9,7 +9,9 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use itertools::Itertools;
-use rebundle_model::catalog_link::{Commit, MAX_CALLS_PER_REQUEST, RequestBody, RequestId};
+use rebundle_model::catalog_link::{
+    Commit, FILES_PER_REQUEST, MAX_CALLS_PER_REQUEST, RequestBody, RequestId,
+};
 use rebundle_model::{JobId, RunId, Tick};
 
 use crate::Scheduler;
@@ -18,9 +20,6 @@ use crate::run::Run;
 
 /// The commits in a request, until the catalog has shown that it takes more.
 const FIRST_QUOTA: usize = 64;
-/// A request takes no further commit once it lists this many files. A slow job has one for each
-/// checkpoint, and a request too large for the link would be sent again for ever.
-const FILES_PER_REQUEST: usize = 10_000;
 const SUBMITS_LULL: Duration = Duration::from_millis(400);
 const LONGEST_WAIT_FOR_SUBMITS: Duration = Duration::from_secs(1);
 const LIMIT_REMEMBERED: Duration = Duration::from_secs(8);
@@ -205,6 +204,7 @@ impl Scheduler {
         let for_asks = jobs.asks.len().min(MAX_CALLS_PER_REQUEST / 2);
         let for_commits = jobs.quota.min(MAX_CALLS_PER_REQUEST - for_asks);
         let (mut commits, mut asks, mut files) = (Vec::new(), Vec::new(), 0);
+        // A request too large for the link would be sent again for ever.
         while commits.len() < for_commits
             && files < FILES_PER_REQUEST
             && let Some(job) = self.catalog.jobs.pop_commit()

@@ -3,6 +3,8 @@
 //! Silence, a refusal and `open` all leave a job unresolved, under the same ID and with the same
 //! manifest. Outcomes are matched by job ID, so one that comes late or twice changes nothing twice.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use rebundle_model::api::runs::BundleState;
 use rebundle_model::catalog_link::{JobAnswer, RequestId};
@@ -12,7 +14,7 @@ use rebundle_model::worker_link::Failure;
 use rebundle_model::{JobId, RunId};
 
 use crate::config::sabotaged;
-use crate::job::{Job, Sealed, Stage, Verdict, Working};
+use crate::job::{Sealed, Stage, Verdict, Working};
 use crate::outbox::Then;
 use crate::{Action, Rare, Scheduler};
 
@@ -66,6 +68,7 @@ impl Scheduler {
 
     pub(super) fn on_job_answers(&mut self, request: RequestId, answers: Vec<(JobId, JobAnswer)>) {
         let batch = self.catalog.jobs.awaited.remove(&request);
+        let mut doubted = BTreeSet::new();
         for (job, answer) in answers {
             match answer {
                 JobAnswer::Recorded(outcome) => self.settle(&job, outcome, batch.is_none()),
@@ -73,6 +76,7 @@ impl Scheduler {
                     self.settle(&job, Outcome::Failed { reason: "open".into() }, false);
                 }
                 JobAnswer::Open => {}
+                JobAnswer::Doubted => drop(doubted.insert(job)),
                 JobAnswer::Rejected(reason) => self.on_rejected(&job, &reason),
             }
         }
@@ -82,8 +86,13 @@ impl Scheduler {
         for job in batch.commits {
             if self.mark_unresolved(&job) {
                 self.out.count(Rare::CommitAnsweredOpen);
-                left_open += 1;
-                self.resend(job);
+                if doubted.contains(&job) {
+                    // Only time settles it, so other jobs go first.
+                    self.catalog.jobs.push_sealed(job);
+                } else {
+                    left_open += 1;
+                    self.resend(job);
+                }
             }
         }
         for job in batch.asks {
@@ -131,9 +140,8 @@ impl Scheduler {
             cost.unresolved_waits.add(waited);
             run.cost_changed = true;
         }
-        let refused = |cause: &str, detail| {
-            Verdict::Refused(Box::new(Failure { cause: cause.into(), detail }))
-        };
+        let failure = |cause: &str, detail| Box::new(Failure { cause: cause.into(), detail });
+        let is_last_generation = id.generation + 1 >= MAX_GENERATIONS;
         match outcome {
             Outcome::Committed { rows } => {
                 self.record_verdict(id, Verdict::Committed { rows });
@@ -143,19 +151,23 @@ impl Scheduler {
                 self.out.count(Rare::Superseded);
                 self.record_verdict(id, Verdict::Superseded);
             }
-            Outcome::Failed { reason } => {
-                // A rollback has no files to make again, so another generation would fail alike.
-                if id.generation + 1 < MAX_GENERATIONS && run.function().is_some() {
-                    self.start_next_generation(id);
-                } else {
-                    self.out.count(Rare::GenerationsUsedUp);
-                    let cause = "the catalog refused the bundle's files";
-                    self.record_verdict(id, refused(cause, Some(reason)));
-                }
+            // A rollback cannot make its files again, so another generation now would fail alike.
+            Outcome::Failed { reason } if run.function().is_none() => {
+                let cause = "the files to put back are missing or damaged, so the newer rows stay";
+                let verdict =
+                    if is_last_generation { Verdict::Refused } else { Verdict::Unrestored };
+                self.record_verdict(id, verdict(failure(cause, Some(reason))));
             }
+            Outcome::Failed { reason } if is_last_generation => {
+                self.out.count(Rare::GenerationsUsedUp);
+                let cause = "the catalog refused the bundle's files";
+                self.record_verdict(id, Verdict::Refused(failure(cause, Some(reason))));
+            }
+            Outcome::Failed { reason: _ } => self.start_next_generation(id),
             Outcome::Abandoned => {
                 self.out.act(Action::Alarm(format!("job {id} was abandoned while it was sealed")));
-                self.record_verdict(id, refused("the catalog had closed the run", None));
+                let cause = "the catalog had closed the run";
+                self.record_verdict(id, Verdict::Refused(failure(cause, None)));
             }
         }
         self.end_if_finished(&id.run);
@@ -181,18 +193,16 @@ impl Scheduler {
         self.out.count(Rare::NextGeneration);
         let run = self.runs.get_mut(&id.run).expect("it had a sealed job");
         let job = run.job_mut(id.bundle);
-        *job = Job {
-            generation: id.generation + 1,
-            attempts: job.attempts,
-            shown: job.shown,
-            stage: Stage::Working(Box::new(Working { recording: true, ..Working::default() })),
-            ..Job::default()
-        };
+        *job = job.successor(Working { recording: true, ..Working::default() });
         run.record.weight_left += run.inputs.as_ref().map_or(0, |inputs| inputs.weight(id.bundle));
         self.out.write(run.save_job(id.bundle));
         // A successor that found only the failed generation would throw this one's results away.
         self.out.when_durable(Then::Lease(run.job_id(id.bundle)));
         self.refresh(&id.run, id.bundle);
+        // A listing that was found to be gone is no longer being looked for.
+        if self.runs[&id.run].inputs.is_none() {
+            self.start(&id.run);
+        }
     }
 
     pub(crate) fn on_generation_recorded(&mut self, id: &JobId) {

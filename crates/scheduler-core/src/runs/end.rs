@@ -14,7 +14,7 @@ use rebundle_model::{BundleId, BundleSet, Problem, RunId, UnixMillis};
 
 use super::calls::Reading;
 use super::start::is_older;
-use crate::job::{Job, Stage, Verdict};
+use crate::job::{Job, Stage, Verdict, Working};
 use crate::outbox::Then;
 use crate::run::{Phase, Run, count_of};
 use crate::stored::{self, Header, Purpose, Spec, Stop, Summary};
@@ -166,7 +166,7 @@ impl Scheduler {
         }
     }
 
-    /// Brings an ended run back, with fresh retries for the bundles whose function failed.
+    /// Brings an ended run back, with fresh retries for the bundles that failed.
     pub(super) fn reopen(
         &mut self,
         call: CallId,
@@ -186,6 +186,7 @@ impl Scheduler {
         for (bundle, job) in &mut jobs {
             match &mut job.stage {
                 Stage::Settled(Verdict::GaveUp(_)) => job.stage = Stage::default(),
+                Stage::Settled(Verdict::Unrestored(_)) => *job = job.successor(Working::default()),
                 Stage::Working(working) if working.failures > 0 => working.failures = 0,
                 Stage::Working(_) | Stage::Settled(_) => continue,
                 Stage::Sealed(_) => panic!("{id} ended with an unsettled job"),

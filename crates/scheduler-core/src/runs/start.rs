@@ -6,6 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rebundle_model::job::Manifest;
 use rebundle_model::table::{Listing, TableVersion};
+use rebundle_model::worker_link::Failure;
 use rebundle_model::{BundleId, RunId, TableId};
 
 use crate::meter::Meter;
@@ -15,7 +16,7 @@ use crate::{Rare, Scheduler};
 
 impl Scheduler {
     /// Does nothing until the run is admitted and its sources' listings are here.
-    pub(super) fn start(&mut self, id: &RunId) {
+    pub(crate) fn start(&mut self, id: &RunId) {
         let Some(run) = self.runs.get_mut(id) else { return };
         if !run.is_working() || !self.active.contains(id) || run.seat.is_some() {
             return;
@@ -27,12 +28,9 @@ impl Scheduler {
         }
         run.settling = Meter::new(self.now.tick);
 
-        for bundle in self.overtaken(&self.runs[id]) {
-            self.yield_bundle(id, bundle);
-        }
+        self.yield_overtaken(id);
         if is_rollback {
-            let run = &self.runs[id];
-            for bundle in run.spec.bundles.iter().filter(|b| run.is_unsealed(*b)).collect_vec() {
+            for bundle in self.runs[id].unsealed_bundles() {
                 self.seal(id, bundle, Manifest::Restore);
             }
             return;
@@ -48,18 +46,48 @@ impl Scheduler {
         &mut self,
         table: TableId,
         version: TableVersion,
-        listing: Arc<Listing>,
+        listing: Option<Arc<Listing>>,
     ) {
+        let Some(listing) = listing else { return self.on_listing_gone(table, version) };
         self.sources.arrived(table, version, listing);
         for id in self.active.clone() {
             self.start(&id);
         }
     }
 
-    /// The bundles that newer runs are known to have committed in this run's target.
-    fn overtaken(&self, run: &Run) -> Vec<BundleId> {
+    /// No bundle can be made without it. A resumed run looks for it again.
+    fn on_listing_gone(&mut self, table: TableId, version: TableVersion) {
+        if !self.sources.stop_awaiting((table, version)) {
+            return;
+        }
+        for id in self.active.clone() {
+            let run = &self.runs[&id];
+            let waiting = run.function().filter(|_| run.is_working() && run.inputs.is_none());
+            let mut pins = waiting.iter().flat_map(|function| &function.sources);
+            let Some(pin) = pins.find(|pin| (pin.id, pin.version) == (table, version)) else {
+                continue;
+            };
+            let cause = format!(
+                "the store has lost the list of the files of `{}` that this run pinned; \
+                 submit the function again",
+                pin.name
+            );
+            self.yield_overtaken(&id);
+            for bundle in self.runs[&id].unsealed_bundles() {
+                self.give_up(&id, bundle, Failure { cause: cause.clone(), detail: None });
+            }
+            self.end_if_finished(&id);
+        }
+    }
+
+    /// Yields the bundles that newer runs are known to have committed in this run's target.
+    fn yield_overtaken(&mut self, id: &RunId) {
+        let run = &self.runs[id];
         let newer = self.runs.values().filter(|other| is_older(&run.header, &other.header));
-        run.header.overtaken.iter().chain(newer.flat_map(Run::committed)).collect()
+        let overtaken = run.header.overtaken.iter().chain(newer.flat_map(Run::committed));
+        for bundle in overtaken.collect_vec() {
+            self.yield_bundle(id, bundle);
+        }
     }
 
     /// Tells the running older runs that `newer` has committed this bundle.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::worker_link::{Ending, Failure};
-use rebundle_model::{AttemptId, JobId, RunId, WorkerId};
+use rebundle_model::{AttemptId, BundleId, JobId, RunId, WorkerId};
 
 use super::outlook::Blame;
 use crate::job::{Job, Stage, Verdict};
@@ -112,13 +112,7 @@ impl Scheduler {
             self.out.write(run.save_job(id.bundle));
             self.refresh(&id.run, id.bundle);
         } else {
-            self.out.count(Rare::BundleFailed);
-            let verdict = Stage::Settled(Verdict::GaveUp(Box::new(failure)));
-            self.finish_working(&id.run, id.bundle, verdict);
-            let run = self.runs.get_mut(&id.run).expect("it was just there");
-            run.settled += 1;
-            run.note_failure(id.bundle);
-            self.out.when_durable(Then::ShowVerdict(id.clone()));
+            self.give_up(&id.run, id.bundle, failure);
             self.review_probes(&id.run);
         }
         if is_first {
@@ -126,6 +120,15 @@ impl Scheduler {
             self.suspect(&id.run);
         }
         self.end_if_finished(&id.run);
+    }
+
+    pub(crate) fn give_up(&mut self, id: &RunId, bundle: BundleId, failure: Failure) {
+        self.out.count(Rare::BundleFailed);
+        self.finish_working(id, bundle, Stage::Settled(Verdict::GaveUp(Box::new(failure))));
+        let run = self.runs.get_mut(id).expect("it was just there");
+        run.settled += 1;
+        run.note_failure(bundle);
+        self.out.when_durable(Then::ShowVerdict(run.job_id(bundle)));
     }
 
     fn suspect(&mut self, id: &RunId) {

@@ -59,6 +59,11 @@ impl Sources {
         }
     }
 
+    /// The next run that needs it asks for it again. Returns whether it was awaited.
+    pub fn stop_awaiting(&mut self, version: Version) -> bool {
+        matches!(self.0.get(&version), Some(None)) && self.0.remove(&version).is_some()
+    }
+
     pub fn keep_only_for<'a>(&mut self, runs: impl Iterator<Item = &'a Run>) {
         let pins = runs.filter_map(Run::function).flat_map(|function| &function.sources);
         let pinned = pins.map(|pin| (pin.id, pin.version)).collect_vec();

@@ -131,3 +131,67 @@ fn a_resumed_run_skips_what_a_newer_one_committed_meanwhile() {
     world.finish("old");
     assert_eq!((world.status("old").counts.superseded, world.leases.len()), (90, 10));
 }
+
+fn with_a_run_to_undo(bundles: usize) -> World {
+    let mut world = world(bundles);
+    for run in ["good", "bad"] {
+        world.submit(Ask::new(run).table("swaps"));
+        world.finish(run);
+    }
+    world
+}
+
+#[test]
+fn each_resume_of_a_rollback_tries_its_failed_bundles_in_their_next_generation() {
+    let mut world = with_a_run_to_undo(3);
+    world.is_missing = Box::new(|key| key.contains("/good.0.") || key.contains("/good.1000."));
+    world.roll_back("undo", "bad").unwrap();
+    assert_eq!(world.wait("undo").counts.failed, 2);
+    assert_eq!(world.holders("swaps"), ["bad", "bad", "undo"]);
+
+    world.is_missing = Box::new(|key| key.contains("/good.0."));
+    for _ in 0..MAX_GENERATIONS + 2 {
+        world.resume("undo").unwrap();
+        world.take_over(0);
+        assert_eq!(world.wait("undo").counts.failed, 1);
+    }
+    let generations: Vec<_> = world.bundles("undo").iter().map(|it| it.job.generation).collect();
+    assert_eq!(generations, [MAX_GENERATIONS - 1, 1, 0]);
+
+    world.is_missing = Box::new(|_| false);
+    world.roll_back("again", "bad").unwrap();
+    world.finish("again");
+    assert_eq!(world.holders("swaps"), ["again", "undo", "undo"]);
+}
+
+#[test]
+fn many_missing_files_are_not_taken_for_a_limit_and_hold_up_no_other_run() {
+    let mut world = with_a_run_to_undo(3000);
+    world.is_missing = Box::new(|key| key.contains("/good."));
+    let began = world.now;
+    world.roll_back("undo", "bad").unwrap();
+    world.pass(1000);
+    world.submit(Ask::new("other").only(0..20));
+    let other = world.finish("other");
+    assert_eq!(world.wait("undo").counts.failed, 3000);
+    let undo = world.now - began;
+    assert!(other < 3000 && undo < 20_000, "they took {other} and {undo} ms");
+}
+
+#[test]
+fn a_run_whose_listing_is_gone_settles_what_it_sealed_and_fails_the_rest() {
+    let mut world = world(40);
+    world.is_missing = Box::new(|key| key.contains("/fix.0.0/"));
+    world.submit(Ask::new("fix"));
+    world.until(|world| world.status("fix").counts.unresolved > 0);
+    world.listing_is_gone = true;
+    world.take_over(0);
+    let status = world.wait("fix");
+    assert_eq!(status.counts.committed + status.counts.failed, 40);
+    assert!(status.errors[0].failure.cause.contains("`logs`"), "{status:#?}");
+    assert_eq!(world.bundles("fix")[0].job.generation, 1);
+
+    world.listing_is_gone = false;
+    world.resume("fix").unwrap();
+    world.finish("fix");
+}

@@ -90,6 +90,7 @@ impl Env<'_> {
         }
         match self.bucket.objects.get(key) {
             Some(Object::Rows(rows)) => {
+                self.oracle.sighted(key);
                 let bytes = rows.function.rows(rows.span) * BYTES_PER_ROW;
                 Sighting::Found { bytes, etag: ETAG.into() }
             }

@@ -113,7 +113,7 @@ impl Server {
                 self.later(env, Input::Core(Event::Loaded { read, records }));
             }
             Input::FetchListing(table, version) => match env.get_listing(table, version) {
-                Some(listing) => self.inbox.push(Event::Listing { table, version, listing }),
+                listing @ Some(_) => self.inbox.push(Event::Listing { table, version, listing }),
                 None => env.post(500, self.pid, Input::FetchListing(table, version)),
             },
         }

@@ -207,6 +207,8 @@ impl Oracle {
             // Runs that share a scan share no failure.
             BundleState::Failed => (
                 self.is_doomed(&job.run, job.bundle)
+                    || (self.runs[&job.run].undoes().is_some()
+                        && matches!(outcome, Some(Outcome::Failed { .. })))
                     || self.excused.contains(&(job.run.clone(), job.bundle)),
                 Promise::Progress,
             ),

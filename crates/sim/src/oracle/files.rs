@@ -29,7 +29,7 @@ impl Oracle {
         self.imports.contains_key(&(pin.id, pin.version))
     }
 
-    fn history(&self, table: TableId, bundle: BundleId) -> &[Swap] {
+    pub(super) fn history(&self, table: TableId, bundle: BundleId) -> &[Swap] {
         self.swaps.get(&(table, bundle)).map_or(&[], Vec::as_slice)
     }
 
@@ -125,6 +125,15 @@ impl Oracle {
 
     pub fn denied(&mut self, key: &str) {
         *self.false_404s.entry(key.into()).or_default() += 1;
+    }
+
+    pub fn sighted(&mut self, key: &str) {
+        self.sightings.insert(key.into(), self.commits.len());
+    }
+
+    /// Whether the file has been found sound since the job's commit was first sent.
+    pub(super) fn was_checked(&self, key: &str, job: &JobId) -> bool {
+        self.sightings.get(key).is_some_and(|sent| *sent > self.sent_after[job])
     }
 
     pub(super) fn seemed_bad(&self, key: &str, bucket: &Bucket) -> bool {

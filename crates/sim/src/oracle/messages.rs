@@ -124,6 +124,7 @@ impl Oracle {
             Promise::Rule3,
             "{job} was sent before its manifest was durable"
         );
+        self.sent_after.insert(job.clone(), self.commits.len());
         self.commits.insert(job.clone(), manifest.clone());
         Ok(())
     }
@@ -155,7 +156,7 @@ impl Oracle {
                 let durable = self.outcome(job);
                 let is_true = match answer {
                     JobAnswer::Recorded(outcome) => durable == Some(outcome),
-                    JobAnswer::Open => true,
+                    JobAnswer::Open | JobAnswer::Doubted => true,
                     // No scheduler here breaks the protocol.
                     JobAnswer::Rejected(_) => false,
                 };

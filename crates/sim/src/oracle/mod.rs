@@ -102,6 +102,8 @@ pub struct Oracle {
     // What schedulers have sent.
     opens: BTreeMap<RequestId, Open>,
     commits: BTreeMap<JobId, Manifest>,
+    /// How many other jobs had been sent before each.
+    sent_after: BTreeMap<JobId, usize>,
     closes: BTreeSet<RunId>,
     tasks: BTreeSet<TaskId>,
 
@@ -109,6 +111,8 @@ pub struct Oracle {
     results: BTreeMap<(AttemptId, u64), Span>,
     uploads: BTreeSet<String>,
     false_404s: BTreeMap<String, u32>,
+    /// How many jobs had been sent when a lookup last found each file sound.
+    sightings: BTreeMap<String, usize>,
 
     // What users have asked, and been told.
     told: BTreeMap<RunId, Told>,

@@ -211,6 +211,8 @@ impl Oracle {
         ensure!(rows == held, Promise::P1, "{id} is said to have {rows} rows, and has {held}");
 
         let files = content.iter().flat_map(|job| self.files(job));
+        let unchecked = files.clone().find(|file| !self.was_checked(&file.key, id));
+        ensure!(unchecked.is_none(), Promise::Rule4, "{id} swapped in {unchecked:?} unchecked");
         let attempts = files.filter_map(|file| Some(file.key.rsplit_once('/')?.0)).dedup().count();
         let reads_target = run.sources().iter().any(|it| !self.is_imported(it));
         let seen = [
@@ -247,6 +249,17 @@ impl Oracle {
                 Promise::Rule4,
                 "{id} failed, though its files are sound"
             ),
+            (Outcome::Failed { .. }, Manifest::Restore) => {
+                let history = self.history(run.opened.table, id.bundle);
+                let before = history.iter().rfind(|swap| swap.seq < self.rank(run));
+                let content = before.and_then(|swap| swap.content.as_ref());
+                let mut files = content.into_iter().flat_map(|job| self.files(job));
+                ensure!(
+                    files.any(|file| self.seemed_bad(&file.key, bucket)),
+                    Promise::Rule4,
+                    "{id} failed, though the files to put back are sound"
+                );
+            }
             (Outcome::Failed { .. } | Outcome::Abandoned, _) => {
                 ensure!(false, Promise::Rule4, "{id} cannot have come to {job:?}");
             }

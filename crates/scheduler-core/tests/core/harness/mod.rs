@@ -65,6 +65,7 @@ pub struct World {
     /// How long the catalog takes to look up some files, given the time and their number.
     pub lookup_ms: Box<dyn FnMut(u64, u64) -> u64>,
     pub is_missing: Box<dyn Fn(&str) -> bool>,
+    pub listing_is_gone: bool,
     pub leases: Vec<(u64, Task)>,
     pub alarms: Vec<String>,
     /// Wraps each step of the scheduler, so that a benchmark can time it.
@@ -98,6 +99,7 @@ impl World {
             lose_replies: 0,
             lookup_ms: Box::new(|_, files| 2 + files / 8),
             is_missing: Box::new(|_| false),
+            listing_is_gone: false,
             leases: Vec::new(),
             alarms: Vec::new(),
             around_step: Box::new(|step| step()),
@@ -299,7 +301,7 @@ impl World {
                 self.send(Event::Loaded { read, records });
             }
             Action::FetchListing { table, version } => {
-                let listing = Arc::new(self.listing());
+                let listing = (!self.listing_is_gone).then(|| Arc::new(self.listing()));
                 self.after(
                     WRITE_MS,
                     Due::Scheduler(self.epoch, Event::Listing { table, version, listing }),

@@ -1,0 +1,113 @@
+//! Runs and rollbacks whose state names files that the store no longer has.
+
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
+use rebundle_model::api::runs::RunStatus;
+use rebundle_node::Settings;
+use rebundle_testkit::{Cluster, Deployment, Layout, Shell, numbers};
+
+use crate::reading::file_of;
+
+const NODES: [&str; 3] = ["catalog-1", "scheduler-1", "worker-1"];
+
+fn with_functions(shell: &Shell) {
+    shell.import_numbers("numbers", 0..3);
+    shell.write("first.sql", "select block_number, n from numbers");
+    shell.write("second.sql", "select block_number, n * 2 as n from numbers");
+}
+
+/// Nothing is retained, but only `gc` collects.
+fn forgetful() -> Deployment {
+    let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
+    let cluster = Deployment::start(Shell::default(), layout, |settings| {
+        settings.catalog.retention = std::time::Duration::ZERO;
+        settings.catalog.gc_interval = std::time::Duration::from_hours(24);
+    });
+    with_functions(&cluster);
+    cluster
+}
+
+/// Backs the state up, and restores it after `meanwhile`. Only then does the worker start again.
+fn forget(cluster: &Deployment, meanwhile: impl FnOnce()) {
+    let settings = Settings::read(&cluster.node("catalog-1").config).unwrap();
+    let store = rebundle_s3::connect(settings.state_access()).unwrap();
+    let stop_and_list = || {
+        NODES.iter().for_each(|name| cluster.node(name).kill());
+        let objects: Vec<_> = cluster.block_on(store.list(None).try_collect()).unwrap();
+        let keys = objects.into_iter().map(|object| object.location);
+        keys.filter(|key| !["tables/", "uploads/"].iter().any(|it| key.as_ref().starts_with(it)))
+    };
+    let read = |key| {
+        cluster.block_on(async { (store.get(&key).await?.bytes().await).map(|it| (key, it)) })
+    };
+    let backup: Vec<_> = stop_and_list().map(|key| read(key).unwrap()).collect();
+    NODES[..2].iter().for_each(|name| cluster.node(name).start());
+    meanwhile();
+
+    stop_and_list().for_each(|key| cluster.block_on(store.delete(&key)).unwrap());
+    for (key, bytes) in backup {
+        cluster.block_on(store.put(&key, bytes.into())).unwrap();
+    }
+    NODES.iter().for_each(|name| cluster.node(name).start());
+    cluster.until_whole();
+}
+
+#[test]
+fn a_bundle_whose_old_file_is_lost_is_not_rolled_back_until_the_file_is_back() {
+    let cluster = Cluster::start("");
+    with_functions(&cluster);
+    cluster.ok("run first.sql --into t --id first");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let lost = file_of(&cluster, "first.1000.0");
+    let bytes = cluster.block_on(async { store.get(&lost).await?.bytes().await }).unwrap();
+    cluster.block_on(store.delete(&lost)).unwrap();
+    cluster.ok("run second.sql --into t --id second");
+
+    let failed = cluster.run("rollback second --id undo").exits(1).says("2 committed, 1 failed");
+    failed
+        .says("(blocks 1000:2000): the files to put back are")
+        .says(&format!("{lost} is missing"));
+    cluster.ok("verify t");
+    let kept = [numbers([0], |n| n), numbers([1], |n| n * 2), numbers([2], |n| n)].concat();
+    assert_eq!(cluster.numbers("t"), kept);
+
+    cluster.block_on(store.put(&lost, bytes.into())).unwrap();
+    cluster.ok("resume undo");
+    cluster.ok("wait undo");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn after_a_restore_a_rollback_to_collected_files_fails_and_changes_nothing() {
+    let cluster = forgetful();
+    cluster.ok("run first.sql --into t");
+    cluster.ok("run second.sql --into t --id second");
+    forget(&cluster, || drop(cluster.ok("gc")));
+
+    cluster.run("rollback second").exits(1).says("3 failed");
+    cluster.ok("verify t");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2));
+}
+
+#[test]
+fn after_a_restore_a_run_whose_listing_was_collected_fails_with_the_cause() {
+    let cluster = forgetful();
+    cluster.node("worker-1").kill();
+    cluster.ok("run first.sql --into t --id r --detach");
+    forget(&cluster, || {
+        cluster.ok("cancel r");
+        cluster.run("wait r").exits(1);
+        cluster.ok("close r");
+        cluster.import_numbers("numbers", 3..4);
+        cluster.ok("gc");
+    });
+
+    let failed = cluster.run("wait r --json").exits(1).says("the list of the files of `numbers`");
+    assert_eq!(failed.json::<RunStatus>().counts.failed, 3);
+
+    // Its version is the current one again, and a submit stores the listing of that.
+    cluster.ok("run second.sql --into other");
+    cluster.ok("resume r");
+    cluster.ok("wait r");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
