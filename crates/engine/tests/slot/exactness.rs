@@ -154,6 +154,44 @@ fn a_subquerys_column_may_have_the_name_of_the_value_that_is_looked_for() {
         )
     };
     assert_columns(&[(&test("IN"), "2"), (&test("NOT IN"), "1 3"), (&test("> ALL"), "3")]);
+    let tied =
+        "SELECT id FROM logs a WHERE id IN (SELECT id * 2 AS id FROM logs b WHERE b.id = a.id)";
+    assert_columns(&[(tied, "0")]);
+}
+
+#[test]
+fn a_subquery_inside_an_aggregate_is_refused_in_plain_words() {
+    let query = "SELECT 1 FROM logs HAVING bool_or(id IN (SELECT n FROM logs))";
+    assert_refused(&[(query, "`IN (SELECT ...)` or `EXISTS` in this place")]);
+}
+
+#[test]
+fn a_correlated_subquery_is_never_grouped_by_more_than_ties_it() {
+    let count = |tie: &str| {
+        format!(
+            "WITH t AS (SELECT *, at::DATE AS day FROM (SELECT id, to_timestamp(id * 3600) AS at FROM logs)) \
+             SELECT (SELECT count(*) FROM t b WHERE {tie}) FROM t a WHERE id < 2"
+        )
+    };
+    let distinct = "SELECT DISTINCT kind FROM logs b WHERE b.id / 9 = a.id";
+    assert_refused(&[
+        (&count("b.at::DATE = a.day"), "a cast that merges values"),
+        (&format!("SELECT 1 FROM logs a, LATERAL ({distinct}) d"), "DISTINCT in a LATERAL"),
+    ]);
+    assert_columns(&[(&count("b.day = a.at::DATE"), "24 24"), (&count("b.at = a.day"), "1 1")]);
+}
+
+#[test]
+fn a_correlated_total_of_no_rows_is_compared_only_outside_its_subquery() {
+    let (none, cause) = ("FROM logs b WHERE b.id = a.id + 5000", "a correlated aggregate");
+    let test = |condition: String| format!("SELECT id FROM logs a WHERE id < 3 AND {condition}");
+    assert_refused(&[
+        (&test(format!("EXISTS (SELECT 1 {none} HAVING count(*) < a.id)")), cause),
+        (&test(format!("0 = (SELECT count(*) {none} HAVING count(*) < a.id)")), cause),
+        (&test(format!("EXISTS (SELECT max(n) {none})")), cause),
+        (&test(format!("id > ANY (SELECT count(*) {none})")), cause),
+    ]);
+    assert_columns(&[(&test(format!("id > (SELECT count(*) {none}) ORDER BY id")), "1 2")]);
 }
 
 #[test]

@@ -6,6 +6,7 @@
 mod calls;
 mod casts;
 mod comparisons;
+mod correlated;
 mod decimals;
 mod division;
 mod filters;
@@ -36,6 +37,7 @@ use rebundle_model::Problem;
 use self::calls::OddCalls;
 use self::casts::RefuseUnclearCasts;
 use self::comparisons::spell_out;
+use self::correlated::RefuseFalseJoins;
 use self::decimals::{DecimalLiterals, keep_long_numbers};
 use self::division::{WholeQuotients, widened_columns};
 use self::filters::PushSafeFilters;
@@ -59,6 +61,7 @@ pub fn text(query: &mut ast::Statement) -> Result<(), Problem> {
 }
 
 pub fn rules(context: &SessionContext) -> Result<SessionState> {
+    context.add_analyzer_rule(Arc::new(RefuseFalseJoins));
     context.add_analyzer_rule(Arc::new(NamedGroupingKeys));
     let numbers = ApplyFunctionRewrites::new(vec![
         Arc::new(RefuseUnclearCasts),

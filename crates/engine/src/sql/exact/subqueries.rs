@@ -103,11 +103,16 @@ pub fn name_lists(plan: LogicalPlan) -> Result<LogicalPlan> {
         else {
             return Ok(Transformed::no(expr));
         };
-        let columns = list.subquery.schema().iter().map(|column| {
+        // An alias may also be the name of a column that ties the subquery to its outer row.
+        let (columns, input) = match &*list.subquery {
+            LogicalPlan::Projection(select) => (select.expr.clone(), &select.input),
+            other => (other.schema().iter().map(Expr::from).collect(), &list.subquery),
+        };
+        let columns = columns.into_iter().map(|column| {
             count += 1;
-            Expr::from(column).alias(format!("__listed_{count}"))
+            column.unalias().alias(format!("__listed_{count}"))
         });
-        let renamed = Projection::try_new(columns.collect(), Arc::clone(&list.subquery))?;
+        let renamed = Projection::try_new(columns.collect(), Arc::clone(input))?;
         list.subquery = Arc::new(LogicalPlan::Projection(renamed));
         Ok(Transformed::yes(expr))
     };
