@@ -108,16 +108,59 @@ until they were rewritten.
 The decoder was read beside the Solidity ABI specification, and no wrong value was found. It refuses
 three things that the specification allows: `fixed` and `ufixed`, `T[0]` and `()`.
 
+## Times, nested values and correlated subqueries (dae8de5 and after)
+
+No round had generated dates, structs or recursion. About 1,200 short expressions and queries came
+first, on 60 ordinary rows and 25 extreme ones, and found most of what follows. Three generators then
+composed times, lists, structs, maps, text, decoded values, recursion and correlated subqueries. Each
+query ran through a slot and on DuckDB, and again in up to four spans if its class allowed. Only the
+first plan ran. **No split changed an answer.** After the last fix, about 26,700 new queries gave no
+wrong row, and 3,300 more were refused, nearly all of them correlated. The scripts were thrown away.
+
+| SQL | Gave | Now |
+|---|---|---|
+| `t2 - t1 > INTERVAL '1 day'` | Never true: months, days and nanoseconds were compared in turn | Intervals are made canonical where doubles are |
+| `extract(hour FROM t2 - t1)` | The days' hours too | The same |
+| `day - INTERVAL '1 hour'`; half a second added to `from_unixtime` | The same day; the same second | A timestamp in microseconds |
+| `to_timestamp(s) AT TIME ZONE 'Asia/Tokyo'` | Moved the wrong way: the session had no zone, so nothing was an instant | The zone is UTC |
+| `to_timestamp` of a NaN or huge double | 1970; 2262 | Fails the bundle |
+| `s > DATE '2024-01-01'`, `s::DATE`, an unsigned `s::TIMESTAMP` | Seconds read as days or nanoseconds | Refused by one check of all casts, written or implied |
+| `id::BYTEA`; a `CASE` of structs with different fields | Little-endian bytes; a field dropped | The same check |
+| `avg(t2 - t1)` | A negative number, once the total passed 292 years | Refused |
+| `RANGE 7 PRECEDING` over dates; `to_char(t, 'YYYY')` | Far more than seven days; `YYYY` | Refused |
+| A decimal `=` or `>` a double | 1.005 above 1.005; a failure past 23 digits | Compared as doubles, or exactly with a constant |
+| `max` of a struct; `array_agg(DISTINCT x)[2]` | A null field equalled any value; `DISTINCT` was ignored | Refused |
+| `length([1])`; `round(x) FILTER (...)`; `regexp_match` with `(x)?` | 3; no filter; later groups moved up | Refused |
+| `s ~ 'a\\b'` | True of `ab`, as a `LIKE` | Right |
+| `m['a']` on a table's map | Failed every bundle: the key was another kind of text | Right, and a column may be the key |
+| A recursive `UNION` | 237 rows of 272. Nulls make hashes collide, and such a row was taken for a repeat | Refused, but for one plain column |
+| `(SELECT count(*) ... WHERE b.time::DATE = a.day)` | 87 rows for 60: it was grouped by `time` | Refused |
+| `EXISTS`, `ANY` or `HAVING` on a correlated total; a lateral `DISTINCT` | The row for no match was lost; repeats | Refused |
+| `r / 2` with an outer row's `u - 1`, or one in a list or `round` | A fraction | Refused or cut, as elsewhere |
+| `k IN (SELECT k ...)`, where neither has a table | Refused as ambiguous | The subquery's column is renamed |
+
+Two refusals are wider than the fault. A recursive `UNION` lost no row that we saw without nulls,
+but any source column may have them. Most `EXISTS (... HAVING count(*) > 2)` were right, but a
+narrower rule, on tests against the outer row alone, still let wrong rows through.
+
+A wrong guess: that a timestamp cast to a number should be refused too. The black-box test does that
+with a unit that it names, and was right to.
+
+These differ from DuckDB as DataFusion or PostgreSQL does, and were left: a null in a list is below any
+value, `substr` does not count from the end, base64 has no padding, and `&` binds tighter than `|`.
+
 ## What remains
 
-- **The last wrong rows were rare.** The two faults of order each showed about once in 10,000 queries,
-  so there may be others like them. No dates, structs or recursion were generated.
-- Inside a correlated subquery, an outer column that became a decimal as `u - 1` still divides as one.
+- **The last wrong rows of the earlier round were rare**, about once in 10,000 queries, so there may be
+  others like them. Correlated subqueries are the likeliest place.
+- Wrong only at the edges: `round(x, 2)` of a double near 1e308 is infinite, and `extract` from a
+  timestamp hundreds of thousands of years away is null.
 - These valid queries are refused, or fail, with DataFusion's own words:
-  - `k IN (SELECT k ...)` over a subquery that has no alias;
-  - a correlated `NOT IN` or `ALL` that selects the column by which it is tied;
+  - a subquery that names a row two levels out, or an outer column inside `[...]`;
+  - a recursion that reads itself in a subquery;
   - a few in 10,000 deep ones, most with `ALL (SELECT ...)` under `DISTINCT ON`;
-  - a `DECIMAL(38, 0)` of over 23 digits against a double.
+  - a decimal against a constant, if the two need over 38 digits together;
+  - `from_unixtime` of an unsigned 64-bit integer, and an interval times a number.
 - The manual lists what still cannot spill.
 - A Polars category inside a struct fails its bundle, with pyarrow's own message.
 - Hot joins, aggregates and windows that are not keyed by block are still slower than DuckDB's.

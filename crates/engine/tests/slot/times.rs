@@ -45,6 +45,7 @@ fn seconds_since_1970_are_an_instant() {
         (&hour("to_timestamp(seconds)"), "7 9"),
         (&hour("from_unixtime(seconds)"), "7 9"),
         (&hour("day::TIMESTAMPTZ"), "9 9"),
+        (&select("now()::TIMESTAMP(3)::BIGINT"), "1700000000000 1700000000000"),
         (&select("seconds::TIMESTAMP"), "2023-11-14T22:13:20 2023-11-17T00:13:20"),
         (
             &select("extract(nanosecond FROM to_timestamp(seconds + 0.123))"),
@@ -62,7 +63,7 @@ fn a_time_is_never_read_in_a_unit_that_nobody_named() {
         (&select("to_date(seconds)"), number),
         (&select("seconds::INT UNSIGNED::TIMESTAMP"), number),
         (&select("TRY_CAST(seconds AS TIMESTAMP)"), number),
-        (&select("gap::BIGINT"), "a time, for a number"),
+        (&select("gap::BIGINT"), "an interval, for a number"),
         (&select("count(*) OVER (ORDER BY day RANGE 7 PRECEDING)"), "a bare number"),
     ]);
 }

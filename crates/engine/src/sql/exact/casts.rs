@@ -57,8 +57,9 @@ fn objection(from: &DataType, to: &DataType) -> Option<(&'static str, &'static s
                 "write `to_timestamp(x)` for seconds since 1970, or `DATE '1970-01-01' + x` for days",
             ))
         }
-        (Timestamp(..) | Duration(_), _) if to.is_numeric() => {
-            Some(("a time, for a number", "write `extract(epoch FROM x)` for its seconds"))
+        // Its unit is that of the finer of two timestamps, which nobody named.
+        (Duration(_), _) if to.is_numeric() => {
+            Some(("an interval, for a number", "write `extract(epoch FROM x)` for its seconds"))
         }
         // The bytes would be little-endian, and equal no word.
         _ if from.is_numeric() && to.is_binary() => Some((
