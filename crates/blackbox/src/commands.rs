@@ -70,6 +70,7 @@ pub fn command_line(shell: &Shell, request: &Request, folder: &str) -> String {
         | Request::Hinted(_)
         | Request::Library(_)
         | Request::Damage { .. }
+        | Request::Spoil(_)
         | Request::Outdated { .. }
         | Request::AsUser { .. } => unreachable!("{request:?} is no command"),
         Request::Query(table) => format!("query 'SELECT * FROM {table}'"),

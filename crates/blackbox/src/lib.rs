@@ -146,6 +146,7 @@ fn exercise(
     }
     clients.give_up(rng);
     clients.mend(rng, &to_mend);
+    clients.spoil_a_job(rng);
     clients.recycle(rng);
     coverage.sample(cluster);
     clients.go_back_to_a_backup(rng);

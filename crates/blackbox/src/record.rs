@@ -143,6 +143,8 @@ pub enum Request {
         /// The job that staged it.
         job: JobId,
     },
+    /// A job's files were changed after it was sealed, and before the catalog heard of it.
+    Spoil(JobId),
     Gc,
     /// Adds an analyst who may write nothing.
     AddUser(String),

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rebundle_client::http_client;
+use rebundle_model::RunId;
 use rebundle_model::api::tables::TableDetail;
-use rebundle_model::{RunId, layout};
 use rebundle_testkit::{Deployment, Node, Output, Signal};
 
 use crate::commands::{answer, command_line};
@@ -155,9 +155,8 @@ impl<'a> Recorder<'a> {
         });
     }
 
-    pub fn note_damage(&self, table: &str, key: &str) {
-        let job = layout::job_of(key).expect("a job staged it");
-        let request = Request::Damage { table: table.into(), job };
+    /// Writes down what was done to the store behind the cluster's back.
+    pub fn confess(&self, request: Request) {
         self.note(request, || ((DONE, String::new()), Answer::Nothing));
     }
 

@@ -62,7 +62,10 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
             one_of(&[DONE])
         }
         Request::ExportChurn | Request::Library(_) => one_of(&[DONE]),
-        Request::AddUser(_) | Request::AsUser { .. } | Request::Damage { .. } => one_of(&[DONE]),
+        Request::AddUser(_)
+        | Request::AsUser { .. }
+        | Request::Damage { .. }
+        | Request::Spoil(_) => one_of(&[DONE]),
         Request::Cancel(_)
         | Request::Close(_)
         | Request::Drop(_)
@@ -72,7 +75,9 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
         Request::Resume(_) => one_of(&[DONE, INVALID, OVERLOADED]),
         Request::Job(job) => {
             let mut listed = history.runs[&job.run].last().into_iter().flat_map(bundles);
-            one_of(if listed.any(|(_, bundle)| bundle.job == *job) { &[DONE] } else { &[INVALID] })
+            let exists = listed
+                .any(|(_, it)| it.job.bundle == job.bundle && it.job.generation >= job.generation);
+            one_of(if exists { &[DONE] } else { &[INVALID] })
         }
         // Whether a table may be missing is judged with the reads.
         Request::Export(_)

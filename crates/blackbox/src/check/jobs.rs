@@ -46,8 +46,10 @@ pub(super) fn check<'a>(history: &History<'a>, found: &mut Found) -> Commits<'a>
             words.iter().filter(move |(_, word)| wanted(*word)).map(|(call, _)| *call)
         };
         if let Some(by) = says(Word::is_committed).map(|call| call.end).min() {
-            // `wait` lists no bundles, but a run that is done has made all its commits.
-            let by = by.min(run.done_by());
+            // `wait` lists no bundles, but its counts may show that the run has made every commit.
+            let all = run.last().map(|last| last.counts.committed);
+            let whole = run.seen.iter().find(|(_, it)| Some(it.counts.committed) == all);
+            let by = whole.map_or(by, |(call, _)| by.min(call.end));
             let after = says(Word::is_before_commit).map(|call| call.begin).max();
             let after = after.unwrap_or_default().max(run.submitted_at());
             let seq = run.last().map_or(RunSeq(0), |status| status.seq);
@@ -69,6 +71,11 @@ fn words<'a>(
 ) -> BTreeMap<&'a JobId, Vec<(&'a Call, Word)>> {
     let mut words = BTreeMap::<_, Vec<_>>::new();
     let mut expected = BTreeMap::new();
+    let spoilt = history.record.calls.iter().filter_map(|call| match &call.request {
+        Request::Spoil(job) => Some(job),
+        _ => None,
+    });
+    let spoilt: Vec<_> = spoilt.collect();
     for call in &history.record.calls {
         let from_scheduler = call.statuses().iter().flat_map(bundles).map(|(_, it)| {
             (&it.job, Word::Scheduler { state: it.state, attempts: it.attempts }, it.rows)
@@ -79,9 +86,16 @@ fn words<'a>(
         };
         for (job, word, rows) in from_scheduler.chain(from_catalog) {
             words.entry(job).or_default().push((call, word));
-            // No fault here damages a staged file, so only a wrong collection can fail a job.
-            let replaced = job.generation > 0 || word == Word::Catalog(JobState::Failed);
-            require!(found, SettledCommits, !replaced, "{} shows {job} as {word:?}", at(call));
+            // Unless a client spoilt its files, only a wrong collection can fail a job.
+            let is_spoilt = spoilt.contains(&job);
+            let failures =
+                spoilt.iter().filter(|it| (&it.run, it.bundle) == (&job.run, job.bundle));
+            let fits = usize::from(job.generation) <= failures.count()
+                && match word {
+                    Word::Catalog(state) => (state == JobState::Failed) == is_spoilt,
+                    Word::Scheduler { .. } => !(is_spoilt && word.is_committed()),
+                };
+            require!(found, SettledCommits, fits, "{} shows {job} as {word:?}", at(call));
             let work = history.runs.get(&job.run).map(|run| run.work);
             let computes =
                 matches!(work, Some(Work::Function(_) | Work::Question(_) | Work::Redo { .. }));

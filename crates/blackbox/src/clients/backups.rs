@@ -44,7 +44,7 @@ impl Clients<'_> {
 
         for key in keys {
             if cluster.block_on(store.head(&key.as_str().into())).is_err() {
-                self.recorder.note_damage(rewritten, &key);
+                self.note_damage(rewritten, &key);
             }
         }
         self.recorder.send(Request::Runs);

@@ -1,17 +1,21 @@
-//! The client that damages its own table in the store, and repairs it as `verify` says to.
+//! The client that damages its own tables in the store, and repairs them as `verify` says to.
 
-use object_store::ObjectStoreExt;
+use futures::TryStreamExt;
 use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use rebundle_model::RunId;
+use rebundle_model::api::runs::RunStatus;
+use rebundle_model::{RunId, layout};
+use rebundle_testkit::eventually;
 
 use super::{Clients, MENDED};
 use crate::function::Function;
 use crate::record::{Request, Work};
 
 const FILES_TO_DAMAGE: usize = 3;
+const JUNK: &str = "not what was written";
 
 /// A table that no other client knows, and its first run.
 pub struct Patient {
@@ -58,14 +62,47 @@ impl Clients<'_> {
             let (path, deletes) = (Path::from(key.as_str()), rng.random_bool(0.5));
             let harm = async || match deletes {
                 true => store.delete(&path).await,
-                false => store.put(&path, "not what was written".into()).await.map(drop),
+                false => store.put(&path, JUNK.into()).await.map(drop),
             };
             self.persist(|| cluster.block_on(harm()).ok());
-            self.recorder.note_damage(table, key);
+            self.note_damage(table, key);
         }
         for read in [Request::Export, Request::Query] {
             self.recorder.send(read(table.into()));
         }
+    }
+
+    pub(super) fn note_damage(&self, table: &str, key: &str) {
+        let job = layout::job_of(key).expect("a job staged it");
+        self.recorder.confess(Request::Damage { table: table.into(), job });
+    }
+
+    /// Changes a sealed job's files while its commit is held off, so that it needs a successor.
+    /// Nobody else may be setting the catalog's faults.
+    pub fn spoil_a_job(&self, rng: &mut ChaCha8Rng) {
+        let cluster = self.recorder.cluster;
+        let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
+        let (table, run) = (self.recorder.fresh_name(MENDED), self.fresh_id());
+        let work = Work::Function(self.function(rng, &table));
+        cluster.ok("faults --drop-request 1");
+        self.offer(&run, &work);
+        eventually("every job is sealed", || {
+            let call = self.recorder.send(Request::Status(run.clone()));
+            let is_sealed = |it: &RunStatus| it.counts.pending + it.counts.running == 0;
+            call.statuses().iter().any(is_sealed).then_some(()).ok_or(call.said)
+        });
+        let keys = store.list(Some(&layout::TABLES.into())).map_ok(|object| object.location);
+        let keys: Vec<Path> = cluster.block_on(keys.try_collect()).unwrap();
+        let job_of = |key: &Path| layout::job_of(key.as_ref());
+        let job = keys.iter().filter_map(job_of).find(|job| job.run == run).expect("it has rows");
+        for key in keys.iter().filter(|key| job_of(key).as_ref() == Some(&job)) {
+            cluster.block_on(store.put(key, JUNK.into())).unwrap();
+        }
+        self.recorder.confess(Request::Spoil(job.clone()));
+        cluster.ok("faults --clear");
+        self.follow(&run, work);
+        self.recorder.send(Request::Job(job));
+        self.read_every_way(rng, &table);
     }
 
     /// Runs each command that `verify` prints, and reads the table.

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use rebundle_blackbox::Promise;
 use rebundle_blackbox::record::{Answer, Call, DONE, INVALID, NOT_DONE, Record, Request, Work};
+use rebundle_model::api::tables::JobState;
 
 use super::{Forge, is_verify, last, repeat_at_the_end};
 
-pub const FORGERIES: [(&str, Forge, Promise); 17] = [
+pub const FORGERIES: [(&str, Forge, Promise); 19] = [
     ("damage that `verify` misses", miss_damage, Promise::Repairs),
     ("damage where there is none", invent_damage, Promise::Repairs),
     ("damage blamed on another run", blame_another_run, Promise::Repairs),
@@ -17,6 +18,12 @@ pub const FORGERIES: [(&str, Forge, Promise); 17] = [
     ("a redo of sound bundles", |it| it.calls.retain(|it| !is_damage(it)), Promise::WholeAdmission),
     ("a redo from the old source", redo_from_the_old_source, Promise::ExactRows),
     ("a redo that erases a column", |it| accept(it, "redo"), Promise::Contract),
+    ("a spoilt job that is committed", commit_a_spoilt_job, Promise::SettledCommits),
+    (
+        "a successor to a sound job",
+        |it| it.calls.retain(|it| !is_spoil(it)),
+        Promise::SettledCommits,
+    ),
     ("a query that gives other rows", change_a_query, Promise::ExactRows),
     ("a dropped table's rows in its namesake", inherit_rows, Promise::ExactRows),
     ("a late drop that takes a namesake", lose_a_namesake, Promise::NothingLost),
@@ -93,6 +100,19 @@ fn accept(record: &mut Record, command: &str) {
         _ => false,
     };
     first(&mut record.calls, wanted).code = DONE;
+}
+
+fn is_spoil(call: &Call) -> bool {
+    matches!(call.request, Request::Spoil(_))
+}
+
+fn commit_a_spoilt_job(record: &mut Record) {
+    for call in &mut record.calls {
+        match &mut call.answer {
+            Answer::Job(job) if job.state == JobState::Failed => job.state = JobState::Committed,
+            _ => {}
+        }
+    }
 }
 
 fn change_a_query(record: &mut Record) {
