@@ -138,7 +138,7 @@ impl Function {
             Shape::SqlBundleSum => ("min(block_number)", sum, "min(run)", "HAVING count(*) > 0"),
             _ => ("block_number", format!("n * {factor}"), "run", ""),
         };
-        let now = "arrow_cast(now(), 'Timestamp(Millisecond, None)')::BIGINT";
+        let now = "round(extract(epoch FROM now()) * 1000)::BIGINT";
         let v = if self.widens { "v - b AS n, b AS extra" } else { "v AS n" };
         format!(
             "SELECT b AS block_number, {v}, '{run}' AS run, i || '@' || {now} AS input FROM (\n\

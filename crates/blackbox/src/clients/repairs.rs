@@ -6,6 +6,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
+use rebundle_client::Error;
 use rebundle_model::api::runs::RunStatus;
 use rebundle_model::{RunId, layout};
 use rebundle_testkit::eventually;
@@ -125,12 +126,16 @@ impl Clients<'_> {
         self.read_every_way(rng, table);
     }
 
-    /// Those of a table's current files.
+    /// Those of a table's current files. If it is missing, its reads will show that.
     pub(super) fn keys_of(&self, table: &str) -> Vec<String> {
         let (cluster, name) = (self.recorder.cluster, table.parse().unwrap());
-        let listed = self.persist(|| cluster.block_on(cluster.client().table_files(&name)).ok());
+        let listed = self.persist(|| match cluster.block_on(cluster.client().table_files(&name)) {
+            Err(Error::Unreachable { .. } | Error::Unknown { .. }) => None,
+            answer => Some(answer.ok()),
+        });
         let bucket = &cluster.client().connection().store.bucket;
-        let files = listed.into_iter().flat_map(|listed| listed.content.source_files(bucket));
+        let files =
+            listed.flatten().into_iter().flat_map(|listed| listed.content.source_files(bucket));
         files.map(|file| file.key).collect()
     }
 }
