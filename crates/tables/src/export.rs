@@ -116,7 +116,9 @@ async fn copy(input: Input, record: Option<DataFile>, path: PathBuf) -> anyhow::
     let mut copy = File::create(&path).with_context(|| format!("cannot create {path:?}"))?;
     let Input { store, file } = input;
     let write = |piece: &bytes::Bytes| copy.write_all(piece);
-    let content = Content::read(&store, &file.key, Some(&file.etag), write).await?;
+    // A checksum proves more than an ETag does, and outlasts a restore of the bucket.
+    let etag = record.is_none().then_some(&*file.etag);
+    let content = Content::read(&store, &file.key, etag, write).await?;
     match record.and_then(|record| content.difference(&record)) {
         Some(difference) => Err(Problem::conflict(difference).into()),
         None => Ok(()),

@@ -80,11 +80,12 @@ pub fn pieces(found: GetResult) -> BoxStream<'static, object_store::Result<Bytes
     }
 }
 
-/// The length and hash of a whole file.
+/// The length, hash and ETag of a whole file.
 #[derive(Default)]
 pub struct Content {
     pub bytes: u64,
     pub hash: Xxh3,
+    pub etag: Option<String>,
 }
 
 impl Content {
@@ -97,8 +98,8 @@ impl Content {
     ) -> anyhow::Result<Self> {
         let options = GetOptions::new().with_if_match(etag);
         let found = store.get_opts(&Path::parse(key)?, options).await.map_err(store_problem)?;
+        let mut content = Self { etag: found.meta.e_tag.clone(), ..Self::default() };
         let mut pieces = pieces(found);
-        let mut content = Self::default();
         while let Some(piece) = pieces.try_next().await.map_err(store_problem)? {
             content.bytes += piece.len() as u64;
             content.hash.update(&piece);

@@ -77,9 +77,17 @@ async fn partitions(client: &Client, table: &TableName) -> anyhow::Result<Vec<Pa
 /// What is wrong with a file. A store that does not answer is an error, not damage.
 async fn fault(store: &Arc<dyn ObjectStore>, file: &DataFile) -> anyhow::Result<Option<String>> {
     let check = async {
-        let content = Content::read(store, &file.key, Some(&file.etag), |_| Ok(())).await?;
+        let content = Content::read(store, &file.key, None, |_| Ok(())).await?;
         if let Some(difference) = content.difference(file) {
             return Ok(Some(difference));
+        }
+        if content.etag.as_ref() != Some(&file.etag) {
+            let consequence =
+                "runs and `query` refuse it, while `export` and Iceberg readers do not";
+            return Ok(Some(format!(
+                "{} has the right bytes but a new ETag: {consequence}",
+                file.key
+            )));
         }
         let footer = Footer::read(store, &file.key, file.bytes, &file.etag).await;
         let rows = footer.map_err(read_problem)?.rows();

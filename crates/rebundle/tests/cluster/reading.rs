@@ -125,6 +125,22 @@ fn verify_names_damaged_bundles_and_its_command_redoes_only_those() {
 }
 
 #[test]
+fn a_file_that_was_restored_under_another_etag_is_exported_and_not_called_changed() {
+    let cluster = with_table();
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let file = file_of(&cluster, "first.1000.0");
+    cluster.block_on(async {
+        let bytes = store.get(&file).await.unwrap().bytes().await.unwrap();
+        let mut upload = store.put_multipart(&file).await.unwrap();
+        upload.put_part(bytes.into()).await.unwrap();
+        upload.complete().await.unwrap();
+    });
+    let verified = cluster.run("verify t").exits(1);
+    assert!(verified.stdout.contains("has the right bytes but a new ETag"), "{verified}");
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * 2));
+}
+
+#[test]
 fn keys_that_the_store_refuses_are_named_and_are_no_outage() {
     let cluster = with_table();
     let mut connection = cluster.connection();
