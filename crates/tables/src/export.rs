@@ -10,7 +10,7 @@ use rebundle_columnar::Input;
 use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::job::DataFile;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, Problem, ProblemKind, TableName};
+use rebundle_model::{BlockRange, BundleSet, Problem, ProblemKind, TableName};
 use serde::Serialize;
 
 use crate::steps::{Progress, for_each_file};
@@ -101,7 +101,8 @@ async fn copy_version(
 
     let staging = tempfile::Builder::new().prefix(".partial").tempdir_in(dir)?;
     let names = for_each_file("copying", files, progress, |(place, (input, record))| {
-        let BlockRange { start, end } = input.file.blocks;
+        // Whole bundles, since an import takes the blocks that a name leaves out to be missing.
+        let BlockRange { start, end } = BundleSet::covering([input.file.blocks]).ranges()[0];
         let name = format!("{start:010}_to_{:010}_part{place:06}.parquet", end - 1);
         let path = staging.path().join(&name);
         async move { copy(input, record, path).await.map(|()| name) }

@@ -270,12 +270,16 @@ fn a_pasted_character_or_an_unquoted_name_is_explained() {
 fn a_missing_file_that_is_smaller_than_a_bundle_is_reported() {
     let cluster = Cluster::start("");
     for (first, last) in [(0, 499), (600, 1999), (5000, 5249)] {
-        let name = format!("logs/logs__{first}_to_{last}.parquet");
+        let name = format!("logs/logs__{first}_to_{last}_example.parquet");
         write_parquet(&cluster.path(name), &blocks([Some(first)]));
     }
     let imported = cluster.ok("import logs logs --json").says("blocks 500:600, 5250:6000");
     let holes = json!([{ "start": 500, "end": 600 }, { "start": 5250, "end": 6000 }]);
     assert_eq!(imported.json::<Value>()["holes"], holes);
+
+    // An export's names must not make holes of the blocks that have no rows.
+    cluster.ok("export logs copy");
+    assert_eq!(cluster.json::<Value>("import copy copy")["holes"], json!([]));
 
     // Rows alone do not say which blocks a file stands for, so this one may fill its bundle.
     write_parquet(&cluster.path("logs/more.parquet"), &blocks([Some(550)]));

@@ -12,7 +12,7 @@ pub fn find(files: &[Inspected], covered: &BundleSet) -> Vec<BlockRange> {
     let mut claimed = RangeSet::new();
     for file in files {
         let Some(blocks) = file.covers else { continue };
-        if file.named.is_some_and(|named| named.sole) {
+        if file.named.is_some() {
             claimed.insert(blocks.start..blocks.end);
         } else {
             // Rows cannot tell a missing block from one without logs.
