@@ -75,9 +75,34 @@ or enough time to expire.
 block`, and the record holds their sum, with null as 0. So every reader, Polars and pyiceberg
 included, must see the column in new bundles and nothing in old ones, and no new check was needed.
 
-The record still cannot show a failed job's successor, `redo`, sessions, temporary keys or a restore
-from a backup. Nor does it use a dropped table's or revoked analyst's name again, which is what a
-late `drop` or `user revoke` would harm. `late_requests.rs` does that.
+## The fifth check
+
+A new list of promises showed that `verify` had only ever seen sound tables, and that the record had no
+`redo`, `query`, session, restore, failed job or name used twice. 0685dcc and 5fb7c79 added them.
+
+**Damage is a call.** A client changes or deletes its own table's files, and writes that into the
+record. So `verify` has one right answer, and its commands must cover just those bundles. A redo's rows
+bear the first run's ID, which is in the function's text, but must name the source and `now()` of the redo.
+
+**A name is not an identity.** The record says `again#7` where the cluster is told `again`. Each such
+table has a span in which it may have had the name, and a shorter one in which it must have.
+
+**A restore needs no check of its own.** The calls between a backup and its restore leave the record,
+and every other check then holds the cluster to a history without them. Files that were collected
+meanwhile count as damage. It comes before the faults, so the rest of the test runs on a restored state.
+It takes about 10 s, so the forgeries are now checked side by side.
+
+**A forgery found a hole in the checker.** An export with no rows passed, just after its run was done.
+A commit was known only once a status had listed its bundle or a read had shown it, and `wait` lists
+no bundles. Its counts now prove the commits. Until then, a stale first read after `wait` could have passed.
+
+By hand, once: a deleted staged file, a restore across a drop, a publish and unresolved commits, a
+data bucket with new ETags, a dry run, and a session after the schedulers' token was replaced. One
+fault showed, in a rollback after a restore. Files written after a backup also stay in the store once it
+is restored.
+
+The record still cannot show temporary keys, a restore with runs at work, a rollback to files that
+are gone, or a job that fails more than once.
 
 ## On several machines
 
@@ -123,6 +148,7 @@ checking rows and nothing ran, which is why two tables were then rewritten witho
 | Two windows over a bundle of 40,000 rows failed for memory, if one was a running `min` of a binary column | Seed 604, before any fault | 0978f48 | `set_operations_anti_joins_and_several_windows_spill` |
 | A revoked token came back. Adding and revoking left the tokens' object with its old bytes, and so its old ETag, which a late copy of the first write matched | Seed 705 | 3c31f66 | `a_late_copy_of_the_write_that_added_an_analyst_does_not_undo_her_revocation` |
 | A late import brought back a dropped source, or replaced a new one of its name, since versions start again after a drop | Looking for the last fault's like, then a proxy | eb7025b | `a_late_copy_of_an_import_does_not_replace_a_new_source_of_the_same_name` |
+| A rollback put back files that were gone, and ended done, so a sound table became unreadable. A restore or a repair leaves such files | By hand | 38f0037 | `crates/rebundle/tests/cluster/lost_files.rs` |
 
 The first fix for the submit gave exit 4 after any unanswered try at the same address. The test of
 300 submits failed, rightly: a restarted scheduler cannot receive what was sent to its predecessor.
@@ -143,10 +169,8 @@ is collected. All are now one kind of problem, `outdated`.
 
 The checksum has since [moved into the manifest's own bytes](state-on-the-store.md#backups).
 
-Left as it is:
-
-- After `--evolve-schema`, the `redo` that `verify` suggests for an older bundle is refused, since
-  that function lacks the new columns. The manual now says so.
+After `--evolve-schema`, the `redo` that `verify` suggested for an older bundle was refused, since that
+function lacks the new columns. It now has `--null-if-missing`.
 
 ## Runs
 
@@ -175,6 +199,11 @@ Left as it is:
 | 79943e3 | 807, 809 | 4 minutes | 0 |
 | d1f104d, side by side and once each: 42,418 calls and 304 faults | 604, 901 to 904 | 25 minutes | 0 |
 | d1f104d, with `--rounds 40`, as when that seed failed | 604 | 1 minute | 0 |
+| e3131cf, with the fifth check's draft | 1001 to 1003 | 2 minutes | 80. All that were shown came from its wrong check of sessions |
+| The same, with that corrected: 51,389 calls and 253 faults | 1004 to 1008 | 21 minutes | 0 |
+| a5388d0, with the fifth check: 26,815 calls and 205 faults | 1009 to 1011 | 15 minutes | 0 |
+| 7d617cc, with a spoilt job too: 22,343 calls and 132 faults | 1012, 1013 | 10 minutes | 0 |
+| 74351ba: 40,148 calls and 192 faults | 1014 to 1016 | 15 minutes | 0 |
 
 The nine at c723dce ran side by side, once each. So did seeds 501 to 504, on a development build,
 while the same machine compiled the project and ran its tests.
@@ -202,6 +231,8 @@ while the same machine compiled the project and ran its tests.
   It is also refused while another run is rewriting those blocks, and the manual now says so.
 - I took a table's version to count only swaps. Adding columns raises it too, which the protocol now
   says. The checker counts exactly one for such a run.
+- I required 401 for any request in a revoked analyst's session. One that would write gets 403, since
+  no session may. Either refuses it, and its reads must still get 401.
 
 ## Not explained
 
