@@ -43,6 +43,7 @@ pub enum Seen {
     Overwritten,
     Emptied,
     Restored,
+    RestoreFailed,
     SupersededByPublish,
     Abandoned,
     SubmitRetried,

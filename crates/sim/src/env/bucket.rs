@@ -84,7 +84,11 @@ impl Env<'_> {
         if !self.bucket_answers() {
             return Sighting::StoreError;
         }
-        if self.befalls(self.rates.false_404, Seen::False404) {
+        // Chance alone would hardly ever deny a rollback's file for long enough to fail it.
+        let is_hidden = self.rates.false_404 > 0.0
+            && layout::job_of(key)
+                .is_some_and(|job| job.bundle.0 % 2 == 0 && self.oracle.has_committed(&job));
+        if self.befalls(self.rates.false_404, Seen::False404) || is_hidden {
             self.oracle.denied(key);
             return Sighting::NotFound;
         }

@@ -127,6 +127,10 @@ impl Oracle {
         *self.false_404s.entry(key.into()).or_default() += 1;
     }
 
+    pub fn has_committed(&self, job: &JobId) -> bool {
+        matches!(self.outcome(job), Some(Outcome::Committed { .. }))
+    }
+
     pub fn sighted(&mut self, key: &str) {
         self.sightings.insert(key.into(), self.commits.len());
     }
@@ -179,8 +183,8 @@ impl Oracle {
         if !self.jobs.contains_key(job) && !self.runs[&job.run].is_closed {
             return Some(format!("{job} has no outcome"));
         }
-        let was_committed = matches!(self.outcome(job), Some(Outcome::Committed { .. }))
-            && self.files(job).iter().any(|file| file.key == key);
+        let was_committed =
+            self.has_committed(job) && self.files(job).iter().any(|file| file.key == key);
         self.coverage.hit(if was_committed {
             Seen::ReplacedFileCollected
         } else {

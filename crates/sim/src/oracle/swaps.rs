@@ -259,6 +259,7 @@ impl Oracle {
                     Promise::Rule4,
                     "{id} failed, though the files to put back are sound"
                 );
+                self.coverage.hit(Seen::RestoreFailed);
             }
             (Outcome::Failed { .. } | Outcome::Abandoned, _) => {
                 ensure!(false, Promise::Rule4, "{id} cannot have come to {job:?}");
