@@ -69,12 +69,14 @@ they are drawn last. Even so the test's 600 seeds lost `stopped_early`, which 20
 A rollback's commit lists no files, and the catalog checked only those that a commit listed. We had
 reasoned that a retained version's files exist, since collection keeps them. They do not after damage, or
 after an older state is restored. Rolling back the `redo` that repaired a lost file made the table
-unreadable again, and ended `done`. The simulator could not see it: it loses no committed file.
+unreadable again, and ended `done`. The simulator could not see it: it lost no committed file.
 
 The first look at a commit now works out the content that it would swap in, whatever its manifest,
 and those files are checked. The second look accepts the verdict only for the same files. The limit of
 10,000 files is the catalog's too, since the scheduler cannot count a rollback's. The simulator requires
-that each file of a swap was found in the store after its commit was first sent.
+that each file of a swap was found in the store after its commit was first sent; without the check,
+22 of 600 seeds break that. Random 404s failed one rollback job in 20,000 seeds, so the simulated store now
+also denies some committed files for a whole storm, which fails 229.
 
 That alone made such a rollback crawl. The scheduler took many `open` answers for a limit on swaps, and
 sent two commits at a time, each for 5 s.
@@ -93,6 +95,13 @@ bundles do, would use up all eight on the same missing file.
 
 A run's pinned listing can be missing for the same reason, and the scheduler looked for it without end.
 It now applies the catalog's rule for a 404, and fails the bundles that are not sealed.
+
+Two other commands took stored files on trust, and a test showed each:
+
+- `publish` put a table with a lost file in the place of a sound one. The command now looks the files up
+  first. The catalog does not, since one request would have to wait for every file of a table.
+- Importing again registered a damaged upload of the right length, under its new ETag. An upload is now
+  read back unless the source already lists it with that ETag.
 
 ## Speed
 

@@ -5,6 +5,7 @@ use rebundle_model::api::tables::{IcebergLocation, Publish, TableDetail, TableSu
 use rebundle_model::schema::Columns;
 use rebundle_model::{TableName, layout, list_ranges};
 
+use super::files::Bar;
 use crate::exit::Exit;
 use crate::global::Global;
 use crate::output::{self, counted, note, number, size};
@@ -45,6 +46,7 @@ pub async fn show(global: &Global, table: &TableName) -> anyhow::Result<()> {
 pub async fn publish(global: &Global, args: PublishArgs) -> anyhow::Result<()> {
     let PublishArgs { new, name } = args;
     let client = global.client()?;
+    rebundle_tables::check_before_publish(&client, &new, &Bar::new()).await?;
     let replaced = client.tables().await?.into_iter().find(|table| table.pin.name == name);
     let table = (client.publish(&new, &Publish { name: name.clone() }).await)
         .map_err(|error| Exit::asking(error, "rebundle tables"))?;

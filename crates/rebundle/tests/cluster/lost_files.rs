@@ -1,4 +1,4 @@
-//! Runs and rollbacks whose state names files that the store no longer has.
+//! Commands that would make use of a file which the store has lost or changed.
 
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -110,4 +110,41 @@ fn after_a_restore_a_run_whose_listing_was_collected_fails_with_the_cause() {
     cluster.ok("resume r");
     cluster.ok("wait r");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn a_table_that_has_lost_a_file_is_not_published_over_a_sound_one() {
+    let cluster = Cluster::start("");
+    with_functions(&cluster);
+    cluster.ok("run first.sql --into live");
+    cluster.ok("run second.sql --into next --id second");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let file = file_of(&cluster, "second.1000.0");
+
+    cluster.block_on(store.put(&file, "other".into())).unwrap();
+    cluster.run("publish next --as live").exits(2).says("has changed");
+    cluster.block_on(store.delete(&file)).unwrap();
+    cluster.run("publish next --as live").exits(2).says("is missing").says("rebundle verify next");
+    assert_eq!(cluster.numbers("live"), numbers(0..3, |n| n));
+
+    cluster.ok("redo second --blocks 1000:2000");
+    cluster.ok("publish next --as live");
+    assert_eq!(cluster.numbers("live"), numbers(0..3, |n| n * 2));
+}
+
+#[test]
+fn importing_again_replaces_an_upload_that_has_other_bytes_of_the_same_length() {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("numbers", 0..1);
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let upload = cluster.objects("uploads/default/numbers").remove(0).into();
+    let read = || cluster.block_on(async { store.get(&upload).await?.bytes().await }).unwrap();
+    let sound = read();
+    let mut damaged = sound.to_vec();
+    damaged[40] ^= 1;
+    cluster.block_on(store.put(&upload, damaged.into())).unwrap();
+
+    cluster.ok("import numbers numbers");
+    assert!(read() == sound, "the damaged file was registered");
+    assert_eq!(cluster.numbers("numbers"), numbers(0..1, |n| n));
 }

@@ -90,7 +90,8 @@ pub async fn import(
         .filter(|name| !files.iter().all(|file| file.has_column(name)))
         .collect();
     copies::refuse(&files, &columns, &block_column, progress).await?;
-    let mut files = upload::place_in_store(client, table, files, progress).await?;
+    let is_new = previous.is_none();
+    let mut files = upload::place_in_store(client, table, is_new, files, progress).await?;
     files.sort_by(|a, b| (a.blocks.start, &a.key).cmp(&(b.blocks.start, &b.key)));
 
     let bundles_dropped = previous.map_or(0, |previous| {

@@ -1,12 +1,13 @@
 //! Puts local files in the store, named by their content so that an unchanged one is sent once.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
 use itertools::Itertools;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_client::Client;
 use rebundle_columnar::Input;
 use rebundle_model::api::tables::{Upload, UploadRequest};
@@ -32,6 +33,7 @@ const SLOWEST_UPLOAD: u64 = 4 << 10;
 pub async fn place_in_store(
     client: &Client,
     table: &TableName,
+    is_new: bool,
     files: Vec<Inspected>,
     progress: &dyn Progress,
 ) -> anyhow::Result<Vec<SourceFile>> {
@@ -47,10 +49,16 @@ pub async fn place_in_store(
 
     let connection = client.connection();
     let access = &connection.store;
+    let registered = if is_new {
+        Vec::new()
+    } else {
+        client.table_files(table).await?.content.source_files(&access.bucket)
+    };
     let uploader = Arc::new(Uploader {
         http: rebundle_client::http_client(&access.endpoint, connection.ca_certificate.as_deref())?,
         store: Box::new(rebundle_s3::connect(access)?),
         bucket: access.bucket.clone(),
+        registered: registered.into_iter().map(|file| (file.key, file.etag)).collect(),
     });
     progress.begin("uploading", local.len());
     let groups = local.into_iter().map(|file| file.input).chunks(FILES_PER_REQUEST);
@@ -62,13 +70,14 @@ pub async fn place_in_store(
             |input| async move {
                 let SourceFile { key, etag, .. } = &input.file;
                 let content = Content::read(&input.store, key, Some(etag), |_| Ok(())).await?;
-                Ok((input, Digest(content.hash.digest128()).to_string()))
+                Ok((input, Digest(content.hash.digest128())))
             },
         );
-        let (inputs, digests): (Vec<_>, _) = hashed.await?.into_iter().unzip();
+        let hashed = hashed.await?;
+        let digests = hashed.iter().map(|(_, digest)| digest.to_string()).collect();
         let uploads = client.uploads(&UploadRequest { table: table.clone(), digests }).await?;
-        let pairs = inputs.into_iter().zip_eq(uploads).collect();
-        let upload = |(input, upload)| uploader.clone().upload(input, upload);
+        let pairs = hashed.into_iter().zip_eq(uploads).collect();
+        let upload = |((input, digest), upload)| uploader.clone().upload(input, digest, upload);
         placed.extend(concurrently(pairs, || progress.file_done(), upload).await?);
     }
     Ok(placed)
@@ -78,13 +87,24 @@ struct Uploader {
     http: reqwest::Client,
     store: Box<dyn ObjectStore>,
     bucket: String,
+    /// The ETag of each key of the source's current version.
+    registered: HashMap<String, String>,
 }
 
 impl Uploader {
-    async fn upload(self: Arc<Self>, local: Input, to: Upload) -> anyhow::Result<SourceFile> {
+    async fn upload(
+        self: Arc<Self>,
+        local: Input,
+        digest: Digest,
+        to: Upload,
+    ) -> anyhow::Result<SourceFile> {
         // The store's client retries by itself, so only the signed PUT is repeated here.
         let etag = match self.store.head(&Path::from(&*to.key)).await {
-            Ok(stored) if stored.size == local.file.bytes => stored.e_tag.unwrap_or_default(),
+            Ok(stored)
+                if stored.size == local.file.bytes && self.holds(&stored, digest).await? =>
+            {
+                stored.e_tag.unwrap_or_default()
+            }
             Ok(_) | Err(object_store::Error::NotFound { .. }) => {
                 (|| self.put(&local, &to))
                     .retry(ExponentialBuilder::new().with_jitter().with_max_times(5))
@@ -94,6 +114,17 @@ impl Uploader {
             Err(error) => return Err(store_problem(error).into()),
         };
         Ok(SourceFile { bucket: self.bucket.clone(), key: to.key, etag, ..local.file })
+    }
+
+    /// A key promises nothing: the object may be damaged, or of a file that changed as it was sent.
+    /// So it is read, unless it has stayed as the source has it.
+    async fn holds(&self, stored: &ObjectMeta, digest: Digest) -> anyhow::Result<bool> {
+        let (key, etag) = (stored.location.as_ref(), stored.e_tag.as_deref());
+        if self.registered.get(key).is_some_and(|known| Some(&**known) == etag) {
+            return Ok(true);
+        }
+        let content = Content::read(&*self.store, key, etag, |_| Ok(())).await?;
+        Ok(Digest(content.hash.digest128()) == digest)
     }
 
     /// Returns the stored object's ETag.
@@ -136,13 +167,14 @@ mod tests {
         let (store, key) = (Box::new(LocalFileSystem::new()), "k".repeat(300));
         let (url, blocks) = ("http://127.0.0.1".to_owned(), BundleId(0).blocks());
         let http = rebundle_client::http_client(&url, None).unwrap();
-        let uploader = Arc::new(Uploader { http, store, bucket: String::new() });
+        let uploader =
+            Arc::new(Uploader { http, store, bucket: String::new(), registered: HashMap::new() });
         let (bucket, etag) = Default::default();
         let file = SourceFile { bucket, key: "a".into(), bytes: 1, rows: 1, etag, blocks };
         let local = Input { store: Arc::new(InMemory::new()), file };
 
         let began = Instant::now();
-        let error = uploader.upload(local, Upload { url, key }).await.unwrap_err();
+        let error = uploader.upload(local, Digest(0), Upload { url, key }).await.unwrap_err();
         assert_eq!(error.downcast::<Problem>().unwrap().kind, ProblemKind::Unavailable);
         assert_eq!(began.elapsed(), Duration::ZERO, "it backed off");
     }
@@ -159,6 +191,7 @@ mod tests {
             http: rebundle_client::http_client(&url, None).unwrap(),
             store: Box::new(InMemory::new()),
             bucket: String::new(),
+            registered: HashMap::new(),
         };
         let (local, to) = (Input { store: disk, file }, Upload { url, key: "a".into() });
 
