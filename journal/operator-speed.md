@@ -104,6 +104,30 @@ At ab694c4 the join peaks at 341, 349 and 349 MiB (a tenth, full size, slow stor
 self-join on one key gave 132, 142 and 167, and misses the bound**, where 972417f gave 204, 203 and 206.
 Its plan has not changed, and the writer has. The cause was not traced.
 
+## A check of joins and aggregates in parts (7d617cc)
+
+Generated queries were compared with DuckDB. They had each kind of join, keys of mixed types with
+nulls, one hot key, set operations, ordered aggregates, windows, limits and recursion. On 400 rows the
+thresholds were shrunk, and each scatter was counted.
+
+**One wrong answer.** In `SELECT a.id, b.id FROM a JOIN b ON a.id = b.id ORDER BY b.z`, DataFusion sorts
+`b` below the join and drops `z` there. The join then declares no order, so it was scattered: the rows
+came unordered, and an `OFFSET` kept the wrong ones. The rule now looks down to where an order is made.
+It was found by reading. The first 1,400 queries missed it, since it takes a join that passes on every
+column it gets. Once the generator made those, about one query in seven showed it.
+
+| After the fix | Same rows, not empty | Of which scattered | Wrong, newly failing, or files left |
+|---|--:|--:|--:|
+| 400 rows, shrunk thresholds | 15,400 | 12,186 | 0 |
+| 1.2 million rows, slots of 160 to 256 MiB | 217 | 146 | 0 |
+
+Two costs were seen and left, in single runs in a 512 MiB slot, against the same build without the rule:
+
+- **An aggregate scatters its input, not its arguments' values.** `max(length(text))` over 600,000
+  groups wrote 572 MiB to scratch, where the groups alone had fitted in memory.
+- **A join that changes sides holds the rows that it read ahead, uncounted.** With one hot key on both
+  sides, resident memory grew by 323 MiB against 192. In nine other queries it grew less than before.
+
 ## Round trips
 
 A trace of the store's requests, for 8 small bundles, had 14 in series, after one had been removed:

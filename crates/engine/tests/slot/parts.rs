@@ -87,6 +87,21 @@ fn joins_among_other_operators() {
     ]);
 }
 
+/// The sort is done below the join, and its column is dropped there.
+#[test]
+fn a_join_keeps_the_order_of_a_column_that_is_not_selected() {
+    let ranked = "SELECT id AS other, id * 7919 % 40000 AS rank FROM logs";
+    let sides = [
+        ranked.to_owned(),
+        format!("SELECT *, unnest([1]) AS one FROM ({ranked} ORDER BY rank LIMIT 39999)"),
+    ];
+    assert_joins(sides.map(|side| {
+        format!(
+            "SELECT id, data, other FROM logs JOIN ({side}) ON id = other ORDER BY rank OFFSET 39990"
+        )
+    }));
+}
+
 /// Each group has rows from before and after the first ones are chosen.
 #[test]
 fn aggregates_with_very_many_groups() {

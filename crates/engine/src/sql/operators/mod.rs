@@ -67,14 +67,14 @@ impl Operators {
         let rules = |frugal| {
             let mut rules = session.physical_optimizers().to_vec();
             rules.push(Arc::new(SortFirst { by_block, frugal }));
+            // Other functions are called on pieces that fit.
+            if !frugal && splitting == Splitting::Never {
+                rules.push(Arc::new(InParts));
+            }
             rules.push(Arc::new(BoundMemory));
             match frugal {
                 true => rules.insert(0, Arc::new(SpillingJoins)),
                 false => rules.push(Arc::new(InMemory)),
-            }
-            // Other functions are called on pieces that fit.
-            if !frugal && splitting == Splitting::Never {
-                rules.push(Arc::new(InParts));
             }
             rules
         };

@@ -12,6 +12,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
 use self::aggregate::AggregateInParts;
@@ -22,6 +23,7 @@ use super::bounded::Node;
 pub struct SourceRows(pub u64);
 
 /// Must follow the rules that put sorts in place, to see which orders the plan may count on.
+/// Must precede those that add other operators of ours, which do not say whether they keep an order.
 #[derive(Debug)]
 pub struct InParts;
 
@@ -34,7 +36,7 @@ impl PhysicalOptimizerRule for InParts {
         plan.transform_up(|node| {
             // A `UNION ALL` is several streams, and a join runs once for each.
             let is_one_stream = node.output_partitioning().partition_count() == 1;
-            Ok(if node.output_ordering().is_some() || !is_one_stream {
+            Ok(if is_ordered(&node) || !is_one_stream {
                 Transformed::no(node)
             } else if let Some(join) = JoinInParts::new(&node) {
                 Transformed::yes(Node::instead_of(&node, join))
@@ -54,4 +56,13 @@ impl PhysicalOptimizerRule for InParts {
     fn schema_check(&self) -> bool {
         true
     }
+}
+
+/// Whether the plan may count on the order of these rows. A node no longer declares an order once
+/// its columns have been projected away, so this looks down to where it was made.
+fn is_ordered(node: &Arc<dyn ExecutionPlan>) -> bool {
+    let mut inputs = node.children().into_iter().zip(node.maintains_input_order());
+    // An `unnest` passes its input's order on without saying so.
+    node.output_ordering().is_some()
+        || inputs.any(|(input, keeps)| (keeps || node.is::<UnnestExec>()) && is_ordered(input))
 }
