@@ -149,12 +149,14 @@ with a unit that it names, and was right to.
 These differ from DuckDB as DataFusion or PostgreSQL does, and were left: a null in a list is below any
 value, `substr` does not count from the end, base64 has no padding, and `&` binds tighter than `|`.
 
+`round(1e308, 2)` was infinite, and `extract` from a time hundreds of thousands of years away was null.
+A contract's "never" deadline is such a time. Both now fail, through one wrapper that compares the
+odd values going in with those coming out.
+
 ## What remains
 
 - **The last wrong rows of the earlier round were rare**, about once in 10,000 queries, so there may be
   others like them. Correlated subqueries are the likeliest place.
-- Wrong only at the edges: `round(x, 2)` of a double near 1e308 is infinite, and `extract` from a
-  timestamp hundreds of thousands of years away is null.
 - These valid queries are refused, or fail, with DataFusion's own words:
   - a subquery that names a row two levels out, or an outer column inside `[...]`;
   - a recursion that reads itself in a subquery;
@@ -162,5 +164,4 @@ value, `substr` does not count from the end, base64 has no padding, and `&` bind
   - a decimal against a constant, if the two need over 38 digits together;
   - `from_unixtime` of an unsigned 64-bit integer, and an interval times a number.
 - The manual lists what still cannot spill.
-- A Polars category inside a struct fails its bundle, with pyarrow's own message.
 - Hot joins, aggregates and windows that are not keyed by block are still slower than DuckDB's.

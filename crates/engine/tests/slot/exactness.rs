@@ -66,6 +66,30 @@ fn arithmetic_that_fits_is_exact_however_large_its_steps() {
     }
 }
 
+#[test]
+fn a_value_beyond_a_functions_reach_fails_its_bundle() {
+    let world = World::new();
+    let logs = world.table("logs", &[logs(&Shape::default())], 500);
+    let mut slot = world.slot();
+    for (value, name) in [
+        ("round(1e308 - id, 2)", "round"),
+        ("round(1e308, 2)", "round"),
+        ("extract(year FROM from_unixtime(id * 1000000000000))", "date_part"),
+    ] {
+        let run = slot.submit(&format!("SELECT block_number, {value} AS x FROM logs"), &[&logs]);
+        let Ending::Failed(failure) = slot.attempt(&run, run.all()).ending else {
+            panic!("{value}")
+        };
+        assert_eq!(failure.cause, format!("a value is too large for `{name}`"));
+    }
+    let odd = "CASE id WHEN 0 THEN 1.26 WHEN 1 THEN 1.0 / 0 WHEN 2 THEN 0.0 / 0 END";
+    let nulls = "extract(year FROM from_unixtime(nullif(id, 1))) IS NULL";
+    assert_columns(&[
+        (&format!("SELECT coalesce(round({odd}, 1), 0) FROM logs WHERE id < 4"), "1.3 inf NaN 0.0"),
+        (&format!("SELECT {nulls} FROM logs WHERE id < 2"), "false true"),
+    ]);
+}
+
 /// Each query's only column, in its order, must be the list beside it.
 pub fn assert_columns(cases: &[(&str, &str)]) {
     let world = World::new();

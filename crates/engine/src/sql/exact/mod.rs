@@ -12,6 +12,7 @@ mod division;
 mod filters;
 mod frames;
 mod grouping;
+mod limits;
 mod order;
 mod overflow;
 mod ranges;
@@ -44,6 +45,7 @@ use self::filters::PushSafeFilters;
 use self::frames::ExactFrames;
 pub use self::frames::LISTING;
 use self::grouping::NamedGroupingKeys;
+use self::limits::WatchLimits;
 use self::order::OneOrder;
 use self::overflow::{CheckedOperators, WideSums};
 use self::ranges::WideRanges;
@@ -67,6 +69,7 @@ pub fn rules(context: &SessionContext) -> Result<SessionState> {
         Arc::new(RefuseUnclearCasts),
         Arc::new(CheckedOperators),
         Arc::new(DecimalLiterals),
+        Arc::new(WatchLimits),
     ]);
     context.add_analyzer_rule(Arc::new(numbers));
     context.add_analyzer_rule(Arc::new(WideSums));
