@@ -202,7 +202,7 @@ pub fn conclude(status: &RunStatus) -> Result<(), Exit> {
             return Ok(());
         }
         RunState::Failed => {
-            ("failed", "; to change the function, start a new run on those `--blocks`")
+            ("failed", "; if they would fail again, start a new run on those `--blocks`")
         }
         RunState::Cancelled => ("was cancelled", ""),
         RunState::Queued | RunState::Running => unreachable!("run {run} has ended"),
