@@ -12,7 +12,6 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
 use self::aggregate::AggregateInParts;
@@ -62,7 +61,5 @@ impl PhysicalOptimizerRule for InParts {
 /// its columns have been projected away, so this looks down to where it was made.
 fn is_ordered(node: &Arc<dyn ExecutionPlan>) -> bool {
     let mut inputs = node.children().into_iter().zip(node.maintains_input_order());
-    // An `unnest` passes its input's order on without saying so.
-    node.output_ordering().is_some()
-        || inputs.any(|(input, keeps)| (keeps || node.is::<UnnestExec>()) && is_ordered(input))
+    node.output_ordering().is_some() || inputs.any(|(input, keeps)| keeps && is_ordered(input))
 }
