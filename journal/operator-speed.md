@@ -104,6 +104,54 @@ At ab694c4 the join peaks at 341, 349 and 349 MiB (a tenth, full size, slow stor
 self-join on one key gave 132, 142 and 167, and misses the bound**, where 972417f gave 204, 203 and 206.
 Its plan has not changed, and the writer has. The cause was not traced.
 
+## Joins and aggregates in parts (7d617cc)
+
+The figure for hot bundles, 2 to 5 times DuckDB's time, was old, and DuckDB had had no limit on memory.
+`bench/run wide --hot` now gives it a slot's. Joins were the worst. One that did not fit was begun again as
+a sort-merge join, and its profile was copying, comparing and merging rows whose order nobody wanted. A
+large aggregate sorts and merges its groups in the same way.
+
+Now rows are dealt out to 32 files by a hash of their key, and DataFusion's operator runs on each part.
+A join first reads its left side ahead, and runs as before if that fits. A part that does not fit is dealt
+out once more, and then its sides change places. The sort-merge join remains for what is left.
+
+An aggregate's state cannot be taken out of DataFusion's operator, and its input says little of its size.
+So the first 262,144 groups mark a bitmap and are aggregated as they come, and only rows without a mark
+are dealt out. No group is ever in two places, so this needs nothing of the aggregate functions.
+
+Wall seconds on 6 million logs of seed 5077, which nothing was tuned on. The builds alternated on a quiet
+machine with AMD EPYC (family 25) cores. [performance.md](../docs/performance.md#a-hot-bundle-that-cannot-be-split)
+has the method.
+
+| | a09e169 | 7d617cc | DuckDB's median |
+|---|---|---|--:|
+| `join_by_hash` | 7.64, 8.38, 7.56 | 2.97, 3.03, 3.15 | 2.56 |
+| `self_join` | 11.65, 12.39, 11.23 | 3.86, 3.72, 3.56 | 7.22 |
+| `distinct_by_hash` | 10.52, 7.01, 9.17 | 4.03, 3.65, 3.96 | 4.41 |
+| `totals_by_hash` | 2.24, 1.80, 1.95 | 1.35, 1.48, 1.41 | 0.98 |
+| `window_by_hash` | 5.04, 4.93, 5.24 | 3.52, 4.71, 3.62 | 6.05 |
+| `window_by_address` | 3.92, 4.23, 3.74 | 3.44, 2.91, 2.93 | 3.42 |
+| `totals_by_address` | 0.57, 0.81, 0.59 | 0.48, 0.57, 0.64 | 0.27 |
+| `in_subquery` | 0.81, 0.96, 0.97 | 1.01, 0.97, 0.94 | 1.05 |
+| `by_hash`, on 64 ordinary bundles and 8 cores | 1.02, 0.74, 0.81 | 0.60, 0.68, 0.57 | 0.52 |
+
+The last row's gain was not expected, and its cause was not traced. The memory benchmark's join fell from
+about 350 MiB to 300. After the fix below, the first four gave DuckDB's rows again, but were timed only
+under a load average of over 100: 3.39, 7.62, 4.99 and 1.92 s, against its 2.58, 7.48, 6.28 and 1.25.
+
+**Spill files are read on the thread that computes.** DataFusion's go through Tokio's blocking pool. On a
+loaded machine that cost 2.7 to 3.0 CPU seconds against 2.2 to 2.6 for `join_by_hash`, and 3.5 to 4.4
+against 3.1 to 3.3 for `distinct_by_hash`. Windows showed no clear gain there, but it is the only change
+that touches them.
+
+**The first version slowed ordinary bundles**, since it hashed and marked every row of every aggregate.
+`GROUP BY address` on 64 of them went from 0.85 CPU seconds to 1.2. Now the marks are made only if the
+source has more rows than could each have a group, and are given up once groups have over eight rows.
+That gave 0.85 against 0.95 for the old build.
+
+Not built: a partial aggregate before the parts, which would hash every group twice even when all fit;
+and windows in parts, since they were already near DuckDB's time.
+
 ## A check of joins and aggregates in parts (7d617cc)
 
 Generated queries were compared with DuckDB. They had each kind of join, keys of mixed types with
@@ -157,8 +205,9 @@ That was not timed by itself.
 
 - **Windows with no kernel**, over tiny partitions: a running `max` took 1.41 s against 0.95.
 - **Small runs**: about 0.1 s, against 0.05 for a process that is already running and commits nothing.
-- **Hot joins without the block in their key** spill, and take 3 to 5 times as long as DuckDB, which
-  had no limit on memory. Hot aggregates and windows by hash take twice as long.
+- **Hot bundles without the block in their key**: a join by hash takes 1.2 times as long, totals by hash
+  1.4 times, and totals by address twice. A third of the join is the kernel's work, mostly on scratch files.
+  The totals by address are slow for the same reason as `query`.
 - **`query`** spends 60% of its 0.6 CPU seconds hashing and comparing 9.6 million addresses, which
   the reader has just expanded from a dictionary.
 - **Small bundles on a distant store.** A slot holds two tasks, and each waits for a footer, its data
@@ -167,6 +216,8 @@ That was not timed by itself.
 ## Wrong guesses
 
 - **That joins and aggregates were slow.** It was the proxy.
+- **That hot windows were twice as slow as DuckDB's.** With the same memory they took 0.8 and 1.1 times as long.
+- **That a node which declares no order has none that the plan counts on.**
 - **That the side that a join holds mattered only for speed.** It also decides whether a join spills,
   and so whether its memory is flat.
 - **That our sort would speed up a plain `ORDER BY`.** It gained a tenth. Moving the rows costs more

@@ -52,6 +52,25 @@ Each was tried by a switch in a throwaway build, before the rows were evened out
 reader has just expanded from a dictionary, is nearly half of its CPU time. The peer is timed in a process
 that has run the query before: its first time took 0.16 to 0.22 s.
 
+## A second look, with no change
+
+On a quiet machine of the same kind, six runs of a09e169 and 7d617cc on 9.5 million logs took 0.16 to
+0.18 s, against DuckDB's 0.04 to 0.06. To see where that goes, a09e169 ran on 11 cores of a loaded family 26
+machine. These are medians of 15, taken in turn:
+
+| | Wall s | User CPU s |
+|---|--:|--:|
+| A query that reads nothing | 0.018 | 0.00 |
+| `count(address)`, which only reads | 0.053 | 0.14 |
+| The whole query | 0.110 | 0.46 |
+| The same without huge pages | 0.140 | 0.47 |
+| DuckDB, already running, on local files | 0.047 | 0.35, with the kernel's |
+
+So starting and reading from the store already take as long as all of DuckDB's query, and the aggregate is
+the other half. Grouping by a dictionary's codes would shorten that half, but the reader would have to give
+dictionaries, and every expression and operator to take them. That was not tried. Exiting takes 8 ms after
+the first row is printed.
+
 ## Wrong guesses
 
 - **That the VM was slow to back fresh memory.** The query touches 450 MB, and on a loaded machine half of
