@@ -104,6 +104,42 @@ is restored.
 The record still cannot show temporary keys, a restore with runs at work, a rollback to files that
 are gone, or a job that fails more than once.
 
+## Lost files and large joins, by hand
+
+At c4ac944, on a development build: `up` with two schedulers and two catalogs, under the standard
+faults. Every call and answer was recorded. No check found a wrong row.
+
+**Rollback.** Five tables of 1,200 bundles were each written twice, and 50 bundles a third time. Some
+of the first run's files were then deleted, cut short or changed in one bit. The second run was rolled
+back, and the rollback resumed twice, each time with half of those files back in the store.
+
+| Tables | Damaged files in each | The active catalog and scheduler were killed |
+|---|---|---|
+| 3 | About 60 | Twice in the rollback, the second time with the store and both workers. Each resume had ended before its kill |
+| 2 | About 600 | Twice in the rollback, and twice in each resume, which `--jobs-per-minute 2400` slowed |
+
+Exports were taken throughout, each between two statuses. Every bundle held one run's exact rows: the
+first's once `committed`, the second's while its file was damaged or it was `failed`, and the third's
+if `superseded`. Each rollback failed on just the damaged bundles, ended done once all files were
+back, and raised its table's version by exactly 1,150. `verify` passed after every step.
+
+**Publish.** Three tables that had a missing or changed file were each published twice, and the active
+catalog and scheduler killed. Four of the six commands were still at work then. All exited 2, and the
+name kept its table and rows. After a `redo` of that bundle, each was published whole.
+
+**A join and an aggregate**, both of class `never`, ran in slots of 192 MiB over two bundles of 3 million
+rows, with null keys and a hot one. Each bundle's worker was killed twice, after it had begun to spill.
+A left join to 2.5 million rows a bundle gave 8,120,100 rows, and a `GROUP BY` 3,081,036. Both equalled
+DuckDB's, row for row, and no scratch file was left.
+
+Two flaws showed, and remain. Neither touches a row.
+
+- `ever_unresolved` counts a bundle again in each generation and after each takeover of the scheduler.
+  So `status` gave "2,951 bundles" for a rollback of 1,200.
+- Once a rollback's bundle has failed in all eight generations, `resume` still exits 0 but tries
+  nothing. The run fails with the old cause, even if the file is back. A new `rollback` of the same run
+  does put it back.
+
 ## On several machines
 
 At d1f104d, on a development build: `rebundle store` as both stores, two schedulers and two catalogs
@@ -204,6 +240,7 @@ function lacks the new columns. It now has `--null-if-missing`.
 | a5388d0, with the fifth check: 26,815 calls and 205 faults | 1009 to 1011 | 15 minutes | 0 |
 | 7d617cc, with a spoilt job too: 22,343 calls and 132 faults | 1012, 1013 | 10 minutes | 0 |
 | 74351ba: 40,148 calls and 192 faults | 1014 to 1016 | 15 minutes | 0 |
+| c4ac944, side by side and once each: 54,203 calls and 338 faults | 1101 to 1105 | 25 minutes | 0 |
 
 The nine at c723dce ran side by side, once each. So did seeds 501 to 504, on a development build,
 while the same machine compiled the project and ran its tests.
