@@ -132,13 +132,13 @@ rows, with null keys and a hot one. Each bundle's worker was killed twice, after
 A left join to 2.5 million rows a bundle gave 8,120,100 rows, and a `GROUP BY` 3,081,036. Both equalled
 DuckDB's, row for row, and no scratch file was left.
 
-Two flaws showed, and remain. Neither touches a row.
+Two flaws showed at c4ac944. Neither touched a row.
 
-- `ever_unresolved` counts a bundle again in each generation and after each takeover of the scheduler.
-  So `status` gave "2,951 bundles" for a rollback of 1,200.
+- `ever_unresolved` counted a bundle again in each generation and after each takeover of the scheduler.
+  So `status` gave "2,951 bundles" for a rollback of 1,200. Each job now records whether it was counted.
 - Once a rollback's bundle has failed in all eight generations, `resume` still exits 0 but tries
   nothing. The run fails with the old cause, even if the file is back. A new `rollback` of the same run
-  does put it back.
+  does put it back, and the failure now says so.
 
 ## On several machines
 

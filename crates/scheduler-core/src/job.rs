@@ -16,6 +16,8 @@ pub(crate) struct Job {
     pub attempts: u32,
     pub commits_sent: u32,
     pub asks_sent: u32,
+    /// In this generation or an earlier one.
+    pub was_unresolved: bool,
     pub stage: Stage,
     /// What users see. It follows `stage` once a takeover could no longer take it back.
     #[serde(skip)]
@@ -135,6 +137,7 @@ impl Job {
         Self {
             generation: self.generation + 1,
             attempts: self.attempts,
+            was_unresolved: self.was_unresolved,
             shown: self.shown,
             stage: Stage::Working(Box::new(working)),
             ..Self::default()

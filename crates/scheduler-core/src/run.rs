@@ -109,6 +109,9 @@ impl Run {
             }
         }
         run.record.proven = run.rows > 0;
+        // The stored count may include jobs that are still sealed, and are about to be counted again.
+        run.header.cost.work.ever_unresolved =
+            run.jobs.values().filter(|job| job.was_unresolved).count() as u64;
         run
     }
 

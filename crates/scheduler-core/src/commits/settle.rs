@@ -48,7 +48,8 @@ impl Scheduler {
             self.catalog.jobs.unresolved.insert((now, id.clone()));
             let run = self.runs.get_mut(&id.run).expect("it has a sealed job");
             run.show(id.bundle, BundleState::Unresolved);
-            run.header.cost.work.ever_unresolved += 1;
+            let is_counted = std::mem::replace(&mut run.job_mut(id.bundle).was_unresolved, true);
+            run.header.cost.work.ever_unresolved += u64::from(!is_counted);
             run.cost_changed = true;
         }
         true
@@ -141,7 +142,6 @@ impl Scheduler {
             run.cost_changed = true;
         }
         let failure = |cause: &str, detail| Box::new(Failure { cause: cause.into(), detail });
-        let is_last_generation = id.generation + 1 >= MAX_GENERATIONS;
         match outcome {
             Outcome::Committed { rows } => {
                 self.record_verdict(id, Verdict::Committed { rows });
@@ -151,17 +151,19 @@ impl Scheduler {
                 self.out.count(Rare::Superseded);
                 self.record_verdict(id, Verdict::Superseded);
             }
+            Outcome::Failed { reason } if id.generation + 1 >= MAX_GENERATIONS => {
+                self.out.count(Rare::GenerationsUsedUp);
+                let cause = "the catalog refused the bundle's files";
+                let detail = format!(
+                    "{reason}\nThat was the last of {MAX_GENERATIONS} tries, so only a new run or \
+                     rollback can write these blocks"
+                );
+                self.record_verdict(id, Verdict::Refused(failure(cause, Some(detail))));
+            }
             // A rollback cannot make its files again, so another generation now would fail alike.
             Outcome::Failed { reason } if run.function().is_none() => {
                 let cause = "the files to put back are missing or damaged, so the newer rows stay";
-                let verdict =
-                    if is_last_generation { Verdict::Refused } else { Verdict::Unrestored };
-                self.record_verdict(id, verdict(failure(cause, Some(reason))));
-            }
-            Outcome::Failed { reason } if is_last_generation => {
-                self.out.count(Rare::GenerationsUsedUp);
-                let cause = "the catalog refused the bundle's files";
-                self.record_verdict(id, Verdict::Refused(failure(cause, Some(reason))));
+                self.record_verdict(id, Verdict::Unrestored(failure(cause, Some(reason))));
             }
             Outcome::Failed { reason: _ } => self.start_next_generation(id),
             Outcome::Abandoned => {

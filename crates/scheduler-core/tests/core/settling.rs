@@ -94,6 +94,36 @@ fn only_a_recorded_failure_starts_a_generation_and_generations_are_capped() {
 }
 
 #[test]
+fn a_bundle_that_has_used_every_generation_says_that_resuming_cannot_help() {
+    let mut world = world(1);
+    world.is_missing = Box::new(|_| true);
+    world.submit(Ask::new("fix"));
+    let detail = world.wait("fix").errors.remove(0).failure.detail.unwrap();
+    assert!(detail.contains("is missing") && detail.contains("only a new run"), "{detail}");
+}
+
+#[test]
+fn a_bundle_counts_as_unresolved_once_through_takeovers_and_generations() {
+    let mut world = world(8);
+    world.is_missing = Box::new(|key| key.contains("/fix.0.0/"));
+    world.set_faults(Faults { drop_reply: 1.0, ..Faults::NONE });
+    world.submit(Ask::new("fix"));
+    for _ in 0..2 {
+        world.pass(30_000);
+        world.take_over(0);
+        assert_eq!(world.status("fix").work.ever_unresolved, 8);
+    }
+    world.set_faults(Faults::NONE);
+    world.until(|world| world.count(Rare::NextGeneration) == 1);
+    world.set_faults(Faults { drop_reply: 1.0, ..Faults::NONE });
+    world.pass(30_000);
+    world.take_over(0);
+    assert_eq!(world.status("fix").counts.unresolved, 1);
+    world.set_faults(Faults::NONE);
+    assert_eq!(world.wait("fix").work.ever_unresolved, 8);
+}
+
+#[test]
 fn a_takeover_wastes_no_work_on_the_next_generation() {
     let mut world = world(1);
     world.is_missing = Box::new(|key| key.contains("/fix.0.0/"));
