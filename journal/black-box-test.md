@@ -241,6 +241,7 @@ function lacks the new columns. It now has `--null-if-missing`.
 | 7d617cc, with a spoilt job too: 22,343 calls and 132 faults | 1012, 1013 | 10 minutes | 0 |
 | 74351ba: 40,148 calls and 192 faults | 1014 to 1016 | 15 minutes | 0 |
 | c4ac944, side by side and once each: 54,203 calls and 338 faults | 1101 to 1105 | 25 minutes | 0 |
+| 647c184, side by side and once each: 56,183 calls and 254 faults | 1201 to 1204 | 20 minutes | 0 |
 
 The nine at c723dce ran side by side, once each. So did seeds 501 to 504, on a development build,
 while the same machine compiled the project and ran its tests.
