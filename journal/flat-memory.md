@@ -144,3 +144,9 @@ from 84 GB to 52. On 100 bundles the dozen took 31.2 CPU seconds against 31.3.
 
 The row group's rise went too, which was not foreseen. Its live bytes now peak at 65 MiB. The likely
 reason is that it no longer needs a fourth arena, so a little more live memory could bring it back.
+
+## The self-join sits on the bound
+
+Two runs of c4ac944 gave the self-join in SQL 138 and 135 MiB at a tenth, and 148 and 149 at full size.
+The first passes and the second does not. d1f104d gave 139 and 145. The manual has the second, which was
+a run of every case. What the last 10 MiB are was not traced.

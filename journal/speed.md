@@ -80,6 +80,29 @@ third. The second round ran in reverse order.
 
 ## Replaced figures
 
+a09e169 and c4ac944 were timed in turn on seed 9203, on a machine that ran nothing else. The manual has
+c4ac944's runs. Nothing between the two was meant to move these works.
+
+| Work, at a09e169 | Wall s | Polars | Times as fast | At c4ac944 |
+|---|---|---|---|---|
+| The dozen | 9.19, 10.09, 9.70, 9.40, 9.20, 10.17 | 25.83, 24.18, 25.06, 24.69, 24.30, 27.04 | 2.60 | 2.64 |
+| A | 2.75, 2.88, 2.53, 2.61, 2.79, 2.69 | 3.79, 3.99, 3.84, 3.96, 3.62, 3.69 | 1.40 | 1.37 |
+| B | 1.79, 2.70, 1.60, 1.68, 1.71, 1.94 | 1.91, 2.35, 1.75, 2.25, 2.15, 2.13 | 1.22 | 0.97 |
+| C | 5.15, 5.58, 5.63, 5.38, 6.35, 6.94 | 5.77, 5.58, 5.34, 5.41, 6.54, 6.01 | 1.01 | 1.12 |
+
+B's CPU time is the same in both, 12.3 and 12.2 s, and its wall time varies by over half in each. So its
+fall may be noise, but six runs cannot show that. In c4ac944's last two runs of the dozen and of C,
+Polars was slow too, though by less.
+
+They replaced these, on seed 8191, of 05f2dcd for A and B and 1d67a98 for the others:
+
+| Work | Our median | Polars | Times as fast |
+|---|---|---|---|
+| The dozen | 10.57 | 27.50, 28.16, 25.18 | 2.60 |
+| A | 2.73 | 3.91, 3.61, 4.12, 4.11, 4.04 | 1.48 |
+| B | 1.67 | 2.04, 1.83, 1.98, 1.96, 1.98 | 1.19 |
+| C | 5.68 | 5.90, 5.99, 6.46, 6.14, 5.68 | 1.05 |
+
 These were the figures against Polars until a quiet machine gave others. They are from 4c55218 with
 `--seed 11 --bundles 100 --hot-share 0.02` (35.2 million logs in 1.8 GiB), on a 32-core EPYC virtual
 machine with a load average of 60 to 90.
