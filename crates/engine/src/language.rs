@@ -7,10 +7,11 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use rebundle_model::plan::{self, Language, RunPlan};
 use rebundle_model::slot_link::{Check, Checked, SlotSetup};
 use rebundle_model::{Problem, TableName};
+use rebundle_sql::Select;
 
 use crate::budget::Budget;
 use crate::python::{self, PythonFunction};
-use crate::sql::{EvenPool, ScratchFolder, Select, SqlFunction};
+use crate::sql::{EvenPool, ScratchFolder, SqlFunction};
 use crate::task::Stores;
 use crate::{Function, check};
 

@@ -12,7 +12,7 @@ mod language;
 mod python;
 mod sample;
 mod slot;
-pub mod sql;
+mod sql;
 mod task;
 
 pub use fault::Fault;

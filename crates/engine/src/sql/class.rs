@@ -11,6 +11,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, JoinType};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 use rebundle_model::plan::Splitting;
+use rebundle_sql::any_node;
 
 use super::table::SourceTable;
 
@@ -162,12 +163,4 @@ fn is_constant(plan: &LogicalPlan) -> bool {
         _ => node.expressions().iter().any(Expr::is_volatile),
     };
     !any_node(plan, varies)
-}
-
-/// Looks in subqueries too.
-pub fn any_node(plan: &LogicalPlan, mut test: impl FnMut(&LogicalPlan) -> bool) -> bool {
-    let walk = plan.apply_with_subqueries(|node| {
-        Ok(if test(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-    });
-    walk.expect("the test cannot fail") == TreeNodeRecursion::Stop
 }

@@ -19,8 +19,8 @@ use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use futures::{StreamExt, TryStreamExt, future};
 use itertools::Itertools;
 use rebundle_columnar::is_true;
+use rebundle_sql::any_node;
 
-use super::class::any_node;
 use super::table::SourceTable;
 use crate::batches::assemble;
 use crate::{Batches, Fault};

@@ -14,12 +14,11 @@ use rebundle_columnar::{Prune, Sieve};
 use rebundle_model::plan::{self, Splitting};
 use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, UnixMillis};
+use rebundle_sql::{Select, any_node, duplicate, problem};
 
-use super::class::{any_node, classify};
+use super::class::classify;
 use super::direct::Direct;
-use super::errors::{duplicate, problem};
 use super::operators::Operators;
-use super::select::{Select, session};
 use super::table::SourceTable;
 use super::{prune, sieve};
 use crate::{Batches, Call, Function};
@@ -58,7 +57,7 @@ impl SqlFunction {
             let table = SourceTable::new(index, schema, &pin.block_column);
             tables.insert(pin.name.clone(), Arc::new(table) as Arc<dyn TableProvider>);
         }
-        let session = session(config(), runtime, &function.abis, now)?;
+        let session = select.session(config(), runtime, &function.abis, now)?;
         let plan = select.plan(&session, &tables).await?;
         let plan = session.optimize(&plan).map_err(problem)?;
         let output = Arc::clone(plan.schema().inner());

@@ -19,8 +19,8 @@ use parquet::basic::{ConvertedType, SortOrder};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::statistics::{Statistics, ValueStatistics};
 use rebundle_columnar::Prune;
+use rebundle_sql::any_node;
 
-use super::class::any_node;
 use super::table::SourceTable;
 
 /// The filter that every row of input meets first. `None` unless the plan has just one scan.

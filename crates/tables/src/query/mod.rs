@@ -11,8 +11,8 @@ use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::prelude::{DataFrame, SessionConfig};
 use rebundle_client::Client;
-use rebundle_engine::sql::{Select, problem, session};
 use rebundle_model::UnixMillis;
+use rebundle_sql::{Select, problem};
 
 pub use render::Preview;
 use table::WholeTable;
@@ -32,7 +32,7 @@ pub async fn query(client: &Client, sql: &str, now: UnixMillis) -> anyhow::Resul
         tables.insert(name, Arc::new(WholeTable::new(&client.connection().store, version)?));
     }
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(QUERY_MEMORY_BYTES, 1.0).build()?;
-    let state = session(SessionConfig::new(), &runtime, &BTreeMap::new(), now)?;
+    let state = select.session(SessionConfig::new(), &runtime, &BTreeMap::new(), now)?;
     let plan = select.plan(&state, &tables).await?;
     Ok(Answer(DataFrame::new(state, plan).execute_stream().await.map_err(problem)?))
 }

@@ -10,7 +10,7 @@ use arrow::json::writer::{
 };
 use futures::TryStreamExt;
 use rebundle_columnar::to_text;
-use rebundle_engine::sql::problem;
+use rebundle_sql::problem;
 
 use super::Answer;
 

@@ -14,8 +14,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::{
     CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec,
 };
-
-use crate::sql::class::any_node;
+use rebundle_sql::any_node;
 
 /// Replaces hash joins and cross joins, which hold one side in memory.
 /// DataFusion's own setting for the first has no effect on a plan with one partition.

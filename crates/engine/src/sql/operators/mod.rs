@@ -23,6 +23,7 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use rebundle_model::plan::Splitting;
+use rebundle_sql::any_node;
 use tokio::sync::Mutex;
 
 use self::bounded::{BoundMemory, InMemory};
@@ -33,7 +34,6 @@ use self::ordered::SortFirst;
 use self::parts::{InParts, SourceRows};
 pub use self::pool::EvenPool;
 use crate::Call;
-use crate::sql::class::any_node;
 use crate::sql::table::{CallInputs, SourceTable, fold_into_scans};
 
 /// A merge holds a few batches of every run that it merges.

@@ -18,8 +18,7 @@ use datafusion::physical_plan::aggregates::order::GroupClusteringMode;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
-
-use crate::sql::exact::LISTING;
+use rebundle_sql::LISTING;
 
 /// Must follow the rules that put sorts in place, which would take this one's away.
 #[derive(Debug)]

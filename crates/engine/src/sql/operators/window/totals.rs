@@ -15,9 +15,9 @@ use datafusion::physical_plan::windows::WindowExpr;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use itertools::Itertools;
+use rebundle_sql::LISTING;
 
 use super::{Pass, Windows, runs};
-use crate::sql::exact::LISTING;
 use crate::sql::operators::bounded::scratch;
 
 impl Windows {

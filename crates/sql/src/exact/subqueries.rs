@@ -13,7 +13,7 @@ use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Projection, WindowFu
 use rebundle_model::Problem;
 
 use super::{LISTING, refuse};
-use crate::sql::class::any_node;
+use crate::any_node;
 
 /// What the order of a node's rows is to the nodes above it.
 #[derive(Clone, Copy)]

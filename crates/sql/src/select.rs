@@ -1,7 +1,6 @@
 //! Parses and plans exactly one `SELECT`, in a session that has no way to name a file.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use chrono::DateTime;
@@ -15,57 +14,30 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
 use datafusion::sql::parser::{DFParser, Statement};
-use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
-use super::errors::problem;
-use super::exact;
+use crate::errors::problem;
+use crate::exact;
+use crate::patch::Patches;
 
 const CATALOG: &str = "rebundle";
 /// They compute their rows. Any other table function is refused.
 const TABLE_FUNCTIONS: [&str; 2] = ["generate_series", "range"];
-
-/// A session with the ABI functions, in which `now()` is `now` and no object store exists.
-pub fn session(
-    mut config: SessionConfig,
-    runtime: &RuntimeEnv,
-    abis: &BTreeMap<String, String>,
-    now: UnixMillis,
-) -> Result<SessionState, Problem> {
-    config = config.with_default_catalog_and_schema(CATALOG, TableName::DEFAULT_NAMESPACE);
-    config.options_mut().sql_parser.collect_spans = true;
-    // With no zone, `to_timestamp` and `TIMESTAMPTZ` give no instant, which `AT TIME ZONE` then moves
-    // the wrong way.
-    config = config.set_str("datafusion.execution.time_zone", "+00:00");
-    let runtime = RuntimeEnvBuilder::from_runtime_env(runtime)
-        .with_object_store_registry(Arc::new(DefaultObjectStoreRegistry::new()))
-        .build_arc()
-        .map_err(problem)?;
-    let local_files = ObjectStoreUrl::local_filesystem();
-    runtime.deregister_object_store(local_files.as_ref()).map_err(problem)?;
-    let context = SessionContext::new_with_config_rt(config, runtime);
-    rebundle_abi::register(&context, abis)?;
-    let mut state = exact::rules(&context).map_err(problem)?;
-    let options = Arc::clone(state.config_options());
-    let props = state.execution_props_mut();
-    props.mark_start_execution(options);
-    props.query_execution_start_time =
-        DateTime::from_timestamp_millis(now.0.try_into().unwrap_or(i64::MAX));
-    Ok(state)
-}
 
 /// One parsed query.
 pub struct Select {
     statement: Statement,
     /// Each table as it is written, and its one true spelling.
     tables: Vec<(TableReference, TableName)>,
+    patches: Patches,
 }
 
 impl Select {
     pub fn parse(text: &str) -> Result<Self, Problem> {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+        let patches = Patches::of(text)?;
         let mut statements = DFParser::parse_sql(text).map_err(problem)?;
         let Some(mut statement) = statements.pop_front() else {
             return Err(only_select("the SQL is empty"));
@@ -75,8 +47,7 @@ impl Select {
         }
         let functions = match &mut statement {
             Statement::Statement(inner) if matches!(**inner, ast::Statement::Query(_)) => {
-                let _ = ast::visit_expressions_mut(inner, quote_field_names);
-                exact::text(inner)?;
+                exact::text(inner, &patches)?;
                 exact::table_functions(inner)?
             }
             other => {
@@ -100,7 +71,7 @@ impl Select {
             .filter(|table| table.schema().is_some() || !functions.contains(table.table()))
             .map(|table| Ok((table.clone(), table_name(&table)?)))
             .collect::<Result<_, Problem>>()?;
-        Ok(Self { statement, tables })
+        Ok(Self { statement, tables, patches })
     }
 
     /// The tables that it reads, in order of name, each once.
@@ -110,12 +81,42 @@ impl Select {
     }
 
     /// As [`Self::tables`], for a function, which needs at least one.
-    pub(crate) fn sources(&self) -> Result<Vec<TableName>, Problem> {
+    pub fn sources(&self) -> Result<Vec<TableName>, Problem> {
         if self.tables.is_empty() {
             return Err(Problem::invalid("the SQL reads no table")
                 .hint("a function runs over the bundles of a source: add `FROM <table>`"));
         }
         Ok(self.tables())
+    }
+
+    /// A session with the ABI functions, in which `now()` is `now` and no object store exists.
+    pub fn session(
+        &self,
+        mut config: SessionConfig,
+        runtime: &RuntimeEnv,
+        abis: &BTreeMap<String, String>,
+        now: UnixMillis,
+    ) -> Result<SessionState, Problem> {
+        config = config.with_default_catalog_and_schema(CATALOG, TableName::DEFAULT_NAMESPACE);
+        config.options_mut().sql_parser.collect_spans = true;
+        // With no zone, `to_timestamp` and `TIMESTAMPTZ` give no instant, which `AT TIME ZONE` then moves
+        // the wrong way.
+        config = config.set_str("datafusion.execution.time_zone", "+00:00");
+        let runtime = RuntimeEnvBuilder::from_runtime_env(runtime)
+            .with_object_store_registry(Arc::new(DefaultObjectStoreRegistry::new()))
+            .build_arc()
+            .map_err(problem)?;
+        let local_files = ObjectStoreUrl::local_filesystem();
+        runtime.deregister_object_store(local_files.as_ref()).map_err(problem)?;
+        let context = SessionContext::new_with_config_rt(config, runtime);
+        rebundle_abi::register(&context, abis)?;
+        let mut state = exact::rules(&context, &self.patches).map_err(problem)?;
+        let options = Arc::clone(state.config_options());
+        let props = state.execution_props_mut();
+        props.mark_start_execution(options);
+        props.query_execution_start_time =
+            DateTime::from_timestamp_millis(now.0.try_into().unwrap_or(i64::MAX));
+        Ok(state)
     }
 
     /// Plans it over `tables` and nothing else. The plan is not optimised yet.
@@ -148,26 +149,8 @@ impl Select {
             .with_allow_statements(false)
             .verify_plan(&plan)
             .map_err(|_| only_select("the SQL writes a table"))?;
-        exact::plan(plan)
+        exact::plan(plan, &self.patches)
     }
-}
-
-/// DataFusion reads `f(x).name` and `list[1].name` only with the name in quotes.
-fn quote_field_names(expr: &mut ast::Expr) -> ControlFlow<()> {
-    if let ast::Expr::CompoundFieldAccess { root, access_chain } = expr {
-        // Dots right after a plain name may still be parts of a column's name.
-        let in_column_name = |access: &&mut ast::AccessExpr| {
-            matches!((&**root, access), (ast::Expr::Identifier(_), ast::AccessExpr::Dot(_)))
-        };
-        for access in access_chain.iter_mut().skip_while(in_column_name) {
-            if let ast::AccessExpr::Dot(ast::Expr::Identifier(field)) = access {
-                let name = IdentNormalizer::default().normalize(field.clone());
-                *access =
-                    ast::AccessExpr::Dot(ast::Expr::value(ast::Value::SingleQuotedString(name)));
-            }
-        }
-    }
-    ControlFlow::Continue(())
 }
 
 const LOOKING_HINT: &str = "`rebundle tables` lists tables, and `rebundle table NAME` shows one";

@@ -1,0 +1,170 @@
+//! Wherever DataFusion would give wrong rows without a word, a correction or a refusal.
+//!
+//! Each module says what it puts right. They act on a query's [`text`], as [`rules`] of its session,
+//! or on its first [`plan`]. Each has a [`Patch`], and a test that DataFusion still needs it.
+
+mod calls;
+mod casts;
+mod comparisons;
+mod correlated;
+mod decimals;
+mod division;
+mod fields;
+mod filters;
+mod frames;
+mod grouping;
+mod limits;
+mod order;
+mod overflow;
+mod ranges;
+mod subqueries;
+mod survey;
+mod times;
+mod unordered;
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use datafusion::error::{DataFusionError, Result};
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
+use datafusion::logical_expr::planner::ExprPlanner;
+use datafusion::optimizer::analyzer::function_rewrite::ApplyFunctionRewrites;
+use datafusion::optimizer::{AnalyzerRule, OptimizerRule};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::join_selection::JoinSelection;
+use datafusion::prelude::SessionContext;
+use datafusion::sql::sqlparser::ast;
+use rebundle_model::Problem;
+
+use self::calls::OddCalls;
+use self::casts::RefuseUnclearCasts;
+use self::comparisons::spell_out;
+use self::correlated::RefuseFalseJoins;
+use self::decimals::{DecimalLiterals, keep_long_numbers};
+use self::division::{WholeQuotients, widened_columns};
+use self::fields::quote_field_names;
+use self::filters::PushSafeFilters;
+use self::frames::ExactFrames;
+pub use self::frames::LISTING;
+use self::grouping::NamedGroupingKeys;
+use self::limits::WatchLimits;
+use self::order::OneOrder;
+use self::overflow::{CheckedOperators, WideSums};
+use self::ranges::WideRanges;
+use self::subqueries::{
+    drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
+};
+pub use self::survey::{check_clauses, table_functions};
+use self::times::WholeTimes;
+use self::unordered::UnorderedJoins;
+use crate::errors::problem;
+use crate::patch::{Patch, Patches};
+
+pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem> {
+    if patches.has(Patch::FieldNames) {
+        let _ = ast::visit_expressions_mut(query, quote_field_names);
+    }
+    if patches.has(Patch::LongNumbers) {
+        let _ = ast::visit_expressions_mut(query, keep_long_numbers);
+    }
+    if patches.has(Patch::SpelledComparisons) {
+        ast::visit_expressions_mut(query, spell_out).break_value().map_or(Ok(()), Err)?;
+    }
+    Ok(())
+}
+
+pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState> {
+    for rule in after_coercion(patches) {
+        context.add_analyzer_rule(rule);
+    }
+    let state = context.state();
+    let mut rules = state.optimizers().to_vec();
+    if patches.has(Patch::SafeFilters) {
+        let filters = Arc::new(PushSafeFilters::default());
+        for rule in rules.iter_mut().filter(|rule| rule.name() == filters.name()) {
+            *rule = Arc::clone(&filters) as _;
+        }
+    }
+    let mut physical = state.physical_optimizers().to_vec();
+    if patches.has(Patch::UnorderedJoins) {
+        let sides = physical.iter().position(|rule| rule.name() == JoinSelection::new().name());
+        physical.insert(sides.expect("it is a default rule") + 1, Arc::new(UnorderedJoins));
+    }
+    let mut state = SessionStateBuilder::from(state)
+        .with_optimizer_rules(rules)
+        .with_physical_optimizer_rules(physical);
+    if patches.has(Patch::OneOrder) {
+        state = state.with_query_planner(Arc::new(OneOrder));
+    }
+    let mut state = state.build();
+    for planner in patches.keep::<Arc<dyn ExprPlanner>>([
+        (Patch::WholeQuotients, Arc::new(WholeQuotients) as _),
+        (Patch::WholeTimes, Arc::new(WholeTimes) as _),
+    ]) {
+        state.register_expr_planner(planner)?;
+    }
+    for before_coercion in patches.keep::<Rewrite>([
+        (Patch::WholeTimes, Arc::new(WholeTimes) as _),
+        (Patch::OddCalls, Arc::new(OddCalls) as _),
+        (Patch::DecimalLiterals, Arc::new(DecimalLiterals) as _),
+    ]) {
+        state.register_function_rewrite(before_coercion)?;
+    }
+    state.config_mut().options_mut().sql_parser.enable_subquery_sort_elimination =
+        !patches.has(Patch::SubquerySorts);
+    Ok(state)
+}
+
+type Analyzer = Arc<dyn AnalyzerRule + Send + Sync>;
+type Rewrite = Arc<dyn FunctionRewrite + Send + Sync>;
+
+fn after_coercion(patches: &Patches) -> Vec<Analyzer> {
+    let rewrites = |all: Vec<(Patch, Rewrite)>| {
+        vec![Arc::new(ApplyFunctionRewrites::new(patches.keep(all))) as Analyzer]
+    };
+    let rule = |patch, rule: Analyzer| patches.keep([(patch, rule)]);
+    [
+        rule(Patch::FalseJoins, Arc::new(RefuseFalseJoins)),
+        rule(Patch::GroupingKeys, Arc::new(NamedGroupingKeys)),
+        rewrites(vec![
+            (Patch::UnclearCasts, Arc::new(RefuseUnclearCasts)),
+            (Patch::CheckedOperators, Arc::new(CheckedOperators)),
+            (Patch::DecimalLiterals, Arc::new(DecimalLiterals)),
+            (Patch::WatchLimits, Arc::new(WatchLimits)),
+        ]),
+        rule(Patch::WideSums, Arc::new(WideSums)),
+        rule(Patch::WideRanges, Arc::new(WideRanges)),
+        // These tell exact sums from others by the types that they were just given.
+        rewrites(vec![
+            (Patch::OneOrder, Arc::new(OneOrder)),
+            (Patch::ExactFrames, Arc::new(ExactFrames)),
+        ]),
+        rule(Patch::OneOrder, Arc::new(OneOrder)),
+    ]
+    .concat()
+}
+
+/// Takes a plan that has not been analysed.
+pub fn plan(plan: LogicalPlan, patches: &Patches) -> Result<LogicalPlan, Problem> {
+    if patches.has(Patch::SecondDraws) {
+        refuse_second_draws(&plan)?;
+    }
+    if patches.has(Patch::LossyRecursion) {
+        refuse_lossy_recursion(&plan).map_err(problem)?;
+    }
+    if patches.has(Patch::WholeQuotients) {
+        widened_columns(&plan, &[]).map_err(problem)?;
+    }
+    let rewrites = patches.keep::<fn(LogicalPlan) -> Result<LogicalPlan>>([
+        (Patch::SubquerySorts, drop_unused_sorts as _),
+        (Patch::ListNames, name_lists as _),
+    ]);
+    rewrites.into_iter().try_fold(plan, |plan, rewrite| rewrite(plan)).map_err(problem)
+}
+
+fn refuse<T>(what: impl Display, hint: &str) -> Result<T> {
+    let problem = Problem::invalid(format!("not supported: {what}")).hint(hint);
+    Err(DataFusionError::External(Box::new(problem)))
+}

@@ -1,0 +1,16 @@
+//! The SQL dialect: one `SELECT` on DataFusion, which can reach nothing but the tables it is given.
+//!
+//! [`Select`] parses and plans the text. Wherever DataFusion would give wrong rows without a word,
+//! a [`Patch`] corrects the plan or refuses the query.
+
+mod errors;
+mod exact;
+mod patch;
+mod select;
+mod walk;
+
+pub use errors::{duplicate, problem};
+pub use exact::LISTING;
+pub use patch::Patch;
+pub use select::Select;
+pub use walk::any_node;

@@ -1,0 +1,61 @@
+//! Names each patch over DataFusion, so that tests can show what happens without it.
+
+use rebundle_model::Problem;
+
+/// A correction or a refusal. The module of `exact` that holds it says what it puts right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumIter, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
+pub enum Patch {
+    CheckedOperators,
+    DecimalLiterals,
+    ExactFrames,
+    FalseJoins,
+    FieldNames,
+    GroupingKeys,
+    ListNames,
+    LongNumbers,
+    LossyRecursion,
+    OddCalls,
+    OneOrder,
+    SafeFilters,
+    SecondDraws,
+    SpelledComparisons,
+    SubquerySorts,
+    UnclearCasts,
+    UnorderedJoins,
+    WatchLimits,
+    WholeQuotients,
+    WholeTimes,
+    WideRanges,
+    WideSums,
+}
+
+/// The patches that apply to one query: all of them, in any build that users have.
+#[derive(Clone, Debug, Default)]
+pub struct Patches {
+    off: Vec<Patch>,
+}
+
+impl Patches {
+    /// With the `sabotage` feature, a first line such as `-- without: wide_sums, one_order` switches
+    /// those off. It is in the text so that it reaches every process that plans the query.
+    pub fn of(text: &str) -> Result<Self, Problem> {
+        let first_line = text.lines().next().filter(|_| cfg!(feature = "sabotage"));
+        let Some(names) = first_line.and_then(|line| line.strip_prefix("-- without:")) else {
+            return Ok(Self::default());
+        };
+        let parse = |name: &str| {
+            name.trim().parse().map_err(|_| Problem::invalid(format!("there is no patch `{name}`")))
+        };
+        Ok(Self { off: names.split(',').map(parse).collect::<Result<_, _>>()? })
+    }
+
+    pub fn has(&self, patch: Patch) -> bool {
+        !self.off.contains(&patch)
+    }
+
+    /// Those of `parts` whose patch applies, in order.
+    pub fn keep<T>(&self, parts: impl IntoIterator<Item = (Patch, T)>) -> Vec<T> {
+        parts.into_iter().filter(|(patch, _)| self.has(*patch)).map(|(_, part)| part).collect()
+    }
+}

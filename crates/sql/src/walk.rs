@@ -1,0 +1,12 @@
+//! Searches of a plan.
+
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::LogicalPlan;
+
+/// Looks in subqueries too.
+pub fn any_node(plan: &LogicalPlan, mut test: impl FnMut(&LogicalPlan) -> bool) -> bool {
+    let walk = plan.apply_with_subqueries(|node| {
+        Ok(if test(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    walk.expect("the test cannot fail") == TreeNodeRecursion::Stop
+}
