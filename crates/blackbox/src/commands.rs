@@ -59,7 +59,9 @@ pub fn command_line(shell: &Shell, request: &Request, folder: &str) -> String {
         Request::Job(job) => format!("job {job}"),
         Request::Import { source, label } => format!("import {source} {label}"),
         Request::ExportChurn => format!("export {CHURN} {folder}"),
-        Request::Publish { table, name } => format!("publish {} --as {name}", name_of(table)),
+        Request::Publish { table, name } => {
+            format!("publish {} --as {name} --allow-shrink", name_of(table))
+        }
         Request::Drop(table) => format!("drop {}", name_of(table)),
         Request::Export(table) => format!("export {table} {folder}"),
         Request::Table(table) => format!("table {table}"),

@@ -248,8 +248,8 @@ impl Catalog {
                 Command::Edit(Edit::Import { name, import, new_table, data_bucket }, seen) => {
                     tables::import(txn, name, import, new_table, &data_bucket, seen).map(changed)
                 }
-                Command::Edit(Edit::Publish { table, name }, seen) => {
-                    tables::publish(txn, &table, name, seen).map(changed)
+                Command::Edit(Edit::Publish { table, name, allow_shrink }, seen) => {
+                    tables::publish(txn, &table, name, allow_shrink, seen).map(changed)
                 }
                 Command::Edit(Edit::Drop(name), seen) => {
                     tables::drop(txn, &name, seen).map(changed)

@@ -60,6 +60,7 @@ pub enum Edit {
     Publish {
         table: TableName,
         name: TableName,
+        allow_shrink: bool,
     },
     Drop(TableName),
     SetFaults(Faults),

@@ -6,7 +6,9 @@ use itertools::Itertools;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::Import;
 use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName, UserName};
+use rebundle_model::{
+    BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges,
+};
 
 use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
@@ -105,7 +107,13 @@ fn normalised(Listing { covered, mut files }: Listing) -> Result<Listing> {
 ///
 /// Runs that read either table go on, since they pinned its identity. What a run still sends to
 /// the replaced table is superseded, as if a newer run had written every bundle.
-pub fn publish(txn: &mut Txn, from: &TableName, name: TableName, seen: u64) -> Result<Table> {
+pub fn publish(
+    txn: &mut Txn,
+    from: &TableName,
+    name: TableName,
+    allow_shrink: bool,
+    seen: u64,
+) -> Result<Table> {
     if !revisions::claim(txn, &[from, &name].map(keys::name_revision), seen)? {
         return Err(Collection::Tables.changed_meanwhile(format_args!("`{from}` or `{name}`")));
     }
@@ -125,6 +133,9 @@ pub fn publish(txn: &mut Txn, from: &TableName, name: TableName, seen: u64) -> R
         if matches!(replaced.kind, TableKind::Imported(_)) {
             return Err(is_source(&name));
         }
+        if !allow_shrink {
+            refuse_to_shrink(txn, &table, &replaced)?;
+        }
         replaced.retired =
             Some(Retired { at: txn.now, successor: Some(target.newest_run.clone()) });
         txn.put(keys::table(replaced.id), &replaced);
@@ -134,6 +145,26 @@ pub fn publish(txn: &mut Txn, from: &TableName, name: TableName, seen: u64) -> R
     table.name = name;
     txn.put(keys::table(table.id), &table);
     Ok(table)
+}
+
+/// A trial over a few blocks, or a function that matches nothing, must not replace a full table.
+fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
+    let covered =
+        |table: &Table| read::listing(txn, table.id, table.version, "").map(|it| it.covered);
+    let (has, had) = (covered(new)?, covered(old)?);
+    let lacking: BundleSet = had.iter().filter(|bundle| !has.contains(*bundle)).collect();
+    let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
+    let message = if !lacking.is_empty() {
+        format!("`{from}` lacks blocks {}, which `{name}` has", list_ranges(lacking.ranges()))
+    } else if rows_before > 0 && rows <= rows_before / 10 {
+        format!("`{from}` has {rows} rows, where `{name}` has {rows_before}")
+    } else {
+        return Ok(());
+    };
+    Err(Problem::conflict(message).hint(format!(
+        "make the missing rows in `{from}` first, or pass `--allow-shrink` if `{name}` is meant to \
+         lose them"
+    )))
 }
 
 pub fn drop(txn: &mut Txn, name: &TableName, seen: u64) -> Result<Table> {

@@ -5,25 +5,27 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{get, post, put};
-use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, read};
+use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, Sighting, read};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::tables::{
-    Collected, Import, JobStatus, Publish, TableDetail, TableFiles, TableSummary, Upload,
-    UploadRequest, Written,
+    Collected, Import, JobStatus, Publish, TableContent, TableDetail, TableFiles, TableSummary,
+    Upload, UploadRequest, Written,
 };
 use rebundle_model::schema::Columns;
-use rebundle_model::{JobId, Problem, RunId, TableId, TableName, layout};
+use rebundle_model::{JobId, Problem, ProblemKind, RunId, TableId, TableName, layout};
 use rebundle_node::http::{Json, Path, Revision};
 use rebundle_node::{ApiResult, Caller};
 use uuid::Uuid;
 
-use crate::Shared;
 use crate::collector::{Collector, Reach};
 use crate::link::store_listing;
+use crate::{Shared, bucket};
 
 /// About half a million files.
 const MAX_IMPORT_BYTES: usize = 128 << 20;
+/// Half of what the catalog allows itself, so that commits go on meanwhile.
+const PUBLISH_LOOKUPS_AT_ONCE: usize = 256;
 
 /// The OpenAPI description of the catalog's part of the users' API.
 #[derive(utoipa::OpenApi)]
@@ -180,6 +182,9 @@ async fn import(
 }
 
 /// Swap a whole table in under another name
+///
+/// Refused if one of its files is missing or has changed, and without `allow_shrink` if it lacks
+/// bundles of the table that it replaces, or nine tenths of its rows.
 #[utoipa::path(post, path = "/api/v1/tables/{table}/publish", request_body = Publish,
     params(("table" = String, Path), RevisionQuery),
     responses((status = OK, body = TableSummary), (status = "default", body = Problem)))]
@@ -188,11 +193,46 @@ async fn publish(
     caller: Caller,
     Path(table): Path<TableName>,
     revision: Revision,
-    Json(Publish { name }): Json<Publish>,
+    Json(Publish { name, allow_shrink }): Json<Publish>,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&table)?;
     caller.require_write(&name)?;
-    change(&shared, Edit::Publish { table, name }, revision).await
+    // A run that changes the table after this look also makes the revision too old.
+    refuse_if_damaged(&shared, table.clone()).await?;
+    change(&shared, Edit::Publish { table, name, allow_shrink }, revision).await
+}
+
+/// Looks each file up, as its commit did. Reading them would take too long.
+async fn refuse_if_damaged(shared: &Shared, table: TableName) -> Result<()> {
+    let name = table.clone();
+    let partitions = match shared.read(move |records| read::files(records, &name)).await {
+        Ok(TableFiles { content: TableContent::Target(partitions), .. }) => partitions,
+        Err(problem) if problem.kind == ProblemKind::Unavailable => return Err(problem),
+        // The edit is refused, and says why.
+        Ok(_) | Err(_) => return Ok(()),
+    };
+    let files: Vec<_> = partitions.into_iter().flat_map(|partition| partition.files).collect();
+    for files in files.chunks(PUBLISH_LOOKUPS_AT_ONCE) {
+        let keys = files.iter().map(|file| file.key.clone()).collect();
+        for (file, sighting) in files.iter().zip(shared.bucket.clone().look_up(keys).await) {
+            let flaw = match sighting {
+                Sighting::Found { bytes, etag }
+                    if (bytes, etag.trim_matches('"'))
+                        == (file.bytes, file.etag.trim_matches('"')) =>
+                {
+                    continue;
+                }
+                Sighting::Found { .. } => "has changed",
+                Sighting::NotFound => "is missing",
+                Sighting::StoreError => {
+                    return Err(bucket::failed(format_args!("no answer about {}", file.key)));
+                }
+            };
+            return Err(Problem::conflict(format!("`{table}` is damaged: {} {flaw}", file.key))
+                .hint(format!("`rebundle verify {table}` prints the command that repairs it")));
+        }
+    }
+    Ok(())
 }
 
 /// Drop a table

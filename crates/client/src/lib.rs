@@ -187,7 +187,8 @@ impl Client {
 
     pub async fn publish(&self, table: &TableName, publish: &Publish) -> Result<TableSummary> {
         let path = self.as_of_now(Collection::Tables, &format!("tables/{table}/publish")).await?;
-        self.catalog(Request::new(Method::POST, path, Effect::Once).json(publish)).await
+        self.catalog(Request::new(Method::POST, path, Effect::Once).json(publish).taking(SLOW))
+            .await
     }
 
     pub async fn drop_table(&self, table: &TableName) -> Result<TableSummary> {

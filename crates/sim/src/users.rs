@@ -67,7 +67,9 @@ impl Env<'_> {
                 new_table: TableId(self.dice.uuid()),
                 data_bucket: "data".into(),
             },
-            Deed::Publish { table, name } => Edit::Publish { table, name },
+            Deed::Publish { table, name } => {
+                Edit::Publish { table, name, allow_shrink: !index.is_multiple_of(4) }
+            }
             Deed::Drop(table) => Edit::Drop(table),
             // A late retry must not bring the faults back.
             Deed::SetFaults(_) if !self.is_stormy() => Edit::SetFaults(Default::default()),

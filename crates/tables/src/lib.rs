@@ -2,7 +2,6 @@
 
 mod export;
 mod import;
-mod publish;
 mod query;
 mod steps;
 mod stores;
@@ -10,7 +9,6 @@ mod verify;
 
 pub use export::{Exported, export};
 pub use import::{ImportOptions, Imported, import};
-pub use publish::check_before_publish;
 pub use query::{Answer, Preview, query};
 pub use steps::Progress;
 pub use verify::{Damage, Verified, verify};

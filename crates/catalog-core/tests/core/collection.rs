@@ -84,7 +84,9 @@ fn an_unclosed_run_keeps_its_source_files_and_listing_through_rewrites_and_a_pub
     catalog.try_open(&open).unwrap();
     catalog.write("new", "swaps", 0..1, 2);
     catalog.write("v2", "swaps_v2", 0..1, 3);
-    catalog.edit(Edit::Publish { table: id("swaps_v2"), name: id("swaps") }).unwrap();
+    catalog
+        .edit(Edit::Publish { table: id("swaps_v2"), name: id("swaps"), allow_shrink: false })
+        .unwrap();
     catalog.collect();
     assert_eq!(catalog.bucket.len(), 4);
     assert_eq!(

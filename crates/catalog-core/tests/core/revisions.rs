@@ -10,7 +10,7 @@ use uuid::Uuid;
 use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, committed, id};
 
 fn publish(table: &str, name: &str) -> Edit {
-    Edit::Publish { table: id(table), name: id(name) }
+    Edit::Publish { table: id(table), name: id(name), allow_shrink: false }
 }
 
 fn import_of_nothing(name: &str) -> Edit {

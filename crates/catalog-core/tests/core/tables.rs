@@ -8,7 +8,7 @@ use crate::harness::{Harness, RETENTION, columns, committed, id, superseded};
 
 impl Harness {
     fn publish(&mut self, table: &str, name: &str) -> Result<Answer> {
-        self.edit(Edit::Publish { table: id(table), name: id(name) })
+        self.edit(Edit::Publish { table: id(table), name: id(name), allow_shrink: false })
     }
 }
 
@@ -193,7 +193,11 @@ fn publishing_swaps_the_whole_table_and_supersedes_runs_on_the_replaced_one() {
     catalog.write("old", "swaps", 0..2, 1);
     catalog.open("slow", "swaps", 0..1);
     catalog.write("new", "swaps_v2", 1..3, 2);
-    catalog.publish("swaps_v2", "swaps").unwrap();
+    let problem = catalog.publish("swaps_v2", "swaps").unwrap_err();
+    assert_eq!(problem.message, "`swaps_v2` lacks blocks 0:1000, which `swaps` has");
+    catalog
+        .edit(Edit::Publish { table: id("swaps_v2"), name: id("swaps"), allow_shrink: true })
+        .unwrap();
     assert_eq!(catalog.rows("swaps"), [(1, 2), (2, 2)]);
     assert_eq!(read::tables(&catalog.state).unwrap().len(), 1);
 
@@ -258,4 +262,15 @@ fn tables_dropped_before_their_run_is_closed_keep_all_that_its_scheduler_may_ask
     catalog.collect();
     assert_eq!((catalog.rows("swaps"), catalog.bucket.len()), (vec![(0, 6)], 1));
     assert_eq!(catalog.commit(&commit), committed(5));
+}
+
+#[test]
+fn a_table_with_every_bundle_but_a_tenth_of_the_rows_is_not_published_unasked() {
+    let mut catalog = Harness::new();
+    catalog.write("old", "swaps", 0..2, 100);
+    catalog.write("typo", "swaps_v2", 0..2, 10);
+    let problem = catalog.publish("swaps_v2", "swaps").unwrap_err();
+    assert_eq!(problem.message, "`swaps_v2` has 20 rows, where `swaps` has 200");
+    catalog.write("more", "swaps_v2", 1..2, 11);
+    catalog.publish("swaps_v2", "swaps").unwrap();
 }

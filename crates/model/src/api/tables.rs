@@ -113,6 +113,9 @@ pub struct Publish {
     /// The name that the table takes over.
     #[serde(rename = "as")]
     pub name: TableName,
+    /// Go ahead though the table lacks bundles of the one that it replaces, or nine tenths of its rows.
+    #[serde(default)]
+    pub allow_shrink: bool,
 }
 
 /// Asks where to put local files, so that an analyst needs no key that can write.

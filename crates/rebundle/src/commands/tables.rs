@@ -5,7 +5,6 @@ use rebundle_model::api::tables::{IcebergLocation, Publish, TableDetail, TableSu
 use rebundle_model::schema::Columns;
 use rebundle_model::{TableName, layout, list_ranges};
 
-use super::files::Bar;
 use crate::exit::Exit;
 use crate::global::Global;
 use crate::output::{self, counted, note, number, size};
@@ -21,6 +20,9 @@ pub struct PublishArgs {
     /// The name that it takes over
     #[arg(long = "as", value_name = "NAME")]
     name: TableName,
+    /// Go ahead though it lacks bundles of the table that it replaces, or nine tenths of its rows
+    #[arg(long)]
+    allow_shrink: bool,
 }
 
 pub async fn list(global: &Global) -> anyhow::Result<()> {
@@ -44,11 +46,10 @@ pub async fn show(global: &Global, table: &TableName) -> anyhow::Result<()> {
 }
 
 pub async fn publish(global: &Global, args: PublishArgs) -> anyhow::Result<()> {
-    let PublishArgs { new, name } = args;
+    let PublishArgs { new, name, allow_shrink } = args;
     let client = global.client()?;
-    rebundle_tables::check_before_publish(&client, &new, &Bar::new()).await?;
     let replaced = client.tables().await?.into_iter().find(|table| table.pin.name == name);
-    let table = (client.publish(&new, &Publish { name: name.clone() }).await)
+    let table = (client.publish(&new, &Publish { name: name.clone(), allow_shrink }).await)
         .map_err(|error| Exit::asking(error, "rebundle tables"))?;
     if let Some(replaced) = replaced {
         note_remains(&client, &replaced);

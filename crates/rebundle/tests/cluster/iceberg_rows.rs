@@ -28,7 +28,7 @@ fn readers_follow_rewrites_rollbacks_and_publishes_and_travel_in_time() {
 
     cluster.write("text.sql", "select block_number, 'n' || n as n from numbers where n = 10");
     cluster.ok("run text.sql --into next");
-    cluster.ok("publish next --as t");
+    cluster.ok("publish next --as t --allow-shrink");
     assert_eq!(readers.rows(table("t")), [json!({ "block_number": 1000, "n": "n10" })]);
     cluster.ok("run double.sql --into dex.swaps");
     let browsed = readers.ask(&json!({ "do": "browse" }));

@@ -63,7 +63,12 @@ fn publish_swaps_a_whole_table_in_even_with_other_columns() {
     cluster.write("text.sql", "select block_number, cast(n as varchar) as n from numbers");
     cluster.ok("run text.sql --into live");
     cluster.ok("run triple.sql --into next --blocks 1k:");
-    cluster.ok("publish next --as live");
+    cluster
+        .run("publish next --as live")
+        .exits(2)
+        .says("lacks blocks 0:1000")
+        .says("--allow-shrink");
+    cluster.ok("publish next --as live --allow-shrink");
     assert_eq!(cluster.numbers("live"), numbers(1..3, |n| n * 3));
     cluster.run("table next").exits(2);
 }
@@ -74,7 +79,7 @@ fn publish_and_drop_say_what_went_and_where_it_can_still_be_read() {
     cluster.ok("run double.sql --into live");
     cluster.ok("run triple.sql --into next --blocks 2k:");
     let [old, new] = ["live", "next"].map(|table| located(&cluster, table).location);
-    cluster.ok("publish next --as live").says("30 rows in 3 bundles").says(&old);
+    cluster.ok("publish next --as live --allow-shrink").says("30 rows in 3 bundles").says(&old);
     cluster.ok("drop live").says(&new);
     let mut readers = Readers::start(&cluster);
     assert_eq!(readers.numbers(json!({ "table": old })), numbers(0..3, |n| n * 2));
