@@ -135,6 +135,10 @@ impl Turns {
     }
 }
 
+/// Only a catalog that was started for testing stores these, so they follow the API's type.
+#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+pub struct FaultsRecord(pub Faults);
+
 /// Returns false for a copy of the request that set these very faults.
 pub(crate) fn set(txn: &mut Txn, faults: Faults, testing: bool, seen: u64) -> Result<bool> {
     check(&faults, testing)?;
@@ -142,7 +146,7 @@ pub(crate) fn set(txn: &mut Txn, faults: Faults, testing: bool, seen: u64) -> Re
     if !is_current && read::faults(txn)? != faults {
         return Err(Collection::Faults.changed_meanwhile("the faults"));
     }
-    txn.put(keys::faults(), &faults);
+    txn.put(keys::faults(), &FaultsRecord(faults));
     Ok(is_current)
 }
 

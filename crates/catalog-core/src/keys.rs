@@ -4,15 +4,15 @@ use std::fmt;
 use std::marker::PhantomData;
 use std::ops::Range;
 
-use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::RequestId;
 use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TableVersion};
-use rebundle_model::{BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName, UnixMillis};
+use rebundle_model::{BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis};
 
+use crate::faults::FaultsRecord;
 use crate::records::{
-    Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Run, Step, Sweep, Table, Upload,
-    Use,
+    Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table,
+    Upload, Use,
 };
 
 pub struct Key<T>(String, PhantomData<T>);
@@ -66,7 +66,7 @@ pub fn last_seq() -> Key<RunSeq> {
     key("last-seq".into())
 }
 
-pub fn faults() -> Key<Faults> {
+pub fn faults() -> Key<FaultsRecord> {
     key("faults".into())
 }
 
@@ -167,7 +167,7 @@ pub fn progress(run: &RunId) -> Key<Progress> {
 }
 
 /// Keyed by the submit, so that a later one may take the same run ID.
-pub fn refusal(run: &RunId, submit: RequestId) -> Key<Problem> {
+pub fn refusal(run: &RunId, submit: RequestId) -> Key<Refusal> {
     key(format!("refusal/{run}/{}-{}", submit.epoch, submit.serial))
 }
 

@@ -247,5 +247,5 @@ fn written(records: &dyn Records, held: &[Held]) -> Result<Vec<Written>> {
 }
 
 pub fn faults(records: &dyn Records) -> Result<Faults> {
-    Ok(records.find(&keys::faults())?.unwrap_or_default())
+    Ok(records.find(&keys::faults())?.map(|stored| stored.0).unwrap_or_default())
 }

@@ -1,16 +1,47 @@
 //! What the catalog keeps in the store.
 
 use rebundle_model::catalog_link::{Opened, RequestId};
+use rebundle_model::format::Migration;
 use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::layout::Digest;
 use rebundle_model::schema::{Column, Columns, SourceColumn};
-use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::{
-    BundleId, BundleSet, JobId, RunId, RunSeq, TableId, TableName, UnixMillis, UserName, layout,
+    BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableId, TableName,
+    UnixMillis, UserName, layout, stored_records,
 };
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+use crate::faults::FaultsRecord;
+
+/// The steps that bring older records up to date, oldest first.
+pub const MIGRATIONS: &[Migration] = &[];
+
+stored_records![
+    BundleSet,
+    FaultsRecord,
+    FinishedRun,
+    Held,
+    HeldUploads,
+    Jobs,
+    Offer,
+    Progress,
+    Refusal,
+    Run,
+    RunSeq,
+    Step,
+    Sweep,
+    Table,
+    TableId,
+    UnixMillis,
+    Upload,
+    Use,
+    Vec<SourceFile>,
+    u64,
+];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Table {
     pub id: TableId,
     pub name: TableName,
@@ -25,14 +56,14 @@ pub struct Table {
     pub retired: Option<Retired>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TableKind {
     Imported(Vec<SourceColumn>),
     Target(Target),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Target {
     /// Oldest first, and never empty. Each adds columns to the one before.
     pub schemas: Vec<Schema>,
@@ -40,13 +71,13 @@ pub struct Target {
     pub newest_run: RunId,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Schema {
     pub since: TableVersion,
     pub columns: Vec<Column>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Totals {
     pub bundles: u64,
     pub files: u64,
@@ -54,7 +85,7 @@ pub struct Totals {
     pub bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Retired {
     pub at: UnixMillis,
     /// The newest run of the table that was published over this one. None after a drop.
@@ -88,7 +119,7 @@ impl Target {
 }
 
 /// One bundle of a target, and the job that last swapped it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Held {
     pub job: JobId,
     pub seq: RunSeq,
@@ -98,7 +129,7 @@ pub struct Held {
     pub content: Option<Content>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Content {
     /// The job whose prefix holds the files. After a rollback it is not the holder.
     pub staged_by: JobId,
@@ -121,14 +152,14 @@ pub(crate) fn files_of(content: Option<&Content>) -> &[DataFile] {
 }
 
 /// One entry in a table's undo log: how a version differs from the one before it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Step {
     pub version: TableVersion,
     pub at: UnixMillis,
     pub kind: StepKind,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum StepKind {
     Swap { bundle: BundleId, replaced: Option<Held> },
@@ -137,7 +168,7 @@ pub enum StepKind {
 }
 
 /// An opened run. It never changes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Run {
     pub submit: RequestId,
     pub opened: Opened,
@@ -148,7 +179,7 @@ pub struct Run {
     pub rolls_back: Option<(RunId, RunSeq)>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
     /// Bundles that are committed or superseded.
     pub settled: u64,
@@ -157,8 +188,28 @@ pub struct Progress {
     pub closed: bool,
 }
 
+/// Why a run was not opened.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Refusal {
+    kind: ProblemKind,
+    message: String,
+    hint: Option<String>,
+}
+
+impl From<Problem> for Refusal {
+    fn from(Problem { kind, message, hint }: Problem) -> Self {
+        Self { kind, message, hint }
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(Refusal { kind, message, hint }: Refusal) -> Self {
+        Self { kind, message, hint }
+    }
+}
+
 /// Says that an unclosed run writes or reads a table.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Use {
     pub run: RunId,
     /// This version, and so every later one, must not expire.
@@ -166,7 +217,7 @@ pub struct Use {
 }
 
 /// The table as it stood when a run that changed it settled its last bundle, or was closed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FinishedRun {
     pub run: RunId,
     pub version: TableVersion,
@@ -174,7 +225,7 @@ pub struct FinishedRun {
 }
 
 /// The recorded jobs of one run and bundle. They are never forgotten.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Jobs {
     pub bundle: BundleId,
     /// By generation. All but the last have failed.
@@ -184,7 +235,7 @@ pub struct Jobs {
     pub references: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Job {
     pub manifest: Manifest,
     pub outcome: Outcome,
@@ -233,7 +284,7 @@ impl Run {
 }
 
 /// A local file that `import` has uploaded, or may be uploading.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Upload {
     /// Part of its key.
     pub serial: u64,
@@ -242,7 +293,7 @@ pub struct Upload {
 }
 
 /// Holds an [`Upload`] until the import that asked where to put it has ended.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Offer {
     pub table: TableName,
     pub digest: Digest,
@@ -250,14 +301,14 @@ pub struct Offer {
 }
 
 /// The uploads that a version of a source lets go of when it expires.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HeldUploads {
     pub version: TableVersion,
     pub digests: Vec<Digest>,
 }
 
 /// A part of the data bucket that may hold garbage.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Area {
     Run(TableId, RunId),
@@ -279,7 +330,7 @@ impl Area {
 }
 
 /// When an area is next looked at.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Sweep {
     pub area: Area,
     pub due: UnixMillis,

@@ -51,9 +51,9 @@ fn describe(txn: &Txn, sources: &[TableName], target: &TableName) -> Result<Call
 
 fn open(txn: &mut Txn, request: &Open) -> Result<Opened> {
     let refusal = keys::refusal(&request.run, request.submit);
-    if let Some(problem) = txn.find(&refusal)? {
+    if let Some(refusal) = txn.find(&refusal)? {
         txn.rare(Rare::RefusalRepeated);
-        return Err(problem);
+        return Err(refusal.into());
     }
     if let Some(run) = txn.find(&keys::run(&request.run))? {
         if run.submit != request.submit {
@@ -66,7 +66,7 @@ fn open(txn: &mut Txn, request: &Open) -> Result<Opened> {
     let opened = open_new(txn, request);
     if let Err(problem) = &opened {
         // After a failed read the whole transaction is dropped, and this record with it.
-        txn.put(refusal, problem);
+        txn.put(refusal, &problem.clone().into());
         txn.note(Note::Refused(request.run.clone(), problem.clone()));
     }
     opened

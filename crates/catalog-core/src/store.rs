@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use rebundle_model::Problem;
 use rebundle_model::state::Record;
-use serde::de::DeserializeOwned;
 
 use crate::Result;
 use crate::keys::{Key, Keys};
+use crate::records::Stored;
 
 /// The durable records. A failed read is an `Unavailable` problem, and changes nothing.
 pub trait Records {
@@ -36,11 +36,11 @@ impl Records for BTreeMap<String, Vec<u8>> {
 
 /// Reads with each key's own type.
 pub(crate) trait Typed: Records {
-    fn find<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<Option<T>> {
+    fn find<T: Stored>(&self, key: &Key<T>) -> Result<Option<T>> {
         Ok(self.find_many([key.clone()])?.pop().flatten())
     }
 
-    fn find_many<T: DeserializeOwned>(
+    fn find_many<T: Stored>(
         &self,
         keys: impl IntoIterator<Item = Key<T>>,
     ) -> Result<Vec<Option<T>>> {
@@ -52,20 +52,20 @@ pub(crate) trait Typed: Records {
     }
 
     /// A record that another one refers to.
-    fn require<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<T> {
+    fn require<T: Stored>(&self, key: &Key<T>) -> Result<T> {
         Ok(self.find(key)?.unwrap_or_else(|| panic!("the catalog's state lacks {key}")))
     }
 
-    fn first<T: DeserializeOwned>(&self, keys: Keys<T>, limit: usize) -> Result<Vec<T>> {
+    fn first<T: Stored>(&self, keys: Keys<T>, limit: usize) -> Result<Vec<T>> {
         let records = self.scan(keys.into(), limit)?;
         records.iter().map(|(key, value)| self.decode(key, value)).collect()
     }
 
-    fn all<T: DeserializeOwned>(&self, keys: Keys<T>) -> Result<Vec<T>> {
+    fn all<T: Stored>(&self, keys: Keys<T>) -> Result<Vec<T>> {
         self.first(keys, usize::MAX)
     }
 
-    fn decode<T: DeserializeOwned>(&self, key: &str, value: &[u8]) -> Result<T> {
+    fn decode<T: Stored>(&self, key: &str, value: &[u8]) -> Result<T> {
         serde_json::from_slice(value)
             .map_err(|error| self.damaged(format!("record `{key}`: {error}")))
     }

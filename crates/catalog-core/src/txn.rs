@@ -9,10 +9,9 @@ use std::ops::Range;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{Problem, UnixMillis};
-use serde::Serialize;
 
 use crate::keys::{self, Key, Keys};
-use crate::records::{Step, StepKind, Table};
+use crate::records::{Step, StepKind, Stored, Table};
 use crate::{Note, Rare, Records, Result};
 
 /// Keys and their new values. None deletes.
@@ -46,7 +45,7 @@ impl<'a> Txn<'a> {
         Ok(())
     }
 
-    pub fn put<T: Serialize>(&mut self, key: Key<T>, record: &T) {
+    pub fn put<T: Stored>(&mut self, key: Key<T>, record: &T) {
         let Change { key, value } = Change::put(key.into(), record);
         self.writes.insert(key, value);
     }

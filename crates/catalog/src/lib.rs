@@ -15,7 +15,7 @@ mod stored;
 
 use std::sync::Arc;
 
-use rebundle_catalog_core::{Records, Result};
+use rebundle_catalog_core::{Records, Result, records};
 use rebundle_iceberg::Warehouse;
 use rebundle_model::api::nodes::Role;
 use rebundle_node::http::Catalogs;
@@ -52,6 +52,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     }
     node.stand_by(rebundle_iceberg::standby_routes(Catalogs::new(&peers)?));
     let state = node.take_over().await?;
+    state.migrate(records::MIGRATIONS).await.map_err(|error| state.explain(error))?;
     let bucket = Arc::new(Bucket::new(&node));
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);

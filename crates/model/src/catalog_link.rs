@@ -4,6 +4,7 @@
 //! its subject.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::job::{Manifest, Outcome};
 use crate::schema::Column;
@@ -16,7 +17,9 @@ pub const MAX_CALLS_PER_REQUEST: usize = 500;
 /// whose files are checked. A slow job has a file for each checkpoint.
 pub const FILES_PER_REQUEST: usize = 10_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 pub struct RequestId {
     pub epoch: Epoch,
     pub serial: u64,
@@ -123,7 +126,8 @@ pub enum CallAnswer {
     Closed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Both ends store it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Opened {
     pub seq: RunSeq,
     pub table: TableId,

@@ -39,7 +39,7 @@ impl DataFile {
 }
 
 /// What a sealed job puts in its bundle. It never changes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Manifest {
     /// Staged files, in input order. None empties the bundle.
@@ -61,7 +61,7 @@ impl Manifest {
 }
 
 /// The catalog's final word on a job.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[must_use]
 pub enum Outcome {

@@ -97,7 +97,9 @@ pub fn uploads(table: &TableName) -> String {
     Ord,
     SerializeDisplay,
     DeserializeFromStr,
+    utoipa::ToSchema,
 )]
+#[schema(value_type = String)]
 #[display("{_0:032x}")]
 pub struct Digest(pub u128);
 

@@ -7,6 +7,7 @@ pub mod blocks;
 pub mod catalog_link;
 pub mod connection;
 pub mod error;
+pub mod format;
 pub mod ids;
 pub mod job;
 pub mod layout;
@@ -22,10 +23,8 @@ pub use blocks::{
     BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, DEFAULT_BLOCK_COLUMN, Span, list_ranges,
 };
 pub use error::{Problem, ProblemKind};
+pub use format::FORMAT_VERSION;
 pub use ids::{
     AttemptId, Epoch, JobId, RunId, RunSeq, TableId, TableName, TaskId, UserName, WorkerId,
 };
 pub use time::{Tick, UnixMillis};
-
-/// The version of everything that a cluster keeps in its store. A node refuses a newer one.
-pub const FORMAT_VERSION: u32 = 1;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{
-    Attribute, Attributes, Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
+    Attribute, Attributes, Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
 };
 use rebundle_model::FORMAT_VERSION;
 use rebundle_model::connection::StoreAccess;
@@ -57,13 +57,9 @@ impl<'a> Bucket<'a> {
                 continue;
             };
             return match found {
-                Identity { format, .. } if format > FORMAT_VERSION => Err(Halt::new(
-                    format!(
-                        "{name} is in stored format {format}, and this release knows only up to \
-                         {FORMAT_VERSION}"
-                    ),
-                    "upgrade rebundle on this machine",
-                )),
+                Identity { format, .. } if format > FORMAT_VERSION => {
+                    Err(newer_format(name, format))
+                }
                 Identity { cluster: other, .. } if other != Some(cluster) => Err(Halt::new(
                     format!("{name} belongs to another cluster, {}", other.unwrap_or_default()),
                     format!("this node's `cluster_id` is {cluster}: check its endpoint and bucket"),
@@ -88,6 +84,24 @@ impl<'a> Bucket<'a> {
         let (path, body) = (Path::from(IDENTITY), json(&identity));
         let _either = self.patiently(|| create_if_absent(self.store, &path, body.clone())).await?;
         if self.identity().await? == Some(identity) { Ok(()) } else { Err(self.occupied()) }
+    }
+
+    /// Makes every older release refuse the bucket from now on.
+    pub(crate) async fn raise_format(&self) -> Result<(), Halt> {
+        let path = Path::from(IDENTITY);
+        let raise = || async {
+            let found = self.store.get(&path).await?;
+            let ObjectMeta { e_tag, version, .. } = found.meta.clone();
+            // One that cannot be read was written by a later release, since this node started.
+            let identity = serde_json::from_slice::<Identity>(&found.bytes().await?).ok();
+            if let Some(old) = identity.filter(|identity| identity.format < FORMAT_VERSION) {
+                let raised = json(&Identity { format: FORMAT_VERSION, ..old });
+                let unchanged = PutMode::Update(UpdateVersion { e_tag, version });
+                self.store.put_opts(&path, raised.into(), unchanged.into()).await?;
+            }
+            Ok(())
+        };
+        self.patiently(raise).await
     }
 
     fn occupied(&self) -> Halt {
@@ -199,6 +213,15 @@ impl<'a> Bucket<'a> {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+pub(crate) fn newer_format(what: &str, format: u32) -> Halt {
+    Halt::new(
+        format!(
+            "{what} is in stored format {format}, and this release knows only up to {FORMAT_VERSION}"
+        ),
+        "upgrade rebundle on this machine",
+    )
 }
 
 /// S3 answers a bad session token with a 400.

@@ -46,6 +46,7 @@ struct Inner {
     settings: Settings,
     url: String,
     store: AmazonS3,
+    state_store: Arc<AmazonS3>,
     home: Home,
     directory: Directory,
     witness: Arc<Witness>,
@@ -72,6 +73,7 @@ impl Node {
             role,
             url: listener.url.clone(),
             store,
+            state_store: state_store.clone(),
             home: Home::new(state_store.clone(), settings.cluster, role),
             directory: Directory::new(state_store.clone(), settings.cluster),
             settings,
@@ -108,6 +110,9 @@ impl Node {
     pub async fn take_over(&self) -> anyhow::Result<State> {
         let state = self.0.home.take_over(self.url()).await?;
         self.0.witness.answer_for(self.0.role, state.clone()).await.map_err(Ended::into_error)?;
+        let settings = self.settings();
+        Bucket::new(&self.0.state_store, settings.state_access()).raise_format().await?;
+        Bucket::new(self.store(), &settings.store).raise_format().await?;
         self.metrics(|registry| state.register_metrics(registry));
         tracing::info!(epoch = state.epoch().0, version = state.version().0, "took over the state");
         Ok(state)

@@ -1,16 +1,14 @@
 //! One bundle of one run: working, then sealed, then settled.
 //!
-//! A job is also its own stored record. Leases are not stored: workers state them again after a
-//! takeover.
+//! Leases are not stored: workers state them again after a takeover.
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{BundleDetail, BundleState, BundleStatus};
 use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BundleId, JobId, RunId, Span, TaskId, Tick};
-use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub(crate) struct Job {
     pub generation: u8,
     pub attempts: u32,
@@ -20,12 +18,10 @@ pub(crate) struct Job {
     pub was_unresolved: bool,
     pub stage: Stage,
     /// What users see. It follows `stage` once a takeover could no longer take it back.
-    #[serde(skip)]
     pub shown: Option<BundleState>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Debug)]
 pub(crate) enum Stage {
     Working(Box<Working>),
     Sealed(Box<Sealed>),
@@ -38,7 +34,7 @@ impl Default for Stage {
     }
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub(crate) struct Working {
     /// In input order. No two overlap.
     pub accepted: Vec<Accepted>,
@@ -47,16 +43,13 @@ pub(crate) struct Working {
     /// It may not share a task with other runs.
     pub alone: bool,
     /// It is kept from being leased for a moment, until the jobs that it shared with are free too.
-    #[serde(skip)]
     pub regrouping: bool,
     /// It is a new generation, and is kept from being leased until its record is durable.
-    #[serde(skip)]
     pub recording: bool,
-    #[serde(skip)]
     pub leases: Vec<Lease>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(crate) struct Accepted {
     pub task: TaskId,
     pub span: Span,
@@ -77,15 +70,13 @@ pub(crate) struct Lease {
 /// Divisible by every number of jobs that a task can have.
 pub(crate) const WHOLE_SLOT: u64 = 720_720;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub(crate) struct Sealed {
     pub manifest: Manifest,
-    #[serde(skip)]
     pub unresolved_since: Option<Tick>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Debug)]
 pub(crate) enum Verdict {
     Committed {
         rows: u64,

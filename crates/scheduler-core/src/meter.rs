@@ -43,7 +43,7 @@ fn fade(age: Duration) -> f64 {
 }
 
 /// Counts of waits, by their length in milliseconds rounded up to four significant bits.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 pub(crate) struct Histogram(BTreeMap<u64, u64>);
 
 impl Histogram {

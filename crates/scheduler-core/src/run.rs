@@ -210,7 +210,7 @@ impl Run {
     }
 
     pub fn save_job(&self, bundle: BundleId) -> Change {
-        Change::put(stored::job_key(self.id(), bundle), &self.jobs[&bundle])
+        stored::put_job(self.id(), bundle, &self.jobs[&bundle])
     }
 
     pub fn show(&mut self, bundle: BundleId, state: BundleState) {

@@ -61,6 +61,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn recover(settings: &Settings, state: &State) -> anyhow::Result<Scheduler> {
+    state.migrate(stored::MIGRATIONS).await?;
     let mut records = state.scan(stored::LIVE).await?;
     let prefixes = stored::unfinished_prefixes(&records).map_err(halt)?;
     let scans = prefixes.iter().map(|prefix| state.scan(prefix));

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use object_store::ObjectStore;
 use object_store::path::Path;
-use rebundle_model::Epoch;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::state::StateVersion;
+use rebundle_model::{Epoch, FORMAT_VERSION};
 use slatedb::admin::Admin;
 use slatedb::config::{
     CompactionWorkerOptions, CompactorOptions, GarbageCollectorDirectoryOptions,
@@ -23,10 +23,12 @@ use super::checksum::{Checksummed, Corrupt};
 use super::clock::Clock;
 use super::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
 use super::lease::{Lease, Sighting};
+use super::migrate::Stamp;
 use super::read::Reader;
 use super::writer::{self, Progress};
 use super::{Ended, State, Term, VERSION_KEY, cache};
 use crate::Halt;
+use crate::checks::newer_format;
 
 const MEMTABLE_BYTES: usize = 16 << 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -62,7 +64,7 @@ impl Home {
     pub async fn create(&self) -> object_store::Result<()> {
         let create = async {
             let db = self.builder().build().await?;
-            db.put(VERSION_KEY, "0").await?;
+            db.put(VERSION_KEY, Stamp::of(StateVersion(0))).await?;
             db.close().await
         };
         create.await.map_err(|error| object_store::Error::Generic {
@@ -135,8 +137,14 @@ impl Home {
             clock.pass_files(&admin).await?;
             let last = db.get_key_value(VERSION_KEY).await?;
             let last = last.inspect(|last| clock.pass(last.create_ts));
-            let version = last.and_then(|last| serde_json::from_slice(&last.value).ok());
-            version.ok_or_else(|| Setback::Ended(Ended::Halted(missing(self.role))))
+            let halt = match last.and_then(|last| serde_json::from_slice(&last.value).ok()) {
+                Some(Stamp::Later { format, .. }) if format > FORMAT_VERSION => {
+                    newer_format(&format!("the {}'s state", self.role), format)
+                }
+                Some(Stamp::Format1(version) | Stamp::Later { version, .. }) => return Ok(version),
+                None => missing(self.role),
+            };
+            Err(Setback::Ended(Ended::Halted(halt)))
         };
         let inherited = tokio::select! {
             ended = term.over() => Err(Setback::Ended(ended)),

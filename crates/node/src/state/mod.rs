@@ -13,6 +13,7 @@ mod clock;
 mod damage;
 mod home;
 mod lease;
+mod migrate;
 mod read;
 mod term;
 mod writer;

@@ -11,6 +11,7 @@ use slatedb::config::{CloseOptions, FlushOptions, FlushType};
 use slatedb::{Db, WriteBatch};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use super::migrate::Stamp;
 use super::{Ended, Term, VERSION_KEY, stored_key, term_key};
 
 /// A group takes no further batch once it is this large.
@@ -87,7 +88,7 @@ async fn write_groups(
         let started = Instant::now();
         let version = StateVersion(progress.version.borrow().0 + 1);
         let mut group = WriteBatch::new();
-        group.put(VERSION_KEY, version.0.to_string());
+        group.put(VERSION_KEY, Stamp::of(version));
         group.put(term_key(term.id), version.0.to_string());
         let (mut bytes, mut last_ticket) = (0, None);
         let mut next = Some(first);

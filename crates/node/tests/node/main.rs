@@ -6,6 +6,7 @@ mod damage;
 mod faulty;
 mod http;
 mod links;
+mod migration;
 mod settings;
 mod state;
 mod users;

@@ -32,6 +32,7 @@ mod stale_nodes;
 mod store_faults;
 mod tables;
 mod up;
+mod upgrades;
 mod web;
 mod workers;
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use rebundle_model::api::runs::{Counts, RunState};
+use rebundle_model::api::runs::Counts;
 use rebundle_model::state::Change;
 use rebundle_model::worker_link::ToWorker;
 use rebundle_model::{BundleId, BundleSet, Problem, RunId, UnixMillis};
@@ -17,7 +17,7 @@ use super::start::is_older;
 use crate::job::{Job, Stage, Verdict, Working};
 use crate::outbox::Then;
 use crate::run::{Phase, Run, count_of};
-use crate::stored::{self, Header, Purpose, Spec, Stop, Summary};
+use crate::stored::{self, Ending, Header, Purpose, Spec, Stop, Summary};
 use crate::{Action, CallId, Lookup, Order, Rare, Scheduler};
 
 /// Failed and cancelled runs that can be resumed. Beyond that, the oldest expires early.
@@ -86,7 +86,7 @@ impl Scheduler {
         let run = self.runs.get_mut(id).expect("it was just there");
         let summary = summarise(run, self.now.wall);
         run.phase = Phase::Ending;
-        run.header.closing = summary.state == RunState::Done;
+        run.header.closing = summary.state == Ending::Done;
         run.header.summary = Some(summary);
         run.save_cost(&mut self.out, self.now.tick);
         self.out.when_durable(Then::ShowEnd(id.clone()));
@@ -191,7 +191,7 @@ impl Scheduler {
                 Stage::Working(_) | Stage::Settled(_) => continue,
                 Stage::Sealed(_) => panic!("{id} ended with an unsettled job"),
             }
-            self.out.write(Change::put(stored::job_key(id, *bundle), job));
+            self.out.write(stored::put_job(id, *bundle, job));
         }
         self.runs.insert(id.clone(), Run::new(header, spec, jobs, self.now.tick));
         self.queue_changed = true;
@@ -246,8 +246,8 @@ impl Scheduler {
         self.out.write(Change::delete(stored::live_key(id)));
         let header = &self.ended[id];
         let seq = header.opened.as_ref().expect("an ended run was opened").seq;
-        self.out.write(Change::put(stored::closed_key(id), header));
-        self.out.write(Change::put(stored::history_key(seq), header));
+        self.out.write(stored::put(stored::closed_key(id), header));
+        self.out.write(stored::put(stored::history_key(seq), header));
         self.out.when_durable(Then::Forget(id.clone()));
     }
 
@@ -260,7 +260,7 @@ impl Scheduler {
 impl Header {
     /// Resuming a done run is no error: an earlier resume, whose reply was lost, may have done it.
     pub(super) fn resume_after_close(&self) -> Result<(), Problem> {
-        if self.summary.as_ref().is_some_and(|summary| summary.state == RunState::Done) {
+        if self.summary.as_ref().is_some_and(|summary| summary.state == Ending::Done) {
             return Ok(());
         }
         let message = format!("run `{}` has expired, or was closed or rolled back", self.run);
@@ -277,12 +277,13 @@ fn summarise(run: &Run, ended_at: UnixMillis) -> Summary {
         rows += verdict.rows().unwrap_or(0);
     }
     let state = if counts.committed + counts.superseded == counts.total {
-        RunState::Done
+        Ending::Done
     } else if run.header.stop == Some(Stop::Cancelled) {
-        RunState::Cancelled
+        Ending::Cancelled
     } else {
-        RunState::Failed
+        Ending::Failed
     };
     let committed = run.committed().collect();
-    Summary { state, ended_at, counts, rows, errors: run.errors(), committed }
+    let errors = run.errors().into_iter().map(Into::into).collect();
+    Summary { state, ended_at, counts: counts.into(), rows, errors, committed }
 }

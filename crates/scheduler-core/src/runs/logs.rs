@@ -3,8 +3,6 @@
 
 use std::time::Duration;
 
-use rebundle_model::api::runs::LogEntry;
-use rebundle_model::state::Change;
 use rebundle_model::{JobId, Tick};
 
 use crate::outbox::Outbox;
@@ -29,7 +27,7 @@ impl Scheduler {
             text.truncate(kept);
             cost.logged_bytes += ENTRY_BYTES + kept as u64;
             let key = stored::log_key(&job.run, self.epoch, serial);
-            self.out.write(Change::put(key, &LogEntry { job, text }));
+            self.out.write(stored::put(key, &stored::LogRecord { job, text }));
         }
     }
 
@@ -48,7 +46,7 @@ impl Run {
         out.write(self.header.save());
         let dropped = self.header.cost.dropped_log_bytes;
         if dropped > 0 {
-            out.write(Change::put(stored::dropped_logs_key(self.id()), &dropped));
+            out.write(stored::put(stored::dropped_logs_key(self.id()), &dropped));
         }
     }
 }

@@ -81,7 +81,7 @@ impl Scheduler {
             closing: false,
         };
         self.out.write(header.save());
-        self.out.write(Change::put(stored::spec_key(&id), &spec));
+        self.out.write(stored::put(stored::spec_key(&id), &spec));
         self.out.when_durable(Then::Open(id.clone()));
         self.calls.hold(&id);
         let mut run = Run::new(header, spec, BTreeMap::new(), self.now.tick);

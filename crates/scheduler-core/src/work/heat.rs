@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 
 use rebundle_model::state::Change;
 use rebundle_model::{BundleId, TableId};
-use serde::{Deserialize, Serialize};
 
 use crate::outbox::Outbox;
-use crate::stored;
+use crate::stored::{self, HotBundlesRecord};
 
 const MAX_SOURCES: usize = 64;
 const MAX_HOT_BUNDLES: usize = 2048;
@@ -15,18 +14,19 @@ const MAX_HOT_BUNDLES: usize = 2048;
 #[derive(Default)]
 pub(crate) struct Heat(BTreeMap<TableId, HotBundles>);
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct HotBundles {
+struct HotBundles {
     table: TableId,
     /// Measured cost over expected cost.
     factors: BTreeMap<BundleId, u64>,
-    #[serde(skip)]
     changed: bool,
 }
 
 impl Heat {
-    pub fn recover(stored: Vec<HotBundles>) -> Self {
-        Self(stored.into_iter().map(|hot| (hot.table, hot)).collect())
+    pub fn recover(stored: Vec<HotBundlesRecord>) -> Self {
+        let hot = |HotBundlesRecord { table, factors }| {
+            (table, HotBundles { table, factors, changed: false })
+        };
+        Self(stored.into_iter().map(hot).collect())
     }
 
     pub fn factor(&self, table: Option<TableId>, bundle: BundleId) -> u64 {
@@ -58,7 +58,8 @@ impl Heat {
         }
         for hot in self.0.values_mut().filter(|hot| hot.changed) {
             hot.changed = false;
-            out.write(Change::put(stored::heat_key(hot.table), hot));
+            let record = HotBundlesRecord { table: hot.table, factors: hot.factors.clone() };
+            out.write(stored::put(stored::heat_key(hot.table), &record));
         }
     }
 }

@@ -87,7 +87,7 @@ impl Scheduler {
             let patience = (self.awake + self.config.lease / 4).min(Tick(0) + self.config.lease);
             self.fleet.expected_until = self.fleet.expected_until.max(patience);
         } else {
-            self.out.write(Change::put(stored::worker_key(id), &id));
+            self.out.write(stored::put(stored::worker_key(id), &id));
         }
         self.fleet.links.insert(link, id);
         self.fleet.change(id, |worker| {

@@ -13,31 +13,28 @@
 //!
 //! A takeover reads `live/` and the unfinished runs, so finished ones cost it nothing.
 
+mod job;
+mod run;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{
-    BlockBounds, BundleDetail, BundleStatus, Counts, ErrorGroup, FunctionRun, ListQuery, RunLogs,
-    RunState, RunStatus, Work,
+    BlockBounds, BundleDetail, BundleStatus, FunctionRun, ListQuery, LogEntry, RunLogs, RunStatus,
 };
-use rebundle_model::catalog_link::{Opened, RequestId};
-use rebundle_model::plan::{Function, Splitting};
+use rebundle_model::format::Migration;
 use rebundle_model::schema::Column;
 use rebundle_model::state::{Change, Record};
-use rebundle_model::table::TablePin;
-use rebundle_model::{
-    BundleId, BundleSet, Epoch, Problem, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
-    WorkerId,
-};
-use serde::de::DeserializeOwned;
+use rebundle_model::{BundleId, Epoch, Problem, RunId, RunSeq, TableId, WorkerId, stored_records};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-use crate::Order;
+use self::job::JobRecord;
+pub(crate) use self::job::LogRecord;
+pub(crate) use self::run::{Cost, Ending, FunctionSpec, Header, Purpose, Spec, Stop, Summary};
 use crate::job::Job;
-use crate::meter::Histogram;
 
 pub const LIVE: &str = "live/";
 pub(crate) const CLOSED: &str = "closed/";
@@ -53,134 +50,24 @@ pub struct Corrupt {
     reason: String,
 }
 
-/// The small, changing part of a run.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Header {
-    pub run: RunId,
-    pub user: UserName,
-    pub target: TableName,
-    pub digest: String,
-    /// SHA-256 of the submit's body, which a repeated submit must match.
-    pub fingerprint: String,
-    /// Also the recorded order of submits.
-    pub submit: RequestId,
-    pub submitted_at: UnixMillis,
-    pub priority: i8,
-    /// None until the catalog has opened the run.
-    pub opened: Option<Opened>,
-    /// It has been admitted before, so it goes ahead of runs that have not.
-    pub started: bool,
-    pub stop: Option<Stop>,
-    /// Its cancels and resumes so far, and the last. One that changed nothing counts too, or a
-    /// resume that was on its way could undo a later cancel of a run that had already stopped.
-    pub revision: u64,
-    pub last_order: Option<Order>,
-    /// Bundles that newer runs, since ended, committed in the same table.
-    pub overtaken: BundleSet,
-    pub cost: Cost,
-    pub summary: Option<Summary>,
-    /// Forbids resuming. Durable before the close is sent.
-    pub closing: bool,
+/// The steps that bring older records up to date, oldest first.
+pub const MIGRATIONS: &[Migration] = &[];
+
+stored_records![Header, Spec, JobRecord, LogRecord, HotBundlesRecord, WorkerId, u64];
+
+/// The bundles of a source that cost far more than their size says.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(crate) struct HotBundlesRecord {
+    pub table: TableId,
+    pub factors: BTreeMap<BundleId, u64>,
 }
 
-/// Why a run takes no new work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Stop {
-    Cancelled,
-    FailsEverywhere,
+pub(crate) fn put(key: String, record: &impl Stored) -> Change {
+    Change::put(key, record)
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Cost {
-    pub work: Work,
-    pub unresolved_waits: Histogram,
-    pub logged_bytes: u64,
-    pub dropped_log_bytes: u64,
-}
-
-/// All that is remembered of an ended run's bundles.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Summary {
-    pub state: RunState,
-    pub ended_at: UnixMillis,
-    pub counts: Counts,
-    pub rows: u64,
-    pub errors: Vec<ErrorGroup>,
-    pub committed: BundleSet,
-}
-
-/// The large part of a run, which never changes.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Spec {
-    pub bundles: BundleSet,
-    pub purpose: Purpose,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum Purpose {
-    Function(Box<FunctionSpec>),
-    Rollback(RunId),
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct FunctionSpec {
-    pub function: Function,
-    pub lock: Option<String>,
-    pub splitting: Splitting,
-    pub sources: Vec<TablePin>,
-    pub columns: Vec<Column>,
-    /// The target's other columns. The run's files leave them out, so they read as null.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub left_null: Vec<Column>,
-    pub block_column: String,
-    pub evolve_schema: bool,
-    pub new_table: TableId,
-    pub task_timeout: Duration,
-}
-
-impl Header {
-    pub fn save(&self) -> Change {
-        Change::put(live_key(&self.run), self)
-    }
-
-    #[must_use]
-    pub fn record(&mut self, order: Order) -> Change {
-        self.revision += 1;
-        self.last_order = Some(order);
-        self.save()
-    }
-
-    /// The status as far as the header tells it, which is all of it once the run has ended.
-    pub fn status(&self) -> Option<RunStatus> {
-        let summary = self.summary.as_ref();
-        let mut work = self.cost.work;
-        work.p99_unresolved_ms =
-            self.cost.unresolved_waits.percentile_99().min(work.longest_unresolved_ms);
-        Some(RunStatus {
-            run: self.run.clone(),
-            state: summary.map_or(RunState::Running, |summary| summary.state),
-            user: self.user.clone(),
-            table: self.target.clone(),
-            seq: self.opened.as_ref()?.seq,
-            digest: self.digest.clone(),
-            counts: summary.map(|summary| summary.counts).unwrap_or_default(),
-            rows: summary.map_or(0, |summary| summary.rows),
-            submitted_at: self.submitted_at,
-            ended_at: summary.map(|summary| summary.ended_at),
-            stopping: false,
-            resumable: summary.is_some() && !self.closing,
-            revision: self.revision,
-            queue_position: None,
-            waiting_for: None,
-            bundles_per_second: None,
-            seconds_left: None,
-            errors: summary.map(|summary| summary.errors.clone()).unwrap_or_default(),
-            work,
-            bundles: None,
-        })
-    }
+pub(crate) fn put_job(run: &RunId, bundle: BundleId, job: &Job) -> Change {
+    put(job_key(run, bundle), &JobRecord::from(job))
 }
 
 pub(crate) fn live_key(run: &RunId) -> String {
@@ -216,7 +103,7 @@ pub fn spec_key(run: &RunId) -> String {
     format!("run/{run}/spec")
 }
 
-pub(crate) fn job_key(run: &RunId, bundle: BundleId) -> String {
+fn job_key(run: &RunId, bundle: BundleId) -> String {
     format!("run/{run}/job/{bundle}")
 }
 
@@ -237,7 +124,7 @@ pub(crate) fn dropped_logs_key(run: &RunId) -> String {
     format!("{}dropped", logs_prefix(run))
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Corrupt> {
+pub(crate) fn decode<T: Stored>(key: &str, value: &[u8]) -> Result<T, Corrupt> {
     serde_json::from_slice(value).map_err(|error| corrupt(key, error))
 }
 
@@ -246,10 +133,7 @@ fn corrupt(key: &str, reason: impl ToString) -> Corrupt {
 }
 
 /// The records whose keys start with `prefix`, decoded.
-pub(crate) fn decode_under<T: DeserializeOwned>(
-    prefix: &str,
-    records: &[Record],
-) -> Result<Vec<T>, Corrupt> {
+pub(crate) fn decode_under<T: Stored>(prefix: &str, records: &[Record]) -> Result<Vec<T>, Corrupt> {
     let under = records.iter().filter(|(key, _)| key.starts_with(prefix));
     under.map(|(key, value)| decode(key, value)).collect()
 }
@@ -264,7 +148,7 @@ pub(crate) fn decode_run(
     for (key, value) in records {
         if let Some(bundle) = key.strip_prefix(&jobs_prefix) {
             let bundle = bundle.parse().map_err(|error| corrupt(key, error))?;
-            jobs.insert(BundleId(bundle), decode(key, value)?);
+            jobs.insert(BundleId(bundle), decode::<JobRecord>(key, value)?.into());
         } else if *key == spec_key {
             spec = Some(decode(key, value)?);
         }
@@ -351,7 +235,8 @@ pub fn logs(records: &[Record]) -> Result<RunLogs, Corrupt> {
         if key.ends_with("/dropped") {
             logs.dropped_bytes = decode(key, value)?;
         } else {
-            logs.entries.push(decode(key, value)?);
+            let LogRecord { job, text } = decode(key, value)?;
+            logs.entries.push(LogEntry { job, text });
         }
     }
     Ok(logs)

@@ -1,0 +1,81 @@
+"""Makes the cluster folder that `upgrades.rs` opens: python make.py RELEASED_BINARY format-N.tar.gz
+
+Run it once for each stored format, with the release that introduced it. Never make an old one again.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+
+import psutil
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+binary, archive = (Path(arg).resolve() for arg in sys.argv[1:])
+os.chdir(tempfile.mkdtemp())
+os.environ["REBUNDLE_CLUSTER"] = "cluster/cluster.json"
+
+
+def rebundle(line, exits=0):
+    done = subprocess.run([binary, *line.split()], capture_output=True, text=True)
+    assert done.returncode == exits, done.stderr
+    return done.stdout
+
+
+def until(condition):
+    while not condition():
+        time.sleep(0.1)
+
+
+def unresolved(run):
+    return json.loads(rebundle(f"status {run} --json"))["counts"]["unresolved"] == 4
+
+
+Path("numbers").mkdir()
+for bundle in range(4):
+    first = bundle * 1000
+    rows = {"block_number": range(first, first + 1000, 111), "n": range(bundle * 10, bundle * 10 + 10)}
+    pq.write_table(pa.table(rows), f"numbers/{first}_to_{first + 999}.parquet")
+for name, columns in {
+    "double": "block_number, n * 2 as n",
+    "triple": "block_number, n * 3 as n",
+    "totals": "min(block_number) as block_number, sum(n) as n",
+    "failing": "block_number, n * 9 + 0 / (n - 25) as n",
+}.items():
+    Path(f"{name}.sql").write_text(f"select {columns} from numbers\n")
+
+up = subprocess.Popen([binary, *"up --dir cluster --workers 1 --slots 2 --retention 36500d".split()])
+until(Path("cluster/cluster.json").exists)
+rebundle("import numbers numbers")
+rebundle("user add ann --write anns")
+for table in ["retained", "undone"]:
+    rebundle(f"run double.sql --into {table} --id {table}-1")
+    rebundle(f"run triple.sql --into {table} --id {table}-2")
+rebundle("rollback undone-2")
+rebundle("run double.sql --into broken --id broken-1")
+rebundle("run failing.sql --into broken --id broken-2", exits=1)
+
+(worker,) = (node["pid"] for node in json.loads(rebundle("nodes --json")) if node["role"] == "worker")
+os.kill(worker, signal.SIGSTOP)
+for function, run in [("triple", "cancelled"), ("totals", "totals")]:
+    rebundle(f"run {function}.sql --into {run} --id {run} --detach")
+    rebundle(f"cancel {run}")
+    rebundle(f"wait {run}", exits=1)
+os.kill(worker, signal.SIGCONT)
+
+for fault, run in [("--drop-reply", "unanswered"), ("--drop-request", "unheard")]:
+    rebundle(f"faults {fault} 1")
+    rebundle(f"run double.sql --into {run} --id {run} --detach")
+    until(lambda run=run: unresolved(run))
+
+for process in [psutil.Process(up.pid), *psutil.Process(up.pid).children(recursive=True)]:
+    process.kill()
+with tarfile.open(archive, "w:gz") as tar:
+    for path in ["cluster/up.json", "cluster/store", "ann.json", *Path().glob("*.sql")]:
+        tar.add(path)

@@ -1,0 +1,232 @@
+//! The records of a run, and what the API shows of them.
+
+use std::time::Duration;
+
+use rebundle_model::api::runs::{Counts, ErrorGroup, RunState, RunStatus, Work};
+use rebundle_model::catalog_link::{Opened, RequestId};
+use rebundle_model::plan::{Function, Splitting};
+use rebundle_model::schema::Column;
+use rebundle_model::state::Change;
+use rebundle_model::table::TablePin;
+use rebundle_model::{BundleSet, RunId, TableId, TableName, UnixMillis, UserName};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::job::FailureRecord;
+use super::{live_key, put};
+use crate::Order;
+use crate::meter::Histogram;
+
+/// The small, changing part of a run.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Header {
+    pub run: RunId,
+    pub user: UserName,
+    pub target: TableName,
+    pub digest: String,
+    /// SHA-256 of the submit's body, which a repeated submit must match.
+    pub fingerprint: String,
+    /// Also the recorded order of submits.
+    pub submit: RequestId,
+    pub submitted_at: UnixMillis,
+    pub priority: i8,
+    /// None until the catalog has opened the run.
+    pub opened: Option<Opened>,
+    /// It has been admitted before, so it goes ahead of runs that have not.
+    pub started: bool,
+    pub stop: Option<Stop>,
+    /// Its cancels and resumes so far, and the last. One that changed nothing counts too, or a
+    /// resume that was on its way could undo a later cancel of a run that had already stopped.
+    pub revision: u64,
+    pub last_order: Option<Order>,
+    /// Bundles that newer runs, since ended, committed in the same table.
+    pub overtaken: BundleSet,
+    pub cost: Cost,
+    pub summary: Option<Summary>,
+    /// Forbids resuming. Durable before the close is sent.
+    pub closing: bool,
+}
+
+/// Why a run takes no new work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Stop {
+    Cancelled,
+    FailsEverywhere,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Cost {
+    pub work: WorkRecord,
+    pub unresolved_waits: Histogram,
+    pub logged_bytes: u64,
+    pub dropped_log_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub(crate) struct WorkRecord {
+    pub slot_ms: u64,
+    pub redone_ms: u64,
+    pub bytes_read: u64,
+    pub bytes_written: u64,
+    pub ever_unresolved: u64,
+    pub longest_unresolved_ms: u64,
+}
+
+/// All that is remembered of an ended run's bundles.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Summary {
+    pub state: Ending,
+    pub ended_at: UnixMillis,
+    pub counts: CountsRecord,
+    pub rows: u64,
+    pub errors: Vec<ErrorGroupRecord>,
+    pub committed: BundleSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Ending {
+    Done,
+    Failed,
+    Cancelled,
+}
+
+/// An ended run has no bundle at work.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub(crate) struct CountsRecord {
+    pub total: u64,
+    pub pending: u64,
+    pub committed: u64,
+    pub superseded: u64,
+    pub failed: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub(crate) struct ErrorGroupRecord {
+    failure: FailureRecord,
+    bundles: BundleSet,
+}
+
+/// The large part of a run, which never changes.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Spec {
+    pub bundles: BundleSet,
+    pub purpose: Purpose,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Purpose {
+    Function(Box<FunctionSpec>),
+    Rollback(RunId),
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub(crate) struct FunctionSpec {
+    pub function: Function,
+    pub lock: Option<String>,
+    pub splitting: Splitting,
+    pub sources: Vec<TablePin>,
+    pub columns: Vec<Column>,
+    /// The target's other columns. The run's files leave them out, so they read as null.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_null: Vec<Column>,
+    pub block_column: String,
+    pub evolve_schema: bool,
+    pub new_table: TableId,
+    #[schema(value_type = Object)]
+    pub task_timeout: Duration,
+}
+
+impl Header {
+    pub fn save(&self) -> Change {
+        put(live_key(&self.run), self)
+    }
+
+    #[must_use]
+    pub fn record(&mut self, order: Order) -> Change {
+        self.revision += 1;
+        self.last_order = Some(order);
+        self.save()
+    }
+
+    /// The status as far as the header tells it, which is all of it once the run has ended.
+    pub fn status(&self) -> Option<RunStatus> {
+        let summary = self.summary.as_ref();
+        Some(RunStatus {
+            run: self.run.clone(),
+            state: summary.map_or(RunState::Running, |summary| summary.state.into()),
+            user: self.user.clone(),
+            table: self.target.clone(),
+            seq: self.opened.as_ref()?.seq,
+            digest: self.digest.clone(),
+            counts: summary.map(|summary| summary.counts.into()).unwrap_or_default(),
+            rows: summary.map_or(0, |summary| summary.rows),
+            submitted_at: self.submitted_at,
+            ended_at: summary.map(|summary| summary.ended_at),
+            stopping: false,
+            resumable: summary.is_some() && !self.closing,
+            revision: self.revision,
+            queue_position: None,
+            waiting_for: None,
+            bundles_per_second: None,
+            seconds_left: None,
+            errors: summary.iter().flat_map(|it| &it.errors).cloned().map(Into::into).collect(),
+            work: self.cost.work(),
+            bundles: None,
+        })
+    }
+}
+
+impl Cost {
+    fn work(&self) -> Work {
+        let work = self.work;
+        Work {
+            slot_ms: work.slot_ms,
+            redone_ms: work.redone_ms,
+            bytes_read: work.bytes_read,
+            bytes_written: work.bytes_written,
+            ever_unresolved: work.ever_unresolved,
+            longest_unresolved_ms: work.longest_unresolved_ms,
+            p99_unresolved_ms: self
+                .unresolved_waits
+                .percentile_99()
+                .min(work.longest_unresolved_ms),
+        }
+    }
+}
+
+impl From<Ending> for RunState {
+    fn from(ending: Ending) -> Self {
+        match ending {
+            Ending::Done => Self::Done,
+            Ending::Failed => Self::Failed,
+            Ending::Cancelled => Self::Cancelled,
+        }
+    }
+}
+
+impl From<Counts> for CountsRecord {
+    fn from(Counts { total, pending, committed, superseded, failed, .. }: Counts) -> Self {
+        Self { total, pending, committed, superseded, failed }
+    }
+}
+
+impl From<CountsRecord> for Counts {
+    fn from(CountsRecord { total, pending, committed, superseded, failed }: CountsRecord) -> Self {
+        Self { total, pending, committed, superseded, failed, ..Self::default() }
+    }
+}
+
+impl From<ErrorGroup> for ErrorGroupRecord {
+    fn from(ErrorGroup { failure, bundles }: ErrorGroup) -> Self {
+        Self { failure: (&failure).into(), bundles }
+    }
+}
+
+impl From<ErrorGroupRecord> for ErrorGroup {
+    fn from(ErrorGroupRecord { failure, bundles }: ErrorGroupRecord) -> Self {
+        Self { failure: failure.into(), bundles }
+    }
+}
