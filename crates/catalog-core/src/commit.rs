@@ -16,7 +16,7 @@ use crate::records::{
 use crate::staged::{self, Checked, Verdict};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Note, Rare, Records, Result, Sabotaged, keys, runs};
+use crate::{Note, Rare, Records, Result, Sabotaged, coverage, keys, runs};
 
 /// What a commit comes to, before its files are looked at.
 enum Ruling {
@@ -175,6 +175,11 @@ impl<'t, 'a> Ledger<'t, 'a> {
         match (manifest, &run.rolls_back) {
             (Manifest::Files(files), None) => {
                 if let Some(reason) = staged::flaw(run.opened.table, job, files) {
+                    return Ok(Ruling::Refuse(Outcome::Failed { reason }));
+                }
+                if let Some(reason) =
+                    coverage::shortfall(self.txn, &run.bundles, job, held.as_ref())?
+                {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason }));
                 }
                 let content = Some(Content { staged_by: job.clone(), files: files.clone() });

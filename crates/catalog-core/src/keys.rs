@@ -9,6 +9,7 @@ use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis};
 
+use crate::coverage::Holes;
 use crate::faults::FaultsRecord;
 use crate::records::{
     Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table,
@@ -134,6 +135,10 @@ pub fn imported_bundles(table: TableId, version: TableVersion) -> Key<BundleSet>
     key(format!("in/{table}/covered/{:020}", version.0))
 }
 
+pub fn imported_holes(table: TableId, version: TableVersion) -> Key<Holes> {
+    key(format!("in/{table}/holes/{:020}", version.0))
+}
+
 pub fn imported_page(table: TableId, version: TableVersion, page: usize) -> Key<Vec<SourceFile>> {
     key(format!("in/{table}/files/{:020}/{page:010}", version.0))
 }
@@ -160,6 +165,10 @@ pub fn uses(table: TableId) -> Keys<Use> {
 
 pub fn run(run: &RunId) -> Key<Run> {
     key(format!("run/{run}"))
+}
+
+pub fn run_holes(run: &RunId) -> Key<Holes> {
+    key(format!("holes/{run}"))
 }
 
 pub fn progress(run: &RunId) -> Key<Progress> {

@@ -9,6 +9,7 @@
 pub mod collect;
 pub mod columns;
 mod commit;
+pub mod coverage;
 mod expire;
 pub mod faults;
 mod keys;

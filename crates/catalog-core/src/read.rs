@@ -12,8 +12,11 @@ use rebundle_model::api::tables::{
 };
 use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, Problem, RunId, TableId, TableName};
+use rebundle_model::{
+    BlockRange, BundleId, BundleSet, Coverage, JobId, Problem, RunId, TableId, TableName,
+};
 
+use crate::coverage::{self, Holes};
 use crate::records::{FinishedRun, Held, Run, Standing, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
 use crate::{Records, Result, keys, runs};
@@ -63,17 +66,27 @@ pub fn summary(table: &Table) -> TableSummary {
 
 pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
     let table = table(records, name)?;
-    let (covered, written) = match table.kind {
+    let (coverage, written) = match table.kind {
         TableKind::Imported(_) => {
-            (records.require(&keys::imported_bundles(table.id, table.version))?, Vec::new())
+            let (covered, holes) = coverage::of_import(records, table.id, table.version)?;
+            (Coverage::of(&covered, &holes.missing, &holes.unsure, []), Vec::new())
         }
         TableKind::Target(_) => {
             let held = partitions(records, &table, table.version, EVERY_BUNDLE)?;
-            (held.iter().map(|held| held.job.bundle).collect(), written(records, &held)?)
+            (coverage::of_bundles(records, &held)?, written(records, &held)?)
         }
     };
-    let gaps = covered.gaps();
-    Ok(TableDetail { summary: summary(&table), covered, gaps, written, iceberg: None })
+    let (partial, blocks) = (coverage.partial(), coverage.blocks);
+    let (covered, gaps) = (blocks.bundles(), blocks.gaps().ranges().to_vec());
+    Ok(TableDetail {
+        summary: summary(&table),
+        covered,
+        blocks,
+        partial,
+        gaps,
+        written,
+        iceberg: None,
+    })
 }
 
 pub fn files(records: &dyn Records, name: &TableName) -> Result<TableFiles> {
@@ -105,11 +118,9 @@ pub fn listing(
         return imported(records, id, version);
     }
     let held = partitions(records, &table, version, EVERY_BUNDLE)?;
-    let covered: BundleSet = held.iter().map(|held| held.job.bundle).collect();
+    let coverage = coverage::of_bundles(records, &held)?;
     let files = held.into_iter().filter_map(|held| held.content).flat_map(|content| content.files);
-    let mut files: Vec<_> = files.map(|file| file.as_source(data_bucket)).collect();
-    files.sort_by(|a, b| (a.blocks.start, &a.key).cmp(&(b.blocks.start, &b.key)));
-    Ok(Listing { covered, files })
+    Ok(Listing::new(&coverage, files.map(|file| file.as_source(data_bucket)).collect()))
 }
 
 pub(crate) fn imported(
@@ -117,10 +128,9 @@ pub(crate) fn imported(
     id: TableId,
     version: TableVersion,
 ) -> Result<Listing> {
-    Ok(Listing {
-        covered: records.require(&keys::imported_bundles(id, version))?,
-        files: records.all(keys::imported_pages(id, version))?.into_iter().flatten().collect(),
-    })
+    let (covered, Holes { missing, unsure }) = coverage::of_import(records, id, version)?;
+    let files = records.all(keys::imported_pages(id, version))?.into_iter().flatten().collect();
+    Ok(Listing { covered, missing, unsure, files })
 }
 
 /// The bundles that a target had at `version`, in block order. Each has content.

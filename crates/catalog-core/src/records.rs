@@ -13,6 +13,7 @@ use rebundle_model::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::coverage::Holes;
 use crate::faults::FaultsRecord;
 
 /// The steps that bring older records up to date, oldest first.
@@ -24,6 +25,7 @@ stored_records![
     FinishedRun,
     Held,
     HeldUploads,
+    Holes,
     Jobs,
     Offer,
     Progress,

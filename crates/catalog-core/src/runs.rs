@@ -14,7 +14,7 @@ use crate::records::{
 };
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Note, Rare, Records, Result, collect, columns, keys, read, revisions};
+use crate::{Note, Rare, Records, Result, collect, columns, coverage, keys, read, revisions};
 
 /// The outer error is a failed read, which answers nothing.
 pub fn call(txn: &mut Txn, call: &Call) -> Result<Result<CallAnswer>> {
@@ -89,6 +89,8 @@ fn open_new(txn: &mut Txn, request: &Open) -> Result<Opened> {
                 Some(table) => fit_target(txn, table, columns, block_column, *evolve_schema)?,
                 None => create_target(txn, request, *new_table, columns, block_column),
             };
+            let holes = coverage::of_run(txn, sources, &request.bundles)?;
+            txn.put(keys::run_holes(&request.run), &holes);
             (table, None)
         }
         OpenKind::Rollback(undone) => {

@@ -10,6 +10,7 @@ use rebundle_model::{
     BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges,
 };
 
+use crate::coverage::Holes;
 use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
 use crate::txn::Txn;
@@ -85,6 +86,8 @@ pub fn import(
         }
     };
     txn.put(keys::imported_bundles(table.id, table.version), &listing.covered);
+    let holes = Holes { missing: listing.missing, unsure: listing.unsure };
+    txn.put(keys::imported_holes(table.id, table.version), &holes);
     for (page, files) in listing.files.chunks(FILES_PER_RECORD).enumerate() {
         txn.put(keys::imported_page(table.id, table.version, page), &files.to_vec());
     }
@@ -93,14 +96,14 @@ pub fn import(
     Ok(table)
 }
 
-fn normalised(Listing { covered, mut files }: Listing) -> Result<Listing> {
+fn normalised(listing: Listing) -> Result<Listing> {
+    let (coverage, files) = (listing.coverage(), listing.files);
     let mut seen = BTreeSet::new();
     if let Some(twice) = files.iter().find(|file| !seen.insert((&file.bucket, &file.key))) {
         return Err(Problem::invalid(format!("the import lists {} twice", twice.key))
             .hint("its rows would be doubled; list each file once"));
     }
-    files.sort_by(|a, b| (a.blocks.start, &a.key).cmp(&(b.blocks.start, &b.key)));
-    Ok(Listing { covered: BundleSet::covering(covered.ranges().iter().copied()), files })
+    Ok(Listing::new(&coverage, files))
 }
 
 /// Gives a target another name, in one step with retiring the table that had it.

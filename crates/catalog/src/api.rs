@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{get, post, put};
-use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, Sighting, read};
+use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, Sighting, coverage, read};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::tables::{
@@ -13,7 +13,7 @@ use rebundle_model::api::tables::{
     Upload, UploadRequest, Written,
 };
 use rebundle_model::schema::Columns;
-use rebundle_model::{JobId, Problem, ProblemKind, RunId, TableId, TableName, layout};
+use rebundle_model::{Coverage, JobId, Problem, ProblemKind, RunId, TableId, TableName, layout};
 use rebundle_node::http::{Json, Path, Revision};
 use rebundle_node::{ApiResult, Caller};
 use uuid::Uuid;
@@ -33,6 +33,7 @@ const PUBLISH_LOOKUPS_AT_ONCE: usize = 256;
     tables,
     table,
     files,
+    table_coverage,
     job,
     replaced,
     import,
@@ -53,6 +54,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables", get(tables))
         .route("/api/v1/tables/{table}", get(table).delete(drop_table))
         .route("/api/v1/tables/{table}/files", get(files))
+        .route("/api/v1/tables/{table}/coverage", get(table_coverage))
         .route("/api/v1/tables/{table}/import", import)
         .route("/api/v1/tables/{table}/publish", post(publish))
         .route("/api/v1/uploads", post(uploads))
@@ -117,6 +119,18 @@ async fn files(
     Path(name): Path<TableName>,
 ) -> ApiResult<TableFiles> {
     answer(&shared, &caller, move |records| read::files(records, &name)).await
+}
+
+/// Show which blocks a table stands for
+#[utoipa::path(get, path = "/api/v1/tables/{table}/coverage",
+    params(("table" = String, Path)),
+    responses((status = OK, body = Coverage), (status = "default", body = Problem)))]
+async fn table_coverage(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<TableName>,
+) -> ApiResult<Coverage> {
+    answer(&shared, &caller, move |it| coverage::of(it, &read::table(it, &name)?)).await
 }
 
 /// Ask about one write job

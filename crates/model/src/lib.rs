@@ -6,6 +6,7 @@ pub mod api;
 pub mod blocks;
 pub mod catalog_link;
 pub mod connection;
+pub mod coverage;
 pub mod error;
 pub mod format;
 pub mod ids;
@@ -22,6 +23,7 @@ pub mod worker_link;
 pub use blocks::{
     BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, DEFAULT_BLOCK_COLUMN, Span, list_ranges,
 };
+pub use coverage::{BlockSet, Coverage};
 pub use error::{Problem, ProblemKind};
 pub use format::FORMAT_VERSION;
 pub use ids::{

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::schema::Columns;
-use crate::{BlockRange, BundleSet, TableId, TableName};
+use crate::{BlockRange, BlockSet, BundleSet, Coverage, TableId, TableName};
 
 /// Counts a table's changes: one for each swap, import or added column.
 #[derive(
@@ -52,6 +52,30 @@ pub struct SourceFile {
 pub struct Listing {
     /// Bundles outside this set are gaps. An emptied bundle of a target is inside, with no file.
     pub covered: BundleSet,
+    /// Blocks that those bundles are known to lack.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    pub missing: BlockSet,
+    /// Blocks that may be missing, or may just have no rows.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    pub unsure: BlockSet,
     /// Sorted by first block, then key. This order defines positions in a bundle's input.
     pub files: Vec<SourceFile>,
+}
+
+impl Listing {
+    pub fn new(coverage: &Coverage, mut files: Vec<SourceFile>) -> Self {
+        files.sort_by(|a, b| (a.blocks.start, &a.key).cmp(&(b.blocks.start, &b.key)));
+        let (missing, unsure) = (coverage.missing(), coverage.unsure());
+        Self { covered: coverage.blocks.bundles(), missing, unsure, files }
+    }
+
+    /// Of bundles that lack no block.
+    pub fn whole(covered: BundleSet, files: Vec<SourceFile>) -> Self {
+        Self { covered, files, ..Self::default() }
+    }
+
+    pub fn coverage(&self) -> Coverage {
+        let rows = self.files.iter().map(|file| file.blocks);
+        Coverage::of(&self.covered, &self.missing, &self.unsure, rows)
+    }
 }

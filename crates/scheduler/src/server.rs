@@ -13,7 +13,7 @@ use crate::api::{self, App};
 use crate::driver::Core;
 use crate::listings::Listings;
 use crate::runs::Runs;
-use crate::submit::{Checker, Submitter};
+use crate::submit::{Checker, Submitter, Targets};
 use crate::web::sessions::Sessions;
 use crate::{links, metrics, web};
 
@@ -32,6 +32,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let launcher = Launcher::from_settings(node.settings())?;
     let catalogs = Catalogs::new(node.settings())?;
     let dialer = node.dialer(Role::Catalog)?;
+    let targets = Targets::new(node.settings())?;
     let sessions = Sessions::new(node.settings().token.as_ref().expect("the dialer needs it too"));
 
     let state = node.take_over().await?;
@@ -39,7 +40,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let listings = Listings::new(Arc::new(node.store().clone()));
     let (core, core_stopped) = Core::start(scheduler, state.clone(), listings.clone())?;
     let runs = Runs::new(core.clone(), state.clone());
-    let submitter = Submitter::new(core.clone(), listings, Checker::new(launcher));
+    let submitter = Submitter::new(core.clone(), listings, targets, Checker::new(launcher));
     tokio::spawn(metrics::keep_current(node.clone(), core.clone()));
     let app = Arc::new(App {
         core: core.clone(),

@@ -121,6 +121,6 @@ fn source(scenario: &Scenario, edition: u64) -> Import {
     Import {
         columns: vec![SourceColumn { name: BLOCK_COLUMN.into(), ty: "UInt64".into() }],
         block_column: BLOCK_COLUMN.into(),
-        listing: Listing { covered, files },
+        listing: Listing::whole(covered, files),
     }
 }

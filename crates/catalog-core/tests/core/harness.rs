@@ -305,10 +305,7 @@ impl Harness {
         let import = Import {
             columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
             block_column: "block_number".into(),
-            listing: Listing {
-                covered: BundleSet::covering(files.iter().map(|it| it.blocks)),
-                files,
-            },
+            listing: Listing::whole(BundleSet::covering(files.iter().map(|it| it.blocks)), files),
         };
         let (_, new_table) = self.fresh();
         self.edit(Edit::Import {

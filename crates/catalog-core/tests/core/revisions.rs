@@ -17,7 +17,7 @@ fn import_of_nothing(name: &str) -> Edit {
     let import = Import {
         columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
         block_column: "block_number".into(),
-        listing: Listing { covered: [BundleId(0)].into_iter().collect(), files: Vec::new() },
+        listing: Listing::whole([BundleId(0)].into_iter().collect(), Vec::new()),
     };
     let new_table = TableId(Uuid::from_u128(u128::MAX));
     Edit::Import { name: id(name), import, new_table, data_bucket: DATA_BUCKET.into() }

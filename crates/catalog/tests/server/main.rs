@@ -115,7 +115,7 @@ fn import_of(bucket: &str, keys: impl IntoIterator<Item = String>) -> Import {
     Import {
         columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
         block_column: "block_number".into(),
-        listing: Listing { covered: (0..files.len() as u64).map(BundleId).collect(), files },
+        listing: Listing::whole((0..files.len() as u64).map(BundleId).collect(), files),
     }
 }
 

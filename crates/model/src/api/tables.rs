@@ -5,7 +5,8 @@
 //! | `GET /api/v1/tables` | | a list of [`TableSummary`] |
 //! | `GET /api/v1/tables/{table}` | | [`TableDetail`] |
 //! | `GET /api/v1/tables/{table}/files` | | [`TableFiles`] |
-//! | `PUT /api/v1/tables/{table}/import` | [`Import`] | [`TableSummary`] |
+//! | `GET /api/v1/tables/{table}/coverage` | | [`crate::Coverage`] |
+//! | `PUT /api/v1/tables/{table}/import` | [`Import`], with [`ImportFlags`] | [`TableSummary`] |
 //! | `POST /api/v1/tables/{table}/publish` | [`Publish`] | [`TableSummary`] |
 //! | `DELETE /api/v1/tables/{table}` | | the dropped [`TableSummary`] |
 //! | `POST /api/v1/uploads` | [`UploadRequest`] | a list of [`Upload`] |
@@ -17,12 +18,12 @@
 
 use serde::{Deserialize, Serialize};
 use strum::Display;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::job::DataFile;
-use crate::schema::SourceColumn;
+use crate::schema::{Columns, SourceColumn};
 use crate::table::{Listing, SourceFile, TablePin};
-use crate::{BlockRange, BundleSet, JobId, RunId, TableName, UserName};
+use crate::{BlockRange, BlockSet, BundleSet, JobId, Problem, RunId, TableName, UserName};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TableSummary {
@@ -39,7 +40,11 @@ pub struct TableDetail {
     #[serde(flatten)]
     pub summary: TableSummary,
     pub covered: BundleSet,
-    /// Between the first and the last covered bundle.
+    /// The blocks of those bundles that it has.
+    pub blocks: BlockSet,
+    /// Those of `blocks` that are in bundles which it has only part of.
+    pub partial: BlockSet,
+    /// Between the first and the last of `blocks`.
     pub gaps: Vec<BlockRange>,
     /// Empty for an imported source.
     pub written: Vec<Written>,
@@ -106,6 +111,37 @@ pub struct Import {
     pub columns: Vec<SourceColumn>,
     pub block_column: String,
     pub listing: Listing,
+}
+
+/// The import that made this version.
+impl TryFrom<TableFiles> for Import {
+    type Error = Problem;
+
+    fn try_from(TableFiles { pin, content }: TableFiles) -> Result<Self, Problem> {
+        match (pin.columns, content) {
+            (Columns::Imported(columns), TableContent::Imported(listing)) => {
+                Ok(Self { columns, block_column: pin.block_column, listing })
+            }
+            (Columns::Target(_), _) | (_, TableContent::Target(_)) => Err(Problem::conflict(
+                format!("`{}` is the target of runs, not a source", pin.name),
+            )
+            .hint("import under another name")),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct ImportFlags {
+    /// Add the files, columns and blocks to those of the current version.
+    pub append: bool,
+    /// Accept a version that lacks blocks or rows of the current one.
+    pub replace: bool,
+    /// Accept files that hold the same rows.
+    pub allow_duplicates: bool,
+    /// Accept columns that look like one column under two names, and are null in each other's files.
+    pub allow_missing_columns: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

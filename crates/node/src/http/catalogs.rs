@@ -1,6 +1,7 @@
 //! Requests to the active catalog's HTTP API on a user's behalf.
 //!
-//! They carry the user's token and never the node's, so the catalog decides what is allowed.
+//! They carry the user's token, so the catalog decides what is allowed. Only the check of a submit
+//! reads with the node's.
 
 use std::fs;
 use std::time::Duration;
@@ -14,12 +15,14 @@ use axum::response::{IntoResponse, Response};
 use futures::future::select_ok;
 use rebundle_model::api::nodes::NodeStatus;
 use rebundle_model::api::tables::Written;
-use rebundle_model::{Problem, RunId};
+use rebundle_model::connection::Secret;
+use rebundle_model::{Coverage, Problem, ProblemKind, RunId, TableName};
 use reqwest::RequestBuilder;
 
 use crate::Settings;
 
 const PROBE_DEADLINE: Duration = Duration::from_secs(3);
+const COVERAGE_DEADLINE: Duration = Duration::from_secs(30);
 /// Collection may walk the whole store.
 const FORWARD_DEADLINE: Duration = Duration::from_secs(15 * 60);
 
@@ -81,6 +84,22 @@ impl Catalogs {
         let (status, headers) =
             (answer.status(), only(answer.headers(), &[CONTENT_TYPE, CACHE_CONTROL]));
         Ok((status, headers, Body::from_stream(answer.bytes_stream())).into_response())
+    }
+
+    /// Outdated if the table has gone since it was described.
+    pub async fn coverage(&self, table: &TableName, token: &Secret) -> Result<Coverage, Problem> {
+        let bearer = format!("Bearer {}", token.expose()).parse();
+        let caller = HeaderMap::from_iter(bearer.map(|bearer| (AUTHORIZATION, bearer)));
+        let path = format!("/api/v1/tables/{table}/coverage");
+        let request = self.active(&caller).await?.request(Method::GET, &path, &caller);
+        let answer = request.timeout(COVERAGE_DEADLINE).send().await.map_err(no_answer)?;
+        if answer.status().is_success() {
+            return answer.json().await.map_err(no_answer);
+        }
+        Err(match answer.json().await.map_err(no_answer)? {
+            Problem { kind: ProblemKind::NotFound, .. } => Problem::outdated(table),
+            problem => problem,
+        })
     }
 
     /// Who now holds what `run` committed.

@@ -97,7 +97,8 @@ fn describe(detail: &TableDetail) -> String {
         ("size", format!("{} in {}", size(table.bytes), counted(table.files, "file"))),
         ("block column", table.pin.block_column.clone()),
         ("bundles", number(table.bundles)),
-        ("blocks", list_ranges(detail.covered.ranges())),
+        ("blocks", list_ranges(detail.blocks.ranges())),
+        ("partial", list_ranges(detail.partial.ranges())),
         ("gaps", list_ranges(&detail.gaps)),
     ]);
     let columns: Vec<_> = match &table.pin.columns {

@@ -1,12 +1,12 @@
 //! Which bundles a run covers. All of it is arithmetic on ranges, so a huge request is refused as
 //! quickly as a small one.
 
-use std::ops::Range;
-
 use itertools::Itertools;
-use rangemap::RangeSet;
-use rebundle_model::api::runs::{BlockBounds, MAX_RUN_BUNDLES};
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleSet, Problem, TableName, list_ranges};
+use rebundle_model::api::runs::{BlockBounds, FunctionRun, MAX_RUN_BUNDLES};
+use rebundle_model::plan::Function;
+use rebundle_model::{
+    BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, Coverage, Problem, TableName, list_ranges,
+};
 
 #[derive(Debug)]
 pub struct Chosen {
@@ -17,7 +17,7 @@ pub struct Chosen {
 
 /// What can be said of bounds without knowing the sources.
 pub fn check_bounds(blocks: &[BlockBounds], skip_gaps: bool) -> Result<(), Problem> {
-    let mut closed = RangeSet::new();
+    let mut closed = Vec::new();
     for &bounds in blocks {
         let BlockBounds { start, end } = bounds;
         if end.is_some_and(|end| end <= start.unwrap_or(0)) {
@@ -36,65 +36,99 @@ pub fn check_bounds(blocks: &[BlockBounds], skip_gaps: bool) -> Result<(), Probl
                 .hint(hint));
             }
         }
-        closed.extend(start.zip(end).map(|(start, end)| start..end));
+        closed.extend(start.zip(end).map(|(start, end)| BlockRange { start, end }));
     }
-    if skip_gaps { Ok(()) } else { check_size(&bundle_set(&closed)) }
+    if skip_gaps { Ok(()) } else { check_size(&BundleSet::covering(closed)) }
 }
 
-/// `blocks` have passed [`check_bounds`]. Each source comes with the bundles that it covers.
+/// A table, and the blocks that it stands for.
+pub type Covered<'a> = (&'a TableName, &'a Coverage);
+
+/// Whether [`choose`] needs to know what the target covers.
+pub fn needs_target(blocks: &[BlockBounds], sources: &[Covered]) -> bool {
+    blocks.is_empty()
+        || blocks.iter().any(|bounds| bounds.start.is_none() || bounds.end.is_none())
+        || sources.iter().any(|(_, source)| !source.missing().is_empty())
+}
+
+/// The request's `blocks` have passed [`check_bounds`].
+///
+/// A bundle is a gap if a source lacks any of its blocks, unless the sources begin or end together
+/// there. It is one even then if the target has those blocks.
 pub fn choose(
-    blocks: &[BlockBounds],
-    skip_gaps: bool,
-    sources: &[(&TableName, &BundleSet)],
+    request: &FunctionRun,
+    sources: &[Covered],
+    target: &Coverage,
 ) -> Result<Chosen, Problem> {
     let extent = extent(sources)?;
     let all = [BlockBounds { start: None, end: None }];
-    let mut wanted = RangeSet::new();
-    for &bounds in if blocks.is_empty() { &all } else { blocks } {
-        let range = bounds.start.unwrap_or(extent.start)..bounds.end.unwrap_or(extent.end);
-        if range.is_empty() {
-            return Err(outside(&show(bounds), &extent));
+    let (mut wanted, mut beyond) = (Vec::new(), Vec::new());
+    for &bounds in if request.blocks.is_empty() { &all[..] } else { &request.blocks } {
+        let BlockBounds { start, end } = bounds;
+        let (first, last) = (start.unwrap_or(extent.start), end.unwrap_or(extent.end));
+        if first >= last {
+            return Err(outside(&show(bounds), extent));
         }
-        wanted.insert(range);
+        wanted.push(BlockRange { start: first, end: last });
+        beyond.push(BlockRange { start: start.unwrap_or(0), end: end.unwrap_or(u64::MAX) });
     }
+    let wanted = BlockSet::from(wanted);
 
-    let (mut kept, mut skipped) = (wanted.clone(), RangeSet::new());
-    let mut first_refusal = None;
-    for (name, covered) in sources {
-        let covered: RangeSet<u64> = covered.ranges().iter().map(|r| r.start..r.end).collect();
-        let gaps: Vec<_> = wanted.iter().flat_map(|range| covered.gaps(range)).collect();
-        if !gaps.is_empty() {
-            first_refusal.get_or_insert_with(|| gap_refusal(name, &gaps));
-        }
-        for gap in gaps {
-            kept.remove(gap.clone());
-            skipped.insert(gap);
-        }
+    // Each cause of gaps, with the blocks that it is about.
+    let (mut causes, mut arms) = (Vec::new(), Vec::new());
+    let mut past_the_ends = BlockSet::default();
+    for (name, source) in sources {
+        let lacking = wanted.difference(&source.blocks);
+        let outside = source.missing().difference(&source.blocks.gaps()).intersection(&wanted);
+        let others = sources.iter().map(|(_, other)| other.known.intersection(&outside));
+        let apart = others.fold(BlockSet::default(), |all, blocks| all.union(&blocks));
+        let together = outside.difference(&apart.widened());
+        let gaps = lacking.difference(&together);
+        let has_rows_there =
+            sources.iter().find(|(_, other)| !other.known.intersection(&gaps).is_empty());
+        let other_arm = has_rows_there.filter(|_| has_union(&request.function));
+        arms.extend(other_arm.map(|(other, _)| union_hint(name, other)));
+        causes.push((gap_refusal(name, &gaps), gaps));
+        past_the_ends = past_the_ends.union(&together);
     }
-    match first_refusal {
-        Some(refusal) if kept.is_empty() => Err(refusal.hint(format!(
-            "that leaves no bundle to run; the input lies within blocks {}:{}",
-            extent.start, extent.end
-        ))),
-        Some(refusal) if !skip_gaps => Err(refusal),
+    let lost = past_the_ends.intersection(&target.known);
+    causes.push((fewer_blocks_refusal(&request.into, &lost), lost));
+    let left = BlockSet::from(beyond).intersection(&target.blocks).difference(&wanted);
+    causes.push((left_behind_refusal(&request.into, &left, extent), left));
+
+    causes.retain(|(_, blocks)| !blocks.is_empty());
+    let skipped = causes.iter().fold(BlockSet::default(), |all, (_, blocks)| all.union(blocks));
+    let bundles = wanted.difference(&skipped.widened()).bundles();
+    match causes.into_iter().next() {
+        Some((refusal, _)) if bundles.is_empty() || !request.skip_gaps => {
+            let nothing =
+                format!("that leaves no bundle to run; the input lies within blocks {extent}");
+            let hint = arms.into_iter().next().or(bundles.is_empty().then_some(nothing));
+            Err(Problem { hint: hint.or(refusal.hint), ..refusal })
+        }
         Some(_) | None => {
-            let bundles = bundle_set(&kept);
             check_size(&bundles)?;
-            Ok(Chosen { bundles, skipped_gaps: bundle_set(&skipped) })
+            Ok(Chosen { bundles, skipped_gaps: skipped.bundles() })
         }
     }
 }
 
-/// From the first block that any source covers to the last.
-fn extent(sources: &[(&TableName, &BundleSet)]) -> Result<Range<u64>, Problem> {
-    let of_source = |(name, covered): &(&TableName, &BundleSet)| match covered.ranges() {
-        [] => Err(Problem::invalid(format!("source `{name}` holds no bundle"))
-            .hint("import files into it, or wait for the run that writes it")),
-        ranges @ [first, ..] => Ok(first.start..ranges[ranges.len() - 1].end),
+/// From the first bundle that any source covers to the last.
+fn extent(sources: &[Covered]) -> Result<BlockRange, Problem> {
+    let of_source = |(name, source): &Covered| {
+        source.blocks.hull().ok_or_else(|| {
+            Problem::invalid(format!("source `{name}` holds no bundle"))
+                .hint("import files into it, or wait for the run that writes it")
+        })
     };
-    let extents: Vec<_> = sources.iter().map(of_source).try_collect()?;
-    let hull = extents.into_iter().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
-    Ok(hull.expect("a run has a source"))
+    let extents: BlockSet = sources.iter().map(of_source).try_collect()?;
+    Ok(extents.widened().hull().expect("a run has a source"))
+}
+
+/// It only chooses the advice, so a word in a comment or a string does no harm.
+fn has_union(function: &Function) -> bool {
+    let mut words = function.text.split(|char: char| !char.is_alphanumeric() && char != '_');
+    words.any(|word| word.eq_ignore_ascii_case("union") || word.starts_with("concat_tables"))
 }
 
 fn check_size(bundles: &BundleSet) -> Result<(), Problem> {
@@ -108,22 +142,43 @@ fn check_size(bundles: &BundleSet) -> Result<(), Problem> {
     Ok(())
 }
 
-fn outside(shown: &str, extent: &Range<u64>) -> Problem {
+fn outside(shown: &str, extent: BlockRange) -> Problem {
     Problem::invalid(format!("blocks {shown} are outside the input"))
-        .hint(format!("the input lies within blocks {}:{}", extent.start, extent.end))
+        .hint(format!("the input lies within blocks {extent}"))
 }
 
-fn gap_refusal(source: &TableName, gaps: &[Range<u64>]) -> Problem {
-    let shown = list_ranges(bundle_set(&gaps.iter().cloned().collect()).ranges());
+fn gap_refusal(source: &TableName, gaps: &BlockSet) -> Problem {
+    let shown = list_ranges(gaps.ranges());
     Problem::invalid(format!("source `{source}` has a gap: no file covers blocks {shown}")).hint(
         "import the missing files or finish the run that writes them, or pass `--skip-gaps` to leave those bundles of the target alone",
     )
 }
 
-fn bundle_set(ranges: &RangeSet<u64>) -> BundleSet {
-    BundleSet::covering(
-        ranges.iter().map(|range| BlockRange { start: range.start, end: range.end }),
+/// Skipping a gap of `source` would also skip the rows that `other` has there.
+fn union_hint(source: &TableName, other: &TableName) -> String {
+    format!(
+        "the union needs the rows that `{other}` has where `{source}` has a gap. Import both as one \
+         source with `--append`, or run each arm over its own `--blocks`. If a source just has no \
+         rows there, say so with `rebundle import --blocks`"
     )
+}
+
+fn fewer_blocks_refusal(target: &TableName, lost: &BlockSet) -> Problem {
+    let shown = list_ranges(lost.ranges());
+    Problem::invalid(format!(
+        "the input has a gap: it lacks blocks {shown}, which `{target}` has in the same bundles"
+    ))
+    .hint("import those blocks too, or pass `--skip-gaps` to leave those bundles alone")
+}
+
+fn left_behind_refusal(target: &TableName, left: &BlockSet, extent: BlockRange) -> Problem {
+    let shown = list_ranges(left.ranges());
+    Problem::invalid(format!(
+        "the input has a gap: it lacks blocks {shown}, so `{target}` would keep its old rows there"
+    ))
+    .hint(format!(
+        "import those blocks too; or if that is meant, pass `--blocks {extent}` or `--skip-gaps`"
+    ))
 }
 
 fn widen(BlockBounds { start, end }: BlockBounds) -> BlockBounds {
@@ -145,17 +200,95 @@ mod tests {
         BundleSet::covering(ranges.iter().map(|&(start, end)| BlockRange { start, end }))
     }
 
-    /// Over `logs`, which lacks 3000:5000, and `blocks`, which ends earlier.
-    fn choose_from(blocks: &str, skip_gaps: bool) -> Result<Chosen, Problem> {
+    fn bounds(ranges: &str) -> Vec<BlockBounds> {
         let bounds = |text: &str| {
             let (start, end) = text.split_once(':').unwrap();
             BlockBounds { start: start.parse().ok(), end: end.parse().ok() }
         };
-        let blocks: Vec<_> = blocks.split_whitespace().map(bounds).collect();
+        ranges.split_whitespace().map(bounds).collect()
+    }
+
+    /// Blocks after a `?` are unsure.
+    fn coverage(text: &str) -> Coverage {
+        let range = |it: BlockBounds| BlockRange { start: it.start.unwrap(), end: it.end.unwrap() };
+        let set = |text: &str| bounds(text).into_iter().map(range).collect();
+        Coverage {
+            blocks: set(&text.replace('?', "")),
+            known: set(text.split('?').next().unwrap()),
+        }
+    }
+
+    fn request(sql: &str, blocks: &str, skip_gaps: bool) -> FunctionRun {
+        let function = serde_json::json!({ "language": "sql", "text": sql });
+        let request = serde_json::json!({ "function": function, "into": "t" });
+        FunctionRun {
+            blocks: bounds(blocks),
+            skip_gaps,
+            ..serde_json::from_value(request).unwrap()
+        }
+    }
+
+    fn choose_among(
+        request: &FunctionRun,
+        sources: &[&str],
+        target: &str,
+    ) -> Result<Chosen, Problem> {
         let names = ["logs", "blocks"].map(|name| name.parse().unwrap());
-        let covered = [set(&[(1000, 3000), (5000, 9000)]), set(&[(1000, 8000)])];
-        check_bounds(&blocks, skip_gaps)?;
-        choose(&blocks, skip_gaps, &names.iter().zip(&covered).collect_vec())
+        let covered = sources.iter().map(|source| coverage(source)).collect_vec();
+        check_bounds(&request.blocks, request.skip_gaps)?;
+        choose(request, &names.iter().zip(&covered).collect_vec(), &coverage(target))
+    }
+
+    /// Over `logs`, which lacks 3000:5000, and `blocks`, which ends earlier.
+    fn choose_from(blocks: &str, skip_gaps: bool) -> Result<Chosen, Problem> {
+        choose_among(&request("", blocks, skip_gaps), &["1000:3000 5000:9000", "1000:8000"], "")
+    }
+
+    #[test]
+    fn a_bundle_that_lacks_blocks_is_a_gap_unless_the_sources_end_there_and_the_target_too() {
+        for (sources, target, skipped) in [
+            (&["900:2100"][..], "", "none"),
+            (&["900:2100", "900:2100"], "950:2050", "none"),
+            (&["0:2100", "0:2090 ? 2090:3000"], "0:2000 ? 2000:3000", "none"),
+            (&["0:1250 1500:3000"], "", "1000:2000"),
+            (&["0:1500 2000:3000"], "", "1000:2000"),
+            (&["0:2100", "0:2101"], "", "2000:3000"),
+            (&["5:2000", "0:2000"], "", "0:1000"),
+            (&["900:2100"], "0:3000", "0:1000, 2000:3000"),
+            (&["0:2100"], "0:2101", "2000:3000"),
+            (&["1000:2000"], "0:2500 7000:8000", "0:1000, 2000:3000, 7000:8000"),
+        ] {
+            let chosen = choose_among(&request("", "", true), sources, target).unwrap();
+            assert_eq!(list_ranges(chosen.skipped_gaps.ranges()), skipped, "{sources:?}");
+            assert!(!chosen.bundles.intersects(&chosen.skipped_gaps));
+            let strictly = choose_among(&request("", "", false), sources, target);
+            assert_eq!(strictly.is_ok(), skipped == "none", "{sources:?}");
+        }
+    }
+
+    #[test]
+    fn only_an_open_bound_reaches_to_the_end_of_the_target() {
+        let choose = |blocks| choose_among(&request("", blocks, false), &["1000:3000"], "0:5000");
+        assert!(choose("1000:3000").is_ok());
+        assert!(
+            choose("2000:").unwrap_err().message.contains("blocks 3000:5000, so `t` would keep")
+        );
+    }
+
+    #[test]
+    fn skipping_is_not_advised_where_it_would_drop_an_arm_of_a_union() {
+        let hint = |sql, sources: &[&str]| {
+            choose_among(&request(sql, "", false), sources, "").unwrap_err().hint.unwrap()
+        };
+        let union = "select * from logs\nUNION ALL select * from blocks";
+        assert!(hint(union, &["0:3000", "2000:5000"]).contains("rows that `blocks` has"));
+        assert!(!hint(union, &["0:3000", "2000:5000"]).contains("--skip-gaps"));
+        assert!(hint(union, &["0:3000", "3000:5000"]).contains("`--append`"));
+        assert!(hint(union, &["0:1000 2000:3000"; 2]).contains("--skip-gaps"));
+        assert!(
+            hint("select union_id from logs, blocks", &["0:3000", "0:2000"])
+                .contains("--skip-gaps")
+        );
     }
 
     fn refusal(blocks: &str, skip_gaps: bool) -> String {

@@ -10,6 +10,7 @@ mod bundles;
 mod checker;
 mod limits;
 mod sample;
+mod target;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -36,6 +37,7 @@ use uuid::Uuid;
 
 use self::bundles::Chosen;
 pub use self::checker::Checker;
+pub use self::target::Targets;
 use crate::driver::{Core, stopping};
 use crate::listings::Listings;
 
@@ -48,6 +50,7 @@ const MAX_CHECKS: usize = 8;
 pub struct Submitter {
     core: Core,
     listings: Listings,
+    targets: Targets,
     checker: Checker,
     unchecked: Semaphore,
     /// One lock for each run ID that is being submitted.
@@ -64,9 +67,9 @@ struct Examined {
 }
 
 impl Submitter {
-    pub fn new(core: Core, listings: Listings, checker: Checker) -> Arc<Self> {
+    pub fn new(core: Core, listings: Listings, targets: Targets, checker: Checker) -> Arc<Self> {
         let unchecked = Semaphore::new(MAX_UNCHECKED);
-        Arc::new(Self { core, listings, checker, unchecked, turns: Mutex::default() })
+        Arc::new(Self { core, listings, targets, checker, unchecked, turns: Mutex::default() })
     }
 
     /// Goes on if the client goes away, whose next try then attaches instead of starting over.
@@ -193,9 +196,10 @@ impl Submitter {
 
         let pins = &described.sources;
         let listings = try_join_all(pins.iter().map(|pin| self.listings.of(pin))).await?;
-        let covered =
-            pins.iter().zip(&listings).map(|(pin, listing)| (&pin.name, &listing.covered));
-        let chosen = bundles::choose(&request.blocks, request.skip_gaps, &covered.collect_vec())?;
+        let coverages = listings.iter().map(|listing| listing.coverage()).collect_vec();
+        let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
+        let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
+        let chosen = bundles::choose(request, &sources, &self.targets.coverage(relevant).await?)?;
 
         let check = Check {
             function: request.function.clone(),

@@ -100,7 +100,7 @@ pub async fn import(
         BundleSet::covering(either).len() - covered.len()
     });
     let gaps = covered.gaps();
-    let import = Import { columns, block_column, listing: Listing { covered, files } };
+    let import = Import { columns, block_column, listing: Listing::whole(covered, files) };
     let table = client.import(table, &import, revision).await?;
     Ok(Imported { table, gaps, holes, partial_columns, bundles_dropped, unplaced })
 }

@@ -1,0 +1,28 @@
+//! Asks the catalog which blocks a run's target has now.
+
+use rebundle_model::connection::Secret;
+use rebundle_model::table::TablePin;
+use rebundle_model::{Coverage, Problem};
+use rebundle_node::Settings;
+use rebundle_node::http::Catalogs;
+
+/// It asks over HTTP, where the catalog answers from a snapshot and no commit waits behind it.
+pub struct Targets {
+    catalogs: Catalogs,
+    token: Secret,
+}
+
+impl Targets {
+    pub fn new(settings: &Settings) -> anyhow::Result<Self> {
+        let token = settings.token.clone().expect("the dialer needs it too");
+        Ok(Self { catalogs: Catalogs::new(settings)?, token })
+    }
+
+    /// Nothing, if there is no table.
+    pub async fn coverage(&self, target: Option<&TablePin>) -> Result<Coverage, Problem> {
+        match target {
+            Some(target) => self.catalogs.coverage(&target.name, &self.token).await,
+            None => Ok(Coverage::default()),
+        }
+    }
+}
