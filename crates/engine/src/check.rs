@@ -3,6 +3,7 @@
 //! Only what holds for all input refuses a run. A sample that is slow, empty or fails does not:
 //! the fault may lie in one bundle, and then only that bundle should fail.
 
+use std::iter;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -18,7 +19,7 @@ use rebundle_model::{Problem, ProblemKind};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use crate::sample::{self, SAMPLE_ROWS};
+use crate::sample::{Coverage, SAMPLE_ROWS, Sample};
 use crate::sql::SqlFunction;
 use crate::task::{Pace, Stores};
 use crate::{Call, Fault, Function, Input};
@@ -33,10 +34,11 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     let function: Arc<dyn Function> = Arc::new(sql);
 
     let deadline = Instant::now() + SAMPLE_TIME;
-    let mut preview = Vec::new();
+    let (mut preview, mut coverage) = (Vec::new(), Coverage::default());
+    let tried = try_out(&function, splitting, check, stores, &mut preview, &mut coverage);
     let (share, outcome) = tokio::join!(
         timeout_at(deadline, read_share(check, function.reads(), stores)),
-        timeout_at(deadline, try_out(&function, splitting, check, stores, &mut preview)),
+        timeout_at(deadline, tried),
     );
     match outcome {
         Ok(Ok(())) => {}
@@ -44,6 +46,7 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
         Ok(Err(problem)) => explain += &format!("\nThe sample failed: {problem}"),
         Err(_) => explain += "\nThe sample was cut short, as it was slow.",
     }
+    explain.extend(coverage.describe().map(|note| format!("\n{note}")));
     let read_share = share.ok().and_then(Result::ok).unwrap_or(1.0);
     Ok(Checked { columns, splitting, lock: None, explain, read_share, preview })
 }
@@ -83,37 +86,69 @@ async fn try_out(
     check: &Check,
     stores: &Stores,
     preview: &mut Vec<Row>,
+    coverage: &mut Coverage,
 ) -> Result<(), Problem> {
     for bundle in &check.samples {
         if preview.len() >= check.preview_rows {
             break;
         }
-        let inputs = sample::first_rows(&check.sources, function.reads(), bundle, stores).await?;
-        // One call may compute for hours without yielding, so it gets a thread that can be left.
-        let (sender, mut rows) = mpsc::channel(1);
-        let function = Arc::clone(function);
-        let call = tokio::task::spawn_blocking(move || {
-            tokio::runtime::Handle::current().block_on(emit(function, splitting, inputs, sender))
-        });
-        while preview.len() < check.preview_rows {
-            match rows.recv().await {
-                Some(row) => preview.push(row),
-                None => break,
+        let mut sample = Sample::new(&check.sources, function.reads(), bundle, stores)?;
+        let ranges: Vec<_> = match splitting {
+            Splitting::Never => sample.start_and_whole().collect(),
+            Splitting::Rows | Splitting::Blocks => iter::from_fn(|| sample.next_range()).collect(),
+        };
+        let earlier = preview.len();
+        for blocks in ranges {
+            let gather = async |rows: &mut Vec<Row>, most| {
+                let gathered = gather(function, splitting, sample.inputs(blocks), rows, most).await;
+                gathered.map_err(|it| sample.unread().unwrap_or(Problem::invalid(it.to_string())))
+            };
+            if splitting == Splitting::Never {
+                let (mut rows, is_whole) = (Vec::new(), blocks == sample.bundle);
+                match gather(&mut rows, check.preview_rows - earlier).await {
+                    Err(_) if !is_whole => continue,
+                    outcome => outcome?,
+                }
+                preview.splice(earlier.., rows);
+                coverage.add(blocks);
+                coverage.is_inexact = !is_whole;
+            } else if preview.len() < check.preview_rows {
+                coverage.add(blocks);
+                gather(preview, check.preview_rows).await?;
             }
-        }
-        if preview.len() < check.preview_rows {
-            let outcome = call.await.unwrap_or_else(|error| Err(Fault::failed(error.to_string())));
-            outcome.map_err(|fault| Problem::invalid(fault.to_string()))?;
         }
     }
     Ok(())
+}
+
+/// Adds one call's output to `rows`, until there are `most`.
+async fn gather(
+    function: &Arc<dyn Function>,
+    splitting: Splitting,
+    inputs: Vec<Input>,
+    rows: &mut Vec<Row>,
+    most: usize,
+) -> Result<(), Fault> {
+    // One call may compute for hours without yielding, so it gets a thread that can be left.
+    let (sender, mut output) = mpsc::channel(1);
+    let function = Arc::clone(function);
+    let call = tokio::task::spawn_blocking(move || {
+        tokio::runtime::Handle::current().block_on(emit(function, splitting, inputs, sender))
+    });
+    while let Some(row) = output.recv().await {
+        rows.push(row);
+        if rows.len() >= most {
+            return Ok(());
+        }
+    }
+    call.await.unwrap_or_else(|error| Err(Fault::failed(error.to_string())))
 }
 
 /// Sends the function's output as text, until nobody listens.
 async fn emit(
     function: Arc<dyn Function>,
     splitting: Splitting,
-    inputs: Vec<Vec<RecordBatch>>,
+    inputs: Vec<Input>,
     rows: mpsc::Sender<Row>,
 ) -> Result<(), Fault> {
     let call = async |inputs: Vec<Input>| {
@@ -134,11 +169,14 @@ async fn emit(
         Ok::<_, Fault>(())
     };
     if splitting != Splitting::Rows {
-        return call(inputs.into_iter().map(Input::of).collect()).await;
+        return call(inputs).await;
     }
     // From one row up, since each may give millions.
     let mut pace = Pace::default();
-    for batch in inputs.iter().flatten() {
+    let mut batches = inputs[0].open();
+    while !rows.is_closed()
+        && let Some(batch) = batches.try_next().await?
+    {
         let mut fed = 0;
         while fed < batch.num_rows() && !rows.is_closed() {
             let count = (batch.num_rows() - fed).min(pace.rows() as usize);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 
@@ -29,6 +30,20 @@ pub trait Function: Send + Sync {
     /// Kept for as long as a task runs the function. Between tasks its process may have to go.
     fn hold(&self) -> Option<rebundle_python::Hold> {
         None
+    }
+
+    /// Set if each call must get one batch of whole blocks, with at most this many rows unless it
+    /// is one block, and cut where the input alone decides.
+    fn whole_blocks(&self) -> Option<u64> {
+        None
+    }
+
+    /// The next call is a task's first, and must not see what earlier ones have left.
+    fn forget(&self) {}
+
+    /// Where the calls since [`Self::forget`] have left something that later ones could see.
+    fn kept<'a>(&'a self, _print: &'a Printer) -> BoxFuture<'a, Result<Option<String>, Fault>> {
+        Box::pin(future::ok(None))
     }
 
     /// The most rows in a batch. The default keeps a batch in the processor's cache.

@@ -39,6 +39,10 @@ pub mod kind {
     pub const END: u8 = b'E';
     /// From the process: it wants the next batch of the source with this number.
     pub const NEED: u8 = b'N';
+    /// To the process: say where calls have left state. The answer is an `END`, with JSON.
+    pub const KEPT: u8 = b'K';
+    /// To the process: forget all calls. The answer is an `END`, with whether it could.
+    pub const RESET: u8 = b'R';
     /// From the process: the load or the call failed, as JSON.
     pub const FAILED: u8 = b'F';
 }

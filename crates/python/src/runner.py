@@ -4,6 +4,7 @@ Output is written as it is made, in slices of a few megabytes. Once the shared m
 write waits while the slot is not reading, which is what suspends a generator.
 """
 
+import ast
 import contextlib
 import faulthandler
 import gc
@@ -22,7 +23,7 @@ import threading
 import traceback
 import types
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 gc.disable()  # Imports leave hardly any garbage, and would be searched for it many times.
@@ -31,14 +32,16 @@ for locked_packages in sys.argv[1:-1]:
 
 import pyarrow as pa
 import pyarrow.compute  # Few functions do without it, and a spare process has the time.
+import rebundle_state as state
 
 LOAD, BUNDLE, BATCH, END, NEED, FAILED = b"L", b"W", b"B", b"E", b"N", b"F"
-SHARED, VACANT = b"S", b"V"
+SHARED, VACANT, KEPT, RESET = b"S", b"V", b"K", b"R"
 INPUT_BYTES, OUTPUT_BYTES = 16 << 20, 4 << 20
 HEADER = struct.Struct("<cI")
 PLACE = struct.Struct("<II")
 SLICE_BYTES = 4 << 20
 SLICE_ROWS = 32768
+BATCH_ROWS = 16384
 TRACEBACK_CHARS = 3000
 FILE_NAME = "function.py"
 PANDAS_INDEX = re.compile(r"__index_level_\d+__")
@@ -326,14 +329,53 @@ class Function:
         text = text.removeprefix("\ufeff")
         lines = [line + "\n" for line in re.split(r"\r\n?|\n", text)]
         linecache.cache[FILE_NAME] = (len(text), None, lines, FILE_NAME)
-        module = sys.modules["function"] = types.ModuleType("function")
-        module.__file__ = FILE_NAME
-        exec(compile(text, FILE_NAME, "exec"), vars(module))  # noqa: S102
+        self.code = compile(text, FILE_NAME, "exec")
+        self.outline = state.Outline(ast.parse(text))
         self.sources = sources
-        self.entry = entry_of(module, sources)
-        self.call: Callable[..., object] = getattr(module, self.entry)
+        self.home = os.getcwd()
+        state.empty(self.home)
+        module = self.run_file()
         self.columns = columns_of(module)
         self.schema = schema_of(module)
+        self.batch_rows = batch_rows_of(module)
+        self.is_stateful = bool(getattr(module, "STATEFUL", False))
+
+    def run_file(self) -> types.ModuleType:
+        module = sys.modules["function"] = types.ModuleType("function")
+        module.__file__ = FILE_NAME
+        exec(self.code, vars(module))  # noqa: S102
+        self.entry = entry_of(module, self.sources)
+        self.watch = state.Watch(module, self.outline, self.home)
+        self.is_as_loaded = True
+        return module
+
+    def call(self, *batch: pa.RecordBatch, **sources: pa.RecordBatchReader) -> object:
+        self.is_as_loaded = False
+        return getattr(self.watch.module, self.entry)(*batch, **sources)
+
+    def foretell(self) -> str | None:
+        """Where calls are likely to leave something."""
+        if self.is_stateful:
+            return "ways of its own (`STATEFUL`)"
+        return self.watch.opaque() or state.suspect(self.outline, vars(self.watch.module))
+
+    def kept(self) -> str | None:
+        """Where calls have left something."""
+        changed = None if self.is_as_loaded else self.watch.changed()
+        self.is_as_loaded = changed is None
+        return changed
+
+    def reset(self) -> bool:
+        """Forgets all calls. False if only a new process can."""
+        if self.is_stateful and not self.is_as_loaded:
+            return False
+        if self.kept():
+            if self.watch.changed_outside():
+                return False
+            self.watch.clear()
+            gc.collect(1)
+            self.run_file()
+        return True
 
 
 def entry_of(module: types.ModuleType, sources: list[str]) -> str:
@@ -370,6 +412,16 @@ def columns_of(module: types.ModuleType) -> list[str] | dict[str, list[str]] | N
     if isinstance(columns, Mapping):
         return {str(source): names(value) for source, value in columns.items()}
     return None if columns is None else names(columns)
+
+
+def batch_rows_of(module: types.ModuleType) -> int:
+    rows = getattr(module, "BATCH_ROWS", BATCH_ROWS)
+    if not isinstance(rows, int) or not 1 <= rows <= BATCH_ROWS:
+        raise Misuse(
+            f"`BATCH_ROWS` is not a whole number from 1 to {BATCH_ROWS}",
+            "write `BATCH_ROWS = 1` to get one block in each call",
+        )
+    return rows
 
 
 def schema_of(module: types.ModuleType) -> pa.Schema | None:
@@ -454,15 +506,17 @@ def serve(link: Link) -> None:
         answer: tuple[bytes, object] = (END, None)
         try:
             if kind == LOAD:
-                if sys.modules.pop("function", None):  # Two copies of its tables may not fit.
-                    function = None
-                    gc.collect()
                 function = Function(**request)
                 if function.schema is not None:
                     link.send_batch(no_rows(function.schema))
-                answer = (END, {"entry": function.entry, "columns": function.columns})
+                facts = {"entry": function.entry, "columns": function.columns}
+                answer = (END, facts | {"rows": function.batch_rows, "keeps": function.foretell()})
             elif function is None:
                 raise RuntimeError("no function is loaded")
+            elif kind == KEPT:
+                answer = (END, function.kept())
+            elif kind == RESET:
+                answer = (END, function.reset())
             elif kind == BUNDLE:
                 with readers(link, function.sources) as sources:
                     emit(function.call(**sources))

@@ -12,6 +12,7 @@ use std::{fs, io};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
 use crate::Failure;
@@ -48,6 +49,10 @@ pub enum Columns {
 pub struct Description {
     pub entry: Entry,
     pub columns: Option<Columns>,
+    /// The most rows in a batch of several blocks.
+    pub rows: u64,
+    /// Where its text or its variables suggest that it keeps state, such as "`seen`".
+    pub keeps: Option<String>,
     #[serde(skip)]
     pub schema: Option<SchemaRef>,
 }
@@ -76,6 +81,7 @@ impl Session {
                 tempfile::Builder::new().prefix("python-").tempdir_in(&environment.scratch)?;
             let script = home.path().join(RUNNER);
             fs::write(&script, include_str!("runner.py"))?;
+            fs::write(home.path().join("rebundle_state.py"), include_str!("rebundle_state.py"))?;
             let (ours, theirs) = UnixStream::pair()?;
             for socket in [&ours, &theirs] {
                 rustix::net::sockopt::set_socket_send_buffer_size(socket, CREDIT_BYTES)?;
@@ -96,7 +102,7 @@ impl Session {
         start().map_err(|error| Failure::new(format!("cannot start Python: {error}")))
     }
 
-    /// Runs the function's file as a new module. `sources` are `transform_bundle`'s keywords.
+    /// Runs the function's file, once. `sources` are `transform_bundle`'s keywords.
     pub async fn load(
         &mut self,
         text: &str,
@@ -149,6 +155,26 @@ impl Session {
             _ => Err(invalid("a frame is out of turn")),
         };
         event.map_err(|error| self.lost(&error))
+    }
+
+    /// Where the calls since the load or the last reset have left something for later ones.
+    pub async fn kept(&mut self, print: Print<'_>) -> Result<Option<String>, Failure> {
+        self.ask(kind::KEPT, print).await
+    }
+
+    /// Puts the function back as it was loaded. False if only a new process can.
+    pub async fn reset(&mut self, print: Print<'_>) -> Result<bool, Failure> {
+        self.ask(kind::RESET, print).await
+    }
+
+    async fn ask<T: DeserializeOwned>(&mut self, what: u8, print: Print<'_>) -> Result<T, Failure> {
+        self.exchange(print, async |link| link.send(what, &[]).await).await?;
+        let answer = match self.receive(print).await? {
+            (kind::END, json) if json.is_empty() => serde_json::from_str("null").map_err(invalid),
+            (kind::END, json) => serde_json::from_slice(&json).map_err(invalid),
+            _ => Err(invalid("a frame is out of turn")),
+        };
+        answer.map_err(|error| self.lost(&error))
     }
 
     /// Freezes the process between calls.

@@ -1,5 +1,5 @@
-//! The check of a Python function at submit: its imports, signature and output, and that a
-//! `transform` gives the same rows wherever its input is cut.
+//! The check of a Python function at submit: its imports, signature and output, and whether a
+//! `transform` keeps state, or minds which blocks share a batch.
 //!
 //! A sample that is slow, empty or fails refuses a run only if nothing else tells the output's
 //! columns. The fault may lie in one bundle, and then only that bundle should fail.
@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use itertools::Itertools;
-use parking_lot::Mutex;
 use rebundle_model::Problem;
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::{Check, Checked, SAMPLE_TIME};
@@ -40,36 +39,46 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
                 .hint("look for slow work, or a loop that never ends, outside `transform`")
         })?
         .map_err(|failure| failure.problem("cannot load the function"))?;
-    let (splitting, form) = match description.entry {
-        Entry::Transform if check.sources.len() > 1 => {
-            let keywords = program.keywords.join(", ");
-            return Err(Problem::invalid("`transform` takes the rows of one source only")
-                .hint(format!("write `def transform_bundle({keywords})`")));
-        }
-        Entry::Transform => (Splitting::Rows, "transform, called for each batch"),
-        Entry::TransformBundle => (Splitting::Never, "transform_bundle, called for each bundle"),
-    };
+    let entry = description.entry;
+    if entry == Entry::Transform && check.sources.len() > 1 {
+        let keywords = program.keywords.join(", ");
+        return Err(Problem::invalid("`transform` takes the rows of one source only")
+            .hint(format!("write `def transform_bundle({keywords})`")));
+    }
+    let batch_rows = (entry == Entry::Transform).then_some(description.rows);
     let declared = description.schema.map(|schema| columns(&schema, check)).transpose()?;
     let reads = sources::reads(&check.sources, description.columns.as_ref())?;
 
-    let mut explain = vec![form.to_owned(), program.starter.describe()];
+    let mut explain = vec![program.starter.describe()];
     explain.extend(packages.iter().map(|all| format!("Packages: {}", all.pins().join(", "))));
     let read = program.keywords.iter().zip(&reads);
     explain.extend(read.map(|(source, names)| format!("Reads {source}: {}", names.join(", "))));
 
     let schemas = sources::schemas(&check.sources, &reads)?;
-    let function = PythonFunction { program, splitting, reads: schemas, idle: Mutex::default() };
+    let function = PythonFunction::new(program, entry, batch_rows, schemas);
     function.give_back(session);
     let function = Arc::new(function);
-    let known = declared.as_ref().or(check.target.as_ref());
-    let trials = Trials::new(Arc::clone(&function), check, stores, known.map(Vec::as_slice));
+    let known = declared.as_ref().or(check.target.as_ref()).map(Vec::as_slice);
+    let trials = Trials::new(Arc::clone(&function), check, stores, known, description.keeps);
     let share = timeout(SAMPLE_TIME, read_share(check, function.reads(), stores));
     let (share, found) = tokio::join!(share, trials.run());
-    let found = found?;
+    let mut found = found?;
+    let (splitting, form) = match (entry, &found.kept) {
+        (Entry::Transform, None) => (Splitting::Blocks, "transform, called on whole blocks".into()),
+        (Entry::Transform, Some(place)) => (
+            Splitting::Never,
+            format!("transform, called on whole blocks in one pass, as it keeps state in {place}"),
+        ),
+        (Entry::TransformBundle, _) => {
+            (Splitting::Never, "transform_bundle, called for each bundle".into())
+        }
+    };
+    explain.insert(0, form);
     explain.extend(found.trouble.iter().map(|trouble| format!("On the sample: {trouble}")));
-    if splitting == Splitting::Rows && found.rows_seen == 0 {
-        explain.push("The sample gave no rows to show that it treats each row alone".to_owned());
+    if entry == Entry::Transform && found.rows_seen == 0 {
+        explain.push("The sample gave no rows to show that it treats each block alone".to_owned());
     }
+    explain.extend(std::mem::take(&mut found.coverage).describe());
 
     let columns = match (declared, &found.seen, &check.target) {
         (Some(declared), _, _) => fitting(declared, &found)?,
@@ -86,7 +95,9 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
         preview: found.preview.iter().map(in_order).collect(),
         columns,
         splitting,
-        lock: Some(toml::to_string(&Lock { reads, packages }).expect("a lock is only text")),
+        lock: Some(
+            toml::to_string(&Lock { batch_rows, reads, packages }).expect("a lock is only text"),
+        ),
         explain: explain.join("\n"),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })

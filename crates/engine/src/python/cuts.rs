@@ -1,7 +1,6 @@
-//! Refuses a `transform` whose output is seen to depend on where its input is cut.
+//! Refuses a `transform` whose output is seen to depend on which blocks share a batch.
 //!
-//! One that treats each row alone gives the same rows however a batch is shared out among calls,
-//! whatever was called before, and whichever other rows are beside a row.
+//! A run would give it the same batches in every attempt, but their bounds mean nothing.
 
 use std::collections::BTreeSet;
 use std::slice::from_ref;
@@ -12,14 +11,10 @@ use rebundle_model::Problem;
 use tokio::time::Instant;
 
 use super::digest::{Aspect, Digest};
-use super::recut::{copies, pieces};
-use super::trials::{MAX_TRIAL_ROWS, PATIENCE, Stop, Trials};
-use crate::batches::visible_bytes;
-use crate::sample::SAMPLE_BYTES;
+use super::recut::{batches, copies};
+use super::trials::{PATIENCE, Stop, Trials};
 
-/// More than the 1,000 that a "top n" seldom passes.
-const COPIES: usize = 2048;
-/// What the probes get even if the trials have used all the time.
+/// What the probe gets even if the trials have used all the time.
 const PROBE_TIME: Duration = Duration::from_secs(1);
 /// Chance alone repeats a difference this often in fewer than one check in a thousand.
 const CONFIRMATIONS: usize = 5;
@@ -29,46 +24,29 @@ const CONFIRMATIONS: usize = 5;
 pub struct Evidence {
     /// Rows of output.
     pub rows: u64,
-    /// The batch that gave most of them, and its output.
-    richest: Option<(RecordBatch, Digest)>,
-}
-
-/// How the pieces differ from the whole, besides being pieces.
-#[derive(Clone, Copy, PartialEq)]
-enum Test {
-    /// They come after it, so that what one call leaves for the next shows.
-    Again,
-    /// They come to a newly loaded function, or it would answer from what it remembers.
-    Afresh,
-    /// As `Afresh`, and the whole is copies of one row.
-    Copies,
+    /// The batch that gave most of them, and how many.
+    richest: Option<(RecordBatch, u64)>,
 }
 
 impl Trials<'_> {
     /// Compares the output for a `batch` with that for its pieces.
     pub(super) async fn compare(&mut self, batch: RecordBatch, whole: Digest) -> Result<(), Stop> {
-        self.judge(&batch, &whole, Test::Again, None).await?;
+        self.judge(&batch, &whole, "a sample", None).await?;
         let Evidence { rows, richest } = &mut self.evidence;
         *rows += whole.rows();
-        if whole.rows() > richest.as_ref().map_or(0, |(_, most)| most.rows()) {
-            *richest = Some((batch, whole));
+        if whole.rows() > richest.as_ref().map_or(0, |(_, most)| *most) {
+            *richest = Some((batch, whole.rows()));
         }
         Ok(())
     }
 
-    /// Looks for what the sample's own rows did not show.
-    pub(super) async fn probe(&mut self, block_column: &str, until: Instant) -> Result<(), Stop> {
-        let Some((batch, whole)) = self.evidence.richest.take() else { return Ok(()) };
+    /// Looks for what the sample's own rows were too few to show.
+    pub(super) async fn probe(&mut self, until: Instant) -> Result<(), Stop> {
+        let Some((batch, _)) = self.evidence.richest.take() else { return Ok(()) };
         let until = Some(until.max(Instant::now() + PROBE_TIME));
-        let row = self.wanted_row(&batch, until).await?;
-        let one = batch.slice(row, 1);
-        let output = self.digest(from_ref(&one), until).await?.rows();
-        let fitting = (SAMPLE_BYTES / visible_bytes(&one).max(1))
-            .min((MAX_TRIAL_ROWS / output.max(1)) as usize);
-        let many = copies(&batch, row, COPIES.min(fitting), block_column)?;
+        let many = copies(&batch, self.wanted_row(&batch, until).await?, self.block_column())?;
         let together = self.digest(from_ref(&many), until).await?;
-        self.judge(&many, &together, Test::Copies, until).await?;
-        self.judge(&batch, &whole, Test::Afresh, until).await
+        self.judge(&many, &together, "a batch of rows that are all alike", until).await
     }
 
     /// A row that gives output, of a batch that does.
@@ -90,53 +68,30 @@ impl Trials<'_> {
         Ok(among.start)
     }
 
+    /// Refuses the function if a difference comes from the cuts, and not from chance or a clock.
+    /// Those also make two passes over the same batches differ.
     async fn judge(
         &mut self,
         batch: &RecordBatch,
         whole: &Digest,
-        test: Test,
+        given: &str,
         until: Option<Instant>,
     ) -> Result<(), Stop> {
-        let cut = pieces(batch)?;
-        if whole.differences(&self.in_pieces(&cut, test, until).await?).is_empty() {
+        // Few, while calls may be slow.
+        let pieces = if batch.num_rows() <= 256 { 3 } else { 16 };
+        let cut = batches(batch, self.block_column(), batch.num_rows() / pieces)?;
+        if cut.len() < 2 {
             return Ok(());
         }
-        self.confirm(batch, &cut, test).await
-    }
-
-    async fn in_pieces(
-        &mut self,
-        cut: &[RecordBatch],
-        test: Test,
-        until: Option<Instant>,
-    ) -> Result<Digest, Stop> {
-        if test != Test::Again {
-            self.reload(until).await?;
-        }
-        self.digest(cut, until).await
-    }
-
-    /// Refuses the function if the difference comes from the cuts, and not from chance or a clock.
-    /// Those also make two newly loaded copies of it differ, whereas a running total does not.
-    async fn confirm(
-        &mut self,
-        batch: &RecordBatch,
-        cut: &[RecordBatch],
-        test: Test,
-    ) -> Result<(), Stop> {
-        let until = Some(Instant::now() + PATIENCE);
-        let mut both = async || {
-            self.reload(until).await?;
-            let whole = self.digest(from_ref(batch), until).await?;
-            Ok::<_, Stop>((whole, self.in_pieces(cut, test, until).await?))
-        };
-        let (whole, in_pieces) = both().await?;
+        let in_pieces = self.digest(&cut, until).await?;
         let mut differences = whole.differences(&in_pieces);
+        let until = Some(Instant::now() + PATIENCE);
         for _ in 0..CONFIRMATIONS {
             if differences.is_empty() {
-                break;
+                return Ok(());
             }
-            let Ok((again, again_in_pieces)) = both().await else { break };
+            let Ok(again) = self.digest(from_ref(batch), until).await else { break };
+            let Ok(again_in_pieces) = self.digest(&cut, until).await else { break };
             let unsteady = &whole.differences(&again) | &in_pieces.differences(&again_in_pieces);
             differences = &differences - &unsteady;
             if unsteady.contains(&Aspect::RowCount) {
@@ -146,10 +101,6 @@ impl Trials<'_> {
         if differences.is_empty() {
             return Ok(());
         }
-        let given = match test {
-            Test::Again | Test::Afresh => "a sample",
-            Test::Copies => "a batch of rows that are all alike",
-        };
         let counts = (whole.rows(), in_pieces.rows());
         Err(Stop::Refused(refusal(given, &differences, counts, &self.function.program.keywords)))
     }
@@ -168,11 +119,11 @@ fn refusal(
     };
     Problem::invalid(format!(
         "the output of `transform` depends on where its batches are cut: when {given} was \
-         given again in pieces, {how}"
+         given again in pieces of whole blocks, {how}"
     ))
     .hint(format!(
-        "`transform` must treat each row alone; to group, number or compare rows, write \
-         `def transform_bundle({})`, which reads a whole bundle",
+        "group, number and compare rows within a block or a transaction; to do so across blocks, \
+         write `def transform_bundle({})`, which reads a whole bundle",
         keywords.join(", ")
     ))
 }

@@ -2,6 +2,7 @@
 //!
 //! A function has at most one process in a slot. A call takes it, and gives it back only if it
 //! ends cleanly, so that a call that fails or is abandoned leaves nothing for the next one.
+//! A task's first call finds the function as it was loaded, and its later calls get that process.
 
 mod check;
 mod cuts;
@@ -11,14 +12,16 @@ mod sources;
 mod trials;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use rebundle_model::Problem;
 use rebundle_model::plan::{RunPlan, Splitting};
-use rebundle_python::{Description, Event, Failure, Hold, Host, Packages, Session, Starter};
+use rebundle_python::{Description, Entry, Event, Failure, Hold, Host, Packages, Session, Starter};
 use serde::{Deserialize, Serialize};
 
 pub use self::check::check;
@@ -30,6 +33,8 @@ const BATCH_ROWS: usize = 16384;
 /// What the check fixes for every worker, so that none needs a process to plan its reads.
 #[derive(Serialize, Deserialize)]
 struct Lock {
+    /// Set for a `transform` that gets whole blocks. One in a run of stored format 1 gets any rows.
+    batch_rows: Option<u64>,
     /// For each source.
     reads: Vec<Vec<String>>,
     packages: Option<Packages>,
@@ -37,9 +42,12 @@ struct Lock {
 
 pub struct PythonFunction {
     program: Program,
-    splitting: Splitting,
+    entry: Entry,
+    batch_rows: Option<u64>,
     reads: Vec<SchemaRef>,
     idle: Mutex<Option<Session>>,
+    /// There has been a call since [`Function::forget`].
+    is_under_way: AtomicBool,
 }
 
 /// All that a new process needs.
@@ -67,28 +75,33 @@ impl PythonFunction {
             keywords: sources::keywords(&plan.sources)?,
         };
         let reads = sources::schemas(&plan.sources, &lock.reads)?;
-        Ok(Self { program, splitting: plan.splitting, reads, idle: Mutex::default() })
+        let is_transform = lock.batch_rows.is_some() || plan.splitting == Splitting::Rows;
+        let entry = if is_transform { Entry::Transform } else { Entry::TransformBundle };
+        Ok(Self::new(program, entry, lock.batch_rows, reads))
     }
 
-    async fn take_session(&self, print: &Printer) -> Result<Session, Failure> {
-        let idle = self.idle.lock().take();
-        match idle.filter(Session::resume) {
-            Some(session) => Ok(session),
-            None => Ok(self.program.start(print).await?.0),
+    fn new(program: Program, entry: Entry, batch_rows: Option<u64>, reads: Vec<SchemaRef>) -> Self {
+        let (idle, is_under_way) = Default::default();
+        Self { program, entry, batch_rows, reads, idle, is_under_way }
+    }
+
+    async fn take_session(&self, print: &Printer) -> Result<Session, Fault> {
+        let idle = self.idle.lock().take().filter(Session::resume);
+        if self.is_under_way.swap(true, Relaxed) {
+            // A new process would go on without what the earlier calls have left.
+            return idle.ok_or_else(|| Fault::failed("the function's process ended between calls"));
         }
+        if let Some(mut session) = idle
+            && session.reset(&**print).await.unwrap_or(false)
+        {
+            return Ok(session);
+        }
+        Ok(self.program.start(print).await?.0)
     }
 
     fn give_back(&self, mut session: Session) {
         session.suspend();
         *self.idle.lock() = Some(session);
-    }
-
-    /// Runs the file again, which forgets whatever earlier calls left in its variables.
-    async fn reload(&self, print: &Printer) -> Result<(), Failure> {
-        let mut session = self.take_session(print).await?;
-        session.load(&self.program.text, &self.program.keywords, &**print).await?;
-        self.give_back(session);
-        Ok(())
     }
 
     /// One call's output, with the batches that have types but no rows.
@@ -151,17 +164,37 @@ impl Function for PythonFunction {
     }
 
     fn call(self: Arc<Self>, Call { inputs, print, .. }: Call) -> Batches {
-        with_rows(match self.splitting {
-            Splitting::Rows => with_rows(inputs[0].open())
+        with_rows(match self.entry {
+            Entry::Transform => with_rows(inputs[0].open())
                 .map_ok(move |batch| self.clone().output(Argument::Batch(batch), print.clone()))
                 .try_flatten()
                 .boxed(),
-            Splitting::Blocks | Splitting::Never => self.output(Argument::Bundle(inputs), print),
+            Entry::TransformBundle => self.output(Argument::Bundle(inputs), print),
         })
     }
 
     fn hold(&self) -> Option<Hold> {
         Some(self.program.starter.hold())
+    }
+
+    fn whole_blocks(&self) -> Option<u64> {
+        self.batch_rows
+    }
+
+    fn forget(&self) {
+        self.is_under_way.store(false, Relaxed);
+    }
+
+    fn kept<'a>(&'a self, print: &'a Printer) -> BoxFuture<'a, Result<Option<String>, Fault>> {
+        Box::pin(async move {
+            if !self.is_under_way.load(Relaxed) {
+                return Ok(None);
+            }
+            let mut session = self.take_session(print).await?;
+            let kept = session.kept(&**print).await?;
+            self.give_back(session);
+            Ok(kept)
+        })
     }
 
     fn batch_rows(&self) -> usize {

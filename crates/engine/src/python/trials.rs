@@ -1,27 +1,30 @@
 //! Calls a Python function on samples of its input, in a bounded time, and learns its output.
 
 use std::collections::VecDeque;
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use itertools::Itertools;
 use rebundle_columnar::{conform, target_schema};
-use rebundle_model::plan::Splitting;
 use rebundle_model::schema::Column;
 use rebundle_model::slot_link::{Check, SAMPLE_TIME};
 use rebundle_model::{Problem, ProblemKind};
+use rebundle_python::Entry;
 use tokio::time::{Instant, timeout_at};
 
 use super::cuts::Evidence;
 use super::digest::Digest;
+use super::recut::batches;
 use super::{Argument, PythonFunction};
 use crate::check::cells;
+use crate::sample::{Coverage, Held, Sample};
 use crate::task::Stores;
-use crate::{Fault, Function, Input, Printer, sample};
+use crate::task::census::block_numbers;
+use crate::{Fault, Function, Printer};
 
 /// No trial starts after [`SAMPLE_TIME`], and one that is under way gets this long in all.
 const TRIAL_TIME: Duration = Duration::from_secs(10);
@@ -30,13 +33,15 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 /// For reading on, when the first rows of the sampled bundles gave too little.
 const SEARCH_TIME: Duration = Duration::from_millis(500);
 /// The rows of each trial. The first is small, so that a slow function finishes one.
-const TRIAL_ROWS: [usize; 3] = [8, 256, sample::SAMPLE_ROWS];
+const TRIAL_ROWS: [usize; 3] = [8, 256, usize::MAX];
+/// More bundles are sampled only to find some output.
+const USUAL_BUNDLES: usize = 3;
 /// After this much output, no further bundle is sampled.
 const ENOUGH_ROWS: usize = 2000;
 /// With less, the search goes on: so few rows may well be all in different groups.
 const ENOUGH_TO_COMPARE: u64 = 256;
 /// A trial that gives more is left.
-pub const MAX_TRIAL_ROWS: u64 = 200_000;
+const MAX_TRIAL_ROWS: u64 = 200_000;
 
 pub type NamedRow = Vec<(String, Option<String>)>;
 
@@ -48,6 +53,9 @@ pub struct Findings {
     /// Some of those rows could not be stored in the columns that were known beforehand.
     pub has_misfit: bool,
     pub preview: Vec<NamedRow>,
+    pub coverage: Coverage,
+    /// Where a `transform` keeps state.
+    pub kept: Option<String>,
     /// The first thing that went wrong.
     pub trouble: Option<String>,
 }
@@ -76,6 +84,8 @@ pub struct Trials<'a> {
     /// The columns of `SCHEMA`, or else the target's.
     known: Option<SchemaRef>,
     found: Findings,
+    /// A `transform` has had some, which it is not accepted without.
+    has_input: bool,
 }
 
 impl<'a> Trials<'a> {
@@ -84,8 +94,10 @@ impl<'a> Trials<'a> {
         check: &'a Check,
         stores: &'a Stores,
         known: Option<&[Column]>,
+        kept: Option<String>,
     ) -> Self {
         Self {
+            has_input: function.entry != Entry::Transform,
             function,
             evidence: Evidence::default(),
             check,
@@ -93,49 +105,51 @@ impl<'a> Trials<'a> {
             print: Arc::new(drop),
             started: Instant::now(),
             known: known.map(target_schema),
-            found: Findings::default(),
+            found: Findings { kept, ..Findings::default() },
         }
     }
 
     pub async fn run(mut self) -> Result<Findings, Problem> {
-        let (mut has_input, mut unread) = (false, None);
-        for bundle in &self.check.samples {
+        let is_transform = self.function.entry == Entry::Transform;
+        let (mut samples, mut unread) = (VecDeque::new(), None);
+        for (count, bundle) in self.check.samples.iter().enumerate() {
+            let needs_rows = self.check.preview_rows > 0 || self.known.is_none();
+            let is_silent = self.found.rows_seen == 0 && self.found.trouble.is_none();
+            if count >= USUAL_BUNDLES && !(needs_rows && is_silent) {
+                break;
+            }
             let (sources, reads) = (&self.check.sources, self.function.reads());
-            let inputs = sample::first_rows(sources, reads, bundle, self.stores);
-            let inputs = timeout_at(self.deadline(TRIAL_TIME), inputs).await;
-            let outcome = match inputs.unwrap_or_else(|_| Err(slow_store())) {
-                Ok(inputs) => {
-                    // A slow store must not use up the function's time.
-                    if !std::mem::replace(&mut has_input, true) {
-                        self.started = Instant::now();
-                    }
-                    self.try_out(inputs).await
-                }
-                Err(problem) => {
-                    unread = unread.or(Some(problem.clone()).filter(is_passing));
-                    Err(Stop::Failed(Fault::failed(problem.message)))
-                }
+            let mut sample = Sample::new(sources, reads, bundle, self.stores)?;
+            let outcome = match is_transform {
+                true => self.try_batches(&mut sample).await,
+                false => self.try_bundle(&sample).await,
             };
+            let is_slow_store = matches!(outcome, Err(Stop::Slow)) && !self.has_input;
+            let problem = sample.unread().or(is_slow_store.then(slow_store));
+            unread = unread.or(problem.filter(is_passing));
             let is_large = matches!(outcome, Err(Stop::Large));
             self.note(outcome)?;
+            samples.push_back(sample);
             if is_large || self.has_seen_enough() || self.is_late() {
                 break;
             }
         }
-        if self.function.splitting == Splitting::Rows {
-            let searched = self.search().await;
+        if is_transform {
+            let searched = self.search(samples).await;
             self.note(searched)?;
             // It feeds the function what a run would not, so only a difference means anything.
-            let (source, until) = (&self.check.sources[0], self.deadline(SAMPLE_TIME));
-            if let Err(Stop::Refused(problem)) = self.probe(&source.block_column, until).await {
+            if let Err(Stop::Refused(problem)) = self.probe(self.deadline(SAMPLE_TIME)).await {
                 return Err(problem);
             }
         }
-        let is_uncompared = self.function.splitting == Splitting::Rows && !has_input;
         match unread {
-            Some(problem) if is_uncompared || !self.knows_columns() => Err(problem),
+            Some(problem) if !self.has_input || !self.knows_columns() => Err(problem),
             _ => Ok(self.found),
         }
+    }
+
+    pub(super) fn block_column(&self) -> &str {
+        &self.check.sources[0].block_column
     }
 
     /// Keeps what went wrong, and gives it back if it refuses the run.
@@ -180,82 +194,131 @@ impl<'a> Trials<'a> {
         Instant::now() >= self.deadline(SAMPLE_TIME)
     }
 
-    async fn try_out(&mut self, inputs: Vec<Vec<RecordBatch>>) -> Result<(), Stop> {
-        if self.function.splitting != Splitting::Rows {
-            let inputs = inputs.into_iter().map(Input::of).collect();
-            return self.call(Argument::Bundle(inputs), &mut Digest::default(), None, true).await;
-        }
-        let all = concat_batches(&self.function.reads[0], &inputs[0])?;
-        let earlier_rows = self.found.preview.len();
-        for rows in TRIAL_ROWS.map(|rows| rows.min(all.num_rows())).into_iter().dedup() {
-            if rows == 0 || self.is_late() {
+    async fn try_bundle(&mut self, sample: &Sample) -> Result<(), Stop> {
+        let (earlier_rows, mut outcome) = (self.found.preview.len(), Ok(()));
+        for blocks in sample.start_and_whole() {
+            let is_whole = blocks == sample.bundle;
+            // Only a preview needs more than the columns.
+            let is_needed = self.check.preview_rows > 0 || !self.knows_columns();
+            if is_whole && !is_needed && self.found.rows_seen > 0 {
                 break;
             }
-            let (batch, mut whole) = (all.slice(0, rows), Digest::default());
+            let shown = self.found.preview.split_off(earlier_rows);
+            let until = (self.found.rows_seen > 0).then(|| self.deadline(SAMPLE_TIME));
+            let argument = Argument::Bundle(sample.inputs(blocks));
+            self.function.forget();
+            outcome = self.call(argument, &mut Digest::default(), until, true).await;
+            if outcome.is_ok() || self.found.preview.len() > earlier_rows {
+                self.found.coverage.add(blocks);
+                self.found.coverage.is_inexact = !is_whole;
+            } else {
+                self.found.preview.extend(shown);
+            }
+            let is_enough = matches!(outcome, Err(Stop::Large)) && self.check.preview_rows == 0;
+            if is_enough || self.is_late() || !is_needed {
+                break;
+            }
+        }
+        outcome
+    }
+
+    async fn try_batches(&mut self, sample: &mut Sample) -> Result<(), Stop> {
+        let held = timeout_at(self.deadline(TRIAL_TIME), sample.next_held()).await;
+        let held = held.map_err(|_| Stop::Slow)??;
+        // A slow store must not use up the function's time.
+        if !std::mem::replace(&mut self.has_input, true) {
+            self.started = Instant::now();
+        }
+        let Some(held) = held else { return Ok(()) };
+        let first = |rows| Ok(batches(&held.rows, self.block_column(), rows)?.swap_remove(0));
+        let trials: Vec<RecordBatch> =
+            TRIAL_ROWS.into_iter().map(first).try_collect::<_, _, Fault>()?;
+        let earlier_rows = self.found.preview.len();
+        for batch in trials.into_iter().dedup_by(|a, b| a.num_rows() == b.num_rows()) {
+            if self.is_late() {
+                break;
+            }
             // Each trial's rows begin with the last one's.
             let shown = self.found.preview.split_off(earlier_rows);
-            let outcome = self.call(Argument::Batch(batch.clone()), &mut whole, None, true).await;
+            let whole = self.show(&batch, &held).await;
             if self.found.preview.len() == earlier_rows {
                 self.found.preview.extend(shown);
             }
-            outcome?;
-            self.compare(batch, whole).await?;
+            self.compare(batch, whole?).await?;
         }
         Ok(())
     }
 
     /// Reads on in the sampled bundles, in turn, for the rows that a selective function wants.
-    async fn search(&mut self) -> Result<(), Stop> {
-        let until = Instant::now() + SEARCH_TIME;
-        let wants_more = |trials: &Self| {
-            trials.evidence.rows < ENOUGH_TO_COMPARE && Instant::now() < until && !trials.is_late()
-        };
-        if !wants_more(self) || self.found.trouble.is_some() {
-            return Ok(());
+    async fn search(&mut self, mut samples: VecDeque<Sample>) -> Result<(), Stop> {
+        let mut until = Instant::now() + SEARCH_TIME;
+        if self.check.preview_rows > 0 && self.found.preview.is_empty() {
+            until = until.max(self.deadline(SAMPLE_TIME));
         }
-        let (pin, schema) = (&self.check.sources[0], Arc::clone(&self.function.reads[0]));
-        let mut inputs = VecDeque::new();
-        for (bundle, files) in &self.check.samples {
-            let input = sample::all_rows(pin, &schema, *bundle, &files[0], self.stores)?;
-            inputs.push_back((input.fuse().boxed(), 0));
-        }
-        while wants_more(self)
-            && let Some((mut input, reads)) = inputs.pop_front()
+        while self.evidence.rows < ENOUGH_TO_COMPARE
+            && self.found.trouble.is_none()
+            && Instant::now() < until
+            && !self.is_late()
+            && let Some(mut sample) = samples.pop_front()
         {
-            let Ok(rows) = timeout_at(until, sample::next_rows(&mut input)).await else { break };
-            let batch = concat_batches(&schema, &rows?)?;
-            if batch.num_rows() == 0 {
-                continue;
-            }
-            inputs.push_back((input, reads + 1));
-            // The first rows have been tried.
-            if reads > 0 {
-                let mut whole = Digest::default();
-                self.call(Argument::Batch(batch.clone()), &mut whole, None, true).await?;
-                if whole.rows() > 0 {
-                    self.compare(batch, whole).await?;
-                }
+            let Ok(held) = timeout_at(until, sample.next_held()).await else { break };
+            let Some(held) = held? else { continue };
+            samples.push_back(sample);
+            let shown = self.found.preview.len();
+            let whole = self.show(&held.rows, &held).await?;
+            // What it keeps would have come from the blocks before these.
+            let is_stateful = self.found.kept.is_some();
+            self.found.coverage.is_inexact |= is_stateful && self.found.preview.len() > shown;
+            if whole.rows() > 0 {
+                self.compare(held.rows, whole).await?;
             }
         }
         Ok(())
     }
 
-    /// The output of one call for each batch.
-    pub(super) async fn digest(
-        &mut self,
-        batches: &[RecordBatch],
-        until: Option<Instant>,
-    ) -> Result<Digest, Stop> {
-        let mut digest = Digest::default();
-        for batch in batches {
-            self.call(Argument::Batch(batch.clone()), &mut digest, until, false).await?;
+    /// The output for the first blocks of `held`, which goes into the preview.
+    async fn show(&mut self, batch: &RecordBatch, held: &Held) -> Result<Digest, Stop> {
+        let mut blocks = held.blocks;
+        if batch.num_rows() < held.rows.num_rows() {
+            blocks.end = block_numbers(&held.rows, self.block_column())?.value(batch.num_rows());
+        }
+        self.found.coverage.add(blocks);
+        self.found.coverage.is_inexact |= !held.is_whole;
+        let digest = self.pass(from_ref(batch), None, true).await?;
+        if self.found.kept.is_none() {
+            let kept = timeout_at(self.deadline(TRIAL_TIME), self.function.kept(&self.print));
+            self.found.kept = kept.await.map_err(|_| Stop::Slow)??;
         }
         Ok(digest)
     }
 
-    pub(super) async fn reload(&self, until: Option<Instant>) -> Result<(), Stop> {
-        let until = until.unwrap_or(self.deadline(TRIAL_TIME));
-        Ok(timeout_at(until, self.function.reload(&self.print)).await.map_err(|_| Stop::Slow)??)
+    pub(super) async fn digest(
+        &mut self,
+        pieces: &[RecordBatch],
+        until: Option<Instant>,
+    ) -> Result<Digest, Stop> {
+        self.pass(pieces, until, false).await
+    }
+
+    /// The output of the function as it was loaded, for one piece after the other.
+    async fn pass(
+        &mut self,
+        pieces: &[RecordBatch],
+        until: Option<Instant>,
+        shown: bool,
+    ) -> Result<Digest, Stop> {
+        let most = self.function.batch_rows.map_or(usize::MAX, |rows| rows as usize);
+        // The block column comes last, unless the function reads it.
+        let read = (0..self.function.reads[0].fields().len()).collect_vec();
+        let mut digest = Digest::default();
+        self.function.forget();
+        for piece in pieces {
+            for batch in batches(piece, self.block_column(), most)? {
+                self.call(Argument::Batch(batch.project(&read)?), &mut digest, until, shown)
+                    .await?;
+            }
+        }
+        Ok(digest)
     }
 
     async fn call(

@@ -20,7 +20,7 @@ const SLOW_FACTOR: u32 = 4;
 /// Below this, the difference is noise and not worth a second read.
 const SLOW_FLOOR: Duration = Duration::from_secs(2);
 /// What a call on rows should give at most, since it may build all of it at once.
-const OUTPUT_BYTES: usize = 16 << 20;
+pub const OUTPUT_BYTES: usize = 16 << 20;
 
 pub struct Crew<'a> {
     pub runner: &'a Runner,
@@ -33,6 +33,8 @@ pub struct Crew<'a> {
     last_result: Instant,
     /// Time in members, those that have left included.
     in_members: Duration,
+    /// What the last call gave.
+    pub output_bytes: usize,
 }
 
 /// The size of one piece of input.
@@ -44,7 +46,8 @@ pub enum Load {
         rows: u64,
         fullness: f64,
     },
-    Bundle,
+    /// One whose size does not follow the pace.
+    Fixed,
 }
 
 /// The only member ran out of memory, and will be called frugally from its last result on.
@@ -63,6 +66,7 @@ impl<'a> Crew<'a> {
             started: now,
             last_result: now,
             in_members: Duration::ZERO,
+            output_bytes: 0,
         }
     }
 
@@ -89,10 +93,11 @@ impl<'a> Crew<'a> {
             self.in_members += member.spent - spent;
             match call {
                 Some(Ok(usage)) => {
+                    self.output_bytes = usage.output_bytes;
                     let (rows, fullness) = match load {
                         Load::Rows(rows) => (rows, usage.output_bytes as f64 / OUTPUT_BYTES as f64),
                         Load::Blocks { rows, fullness } => (rows, fullness),
-                        Load::Bundle => continue,
+                        Load::Fixed => continue,
                     };
                     member.run.pace.lock().observe(rows, usage.time, fullness, sharers);
                 }
@@ -119,11 +124,23 @@ impl<'a> Crew<'a> {
     }
 
     fn start_again(&mut self) -> Again {
-        self.members.iter_mut().for_each(Member::discard);
+        self.discard();
         self.frugal = true;
-        self.done.end = self.done.start;
         self.lease.rewind(self.done.start);
         Again
+    }
+
+    /// Throws away the output since the last result.
+    pub fn discard(&mut self) {
+        self.members.iter_mut().for_each(Member::discard);
+        self.done.end = self.done.start;
+    }
+
+    /// Where the first member's calls have left state. Once it has ended, that no longer matters.
+    pub async fn kept(&self) -> Result<Option<String>, Fault> {
+        let Some(member) = self.members.first() else { return Ok(None) };
+        let kept = member.run.function.kept(&member.print);
+        self.lease.ended(member.at).run_until_cancelled(kept).await.unwrap_or(Ok(None))
     }
 
     /// Notes that all input before `position` has been fed, and checkpoints if it is time.

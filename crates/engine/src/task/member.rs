@@ -43,7 +43,7 @@ pub struct Member {
     pub spent: Duration,
     pub charged: Duration,
     lease: Arc<Lease>,
-    print: Printer,
+    pub print: Printer,
     store: Arc<dyn ObjectStore>,
     memory: usize,
     /// Opened by the first output row since the last result.

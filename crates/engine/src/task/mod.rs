@@ -1,8 +1,11 @@
 //! Runs tasks: one scan, fed piece by piece to every job's function, and on to the store.
 //!
-//! What a piece is depends on the run's splitting: see [`rows`], [`blocks`] and [`whole`].
+//! What a piece is depends on the run's splitting: see [`rows`], [`blocks`] and [`whole`]. A
+//! Python `transform` has [`batches`].
 
+mod batches;
 mod blocks;
+pub mod census;
 mod crew;
 mod lease;
 mod member;
@@ -56,7 +59,8 @@ pub struct Runner {
 pub struct Prepared {
     lease: Arc<Lease>,
     members: Vec<Member>,
-    splitting: Splitting,
+    /// The first member's. The others are cut alike.
+    run: Arc<Loaded>,
     sources: Vec<Source>,
     scans: FirstScans,
     credit: OwnedSemaphorePermit,
@@ -67,6 +71,7 @@ enum FirstScans {
     Rows(Scan),
     Blocks(Vec<shelves::Scans>),
     Whole(Vec<Scan>),
+    Batches(batches::Start),
 }
 
 /// Why feeding stopped before the end of the input.
@@ -115,8 +120,8 @@ impl Runner {
         let bytes: u64 = lease.task.inputs.iter().flatten().map(|file| file.bytes).sum();
         let credit = self.prefetch_credits.take(bytes.try_into().unwrap_or(usize::MAX)).await;
         runs.retain(|(at, _)| !lease.ended(*at).is_cancelled());
-        let splitting = runs.first()?.1.plan.splitting;
-        let row_wise = splitting == Splitting::Rows;
+        let run = Arc::clone(&runs.first()?.1);
+        let row_wise = run.plan.splitting == Splitting::Rows;
         for (at, _) in runs.split_off(runs.len().min(self.budget.members(row_wise))) {
             lease.end(at, Ending::Unshared);
         }
@@ -132,8 +137,8 @@ impl Runner {
         let memory = self.budget.writer(row_wise, runs.len());
         let member = |(at, run)| Member::new(&lease, at, run, Arc::clone(&store), memory);
         let members = runs.into_iter().map(member).collect();
-        let scans = first_scans(splitting, &sources, &lease);
-        Some(Prepared { lease, members, splitting, sources, scans, credit })
+        let scans = first_scans(&run, &sources, &lease);
+        Some(Prepared { lease, members, run, sources, scans, credit })
     }
 
     /// Each source, read for all of `runs` at once.
@@ -147,11 +152,13 @@ impl Runner {
         let skips: Option<Vec<Prune>> = functions().map(|function| function.skip()).collect();
         let prune = skips.map(|all| -> Prune { Arc::new(move |g| all.iter().all(|skip| skip(g))) });
         let sieves = functions().map(|function| function.sieves().to_vec()).reduce(Sieve::either);
+        let by_block = plan.splitting == Splitting::Blocks
+            || functions().any(|function| function.whole_blocks().is_some());
         let source = |index: usize| {
             let (all, block_column) =
                 (&runs[0].1.schemas[index], &plan.sources[index].block_column);
             let wanted = |field: &&FieldRef| {
-                (plan.splitting == Splitting::Blocks && field.name() == block_column)
+                (by_block && field.name() == block_column)
                     || functions().any(|f| f.reads()[index].fields().find(field.name()).is_some())
             };
             let columns: Fields = all.fields().iter().filter(wanted).cloned().collect();
@@ -166,22 +173,24 @@ impl Runner {
     }
 
     pub async fn run(&self, task: Prepared) {
-        let Prepared { lease, members, splitting, sources, mut scans, credit } = task;
+        let Prepared { lease, members, run, sources, mut scans, credit } = task;
         drop(credit);
         lease.start();
         let _holds: Vec<_> = members.iter().map(|member| member.run.function.hold()).collect();
         let mut crew = Crew::new(self, &lease, members);
         let fault = loop {
+            run.function.forget();
             let feed = async {
                 match scans {
                     FirstScans::Rows(scan) => rows::feed(&mut crew, scan).await,
                     FirstScans::Blocks(scans) => blocks::feed(&mut crew, &sources, scans).await,
                     FirstScans::Whole(scans) => whole::feed(&mut crew, &sources, scans).await,
+                    FirstScans::Batches(it) => batches::feed(&mut crew, &sources[0], it).await,
                 }
             };
             match AssertUnwindSafe(feed).catch_unwind().await {
                 Ok(Ok(())) => break None,
-                Ok(Err(Halt::Again)) => scans = first_scans(splitting, &sources, &lease),
+                Ok(Err(Halt::Again)) => scans = first_scans(&run, &sources, &lease),
                 Ok(Err(Halt::Fault(fault))) => break Some(fault),
                 Err(panic) => break Some(Fault::panicked(&*panic)),
             }
@@ -200,8 +209,11 @@ impl Runner {
     }
 }
 
-fn first_scans(splitting: Splitting, sources: &[Source], lease: &Lease) -> FirstScans {
-    let each = sources.iter();
+fn first_scans(run: &Loaded, sources: &[Source], lease: &Lease) -> FirstScans {
+    let (splitting, each) = (run.plan.splitting, sources.iter());
+    if let Some(rows) = run.function.whole_blocks() {
+        return FirstScans::Batches(batches::Start::new(&sources[0], lease, splitting, rows));
+    }
     match splitting {
         Splitting::Rows => FirstScans::Rows(rows::scan(&sources[0], lease)),
         Splitting::Blocks => FirstScans::Blocks(each.map(|it| blocks::scan(it, lease)).collect()),

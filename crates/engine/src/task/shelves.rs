@@ -7,14 +7,14 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch, UInt32Array, UInt64Array};
-use arrow::compute::{cast, filter_record_batch, take_record_batch};
-use arrow::datatypes::{DataType, UInt64Type};
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
 use futures::{StreamExt, stream};
 use rebundle_columnar::Scan;
 use rebundle_model::{BlockRange, Span};
 
 use super::Lease;
+use super::census::{Census, block_numbers, inconsistent, only};
 use super::source::{Reader, Source};
 use super::spool::Spool;
 use crate::{Fault, Input};
@@ -66,11 +66,7 @@ impl Scans {
         if is_small(source) {
             return Self { first: source.scan(blocks, |_| {}), second: None };
         }
-        let first = source.scan(blocks, |options| {
-            let column = options.schema.index_of(&source.block_column);
-            let narrow = column.and_then(|at| options.schema.project(&[at]));
-            options.schema = Arc::new(narrow.expect("a source has its block column"));
-        });
+        let first = source.scan_blocks(blocks);
         let is_wanted = |of: BlockRange| blocks.start <= of.start && of.end <= blocks.end;
         let all_wanted = source.files().all(|file| is_wanted(file.blocks));
         Self { first, second: all_wanted.then(|| source.scan(blocks, |_| {})) }
@@ -119,8 +115,12 @@ impl Shelves {
         Ok(Self { census, column, scratch: scratch.to_owned(), memory, rows })
     }
 
+    pub fn census(&self) -> &Census {
+        &self.census
+    }
+
     pub fn rows_in(&self, block: u64) -> u64 {
-        self.census.rows(BlockRange { start: block, end: block + 1 })
+        self.census.rows_in(block)
     }
 
     /// The rows of `blocks`, which follow those last taken, and about their size in bytes.
@@ -167,56 +167,22 @@ impl Shelf {
     }
 }
 
-/// How many rows each block of a bundle has.
-struct Census {
-    blocks: BlockRange,
-    counts: Vec<u64>,
-    sorted: bool,
-    last: u64,
-}
-
-impl Census {
-    fn new(blocks: BlockRange) -> Self {
-        Self {
-            blocks,
-            counts: vec![0; (blocks.end - blocks.start) as usize],
-            sorted: true,
-            last: 0,
-        }
-    }
-
-    fn add(&mut self, numbers: &UInt64Array) -> Result<(), Fault> {
-        for &block in numbers.values() {
-            let offset = block.wrapping_sub(self.blocks.start) as usize;
-            *self.counts.get_mut(offset).ok_or_else(inconsistent)? += 1;
-            self.sorted &= block >= self.last;
-            self.last = block;
-        }
-        Ok(())
-    }
-
-    fn rows(&self, blocks: BlockRange) -> u64 {
-        let offset = |block: u64| (block - self.blocks.start) as usize;
-        self.counts[offset(blocks.start)..offset(blocks.end)].iter().sum()
-    }
-
-    /// Ranges of blocks with about equal rows, and for each block the range that it is in.
-    fn divide(&self) -> (Vec<BlockRange>, Vec<usize>) {
-        let share = self.rows(self.blocks).div_ceil(MAX_SHELVES).max(MIN_SHELF_ROWS);
-        let (mut ranges, mut range_of, mut rows) = (Vec::<BlockRange>::new(), Vec::new(), 0);
-        for (block, count) in (self.blocks.start..).zip(&self.counts) {
-            match ranges.last_mut().filter(|_| rows < share) {
-                Some(open) => open.end = block + 1,
-                None => {
-                    ranges.push(BlockRange { start: block, end: block + 1 });
-                    rows = 0;
-                }
+/// Ranges of blocks with about equal rows, and for each block the range that it is in.
+fn divide(census: &Census) -> (Vec<BlockRange>, Vec<usize>) {
+    let share = census.rows(census.blocks).div_ceil(MAX_SHELVES).max(MIN_SHELF_ROWS);
+    let (mut ranges, mut range_of, mut rows) = (Vec::<BlockRange>::new(), Vec::new(), 0);
+    for block in census.blocks.start..census.blocks.end {
+        match ranges.last_mut().filter(|_| rows < share) {
+            Some(open) => open.end = block + 1,
+            None => {
+                ranges.push(BlockRange { start: block, end: block + 1 });
+                rows = 0;
             }
-            rows += count;
-            range_of.push(ranges.len() - 1);
         }
-        (ranges, range_of)
+        rows += census.rows_in(block);
+        range_of.push(ranges.len() - 1);
     }
+    (ranges, range_of)
 }
 
 async fn deal(
@@ -226,7 +192,7 @@ async fn deal(
     scratch: &Path,
     memory: usize,
 ) -> Result<Vec<Shelf>, Fault> {
-    let (ranges, range_of) = census.divide();
+    let (ranges, range_of) = divide(census);
     // Half, since many small batches take more than their bytes.
     let spool = |_| Spool::new(scratch, memory / ranges.len() / 2);
     let mut spools: Vec<Spool> = ranges.iter().map(spool).collect();
@@ -240,22 +206,4 @@ async fn deal(
         }
     }
     ranges.into_iter().zip(spools).map(|(blocks, spool)| Shelf::new(blocks, spool)).collect()
-}
-
-fn only(batch: &RecordBatch, column: &str, blocks: BlockRange) -> Result<RecordBatch, Fault> {
-    let numbers = block_numbers(batch, column)?;
-    let inside = BooleanArray::from_unary(&numbers, |n| (blocks.start..blocks.end).contains(&n));
-    Ok(filter_record_batch(batch, &inside)?)
-}
-
-fn block_numbers(batch: &RecordBatch, column: &str) -> Result<UInt64Array, Fault> {
-    let numbers = cast(batch.column(batch.schema_ref().index_of(column)?), &DataType::UInt64)?;
-    if numbers.null_count() > 0 {
-        return Err(inconsistent());
-    }
-    Ok(numbers.as_primitive::<UInt64Type>().clone())
-}
-
-fn inconsistent() -> Fault {
-    Fault::failed("a source file holds other blocks than its import recorded")
 }

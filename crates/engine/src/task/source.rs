@@ -79,6 +79,15 @@ impl Source {
         let inputs = inputs.map(|(store, file)| rebundle_columnar::Input { store, file });
         Scan::start(inputs.collect(), options)
     }
+
+    /// As [`Self::scan`], for the block column alone.
+    pub fn scan_blocks(&self, blocks: BlockRange) -> Scan {
+        self.scan(blocks, |options| {
+            let column = options.schema.index_of(&self.block_column);
+            let narrow = column.and_then(|at| options.schema.project(&[at]));
+            options.schema = Arc::new(narrow.expect("a source has its block column"));
+        })
+    }
 }
 
 /// A scan whose bytes and waits are charged to a task.

@@ -255,12 +255,22 @@ impl Slot {
     /// Checks `text` and makes a run of it.
     pub fn submit(&mut self, text: &str, tables: &[&Table]) -> Run {
         let checked = self.check(text, tables, None, 0);
-        let (mut checked, used) = checked.unwrap_or_else(|problem| panic!("{text}: {problem:?}"));
+        let (checked, used) = checked.unwrap_or_else(|problem| panic!("{text}: {problem:?}"));
+        Self::run_of(sql(text), checked, used)
+    }
+
+    pub fn submit_function(&mut self, function: Function, used: &[Table]) -> Run {
+        let checked = self.check_function(function.clone(), used, None, 0);
+        let checked = checked.unwrap_or_else(|problem| panic!("{}: {problem:?}", function.text));
+        Self::run_of(function, checked, used.to_vec())
+    }
+
+    fn run_of(function: Function, mut checked: Checked, used: Vec<Table>) -> Run {
         (1..).zip(&mut checked.columns).for_each(|(id, column)| column.id = id);
         let plan = RunPlan {
             run: Uuid::new_v4().to_string().parse().unwrap(),
-            function: sql(text),
-            lock: None,
+            function,
+            lock: checked.lock,
             splitting: checked.splitting,
             sources: used.iter().map(|table| table.pin.clone()).collect(),
             target: TableId(Uuid::new_v4()),

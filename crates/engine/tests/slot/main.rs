@@ -10,6 +10,8 @@ mod memory;
 mod nested;
 mod operators;
 mod parts;
+mod samples;
 mod sharing;
 mod splitting;
 mod times;
+mod transforms;

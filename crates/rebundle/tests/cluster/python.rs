@@ -77,9 +77,10 @@ fn input_that_a_function_keeps_is_not_overwritten_by_the_next() {
         // It lets go now and then, so that the memory is also used again.
         let code = format!(
             "import polars
-print('loaded')
+BATCH_ROWS = 1
 kept = []
 def transform(batch):
+    print(os.getpid())
     assert all(str(part[0]) == first for part, first in kept)
     if len(kept) == 2: kept.clear(); return batch
     kept.append(({keep}, str(batch['n'][0])))
@@ -88,11 +89,9 @@ def transform(batch):
         run(&cluster, name, &code, "").exits(0);
         assert_eq!(cluster.numbers(name), numbers(0..4, |n| n), "{name}");
         assert_eq!(cluster.status(name).errors, [], "{name}");
-        assert_eq!(
-            cluster.ok(&format!("logs {name}")).stdout.matches("loaded").count(),
-            1,
-            "{name}"
-        );
+        let logs: RunLogs = cluster.json(&format!("logs {name}"));
+        let pids: Vec<_> = logs.entries.iter().flat_map(|entry| entry.text.lines()).collect();
+        assert!(pids.len() == 40 && pids.iter().all(|pid| *pid == pids[0]), "{name}: {pids:?}");
     }
 }
 
@@ -189,7 +188,7 @@ fn a_transform_that_depends_on_its_cuts_is_pointed_to_transform_bundle() {
     for dependent in [
         "return batch[:1]".to_owned(),
         with("range(len(batch))"),
-        with("[next(counter) for _ in batch['n']]"),
+        with("[next(counter)] * len(batch)"),
         with("batch['n'].to_pylist()[::-1]"),
         format!("{noise}; {}", with("pc.cumulative_sum(batch['n'])")),
     ] {
@@ -199,6 +198,7 @@ fn a_transform_that_depends_on_its_cuts_is_pointed_to_transform_bundle() {
         "return batch.sort_by([('n', 'descending')])".to_owned(),
         format!("{noise}; return batch"),
         with("[time.time()] * len(batch)"),
+        with("[next(counter) for _ in batch['n']]"),
         with("[n if n > 6 else None for n in batch['n'].to_pylist()]"),
     ] {
         attempt(&row_wise).exits(0);

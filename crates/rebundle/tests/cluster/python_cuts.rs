@@ -46,30 +46,41 @@ const RARE: &str = "address=777";
 const ONE: &str = "address=-1";
 
 #[test]
-fn grouping_is_refused_even_if_no_two_sampled_rows_are_in_one_group() {
+fn work_across_blocks_is_refused_even_if_few_sampled_rows_show_it() {
     let cluster = with_logs();
     for (filter, result) in [
-        (RARE, "logs.group_by('block_number').len()"),
-        (RARE, "logs.unique('tx')"),
-        (RARE, "logs.with_columns(x=col('log_index').shift().over('tx'))"),
+        (RARE, "logs.unique('address')"),
+        (RARE, "logs.with_columns(x=col('log_index').shift())"),
         (RARE, "logs.sort('hash').head(1000)"),
         (ONE, "logs.with_columns(x=col('log_index').cum_sum())"),
         (ONE, "logs.with_row_index()"),
         (ONE, "logs.with_columns(x=col('hash').rank().cast(pl.Float32))"),
-        // Only two neighbours, far from any cut, make a group that passes.
-        ("col('address').is_in([777, 778])", "logs.filter(pl.len().over('tx') > 1)"),
     ] {
         check(&cluster, "", filter, result).exits(2).says("where its batches are cut");
     }
 }
 
 #[test]
-fn remembering_the_first_of_each_key_is_refused() {
+fn work_within_a_block_or_a_transaction_is_accepted() {
+    let cluster = with_logs();
+    for (filter, result) in [
+        (RARE, "logs.group_by('block_number').len()"),
+        (RARE, "logs.unique('tx', keep='first')"),
+        (RARE, "logs.with_columns(x=col('log_index').shift().over('tx'))"),
+        ("col('address').is_in([777, 778])", "logs.filter(pl.len().over('tx') > 1)"),
+    ] {
+        assert!(check(&cluster, "", filter, result).exits(0).stdout.contains("between blocks"));
+    }
+}
+
+#[test]
+fn remembering_the_first_of_each_key_is_never_split() {
     let cluster = with_logs();
     let first = "[first.setdefault(*pair) for pair in logs['address', 'log_index'].rows()]";
     let result = format!("logs.with_columns(x=pl.Series({first}, dtype=pl.Int64))");
     for filter in [ALL, ONE] {
-        check(&cluster, "first = {}", filter, &result).exits(2).says("the values of `x` changed");
+        let plan = check(&cluster, "first = {}", filter, &result).exits(0).stdout;
+        assert!(plan.contains("keeps state in `first`") && plan.contains("never"), "{plan}");
     }
 }
 
@@ -108,11 +119,16 @@ fn inferred_types_rounding_and_the_time_of_loading_are_no_difference() {
 #[test]
 fn a_dry_run_says_when_there_was_nothing_to_compare() {
     let output = check(&with_logs(), "", "address=-2", "logs.unique('tx')");
-    assert!(output.exits(0).stdout.contains("no rows to show that it treats each row alone"));
+    assert!(output.exits(0).stdout.contains("no rows to show that it treats each block alone"));
 }
 
 #[test]
 fn a_function_that_fills_a_third_of_its_slot_can_be_loaded_again() {
-    let output = check(&with_logs(), "table = b'x' * (160 << 20)", RARE, "logs.unique('tx')");
+    let output = check(
+        &with_logs(),
+        "table, seen = b'x' * (160 << 20), []",
+        RARE,
+        "seen.append(1) or logs.unique('address')",
+    );
     output.exits(2).says("where its batches are cut");
 }

@@ -1,5 +1,6 @@
 //! The few bundles that a function is tried on at submit.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -9,26 +10,26 @@ use rebundle_model::{BundleId, BundleSet};
 /// Bundles, each with its files for every source.
 type Samples = Vec<(BundleId, Vec<Vec<SourceFile>>)>;
 
-/// The first, middle and last bundles that may have rows.
-/// Old and new blocks often differ, and a function should meet both.
+/// Sixteenths of the way through the run. The first three are enough for a function that gives rows.
+const PLACES: [usize; 17] = [0, 8, 16, 4, 12, 2, 6, 10, 14, 1, 3, 5, 7, 9, 11, 13, 15];
+
+/// Bundles that may have rows, far apart: old and new blocks often differ, and a function should
+/// meet both. Those with rows in most sources come first, since a join may give none in the others.
 pub fn pick(bundles: &BundleSet, listings: &[Arc<Listing>]) -> Samples {
-    let with_rows = listings[0].files.iter().filter(|file| file.rows > 0);
-    let mut candidates = with_rows.filter_map(|file| first_bundle_of(file, bundles)).collect_vec();
-    if candidates.is_empty() {
-        candidates.extend(bundles.iter().next());
-    }
-    let last = candidates.len() - 1;
-    let picked = [0, last / 2, last].map(|index| candidates[index]).into_iter().dedup();
+    let with_rows = |listing: &Arc<Listing>| {
+        let files = listing.files.iter().filter(|file| file.rows > 0);
+        BundleSet::covering(files.map(|file| file.blocks))
+    };
+    let filled = listings.iter().map(with_rows).collect_vec();
+    let sources = |bundle: &BundleId| filled.iter().filter(|set| set.contains(*bundle)).count();
+    let tiers = bundles.iter().into_group_map_by(sources).into_iter();
+    let tiers = tiers.sorted_by_key(|(sources, _)| Reverse(*sources));
+    let tiers = tiers.enumerate().filter(|(rank, (sources, _))| *rank == 0 || *sources > 0);
+    let spread = |tier: Vec<BundleId>| PLACES.map(|place| tier[(tier.len() - 1) * place / 16]);
     let files = |listing: &Listing, bundle: BundleId| {
         listing.files.iter().filter(|file| file.blocks.overlaps(bundle.blocks())).cloned().collect()
     };
-    picked
+    (tiers.take(3).flat_map(|(_, (_, tier))| spread(tier)).unique())
         .map(|bundle| (bundle, listings.iter().map(|each| files(each, bundle)).collect()))
         .collect()
-}
-
-fn first_bundle_of(file: &SourceFile, bundles: &BundleSet) -> Option<BundleId> {
-    let ranges = bundles.ranges();
-    let range = ranges.get(ranges.partition_point(|range| range.end <= file.blocks.start))?;
-    range.overlaps(file.blocks).then(|| BundleId::of_block(range.start.max(file.blocks.start)))
 }

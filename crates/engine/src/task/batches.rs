@@ -1,0 +1,293 @@
+//! Feeds a Python `transform` batches of whole blocks, in order. Every attempt makes the same calls.
+//!
+//! The rows of each block decide how a bundle falls into sections. A section belongs to the span
+//! that has its first block, and is cut into calls by nothing but its own input and output.
+//!
+//! A task starts with the function as it was loaded. So a result may end inside the bundle only
+//! where the function is like that again, and one that keeps state must go on to the bundle's end.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::compute::concat_batches;
+use arrow::datatypes::DataType;
+use futures::TryStreamExt;
+use rebundle_columnar::Scan;
+use rebundle_model::BlockRange;
+use rebundle_model::plan::Splitting;
+
+use super::census::{Census, block_numbers, divide, leading, only, sorted};
+use super::crew::{Crew, Load, OUTPUT_BYTES};
+use super::shelves::{Scans, Shelves};
+use super::source::{Reader, Source};
+use super::spool::Spool;
+use super::{Halt, Lease};
+use crate::{Fault, Input};
+
+/// So that a bundle which is costly, but not large, can still be shared among slots.
+const MIN_SECTIONS: u64 = 8;
+/// With fewer, a small bundle would pay for many calls.
+const MIN_SECTION_ROWS: u64 = 128;
+/// For a batch of several blocks. It fits the memory that is shared with the function.
+const INPUT_BYTES: u64 = 12 << 20;
+/// Looking for state takes at most one part of the time in this many.
+const LOOK_SHARE: u32 = 20;
+
+pub struct Start {
+    first: First,
+    is_splittable: bool,
+    batch_rows: u64,
+}
+
+enum First {
+    Bundle(Scans),
+    /// A part of the bundle does not know its blocks until all have been counted.
+    Count(Scan),
+}
+
+impl Start {
+    pub fn new(source: &Source, lease: &Lease, splitting: Splitting, batch_rows: u64) -> Self {
+        let blocks = lease.task.bundle.blocks();
+        let first = match lease.unclaimed().len() == splitting.extent([]) {
+            true => First::Bundle(Scans::start(source, blocks)),
+            false => First::Count(source.scan_blocks(blocks)),
+        };
+        Self { first, is_splittable: splitting == Splitting::Blocks, batch_rows }
+    }
+}
+
+pub async fn feed(crew: &mut Crew<'_>, source: &Source, start: Start) -> Result<(), Halt> {
+    let (lease, is_splittable) = (crew.lease, start.is_splittable);
+    let opened = lease.stop.run_until_cancelled(open(crew, source, start)).await;
+    let Some((shelves, sections)) = opened.transpose()? else { return Ok(()) };
+    let mut feeder = Feeder { crew, source, shelves };
+    let mut sections = sections.into_iter();
+    let outcome = async {
+        if is_splittable && !feeder.while_stateless(&mut sections).await? {
+            return Ok(());
+        }
+        feeder.in_one_pass(sections).await
+    };
+    let outcome = outcome.await;
+    if outcome.is_err() {
+        // The open file may have rows from past the last position that was reached.
+        crew.discard();
+    }
+    outcome
+}
+
+/// The rows of the task's sections, and those sections.
+async fn open(
+    crew: &Crew<'_>,
+    source: &Source,
+    Start { first, batch_rows, .. }: Start,
+) -> Result<(Shelves, Vec<BlockRange>), Fault> {
+    let (lease, runner) = (crew.lease, crew.runner);
+    let bundle = lease.task.bundle.blocks();
+    let sections = |census: &Census| {
+        let rows = census.rows(bundle).div_ceil(MIN_SECTIONS).max(MIN_SECTION_ROWS);
+        divide(bundle, rows.min(batch_rows), |block| census.rows_in(block))
+    };
+    let shelve = |scans, blocks| {
+        Shelves::open(source, scans, blocks, lease, &runner.scratch, runner.budget.spool())
+    };
+    match first {
+        First::Bundle(scans) => {
+            let shelves = shelve(scans, bundle).await?;
+            let sections = sections(shelves.census());
+            Ok((shelves, sections))
+        }
+        First::Count(scan) => {
+            let (mut census, mut reader) = (Census::new(bundle), Reader::new(scan, lease));
+            while let Some(read) = reader.next().await? {
+                census.add(&block_numbers(&read.batch, &source.block_column)?)?;
+            }
+            let (mut own, span) = (sections(&census), lease.unclaimed());
+            own.retain(|it| (span.start..span.end).contains(&(it.start - bundle.start)));
+            let start = own.first().map_or(bundle.start, |first| first.start);
+            let blocks = BlockRange { start, end: own.last().map_or(start, |last| last.end) };
+            Ok((shelve(Scans::start(source, blocks), blocks).await?, own))
+        }
+    }
+}
+
+struct Feeder<'a, 'b> {
+    crew: &'a mut Crew<'b>,
+    source: &'a Source,
+    shelves: Shelves,
+}
+
+impl Feeder<'_, '_> {
+    /// Whether the function came to keep state. All the rest of the bundle is claimed then.
+    async fn while_stateless(
+        &mut self,
+        sections: &mut impl Iterator<Item = BlockRange>,
+    ) -> Result<bool, Halt> {
+        let (lease, bundle) = (self.crew.lease, self.crew.lease.task.bundle.blocks());
+        let (mut fed, mut next_look) = (lease.unclaimed().start, Instant::now());
+        let end = bundle.end - bundle.start;
+        loop {
+            let section = sections.next();
+            let claimed = lease.claim(section.map_or(end, |it| it.end - bundle.start));
+            if let Some(claimed) = claimed {
+                // A split may have left the section's first block to another task.
+                if let Some(section) = section.filter(|it| it.start - bundle.start < claimed.end)
+                    && !self.section(section).await?
+                {
+                    self.crew.discard();
+                    return Ok(false);
+                }
+                fed = claimed.end;
+            }
+            if fed < end && (claimed.is_none() || Instant::now() >= next_look) {
+                let asked = Instant::now();
+                if let Some(place) = self.crew.kept().await? {
+                    return match lease.claim(end) {
+                        Some(rest) if rest.end == end => Ok(true),
+                        _ if lease.stop.is_cancelled() => {
+                            self.crew.discard();
+                            Ok(false)
+                        }
+                        _ => Err(split_with_state(&place).into()),
+                    };
+                }
+                next_look = asked + asked.elapsed().max(Duration::from_micros(50)) * LOOK_SHARE;
+            } else if fed < end {
+                continue;
+            }
+            self.crew.reach(fed).await;
+            if claimed.is_none() || fed == end {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// One result for all that is left, or none.
+    async fn in_one_pass(
+        &mut self,
+        sections: impl Iterator<Item = BlockRange>,
+    ) -> Result<(), Halt> {
+        let lease = self.crew.lease;
+        for section in sections {
+            if !self.section(section).await? {
+                self.crew.discard();
+                return Ok(());
+            }
+        }
+        // Nothing is left to claim of a task that could be split, and one position of any other.
+        lease.claim(lease.task.span.end);
+        match lease.unclaimed() {
+            rest if rest.is_empty() => self.crew.reach(rest.end).await,
+            _ => self.crew.discard(),
+        }
+        Ok(())
+    }
+
+    /// False if the task was stopped first.
+    async fn section(&mut self, blocks: BlockRange) -> Result<bool, Halt> {
+        let (lease, column) = (self.crew.lease, &self.source.block_column);
+        let Some(parts) = lease.stop.run_until_cancelled(self.parts(blocks)).await else {
+            return Ok(false);
+        };
+        // The first call gets one block, since each row may give millions.
+        let mut most_rows = 0;
+        for (mut rest, input) in parts? {
+            let batches: Vec<RecordBatch> = input.open().try_collect().await?;
+            let all = concat_batches(&self.source.options.schema, &batches);
+            drop((batches, input));
+            let (all, mut fed) = (sorted(all.map_err(Fault::from)?, column)?, 0);
+            while fed < all.num_rows() {
+                let census = self.shelves.census();
+                let call = leading(rest, most_rows, |block| census.rows_in(block));
+                let rows = census.rows(call);
+                let inputs = [Input::of(vec![all.slice(fed, rows as usize)])];
+                self.crew.feed(&inputs, Load::Fixed).await?;
+                if lease.ended(0).is_cancelled() {
+                    return Ok(false);
+                }
+                most_rows = rows * OUTPUT_BYTES as u64 / self.crew.output_bytes.max(1) as u64;
+                (rest.start, fed) = (call.end, fed + rows as usize);
+            }
+        }
+        Ok(true)
+    }
+
+    /// A section's rows, in parts that fit in memory unless they are one block.
+    async fn parts(&mut self, blocks: BlockRange) -> Result<Vec<(BlockRange, Input)>, Fault> {
+        let (input, _) = self.shelves.take(blocks).await?;
+        let (column, runner) = (&self.source.block_column, self.crew.runner);
+        let (mut held, mut bytes, mut batches) = (Vec::new(), 0, input.open());
+        while bytes <= INPUT_BYTES {
+            let Some(batch) = batches.try_next().await? else {
+                return Ok(vec![(blocks, Input::of(held))]);
+            };
+            bytes += weigh(&batch, 0..batch.num_rows());
+            held.push(batch);
+        }
+        drop((held, batches));
+
+        let (mut bytes, mut batches) =
+            (vec![0; (blocks.end - blocks.start) as usize], input.open());
+        while let Some(batch) = batches.try_next().await? {
+            let mut row = 0;
+            for alike in block_numbers(&batch, column)?.values().chunk_by(|a, b| a == b) {
+                bytes[(alike[0] - blocks.start) as usize] += weigh(&batch, row..row + alike.len());
+                row += alike.len();
+            }
+        }
+        let parts = divide(blocks, INPUT_BYTES, |block| bytes[(block - blocks.start) as usize]);
+        if parts.len() == 1 {
+            return Ok(vec![(blocks, input)]);
+        }
+        let spool = |_| Spool::new(&runner.scratch, runner.budget.spool() / parts.len());
+        let (mut spools, mut batches) = (parts.iter().map(spool).collect::<Vec<_>>(), input.open());
+        while let Some(batch) = batches.try_next().await? {
+            for (part, spool) in parts.iter().zip(&mut spools) {
+                spool.push(only(&batch, column, *part)?)?;
+            }
+        }
+        parts.into_iter().zip(spools).map(|(part, spool)| Ok((part, spool.finish()?))).collect()
+    }
+}
+
+fn split_with_state(place: &str) -> Fault {
+    Fault::with_cause(
+        &format!("`transform` keeps state in {place}, and its bundle was split"),
+        &format!(
+            "`transform` keeps state in {place}, which the check at submit did not see, and the \
+             rest of its bundle had been given to another slot\n\
+             hint: add `STATEFUL = True` to the file, and each bundle is done in one pass"
+        ),
+    )
+}
+
+/// The bytes of some rows. Unlike the size of their buffers, it depends on nothing but their values.
+fn weigh(batch: &RecordBatch, rows: Range<usize>) -> u64 {
+    batch.columns().iter().map(|column| weigh_values(column, rows.clone())).sum::<usize>() as u64
+}
+
+fn weigh_values(array: &ArrayRef, rows: Range<usize>) -> usize {
+    let viewed = |views: &[u128]| {
+        let valid = rows.clone().filter(|row| array.nulls().is_none_or(|it| it.is_valid(*row)));
+        valid.map(|row| views[row] as u32 as usize).sum::<usize>()
+    };
+    let within = |offsets: &[i32]| offsets[rows.start] as usize..offsets[rows.end] as usize;
+    let inner = match array.data_type() {
+        DataType::BinaryView => viewed(array.as_binary_view().views()),
+        DataType::Utf8View => viewed(array.as_string_view().views()),
+        DataType::List(_) => {
+            let list = array.as_list::<i32>();
+            weigh_values(list.values(), within(list.offsets()))
+        }
+        DataType::Map(..) => {
+            let (map, entries) = (array.as_map(), within(array.as_map().offsets()));
+            weigh_values(map.keys(), entries.clone()) + weigh_values(map.values(), entries)
+        }
+        DataType::Struct(_) => {
+            array.as_struct().columns().iter().map(|it| weigh_values(it, rows.clone())).sum()
+        }
+        _ => 0,
+    };
+    inner + rows.len() * array.data_type().primitive_width().unwrap_or(4)
+}
