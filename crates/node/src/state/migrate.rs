@@ -69,3 +69,34 @@ impl State {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use rebundle_model::api::nodes::Role;
+    use uuid::Uuid;
+
+    use super::*;
+    use crate::checks::json;
+    use crate::state::{Home, VERSION_KEY};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_standby_does_not_take_over_a_state_that_a_later_release_has_written() {
+        let home = Home::new(Arc::new(InMemory::new()), Uuid::nil(), Role::Catalog);
+        home.create().await.unwrap();
+        let (state, format) = (home.take_over("a").await.unwrap(), FORMAT_VERSION + 1);
+        let later = Stamp::Later { format, version: state.version() };
+        state.db.put(VERSION_KEY, json(&later)).await.unwrap();
+        state.db.flush().await.unwrap();
+        drop(state);
+        let halt = home.take_over("b").await.err().unwrap().to_string();
+        assert!(halt.contains(&format!("is in stored format {format}")), "{halt}");
+    }
+
+    #[test]
+    fn the_first_release_cannot_read_a_stamp() {
+        assert!(serde_json::from_slice::<StateVersion>(&Stamp::of(StateVersion(7))).is_err());
+    }
+}

@@ -1,12 +1,9 @@
 //! A migration rewrites each record once, wherever it is cut short.
 
 use futures::poll;
-use rebundle_model::FORMAT_VERSION;
 use rebundle_model::format::Migration;
 use rebundle_model::state::Change;
-use uuid::Uuid;
 
-use crate::faulty::Fault;
 use crate::state::{World, put};
 
 const RECORDS: u32 = 5000;
@@ -62,16 +59,4 @@ async fn a_record_that_a_migration_cannot_read_halts_it_and_changes_nothing() {
     assert!(halt.contains("`n/2`"), "{halt}");
     let (_, state) = world.active("a").await;
     assert_eq!(state.get("n/1").await.unwrap().unwrap(), b"1");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_standby_does_not_take_over_a_state_that_a_later_release_has_written() {
-    let world = World::new().await;
-    let path = format!("state/{}/catalog/db", Uuid::nil());
-    let db = slatedb::Db::open(path, world.0.clone()).await.unwrap();
-    let later = FORMAT_VERSION + 1;
-    db.put("version", format!(r#"{{"format": {later}, "version": 1}}"#)).await.unwrap();
-    db.close().await.unwrap();
-    let halt = world.standby("a", Fault::None).1.await.unwrap().err().unwrap().to_string();
-    assert!(halt.contains(&format!("is in stored format {later}")), "{halt}");
 }

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::swaps;
 
-fn format_1() -> Cluster {
+pub fn format_1() -> Cluster {
     // However long ago the folder was made, its runs have not expired.
     let shell = Shell::default().env("REBUNDLE_SCHEDULER__RUN_EXPIRY", "36500d");
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/formats/format-1.tar.gz");
