@@ -1,12 +1,34 @@
 //! Turns DataFusion's planning errors into a cause, a position and a hint.
 
+use std::fmt::Display;
+use std::ops::ControlFlow;
+use std::sync::LazyLock;
+
 use datafusion::common::SchemaError;
 use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::parser::ParserError;
 use itertools::Itertools;
 use rebundle_model::Problem;
+use regex::{Captures, Regex};
 
 const MAX_LISTED_COLUMNS: usize = 40;
+
+pub const MANUAL_HINT: &str = "docs/sql.md describes the SQL that is supported";
+pub const FILES_HINT: &str = "SQL reads tables by name, as `name` or `namespace.name`; \
+                              `rebundle import` makes a table of Parquet files";
+
+pub fn unsupported(what: impl Display, hint: &str) -> Problem {
+    Problem::invalid(format!("not supported: {what}")).hint(hint)
+}
+
+/// For a visit of a query's text.
+pub fn refuse_if(present: bool, what: impl Display, hint: &str) -> ControlFlow<Problem> {
+    if present { ControlFlow::Break(unsupported(what, hint)) } else { ControlFlow::Continue(()) }
+}
+
+pub fn only_select(message: impl Into<String>) -> Problem {
+    Problem::invalid(message).hint("write exactly one SELECT; `--into` names a run's target")
+}
 
 pub fn problem(error: DataFusionError) -> Problem {
     // DataFusion may collect several. The first is the one to fix first.
@@ -18,31 +40,41 @@ pub fn problem(error: DataFusionError) -> Problem {
         DataFusionError::External(inner) if let Some(problem) = inner.downcast_ref::<Problem>() => {
             problem.clone()
         }
-        DataFusionError::NotImplemented(cause) if cause.contains("OuterReferenceColumn") => {
-            Problem::invalid("not supported: a subquery that uses its outer row in this way").hint(
+        DataFusionError::NotImplemented(cause)
+            if cause.contains("OuterReferenceColumn") || cause.contains("ScalarSubquery(") =>
+        {
+            unsupported(
+                "a subquery that uses its outer row in this way",
                 "tie it to that row only with `=` in its WHERE, or write a join or a window; \
-                       `unnest` of a column goes in the SELECT list",
+                 `unnest` of a column goes in the SELECT list",
             )
         }
-        DataFusionError::NotImplemented(cause) if cause.contains("subquery: <subquery>") => {
-            Problem::invalid("not supported: `IN (SELECT ...)` or `EXISTS` in this place")
-                .hint("make it a column of an inner SELECT, and use that column here")
+        DataFusionError::NotImplemented(cause) if cause.contains("<subquery>") => unsupported(
+            "`IN (SELECT ...)` or `EXISTS` in this place",
+            "make it a column of an inner SELECT, and use that column here",
+        ),
+        // It would speak of the planner's insides, and ask for a report to DataFusion.
+        root if matches!(root, DataFusionError::Internal(_))
+            && !root.message().contains("coerce") =>
+        {
+            unsupported(
+                "this query, for which no plan was found",
+                "move a subquery or a long expression into a WITH, or write it as a join",
+            )
         }
         root => {
-            let message = root.message();
+            let message = with_sql_types(&root.message());
             let (cause, rest) = message.split_once('\n').unwrap_or((&message, ""));
             // The rest of that line repeats, for each signature, what the hint lists.
             let cause = cause.split_once(", errors: ").map_or(cause, |(cause, _)| cause);
             let help = diagnostic.and_then(|d| d.helps.first()).map(|help| help.message.as_str());
             let hint = match (rest.trim(), help) {
                 ("", Some(help)) => help,
-                ("", None) => "docs/sql.md describes the SQL that is supported",
+                ("", None) => MANUAL_HINT,
                 (rest, _) => rest,
             };
             match root {
-                DataFusionError::NotImplemented(_) => {
-                    Problem::invalid(format!("not supported: {cause}")).hint(hint)
-                }
+                DataFusionError::NotImplemented(_) => unsupported(cause, hint),
                 _ => Problem::invalid(cause.trim_end_matches('.')).hint(hint),
             }
         }
@@ -51,6 +83,37 @@ pub fn problem(error: DataFusionError) -> Problem {
         problem.message += &format!(" at line {}, column {}", span.start.line, span.start.column);
     }
     problem
+}
+
+/// Names Arrow's types as a cast would.
+fn with_sql_types(message: &str) -> String {
+    static TYPE: LazyLock<Regex> = LazyLock::new(|| {
+        let names = r"(?:Large)?(?:Utf8|Binary)(?:View)?|U?Int\d+|Float\d+|Decimal\d+|Date32";
+        Regex::new(&format!(r"'[^' (]*'|\b(?:{names})\b|\bFixedSizeBinary\(\d+\)"))
+            .expect("a valid pattern")
+    });
+    let rename = |found: &Captures| {
+        let (name, sign) = match found[0].strip_prefix("UInt") {
+            Some(bits) => (format!("Int{bits}"), " UNSIGNED"),
+            None => (found[0].to_owned(), ""),
+        };
+        let name = match name.as_str() {
+            quoted if quoted.starts_with('\'') => quoted,
+            "Int8" => "TINYINT",
+            "Int16" => "SMALLINT",
+            "Int32" => "INT",
+            "Int64" => "BIGINT",
+            "Float32" => "FLOAT",
+            "Float64" => "DOUBLE",
+            "Date32" => "DATE",
+            text if text.contains("Utf8") => "VARCHAR",
+            bytes if bytes.contains("Binary") => "BYTEA",
+            decimal if decimal.starts_with("Decimal") => "DECIMAL",
+            other => other,
+        };
+        format!("{name}{sign}")
+    };
+    TYPE.replace_all(message, rename).into_owned()
 }
 
 fn syntax(error: &ParserError) -> Problem {

@@ -1,8 +1,9 @@
 //! The SQL dialect: one `SELECT` on DataFusion, which can reach nothing but the tables it is given.
 //!
-//! [`Select`] parses and plans the text. Wherever DataFusion would give wrong rows without a word,
-//! a [`Patch`] corrects the plan or refuses the query.
+//! [`Select`] parses and plans the text, with only what is [`allowed`]. Wherever DataFusion would
+//! give wrong rows without a word, a [`Patch`] corrects the plan or refuses the query.
 
+mod allowed;
 mod errors;
 mod exact;
 mod patch;

@@ -1,5 +1,6 @@
 //! Names each patch over DataFusion, so that tests can show what happens without it.
 
+use datafusion::execution::SessionState;
 use rebundle_model::Problem;
 
 /// A correction or a refusal. The module of `exact` that holds it says what it puts right.
@@ -17,10 +18,15 @@ pub enum Patch {
     LossyRecursion,
     OddCalls,
     OneOrder,
+    OuterColumns,
     SafeFilters,
+    SameNames,
     SecondDraws,
+    Shorthands,
     SpelledComparisons,
     SubquerySorts,
+    Survey,
+    TwinSubqueries,
     UnclearCasts,
     UnorderedJoins,
     WatchLimits,
@@ -28,6 +34,13 @@ pub enum Patch {
     WholeTimes,
     WideRanges,
     WideSums,
+}
+
+impl Patch {
+    /// Takes the session of a [`Select`](crate::Select).
+    pub fn applies(self, session: &SessionState) -> bool {
+        session.config().get_extension::<Patches>().is_none_or(|patches| patches.has(self))
+    }
 }
 
 /// The patches that apply to one query: all of them, in any build that users have.

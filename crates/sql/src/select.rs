@@ -12,23 +12,21 @@ use datafusion::execution::SessionState;
 use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreUrl};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
+use datafusion::prelude::{SQLOptions, SessionConfig};
 use datafusion::sql::parser::{DFParser, Statement};
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
-use crate::errors::problem;
-use crate::exact;
+use crate::errors::{FILES_HINT, only_select, problem};
 use crate::patch::Patches;
+use crate::{allowed, exact};
 
 const CATALOG: &str = "rebundle";
-/// They compute their rows. Any other table function is refused.
-const TABLE_FUNCTIONS: [&str; 2] = ["generate_series", "range"];
 
 /// One parsed query.
 pub struct Select {
-    statement: Statement,
+    query: ast::Statement,
     /// Each table as it is written, and its one true spelling.
     tables: Vec<(TableReference, TableName)>,
     patches: Patches,
@@ -39,17 +37,14 @@ impl Select {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
         let patches = Patches::of(text)?;
         let mut statements = DFParser::parse_sql(text).map_err(problem)?;
-        let Some(mut statement) = statements.pop_front() else {
+        let Some(statement) = statements.pop_front() else {
             return Err(only_select("the SQL is empty"));
         };
         if !statements.is_empty() {
             return Err(only_select(format!("the SQL has {} statements", statements.len() + 1)));
         }
-        let functions = match &mut statement {
-            Statement::Statement(inner) if matches!(**inner, ast::Statement::Query(_)) => {
-                exact::text(inner, &patches)?;
-                exact::table_functions(inner)?
-            }
+        let mut query = match statement {
+            Statement::Statement(inner) if matches!(*inner, ast::Statement::Query(_)) => *inner,
             other => {
                 let text = other.to_string();
                 let verb = text.split_whitespace().next().unwrap_or_default();
@@ -60,18 +55,16 @@ impl Select {
                 });
             }
         };
-        if let Some(name) = functions.iter().find(|f| !TABLE_FUNCTIONS.contains(&f.as_str())) {
-            return Err(
-                Problem::invalid(format!("there is no table function `{name}`")).hint(FILES_HINT)
-            );
-        }
-        let (references, _) = resolve_table_references(&statement, true).map_err(problem)?;
+        let functions = allowed::check_syntax(&query)?;
+        exact::text(&mut query, &patches)?;
+        let (references, _) =
+            resolve_table_references(&statement_of(&query), true).map_err(problem)?;
         let tables = references
             .into_iter()
             .filter(|table| table.schema().is_some() || !functions.contains(table.table()))
             .map(|table| Ok((table.clone(), table_name(&table)?)))
             .collect::<Result<_, Problem>>()?;
-        Ok(Self { statement, tables, patches })
+        Ok(Self { query, tables, patches })
     }
 
     /// The tables that it reads, in order of name, each once.
@@ -98,6 +91,7 @@ impl Select {
         now: UnixMillis,
     ) -> Result<SessionState, Problem> {
         config = config.with_default_catalog_and_schema(CATALOG, TableName::DEFAULT_NAMESPACE);
+        config.set_extension(Arc::new(self.patches.clone()));
         config.options_mut().sql_parser.collect_spans = true;
         // With no zone, `to_timestamp` and `TIMESTAMPTZ` give no instant, which `AT TIME ZONE` then moves
         // the wrong way.
@@ -108,7 +102,7 @@ impl Select {
             .map_err(problem)?;
         let local_files = ObjectStoreUrl::local_filesystem();
         runtime.deregister_object_store(local_files.as_ref()).map_err(problem)?;
-        let context = SessionContext::new_with_config_rt(config, runtime);
+        let context = allowed::context(config, runtime);
         rebundle_abi::register(&context, abis)?;
         let mut state = exact::rules(&context, &self.patches).map_err(problem)?;
         let options = Arc::clone(state.config_options());
@@ -139,26 +133,24 @@ impl Select {
         let mut session = session.clone();
         session.register_catalog_list(catalogs);
 
-        exact::check_clauses(&self.statement, &session)?;
-        let plan = session.statement_to_plan(self.statement.clone()).await.map_err(problem)?;
+        allowed::check_calls(&self.query, &session)?;
+        let plan = session.statement_to_plan(statement_of(&self.query)).await.map_err(problem)?;
         rebundle_abi::refuse_mixed_unions(&plan).map_err(problem)?;
-        // `SELECT ... INTO` and `WITH ... INSERT` parse as queries.
+        // No allowed syntax writes, but this does not depend on that list.
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)
             .map_err(|_| only_select("the SQL writes a table"))?;
-        exact::plan(plan, &self.patches)
+        exact::plan(plan, &self.query, &self.patches)
     }
 }
 
 const LOOKING_HINT: &str = "`rebundle tables` lists tables, and `rebundle table NAME` shows one";
-const FILES_HINT: &str = "SQL reads tables by name, as `name` or `namespace.name`; \
-                          `rebundle import` makes a table of Parquet files";
 
-fn only_select(message: impl Into<String>) -> Problem {
-    Problem::invalid(message).hint("write exactly one SELECT; `--into` names a run's target")
+fn statement_of(query: &ast::Statement) -> Statement {
+    Statement::Statement(Box::new(query.clone()))
 }
 
 fn table_name(table: &TableReference) -> Result<TableName, Problem> {

@@ -125,8 +125,6 @@ fn config() -> SessionConfig {
     optimizer.enable_join_dynamic_filter_pushdown = false;
     optimizer.enable_topk_dynamic_filter_pushdown = false;
     optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-    // It moves field accesses below filters, where they run on every row.
-    optimizer.enable_leaf_expression_pushdown = false;
     config
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::TableReference;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::datasource::{TableType, provider_as_source, source_as_provider};
 use datafusion::error::Result;
@@ -14,6 +15,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::{StreamExt, TryStreamExt, stream};
+use rebundle_sql::Patch;
 
 use super::direct::Direct;
 use crate::batches::{slices, unpin};
@@ -46,6 +48,7 @@ impl SourceTable {
 /// Folds the filters and projections just above each scan into it. A scan copies the rows that it
 /// gives to operators, and this way those are only the rows and bytes that are used.
 pub fn fold_into_scans(plan: LogicalPlan, session: &SessionState) -> Result<LogicalPlan> {
+    let mut folded = Vec::new();
     plan.transform_down_with_subqueries(|node| {
         let Some(direct) = Direct::compile(&node, session)? else {
             return Ok(Transformed::no(node));
@@ -59,7 +62,17 @@ pub fn fold_into_scans(plan: LogicalPlan, session: &SessionState) -> Result<Logi
         };
         let derived = Some((Arc::clone(scan.projected_schema.inner()), Arc::new(direct)));
         let source = SourceTable::of(scan).expect("a direct plan reads a source");
+        // Scans compare equal by name, and equal subqueries are computed once.
+        let number = folded.iter().position(|other| *other == node).unwrap_or_else(|| {
+            folded.push(node.clone());
+            folded.len() - 1
+        });
+        let table_name = match Patch::TwinSubqueries.applies(session) {
+            true => TableReference::bare(format!("{} #{number}", scan.table_name)),
+            false => scan.table_name.clone(),
+        };
         Ok(Transformed::yes(LogicalPlan::TableScan(TableScan {
+            table_name,
             source: provider_as_source(Arc::new(SourceTable { schema, derived, ..source })),
             projection: None,
             projected_schema: Arc::clone(node.schema()),

@@ -17,9 +17,12 @@ mod limits;
 mod order;
 mod overflow;
 mod ranges;
+mod shorthands;
 mod subqueries;
 mod survey;
+mod ties;
 mod times;
+mod twins;
 mod unordered;
 
 use std::fmt::Display;
@@ -56,13 +59,16 @@ use self::ranges::WideRanges;
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
 };
-pub use self::survey::{check_clauses, table_functions};
+use self::ties::{NameTies, check_outer_columns};
 use self::times::WholeTimes;
 use self::unordered::UnorderedJoins;
-use crate::errors::problem;
+use crate::errors::{problem, unsupported};
 use crate::patch::{Patch, Patches};
 
 pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem> {
+    if patches.has(Patch::Shorthands) {
+        shorthands::write_out(query)?;
+    }
     if patches.has(Patch::FieldNames) {
         let _ = ast::visit_expressions_mut(query, quote_field_names);
     }
@@ -71,6 +77,9 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     }
     if patches.has(Patch::SpelledComparisons) {
         ast::visit_expressions_mut(query, spell_out).break_value().map_or(Ok(()), Err)?;
+    }
+    if patches.has(Patch::Survey) {
+        survey::survey(query)?;
     }
     Ok(())
 }
@@ -81,16 +90,20 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     }
     let state = context.state();
     let mut rules = state.optimizers().to_vec();
+    let place = |rules: &[Arc<dyn OptimizerRule + Send + Sync>], name| {
+        rules.iter().position(|rule| rule.name() == name).expect("it is an allowed rule")
+    };
     if patches.has(Patch::SafeFilters) {
-        let filters = Arc::new(PushSafeFilters::default());
-        for rule in rules.iter_mut().filter(|rule| rule.name() == filters.name()) {
-            *rule = Arc::clone(&filters) as _;
-        }
+        let filters = place(&rules, "push_down_filter");
+        rules[filters] = Arc::new(PushSafeFilters::default());
+    }
+    if patches.has(Patch::SameNames) {
+        rules.insert(place(&rules, "decorrelate_predicate_subquery"), Arc::new(NameTies));
     }
     let mut physical = state.physical_optimizers().to_vec();
     if patches.has(Patch::UnorderedJoins) {
         let sides = physical.iter().position(|rule| rule.name() == JoinSelection::new().name());
-        physical.insert(sides.expect("it is a default rule") + 1, Arc::new(UnorderedJoins));
+        physical.insert(sides.expect("it is an allowed rule") + 1, Arc::new(UnorderedJoins));
     }
     let mut state = SessionStateBuilder::from(state)
         .with_optimizer_rules(rules)
@@ -147,7 +160,14 @@ fn after_coercion(patches: &Patches) -> Vec<Analyzer> {
 }
 
 /// Takes a plan that has not been analysed.
-pub fn plan(plan: LogicalPlan, patches: &Patches) -> Result<LogicalPlan, Problem> {
+pub fn plan(
+    plan: LogicalPlan,
+    query: &ast::Statement,
+    patches: &Patches,
+) -> Result<LogicalPlan, Problem> {
+    if patches.has(Patch::OuterColumns) {
+        check_outer_columns(&plan, query).map_err(problem)?;
+    }
     if patches.has(Patch::SecondDraws) {
         refuse_second_draws(&plan)?;
     }
@@ -160,11 +180,11 @@ pub fn plan(plan: LogicalPlan, patches: &Patches) -> Result<LogicalPlan, Problem
     let rewrites = patches.keep::<fn(LogicalPlan) -> Result<LogicalPlan>>([
         (Patch::SubquerySorts, drop_unused_sorts as _),
         (Patch::ListNames, name_lists as _),
+        (Patch::TwinSubqueries, twins::name_series as _),
     ]);
     rewrites.into_iter().try_fold(plan, |plan, rewrite| rewrite(plan)).map_err(problem)
 }
 
 fn refuse<T>(what: impl Display, hint: &str) -> Result<T> {
-    let problem = Problem::invalid(format!("not supported: {what}")).hint(hint);
-    Err(DataFusionError::External(Box::new(problem)))
+    Err(DataFusionError::External(Box::new(unsupported(what, hint))))
 }

@@ -1,0 +1,6 @@
+//! The dialect, on small tables in memory.
+
+mod allowed;
+mod harness;
+mod patches;
+mod subqueries;

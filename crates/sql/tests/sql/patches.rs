@@ -1,0 +1,122 @@
+//! DataFusion still needs each patch. When an upgrade makes this fail, delete the patch it names.
+
+use rebundle_sql::Patch;
+use strum::IntoEnumIterator;
+
+use crate::harness::{agrees, answer};
+
+/// A query, its answer with the patch, and its answer without. A new patch needs one to compile.
+fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
+    const REFUSED: &str = "error: not supported";
+    match patch {
+        Patch::CheckedOperators => (
+            "SELECT gas * 92233720368547758 FROM blocks WHERE gas = 200",
+            "error: a multiplication overflows",
+            "-16",
+        ),
+        Patch::DecimalLiterals => ("SELECT '1.1'::DECIMAL(38, 18) >= 1.1", "true", "false"),
+        Patch::ExactFrames => (
+            "SELECT sum(x) OVER (ORDER BY k ROWS CURRENT ROW) FROM (VALUES (1, 1e30), (2, 1.0), (3, 2.0)) v(k, x)",
+            "1.0 1e30 2.0",
+            "0.0 1.0 1e30",
+        ),
+        Patch::FalseJoins => (
+            "SELECT gas, (SELECT count(*) FROM (VALUES (7.1), (7.2), (7.3)) v(x) WHERE x::BIGINT = b.block_number) FROM blocks b",
+            REFUSED,
+            "100|1 100|1 100|1 200|0 300|0",
+        ),
+        Patch::FieldNames => {
+            ("SELECT named_struct('a', 1).a", "1", "error: not supported: Dot access")
+        }
+        Patch::GroupingKeys => (
+            "SELECT tx + 1, count(*) FROM txs GROUP BY ROLLUP (tx + 1)",
+            "1|3 2|1 null|4",
+            "error: Aggregate schema",
+        ),
+        Patch::ListNames => (
+            "SELECT k FROM (SELECT 1 AS k UNION ALL SELECT 2) WHERE k IN (SELECT 1 AS k)",
+            "1",
+            "error: more than one column",
+        ),
+        Patch::LongNumbers => (
+            "SELECT 1.000000000000000001::DECIMAL(38, 18)",
+            "1.000000000000000001",
+            "1.000000000000000000",
+        ),
+        Patch::LossyRecursion => (
+            "WITH RECURSIVE r(k, a, b) AS (SELECT 0, 1, NULL::BIGINT UNION SELECT k, b, a FROM r) SELECT * FROM r",
+            REFUSED,
+            "?",
+        ),
+        Patch::OddCalls => ("SELECT regexp_match('b', '(a)?(b)')", REFUSED, "[b]"),
+        Patch::OneOrder => ("SELECT INTERVAL '1000 hours' > INTERVAL '1 day'", "true", "false"),
+        Patch::OuterColumns => (
+            "SELECT gas FROM blocks WHERE EXISTS (SELECT 1 FROM events, calls WHERE block_number = 7)",
+            "error: more than one column",
+            "100",
+        ),
+        Patch::SafeFilters => {
+            ("SELECT max(gas) FROM blocks HAVING (SELECT count(*) FROM txs) > 9", "", "null")
+        }
+        Patch::SameNames => (
+            "SELECT gas FROM blocks b WHERE EXISTS (SELECT * FROM events e JOIN calls c ON e.pool = c.pool WHERE c.block_number = b.block_number)",
+            "100 200 300",
+            "100 200",
+        ),
+        Patch::SecondDraws => {
+            ("WITH r AS (SELECT random() AS x) SELECT a.x = b.x FROM r a, r b", REFUSED, "false")
+        }
+        Patch::Shorthands => ("SELECT DISTINCT ON (1) block_number FROM events", "7 8", "7"),
+        Patch::SpelledComparisons => ("SELECT (1, NULL::INT) = (1, NULL::INT)", "null", "true"),
+        Patch::SubquerySorts => (
+            "SELECT array_agg(gas) FROM (SELECT gas FROM blocks ORDER BY gas DESC)",
+            REFUSED,
+            "[100, 200, 300]",
+        ),
+        Patch::Survey => ("SELECT tx FROM txs EXCEPT ALL SELECT 0", REFUSED, "1"),
+        Patch::TwinSubqueries => (
+            "SELECT (SELECT sum(value) FROM range(3)) AS a, (SELECT sum(value) FROM range(5)) AS b",
+            "3|10",
+            "3|3",
+        ),
+        Patch::UnclearCasts => {
+            ("SELECT gas::INT::DATE FROM blocks WHERE gas = 100", REFUSED, "1970-04-11")
+        }
+        Patch::UnorderedJoins => (
+            "SELECT string_agg(n::TEXT, '') FROM (SELECT b.k * 2 + a.k AS n FROM (SELECT value % 2 AS k, value / 9 AS o FROM range(4) ORDER BY k LIMIT 4) a JOIN (SELECT value / 2 AS k, value / 9 AS o FROM range(4) ORDER BY k LIMIT 4) b ON a.o = b.o ORDER BY b.k, a.k LIMIT 99)",
+            "0000111122223333",
+            "?",
+        ),
+        Patch::WatchLimits => {
+            ("SELECT round(x, 10) FROM (VALUES (1e308)) v(x)", "error: a value is too large", "inf")
+        }
+        Patch::WholeQuotients => ("SELECT row_number() OVER () / 2", "0", "0.5000"),
+        Patch::WholeTimes => {
+            ("SELECT DATE '2024-01-01' + INTERVAL '1 hour'", "2024-01-01T01:00:00", "2024-01-01")
+        }
+        Patch::WideRanges => (
+            "SELECT count(*) OVER (ORDER BY tx::INT UNSIGNED RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING) FROM txs",
+            "0 0 0 3",
+            "3 3 3 3",
+        ),
+        Patch::WideSums => (
+            "SELECT sum(9223372036854775807 - gas) FROM blocks",
+            "error: a sum overflows",
+            "9223372036854775205",
+        ),
+    }
+}
+
+#[tokio::test]
+async fn each_patch_changes_an_answer() {
+    let mut stale = Vec::new();
+    for patch in Patch::iter() {
+        let (sql, patched, stock) = witness(patch);
+        let (with, without) =
+            (answer(sql).await, answer(&format!("-- without: {patch}\n{sql}")).await);
+        if !agrees(&with, patched) || !agrees(&without, stock) || with == without {
+            stale.push(format!("{patch}: with it `{with}`, and without `{without}`"));
+        }
+    }
+    assert!(stale.is_empty(), "{}", stale.join("\n"));
+}
