@@ -118,7 +118,10 @@ impl Function {
         let (start, end) = (self.bundles.start * BUNDLE_BLOCKS, self.bundles.end * BUNDLE_BLOCKS);
         let gaps = if self.from == SPARSE { " --skip-gaps" } else { "" };
         let schema = if self.widens { " --evolve-schema" } else { "" };
-        format!("--from {} --into {} --blocks {start}:{end}{gaps}{schema}", self.from, self.into)
+        format!(
+            "--from {} --into {} --blocks {start}:{end}{gaps}{schema} --allow-shrink",
+            self.from, self.into
+        )
     }
 
     fn sql(&self, run: &RunId) -> String {

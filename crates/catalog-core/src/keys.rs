@@ -15,6 +15,7 @@ use crate::records::{
     Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table,
     Upload, Use,
 };
+use crate::reservations::{Reservation, UnorderedRun};
 
 pub struct Key<T>(String, PhantomData<T>);
 
@@ -161,6 +162,19 @@ pub fn table_use(table: TableId, run: &RunId) -> Key<Use> {
 
 pub fn uses(table: TableId) -> Keys<Use> {
     under(&format!("in/{table}/use"))
+}
+
+pub fn unordered_run(table: TableId, seq: RunSeq) -> Key<UnorderedRun> {
+    key(format!("in/{table}/unordered/{:020}", seq.0))
+}
+
+pub fn unordered_runs_after(table: TableId, seq: RunSeq) -> Keys<UnorderedRun> {
+    between(unordered_run(table, RunSeq(seq.0 + 1)), unordered_run(table, RunSeq(u64::MAX)))
+}
+
+/// Oldest first, and never empty. They go when the run opens.
+pub fn reservations(run: &RunId) -> Key<Vec<Reservation>> {
+    key(format!("reservations/{run}"))
 }
 
 pub fn run(run: &RunId) -> Key<Run> {

@@ -24,7 +24,7 @@ use crate::staged::{Checked, Suspects};
 use crate::txn::{Batch, Txn};
 use crate::{
     Action, Answer, CheckId, Command, Edit, Event, Note, Peer, Rare, Records, Result, Sabotaged,
-    Sighting, collect, expire, read, runs, tables, uploads,
+    Sighting, collect, expire, read, reservations, runs, tables, uploads,
 };
 
 /// With this many requests delayed, being checked or not yet durable, more are refused.
@@ -178,8 +178,9 @@ impl Catalog {
     }
 
     fn control(&mut self, at: Moment, peer: Peer, id: RequestId, calls: &[Call]) {
+        let sabotaged = self.config.sabotaged;
         self.reply_after(at, peer, id, 0, |txn| {
-            let answers = calls.iter().map(|call| runs::call(txn, call));
+            let answers = calls.iter().map(|call| runs::call(txn, call, sabotaged));
             answers.collect::<Result<_>>().map(ReplyBody::Control)
         });
     }
@@ -259,6 +260,12 @@ impl Catalog {
                         new_faults = is_new.then_some(faults);
                         Answer::Done
                     })
+                }
+                Command::Reserve { run, user, on_arrival } => {
+                    reservations::reserve(txn, &run, user, on_arrival).map(Answer::Reserved)
+                }
+                Command::Withdraw { run, owner } => {
+                    reservations::withdraw(txn, &run, owner.as_ref()).map(Answer::Withdrawal)
                 }
                 Command::Expire(table) => expire::expire(txn, table, config.retention),
                 Command::WithdrawOffers(offers) => {

@@ -1,12 +1,13 @@
 //! What goes into the catalog's state machine, and what comes out.
 
 use rebundle_model::api::nodes::Faults;
+use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::{Import, TableSummary};
 use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::job::Outcome;
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::state::{Change, Ticket};
-use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName};
+use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
 
 use crate::records::{Offer, Sweep};
 use crate::{Rare, Result, Sighting};
@@ -36,6 +37,10 @@ pub enum Event {
 pub enum Command {
     /// Asks where to upload local files to, for an import.
     OfferUploads(TableName, Vec<Digest>),
+    /// Takes a sequence number for a submit that is about to be sent, or has just arrived.
+    Reserve { run: RunId, user: UserName, on_arrival: bool },
+    /// Voids this owner's reservations under the ID, or with none everybody's.
+    Withdraw { run: RunId, owner: Option<UserName> },
     /// Refused if its subject has changed since this [`crate::read::revision`].
     Edit(Edit, u64),
     /// Gives up some of what the table need no longer retain. Files may be deleted only afterwards.
@@ -71,6 +76,8 @@ pub enum Answer {
     Table(TableSummary),
     /// One for each digest, in order.
     Uploads(Vec<UploadKey>),
+    Reserved(RunSeq),
+    Withdrawal(Withdrawal),
     Expired {
         versions: u64,
         /// The same command may expire more.

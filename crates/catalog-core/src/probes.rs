@@ -19,6 +19,10 @@ pub enum Rare {
     RecordsUnreadable,
     OpenRepeated,
     RefusalRepeated,
+    OpenedBehindNewerRun,
+    OpenWithdrawn,
+    OpenBehindUnorderedRun,
+    UnorderedRunRefused,
     CommitRepeated,
     CommitAfterClose,
     AskedWhileOpen,
@@ -35,6 +39,9 @@ pub enum Sabotage {
     RunOrderBeforeOutcome,
     AnswerBeforeDurable,
     CollectOpenJobs,
+    OrderByArrival,
+    TrustArrival,
+    IgnoreWithdrawal,
 }
 
 /// The bug that one instance plays. Without the `sabotage` feature there is never one.

@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 
 use crate::coverage::Holes;
 use crate::faults::FaultsRecord;
+use crate::reservations::{Reservation, UnorderedRun};
 
 /// The steps that bring older records up to date, oldest first.
 pub const MIGRATIONS: &[Migration] = &[];
@@ -37,8 +38,10 @@ stored_records![
     Table,
     TableId,
     UnixMillis,
+    UnorderedRun,
     Upload,
     Use,
+    Vec<Reservation>,
     Vec<SourceFile>,
     u64,
 ];

@@ -14,13 +14,17 @@ use crate::records::{
 };
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Note, Rare, Records, Result, collect, columns, coverage, keys, read, revisions};
+use crate::{
+    Note, Rare, Records, Result, Sabotaged, collect, columns, coverage, keys, overwrites, read,
+    reservations, revisions,
+};
 
 /// The outer error is a failed read, which answers nothing.
-pub fn call(txn: &mut Txn, call: &Call) -> Result<Result<CallAnswer>> {
+pub fn call(txn: &mut Txn, call: &Call, sabotaged: Sabotaged) -> Result<Result<CallAnswer>> {
     crate::unless_unreadable(match call {
         Call::Describe { sources, target } => describe(txn, sources, target),
-        Call::Open(request) => open(txn, request).map(CallAnswer::Opened),
+        Call::Open(request) => open(txn, request, sabotaged).map(CallAnswer::Opened),
+        Call::CountRows(run) => count_rows(txn, run).map(CallAnswer::Rows),
         Call::Close(run) => close(txn, run).map(|()| CallAnswer::Closed),
     })
 }
@@ -49,7 +53,13 @@ fn describe(txn: &Txn, sources: &[TableName], target: &TableName) -> Result<Call
     })
 }
 
-fn open(txn: &mut Txn, request: &Open) -> Result<Opened> {
+fn count_rows(txn: &Txn, id: &RunId) -> Result<u64> {
+    let (run, _) = load(txn, id)?;
+    let table = txn.find(&keys::table(run.opened.table))?;
+    table.map_or(Ok(0), |table| overwrites::rows(txn, &table, &run.bundles, run.opened.seq))
+}
+
+fn open(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opened> {
     let refusal = keys::refusal(&request.run, request.submit);
     if let Some(refusal) = txn.find(&refusal)? {
         txn.rare(Rare::RefusalRepeated);
@@ -63,7 +73,7 @@ fn open(txn: &mut Txn, request: &Open) -> Result<Opened> {
         txn.rare(Rare::OpenRepeated);
         return Ok(run.opened);
     }
-    let opened = open_new(txn, request);
+    let opened = open_new(txn, request, sabotaged);
     if let Err(problem) = &opened {
         // After a failed read the whole transaction is dropped, and this record with it.
         txn.put(refusal, &problem.clone().into());
@@ -72,10 +82,12 @@ fn open(txn: &mut Txn, request: &Open) -> Result<Opened> {
     opened
 }
 
-fn open_new(txn: &mut Txn, request: &Open) -> Result<Opened> {
+fn open_new(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opened> {
     if request.bundles.is_empty() {
         return Err(Problem::invalid("the run has no bundles").hint("widen `--blocks`"));
     }
+    let existing = read::find_table(txn, &request.target)?;
+    let place = reservations::check(txn, request, existing.as_ref(), sabotaged)?;
     // The oldest version of each table that the run needs.
     let mut pins = BTreeMap::new();
     let (mut table, rolls_back) = match &request.kind {
@@ -85,7 +97,7 @@ fn open_new(txn: &mut Txn, request: &Open) -> Result<Opened> {
                 pins.insert(source.id, source.version);
             }
             columns::check(columns, block_column)?;
-            let table = match read::find_table(txn, &request.target)? {
+            let table = match existing {
                 Some(table) => fit_target(txn, table, columns, block_column, *evolve_schema)?,
                 None => create_target(txn, request, *new_table, columns, block_column),
             };
@@ -99,10 +111,15 @@ fn open_new(txn: &mut Txn, request: &Open) -> Result<Opened> {
             (table, Some((undone.clone(), seq)))
         }
     };
+    let seq = reservations::take(txn, request, table.id, place)?;
+    let rows_before = Some(overwrites::rows(txn, &table, &request.bundles, seq)?);
     let TableKind::Target(target) = &mut table.kind else { panic!("a run wrote to a source") };
-    target.newest_run = request.run.clone();
-    let seq = RunSeq(txn.find(&keys::last_seq())?.map_or(1, |last| last.0 + 1));
-    let opened = Opened { seq, table: table.id, columns: target.columns().to_vec() };
+    if txn.find(&keys::run(&target.newest_run))?.is_some_and(|newest| newest.opened.seq > seq) {
+        txn.rare(Rare::OpenedBehindNewerRun);
+    } else {
+        target.newest_run = request.run.clone();
+    }
+    let opened = Opened { seq, table: table.id, rows_before, columns: target.columns().to_vec() };
     let run = Run {
         submit: request.submit,
         opened: opened.clone(),
@@ -120,7 +137,6 @@ fn open_new(txn: &mut Txn, request: &Open) -> Result<Opened> {
         );
     }
     revisions::raise(txn, keys::name_revision(&table.name))?;
-    txn.put(keys::last_seq(), &seq);
     txn.put(keys::table(table.id), &table);
     txn.put(keys::run(id), &run);
     txn.put(keys::progress(id), &Progress::default());

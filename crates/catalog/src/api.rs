@@ -20,6 +20,7 @@ use uuid::Uuid;
 
 use crate::collector::{Collector, Reach};
 use crate::link::store_listing;
+use crate::reservations;
 use crate::{Shared, bucket};
 
 /// About half a million files.
@@ -40,6 +41,8 @@ const PUBLISH_LOOKUPS_AT_ONCE: usize = 256;
     publish,
     drop_table,
     uploads,
+    reservations::reserve,
+    reservations::withdraw,
     faults,
     set_faults,
     gc,
@@ -58,6 +61,10 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/import", import)
         .route("/api/v1/tables/{table}/publish", post(publish))
         .route("/api/v1/uploads", post(uploads))
+        .route(
+            "/api/v1/reservations/{run}",
+            post(reservations::reserve).delete(reservations::withdraw),
+        )
         .route("/api/v1/jobs/{job}", get(job))
         .route("/api/v1/replaced/{run}", get(replaced))
         .route("/api/v1/faults", get(faults).put(set_faults))

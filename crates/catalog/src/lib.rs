@@ -11,6 +11,7 @@ mod link;
 mod metrics;
 mod multipart;
 mod recent;
+mod reservations;
 mod stored;
 
 use std::sync::Arc;

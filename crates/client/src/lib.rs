@@ -16,7 +16,8 @@ use futures::future::join_all;
 use rebundle_model::api::nodes::{CatalogPressure, Faults, NodeStatus, Role};
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::runs::{
-    BundleDetail, DryRun, FunctionRun, ListQuery, RunLogs, RunStatus, StatusQuery, Submit,
+    BundleDetail, Cancelled, DryRun, FunctionRun, ListQuery, RunLogs, RunStatus, StatusQuery,
+    Submit,
 };
 use rebundle_model::api::tables::{
     Collected, Import, JobStatus, Publish, TableDetail, TableFiles, TableSummary, Upload,
@@ -25,7 +26,7 @@ use rebundle_model::api::tables::{
 use rebundle_model::api::users::{NewUser, User, WebSession};
 use rebundle_model::connection::Connection;
 use rebundle_model::schema::Column;
-use rebundle_model::{BundleId, JobId, RunId, RunSeq, TableName, UserName};
+use rebundle_model::{BundleId, JobId, ProblemKind, RunId, RunSeq, TableName, UserName};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 
@@ -73,8 +74,14 @@ impl Client {
     }
 
     /// Starts a run, or attaches to it if it has this ID and body already.
+    ///
+    /// Its place in the order is reserved first, so however late it arrives, it overwrites no run
+    /// that is submitted after this has returned or been dropped.
     pub async fn submit(&self, run: &RunId, submit: &Submit) -> Result<RunStatus> {
-        let request = Request::new(Method::PUT, format!("runs/{run}"), Effect::Idempotent);
+        let reserve = Request::new(Method::POST, format!("reservations/{run}"), Effect::Reads);
+        let RunSeq(seq) = self.catalog(reserve).await?;
+        let request =
+            Request::new(Method::PUT, format!("runs/{run}?seq={seq}"), Effect::Idempotent);
         self.scheduler(request.json(submit).taking(SLOW)).await
     }
 
@@ -124,7 +131,8 @@ impl Client {
         self.scheduler(Request::get(format!("runs/{run}/logs"))).await
     }
 
-    pub async fn cancel(&self, run: &RunId) -> Result<RunStatus> {
+    /// Withdraws a submit that has not been accepted.
+    pub async fn cancel(&self, run: &RunId) -> Result<Cancelled> {
         self.order(run, "cancel", Effect::Idempotent).await
     }
 
@@ -139,8 +147,17 @@ impl Client {
     }
 
     /// Names the run's present revision, so that a copy that arrives late undoes no later order.
-    async fn order(&self, run: &RunId, order: &str, effect: Effect) -> Result<RunStatus> {
-        let revision = self.status(run, StatusQuery::default()).await?.revision;
+    async fn order<T: DeserializeOwned>(
+        &self,
+        run: &RunId,
+        order: &str,
+        effect: Effect,
+    ) -> Result<T> {
+        let revision = match self.status(run, StatusQuery::default()).await {
+            // Its submit may be on its way.
+            Err(Error::Refused(problem)) if problem.kind == ProblemKind::NotFound => 0,
+            status => status?.revision,
+        };
         let path = format!("runs/{run}/{order}?revision={revision}");
         self.scheduler(Request::new(Method::POST, path, effect)).await
     }

@@ -53,6 +53,8 @@ pub enum Call {
         target: TableName,
     },
     Open(Box<Open>),
+    /// Changes nothing. The rows in the run's bundles, but for those that newer runs hold.
+    CountRows(RunId),
     /// Marks the run's remaining jobs abandoned.
     Close(RunId),
 }
@@ -65,12 +67,20 @@ pub struct Open {
     pub run: RunId,
     /// Tells this submit from an earlier, refused one under the same run ID.
     pub submit: RequestId,
+    /// What was reserved for it. With none, it takes the next number.
+    pub seq: Option<RunSeq>,
     pub user: UserName,
     /// SHA-256 of the function's text and resolved dependencies, in hex.
     pub digest: String,
     pub target: TableName,
     pub bundles: BundleSet,
     pub kind: OpenKind,
+}
+
+impl Open {
+    pub fn rolls_back(&self) -> Option<&RunId> {
+        if let OpenKind::Rollback(undone) = &self.kind { Some(undone) } else { None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +133,7 @@ pub enum JobAnswer {
 pub enum CallAnswer {
     Described { sources: Vec<TablePin>, target: Option<TablePin> },
     Opened(Opened),
+    Rows(u64),
     Closed,
 }
 
@@ -131,6 +142,9 @@ pub enum CallAnswer {
 pub struct Opened {
     pub seq: RunSeq,
     pub table: TableId,
+    /// What [`Call::CountRows`] gave when the run opened. Format 1 has none.
+    #[serde(default)]
+    pub rows_before: Option<u64>,
     /// The run's columns, in the target's order and with its field IDs.
     pub columns: Vec<Column>,
 }

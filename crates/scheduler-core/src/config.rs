@@ -50,6 +50,8 @@ pub enum Sabotage {
     OpenTakenAsFailure,
     CommitBeforeDurable,
     AcceptOverlaps,
+    NoHoldBack,
+    GuardLostOnRecovery,
 }
 
 /// Whether this scheduler was told to make that mistake. Constant `false` in a normal build.

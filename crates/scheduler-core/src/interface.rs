@@ -8,7 +8,9 @@ use rebundle_model::slot_link::Checked;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::{Listing, TablePin, TableVersion};
 use rebundle_model::worker_link::{ToScheduler, ToWorker};
-use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, Tick, UnixMillis, UserName};
+use rebundle_model::{
+    BundleSet, Problem, RunId, RunSeq, TableId, TableName, Tick, UnixMillis, UserName,
+};
 use serde::{Deserialize, Serialize};
 
 /// Pairs a [`Command`] with its answer. The caller chooses it.
@@ -133,6 +135,8 @@ pub struct Described {
 #[derive(Clone, Debug)]
 pub struct Submission {
     pub run: RunId,
+    /// What the catalog has reserved for it. With none, it takes the next number when it opens.
+    pub seq: Option<RunSeq>,
     pub user: UserName,
     /// What the function's `now()` returns.
     pub submitted_at: UnixMillis,

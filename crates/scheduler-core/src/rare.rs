@@ -47,6 +47,10 @@ pub enum Rare {
     JobUnshared,
     RunUnshared,
     Yielded,
+    HeldBack,
+    HeldBackRecovered,
+    GuardLiftedByCount,
+    ShrinkRefused,
 
     SealRecovered,
     Unresolved,

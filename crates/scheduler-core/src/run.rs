@@ -13,6 +13,7 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId, TableId, Tic
 
 use crate::job::{Job, Stage, Verdict, Working};
 use crate::meter::Meter;
+use crate::runs::HeldBack;
 use crate::stored::{self, FunctionSpec, Header, Purpose, Spec};
 use crate::work::{Inputs, Seat, TrackRecord};
 use crate::{CallId, LinkId};
@@ -48,6 +49,8 @@ pub(crate) struct Run {
 
     /// Only bundles that were ever leased or sealed.
     pub jobs: BTreeMap<BundleId, Job>,
+    /// Known once it has `inputs`.
+    pub held_back: HeldBack,
     /// Jobs by their stage, which is ahead of what `counts` shows.
     pub sealed: u64,
     pub settled: u64,
@@ -83,6 +86,7 @@ impl Run {
             cost_changed: false,
             cost_saved_at: now,
             jobs,
+            held_back: HeldBack::default(),
             sealed: 0,
             settled: 0,
             counts: Counts { total, pending: total, ..Counts::default() },

@@ -65,6 +65,7 @@ impl Scheduler {
             state: if queued { RunState::Queued } else { RunState::Running },
             counts: run.counts,
             rows: run.rows,
+            held_back: run.held_back.len(),
             // Until the summary is durable, a takeover could take these back.
             ended_at: None,
             stopping: run.header.stop.is_some(),
@@ -86,10 +87,12 @@ impl Scheduler {
             Some(WaitingFor::Catalog)
         } else if run.unsealed() == 0 || !run.is_working() {
             None
+        } else if run.unsealed() == run.held_back.len() {
+            Some(WaitingFor::Catalog)
         } else if run.inputs.is_none() || store_is_slow {
             Some(WaitingFor::Store)
         } else {
-            (run.counts.pending > 0).then_some(WaitingFor::Slots)
+            (run.counts.pending > run.held_back.len()).then_some(WaitingFor::Slots)
         }
     }
 

@@ -98,6 +98,10 @@ impl Behaviour {
             .collect()
     }
 
+    pub fn allows_shrink(&self) -> bool {
+        self.salt.is_multiple_of(3)
+    }
+
     pub fn rows(&self, span: Span) -> u64 {
         self.row_every.map_or(0, |every| span.end.div_ceil(every) - span.start.div_ceil(every))
     }

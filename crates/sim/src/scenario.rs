@@ -67,6 +67,8 @@ pub enum Deed {
         body: Body,
     },
     Cancel(RunId),
+    /// What becomes of a cancel that finds no run.
+    Withdraw(RunId),
     Resume(RunId),
     Close(RunId),
     /// Each edition has other files.

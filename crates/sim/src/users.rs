@@ -6,7 +6,7 @@ use rebundle_catalog_core::{Command, Edit, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
-use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, ProblemKind, TableId};
+use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, ProblemKind, RunSeq, TableId};
 
 use crate::coverage::Seen;
 use crate::dice::Dice;
@@ -22,6 +22,8 @@ pub struct Users {
     tried: Vec<bool>,
     /// The revision that each cancel, resume and close names.
     revisions: BTreeMap<usize, u64>,
+    /// The number that each submit names in every try.
+    reserved: BTreeMap<usize, RunSeq>,
 }
 
 impl Users {
@@ -31,6 +33,10 @@ impl Users {
 
     pub fn first_revision(&mut self, deed: usize, seen: u64) -> u64 {
         *self.revisions.entry(deed).or_insert(seen)
+    }
+
+    pub fn reserved(&self, deed: usize) -> RunSeq {
+        self.reserved[&deed]
     }
 
     pub fn waiting(&self) -> Vec<&Deed> {
@@ -52,14 +58,26 @@ impl Env<'_> {
         let patience = self.dice.spread(500..=8000);
         self.after(patience, Event::Try(index));
         let edit = match deed {
-            Deed::Submit { .. } | Deed::Cancel(_) | Deed::Resume(_) | Deed::Close(_) => {
-                if is_retry && matches!(deed, Deed::Submit { .. }) {
-                    self.hit(Seen::SubmitRetried);
+            Deed::Submit { run, user, .. } if !self.users.reserved.contains_key(&index) => {
+                // Some submits name no number, and the scheduler reserves one when they arrive.
+                let on_arrival = (self.scenario.seed + index as u64).is_multiple_of(8);
+                self.oracle.submit_began(index);
+                if on_arrival {
+                    self.oracle.submit_sent(index);
                 }
-                if let Some(pid) = self.any_process(Role::Scheduler) {
-                    self.post(1, pid, scheduler::Input::Deed(index, deed));
-                }
-                return;
+                let ms = if on_arrival { self.submit_travels() } else { 1 };
+                return self.tell_catalog(ms, index, Command::Reserve { run, user, on_arrival });
+            }
+            Deed::Submit { .. } => {
+                self.oracle.coverage.hit_if(is_retry, Seen::SubmitRetried);
+                return self.send_submit(index, deed);
+            }
+            Deed::Cancel(_) | Deed::Resume(_) | Deed::Close(_) => {
+                return self.tell_scheduler(1, index, deed);
+            }
+            Deed::Withdraw(run) => {
+                self.oracle.withdrawing(index, &run);
+                return self.tell_catalog(1, index, Command::Withdraw { run, owner: None });
             }
             Deed::Import { edition } => Edit::Import {
                 name: name(SOURCE),
@@ -75,11 +93,45 @@ impl Env<'_> {
             Deed::SetFaults(_) if !self.is_stormy() => Edit::SetFaults(Default::default()),
             Deed::SetFaults(faults) => Edit::SetFaults(faults),
         };
+        let seen = read::revision(&self.catalog_state.records).expect("it can be read");
+        self.tell_catalog(1, index, Command::Edit(edit, seen));
+    }
+
+    fn tell_catalog(&mut self, ms: u64, index: usize, command: Command) {
         if let Some(pid) = self.any_process(Role::Catalog) {
-            let seen = read::revision(&self.catalog_state.records).expect("it can be read");
-            let command = Command::Edit(edit, seen);
-            self.post(1, pid, catalog::Input::Deed(index, command));
+            self.post(ms, pid, catalog::Input::Deed(index, command));
         }
+    }
+
+    fn tell_scheduler(&mut self, ms: u64, index: usize, deed: Deed) {
+        if let Some(pid) = self.any_process(Role::Scheduler) {
+            self.post(ms, pid, scheduler::Input::Deed(index, deed));
+        }
+    }
+
+    /// The user sends the submit, unless an earlier try has brought a number.
+    pub fn reserved(&mut self, index: usize, seq: RunSeq) {
+        if let Some(deed @ Deed::Submit { run, .. }) = &self.users.deeds[index].clone()
+            && *self.users.reserved.entry(index).or_insert(seq) == seq
+        {
+            self.oracle.reserved(index, run, seq);
+            self.send_submit(index, deed.clone());
+        }
+    }
+
+    fn send_submit(&mut self, index: usize, deed: Deed) {
+        self.oracle.submit_sent(index);
+        let ms = self.submit_travels();
+        self.tell_scheduler(ms, index, deed);
+    }
+
+    /// Some are held up, at most until the faults end. The last run into a crowd must come last.
+    fn submit_travels(&mut self) -> u64 {
+        if !self.is_stormy() || self.scenario.is_crowd() || !self.dice.chance(0.2) {
+            return 1;
+        }
+        self.hit(Seen::SubmitHeldUp);
+        self.dice.spread(100..=10_000).min(self.scenario.storm_ms - self.now)
     }
 
     /// An answer is on its way to the user. It may not get there.

@@ -108,3 +108,28 @@ fn a_commit_sent_before_its_manifest_is_durable_is_caught() {
 fn accepting_overlapping_results_is_caught() {
     assert_breaks(Promise::P1, in_scheduler(scheduler::Sabotage::AcceptOverlaps));
 }
+
+#[test]
+fn ordering_runs_by_their_arrival_is_caught() {
+    assert_breaks(Promise::Rule1, in_catalog(catalog::Sabotage::OrderByArrival));
+}
+
+#[test]
+fn letting_a_submit_with_no_number_overwrite_is_caught() {
+    assert_breaks(Promise::Rule1, in_catalog(catalog::Sabotage::TrustArrival));
+}
+
+#[test]
+fn opening_a_withdrawn_run_is_caught() {
+    assert_breaks(Promise::Rule7, in_catalog(catalog::Sabotage::IgnoreWithdrawal));
+}
+
+#[test]
+fn holding_nothing_back_is_caught() {
+    assert_breaks(Promise::Shrink, in_scheduler(scheduler::Sabotage::NoHoldBack));
+}
+
+#[test]
+fn losing_the_guard_at_a_takeover_or_resume_is_caught() {
+    assert_breaks(Promise::Shrink, in_scheduler(scheduler::Sabotage::GuardLostOnRecovery));
+}

@@ -234,6 +234,7 @@ impl Harness {
         Open {
             run: id(run),
             submit,
+            seq: None,
             user: id("ada"),
             digest: format!("digest of {run}"),
             target: id(target),

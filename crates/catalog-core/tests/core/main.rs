@@ -6,6 +6,7 @@ mod faults;
 mod harness;
 mod histories;
 mod opens;
+mod reservations;
 mod revisions;
 mod rollback;
 #[cfg(feature = "sabotage")]

@@ -2,7 +2,7 @@
 //!
 //! | Request | Body | Answer |
 //! |---|---|---|
-//! | `PUT /api/v1/runs/{run}` | [`Submit`] | [`RunStatus`], once the run is accepted |
+//! | `PUT /api/v1/runs/{run}` | [`Submit`], and a [reservation](super::reservations) | [`RunStatus`], once the run is accepted |
 //! | `POST /api/v1/dry-run` | [`FunctionRun`] | [`DryRun`] |
 //! | `GET /api/v1/runs` | [`ListQuery`] | a list of [`RunStatus`], newest first |
 //! | `GET /api/v1/runs/{run}` | [`StatusQuery`] | [`RunStatus`] |
@@ -11,7 +11,8 @@
 //! | `GET /api/v1/runs/{run}/function` | | a [`FunctionRun`] that would run it again |
 //! | `GET /api/v1/runs/{run}/columns` | | a list of [`Column`]: what its function returns |
 //! | `GET /api/v1/runs/{run}/logs` | | [`RunLogs`] |
-//! | `POST /api/v1/runs/{run}/cancel`, `/resume` | a [revision](super::revisions) | [`RunStatus`], once recorded |
+//! | `POST /api/v1/runs/{run}/cancel` | a [revision](super::revisions) | [`Cancelled`], once recorded |
+//! | `POST /api/v1/runs/{run}/resume` | a [revision](super::revisions) | [`RunStatus`], once recorded |
 //! | `POST /api/v1/runs/{run}/close` | a [revision](super::revisions) | [`RunStatus`], once it holds no table |
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use strum::Display;
 use utoipa::{IntoParams, ToSchema};
 
+use super::reservations::Withdrawal;
 use crate::plan::{Function, Splitting};
 use crate::schema::Column;
 use crate::worker_link::Failure;
@@ -53,6 +55,9 @@ pub struct FunctionRun {
     pub blocks: Vec<BlockBounds>,
     #[serde(default)]
     pub skip_gaps: bool,
+    /// Lets the run lose nine tenths of the rows in its range, or more.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_shrink: bool,
     #[serde(default)]
     pub evolve_schema: bool,
     /// Columns of the target that the function need not return. They are then null in its bundles.
@@ -212,6 +217,14 @@ pub struct RunStatus {
     pub counts: Counts,
     /// Rows in committed bundles.
     pub rows: u64,
+    /// Rows that its range had before it, but for bundles that newer runs held. Null for a run
+    /// that was accepted before they were counted.
+    pub rows_before: Option<u64>,
+    /// The rows that it would have left, if it failed for want of `allow_shrink`.
+    pub rows_refused: Option<u64>,
+    /// Pending bundles that are computed, and wait until the run has made a tenth of `rows_before`.
+    #[serde(default)]
+    pub held_back: u64,
     pub submitted_at: UnixMillis,
     pub ended_at: Option<UnixMillis>,
     /// It was cancelled or has failed, and starts no more work, but has not ended yet.
@@ -230,6 +243,14 @@ pub struct RunStatus {
     pub work: Work,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bundles: Option<Vec<BundleStatus>>,
+}
+
+/// What a cancel found under its ID.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum Cancelled {
+    Run(Box<RunStatus>),
+    NotAccepted(Withdrawal),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -14,15 +14,17 @@ use axum::http::{HeaderMap, HeaderName, Method};
 use axum::response::{IntoResponse, Response};
 use futures::future::select_ok;
 use rebundle_model::api::nodes::NodeStatus;
+use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
 use rebundle_model::connection::Secret;
-use rebundle_model::{Coverage, Problem, ProblemKind, RunId, TableName};
+use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableName};
 use reqwest::RequestBuilder;
+use serde::de::DeserializeOwned;
 
 use crate::Settings;
 
 const PROBE_DEADLINE: Duration = Duration::from_secs(3);
-const COVERAGE_DEADLINE: Duration = Duration::from_secs(30);
+const CALL_DEADLINE: Duration = Duration::from_secs(30);
 /// Collection may walk the whole store.
 const FORWARD_DEADLINE: Duration = Duration::from_secs(15 * 60);
 
@@ -90,13 +92,8 @@ impl Catalogs {
     pub async fn coverage(&self, table: &TableName, token: &Secret) -> Result<Coverage, Problem> {
         let bearer = format!("Bearer {}", token.expose()).parse();
         let caller = HeaderMap::from_iter(bearer.map(|bearer| (AUTHORIZATION, bearer)));
-        let path = format!("/api/v1/tables/{table}/coverage");
-        let request = self.active(&caller).await?.request(Method::GET, &path, &caller);
-        let answer = request.timeout(COVERAGE_DEADLINE).send().await.map_err(no_answer)?;
-        if answer.status().is_success() {
-            return answer.json().await.map_err(no_answer);
-        }
-        Err(match answer.json().await.map_err(no_answer)? {
+        let answer = self.call(Method::GET, &format!("tables/{table}/coverage"), &caller).await;
+        answer.map_err(|problem| match problem {
             Problem { kind: ProblemKind::NotFound, .. } => Problem::outdated(table),
             problem => problem,
         })
@@ -104,9 +101,32 @@ impl Catalogs {
 
     /// Who now holds what `run` committed.
     pub async fn replaced(&self, run: &RunId, caller: &HeaderMap) -> Result<Vec<Written>, Problem> {
-        let path = format!("/api/v1/replaced/{run}");
-        let request = self.active(caller).await?.request(Method::GET, &path, caller);
-        request.send().await.map_err(no_answer)?.json().await.map_err(no_answer)
+        self.call(Method::GET, &format!("replaced/{run}"), caller).await
+    }
+
+    /// For a submit that came without a sequence number.
+    pub async fn reserve(&self, run: &RunId, caller: &HeaderMap) -> Result<RunSeq, Problem> {
+        self.call(Method::POST, &format!("reservations/{run}?on_arrival=true"), caller).await
+    }
+
+    pub async fn withdraw(&self, run: &RunId, caller: &HeaderMap) -> Result<Withdrawal, Problem> {
+        self.call(Method::DELETE, &format!("reservations/{run}"), caller).await
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        caller: &HeaderMap,
+    ) -> Result<T, Problem> {
+        let request =
+            self.active(caller).await?.request(method, &format!("/api/v1/{path}"), caller);
+        let answer = request.timeout(CALL_DEADLINE).send().await.map_err(no_answer)?;
+        if answer.status().is_success() {
+            answer.json().await.map_err(no_answer)
+        } else {
+            Err(answer.json().await.map_err(no_answer)?)
+        }
     }
 }
 

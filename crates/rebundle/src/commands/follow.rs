@@ -145,6 +145,12 @@ pub fn describe_progress(status: &RunStatus) -> String {
         status.bundles_per_second.map(|rate| format!("{rate:.1} bundles/s")),
         left.map(|left| format!("{} left", output::duration(left))),
         waiting.map(str::to_owned),
+        (status.held_back > 0).then(|| {
+            format!(
+                "{} held back until it has made a tenth of the old rows",
+                number(status.held_back)
+            )
+        }),
         (unresolved > 0).then(|| format!("{} unresolved", number(unresolved))),
         (failed > 0).then(|| format!("{} failed", number(failed))),
         status.queue_position.map(|position| format!("number {position} in the queue")),
@@ -191,14 +197,34 @@ pub fn describe_errors(status: &RunStatus) -> String {
     text
 }
 
+/// "1,200 rows before, 1,180 rows after".
+fn describe_rows(status: &RunStatus) -> String {
+    let rows = counted(status.rows, "row");
+    let Some(before) = status.rows_before.map(|rows| counted(rows, "row")) else { return rows };
+    let is_whole = status.counts.committed == status.counts.total;
+    format!("{before} before, {rows} {}", if is_whole { "after" } else { "committed" })
+}
+
 pub fn conclude(status: &RunStatus) -> Result<(), Exit> {
     let run = &status.run;
-    let counts = describe_counts(&status.counts);
+    if let Some((before, after)) = status.rows_before.zip(status.rows_refused) {
+        let message = format!(
+            "run {run} failed: it would lose nine tenths of the rows in its blocks, so `{}` is as it was",
+            status.table
+        );
+        let hint = format!(
+            "{} before, {} after. Check the function's filters and signatures; if that is meant, \
+             `rebundle redo {run} --allow-shrink`",
+            counted(before, "row"),
+            counted(after, "row")
+        );
+        return Err(Exit::new(Code::Failed, message, hint));
+    }
+    let counts = format!("{}, {}", describe_counts(&status.counts), describe_rows(status));
     let (ending, otherwise) = match status.state {
         RunState::Done => {
             let took = status.ended_at.unwrap_or(status.submitted_at) - status.submitted_at;
-            let (took, rows) = (output::duration(took), counted(status.rows, "row"));
-            note(format_args!("Done in {took}: {counts}, {rows}"));
+            note(format_args!("Done in {}: {counts}", output::duration(took)));
             return Ok(());
         }
         RunState::Failed => {

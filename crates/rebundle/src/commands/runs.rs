@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rebundle_model::api::runs::{
-    BundleStatus, Counts, ListQuery, RunState, RunStatus, StatusQuery,
+    BundleStatus, Cancelled, Counts, ListQuery, RunState, RunStatus, StatusQuery,
 };
 use rebundle_model::{JobId, RunId};
 use tokio::signal::unix::{SignalKind, signal};
@@ -53,9 +53,13 @@ pub async fn wait(global: &Global, args: WaitArgs) -> anyhow::Result<()> {
 }
 
 pub async fn cancel(global: &Global, run: &RunId) -> anyhow::Result<()> {
-    let status = (global.client()?.cancel(run).await)
-        .map_err(|error| Exit::asking(error, &format!("rebundle status {run}")))?;
-    global.show(&status, |status| {
+    // "No such run" would not tell whether its submit has been withdrawn.
+    let cancelled = (global.client()?.cancel(run).await)
+        .map_err(|error| Exit::asking(error, &format!("rebundle cancel {run}")))?;
+    global.show(&cancelled, |cancelled| {
+        let Cancelled::Run(status) = cancelled else {
+            return format!("Run {run} had not been accepted, and its submit is withdrawn");
+        };
         if status.state == RunState::Done {
             format!("Run {run} is done already; `rebundle rollback {run}` undoes it")
         } else if status.state.has_ended() {
@@ -164,6 +168,7 @@ fn describe(status: &RunStatus) -> String {
             format!("{}: {}", number(status.counts.total), describe_counts(&status.counts)),
         ),
         ("rows", number(status.rows)),
+        ("rows before", or_dash(status.rows_before.map(number))),
         ("slot time", format!("{}, of which {} redone", time(work.slot_ms), time(work.redone_ms))),
         ("read", output::size(work.bytes_read)),
         ("written", output::size(work.bytes_written)),

@@ -43,6 +43,9 @@ pub struct RunArgs {
     /// Leave out bundles that a source has no file for, and keep their old rows
     #[arg(long)]
     skip_gaps: bool,
+    /// Let the run lose nine tenths of the rows in its blocks, or more
+    #[arg(long)]
+    allow_shrink: bool,
     /// Add the function's new columns to the table
     #[arg(long)]
     evolve_schema: bool,
@@ -88,6 +91,9 @@ pub struct RedoArgs {
     /// Leave out bundles that a source has no file for, and keep their old rows
     #[arg(long)]
     skip_gaps: bool,
+    /// Let the run lose nine tenths of the rows in its blocks, or more
+    #[arg(long)]
+    allow_shrink: bool,
     /// Add the function's new columns to the table
     #[arg(long)]
     evolve_schema: bool,
@@ -118,6 +124,7 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         blocks: args.blocks,
         skip_gaps: args.skip_gaps,
         evolve_schema: args.evolve_schema,
+        allow_shrink: args.allow_shrink,
         null_if_missing: Vec::new(),
         block_column: args.block_column,
         priority: args.priority,
@@ -136,6 +143,7 @@ pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
         blocks: if args.blocks.is_empty() { earlier.blocks } else { args.blocks },
         skip_gaps: args.skip_gaps,
         evolve_schema: args.evolve_schema,
+        allow_shrink: args.allow_shrink,
         null_if_missing: args.null_if_missing,
         ..earlier
     };
@@ -158,8 +166,8 @@ async fn start(
     let ask = format!("rebundle status {id}");
     // A status of "no such run" settles nothing while the request may still be on its way.
     let settle = format!(
-        "ask `{ask}`. If there is no such run, repeat this command with `--id {id}` before you start \
-         another on that table: if it is accepted later, it is the newer one"
+        "repeat this command with `--id {id}` to go on, or withdraw it with `rebundle cancel {id}`. \
+         `{ask}` shows it once it is accepted. It cannot overwrite a run that you start now"
     );
     let failed = |error| match error {
         rebundle_client::Error::Unknown { .. } => {

@@ -1,7 +1,7 @@
-//! Describes, opens and closes. Each is sent again until it is answered.
+//! Describes, opens, counts and closes. Each is sent again until it is answered.
 //!
-//! A table's opens go one at a time, in recorded order. Otherwise a delayed open could make the
-//! earlier run the newer one.
+//! A table's opens go one at a time, in recorded order, so that each finds the table as the one
+//! before left it. A run that has reserved no sequence number takes its place by that order.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,6 +26,7 @@ const REMEMBERED_REQUESTS: usize = 16;
 pub(crate) struct Control {
     describes: BTreeMap<CallId, Describe>,
     opens: BTreeMap<TableName, BTreeMap<RequestId, RunId>>,
+    counts: BTreeSet<RunId>,
     closes: BTreeSet<RunId>,
     /// What recent requests were about, since an answer to any copy will do.
     sent: BTreeMap<RequestId, Vec<Subject>>,
@@ -45,6 +46,7 @@ struct Describe {
 enum Subject {
     Describe(CallId),
     Open(RunId, RequestId),
+    CountRows(RunId),
     Close(RunId),
 }
 
@@ -74,6 +76,10 @@ impl Control {
         }
     }
 
+    pub fn count_rows(&mut self, run: RunId) {
+        self.counts.insert(run);
+    }
+
     pub fn close(&mut self, run: RunId) {
         self.closes.insert(run);
     }
@@ -84,7 +90,8 @@ impl Control {
 
     /// When the next request should go, unless that waits for a reply.
     pub(super) fn due(&self, others_are_running: bool) -> Option<Tick> {
-        let only_closes = self.describes.is_empty() && self.opens.is_empty();
+        let only_closes =
+            self.describes.is_empty() && self.opens.is_empty() && self.counts.is_empty();
         if self.awaited.is_some() || (only_closes && self.closes.is_empty()) {
             None
         } else if only_closes && others_are_running {
@@ -108,9 +115,13 @@ impl Scheduler {
             let (sources, target) = (sources.clone(), target.clone());
             (Subject::Describe(*call), Call::Describe { sources, target })
         });
-        let third = MAX_CALLS_PER_REQUEST / 3;
-        let (subjects, calls) =
-            closes.take(third).chain(opens.take(third)).chain(describes.take(third)).unzip();
+        let counts = control.counts.iter();
+        let counts =
+            counts.map(|run| (Subject::CountRows(run.clone()), Call::CountRows(run.clone())));
+        let share = MAX_CALLS_PER_REQUEST / 4;
+        let (subjects, calls) = (closes.take(share).chain(opens.take(share)))
+            .chain(describes.take(share).chain(counts.take(share)))
+            .unzip();
 
         let control = &mut self.catalog.control;
         (control.awaited, control.last_sent) = (Some(id), self.now.tick);
@@ -160,6 +171,11 @@ impl Scheduler {
                 }
                 (Subject::Open(run, submit), Err(problem)) => {
                     self.on_opened(&run, submit, Err(problem));
+                }
+                (Subject::CountRows(run), Ok(CallAnswer::Rows(rows))) => {
+                    if control.counts.remove(&run) {
+                        self.on_rows_counted(&run, rows);
+                    }
                 }
                 (Subject::Close(run), Ok(CallAnswer::Closed)) => {
                     if control.closes.remove(&run) {

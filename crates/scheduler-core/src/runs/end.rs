@@ -76,6 +76,7 @@ impl Scheduler {
     }
 
     pub(crate) fn end_if_finished(&mut self, id: &RunId) {
+        self.count_rows_if_all_is_held_back(id);
         let run = &self.runs[id];
         let has_work = run.is_working() && run.unsealed() > 0;
         if run.phase != Phase::Accepted || run.sealed > 0 || has_work {
@@ -86,12 +87,15 @@ impl Scheduler {
         let run = self.runs.get_mut(id).expect("it was just there");
         let summary = summarise(run, self.now.wall);
         run.phase = Phase::Ending;
-        run.header.closing = summary.state == Ending::Done;
+        // Resuming would only make the same rows again.
+        let shrinks = matches!(run.header.stop, Some(Stop::Shrinks { .. }));
+        run.header.closing = summary.state == Ending::Done || shrinks;
         run.header.summary = Some(summary);
         run.save_cost(&mut self.out, self.now.tick);
         self.out.when_durable(Then::ShowEnd(id.clone()));
         self.heat.save(&mut self.out);
         self.tell_older_runs(id);
+        self.tell_guarded_runs(id);
     }
 
     /// Older runs that are queued, or resumed later, will not find this one in memory.
@@ -136,7 +140,8 @@ impl Scheduler {
     fn resume(&mut self, call: CallId, id: &RunId) {
         if let Some(run) = self.runs.get_mut(id) {
             // It is still settling what it sealed, so it has lost nothing yet.
-            let was_stopped = run.header.stop.take().is_some();
+            let can_go_on = |stop: &mut Stop| !matches!(stop, Stop::Shrinks { .. });
+            let was_stopped = run.header.stop.take_if(can_go_on).is_some();
             self.out.write(run.header.record(Order::Resume));
             if was_stopped {
                 self.out.count(Rare::Resumed);
@@ -262,6 +267,11 @@ impl Header {
     pub(super) fn resume_after_close(&self) -> Result<(), Problem> {
         if self.summary.as_ref().is_some_and(|summary| summary.state == Ending::Done) {
             return Ok(());
+        }
+        if matches!(self.stop, Some(Stop::Shrinks { .. })) {
+            let message = format!("run `{}` would lose nine tenths of its range's rows", self.run);
+            return Err(Problem::conflict(message)
+                .hint(format!("if that is meant, `rebundle redo {} --allow-shrink`", self.run)));
         }
         let message = format!("run `{}` has expired, or was closed or rolled back", self.run);
         Err(Problem::conflict(message).hint("submit its function again, under a new ID"))

@@ -4,8 +4,10 @@ mod admission;
 mod calls;
 mod end;
 mod logs;
+mod shrink;
 mod start;
 mod submit;
 
 pub(crate) use calls::Calls;
+pub(crate) use shrink::HeldBack;
 pub(crate) use submit::RecentWrites;

@@ -29,6 +29,7 @@ impl Scheduler {
         run.settling = Meter::new(self.now.tick);
 
         self.yield_overtaken(id);
+        self.recover_held_back(id);
         if is_rollback {
             for bundle in self.runs[id].unsealed_bundles() {
                 self.seal(id, bundle, Manifest::Restore);

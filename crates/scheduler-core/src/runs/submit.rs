@@ -52,7 +52,8 @@ impl Scheduler {
         fingerprint: String,
         undone: Option<&Header>,
     ) -> Result<(), Problem> {
-        let Submission { run: id, user, submitted_at, work } = submission;
+        let Submission { run: id, seq, user, submitted_at, work } = submission;
+        let guarded = matches!(&work, Submitted::Function(run) if !run.request.allow_shrink);
         let Particulars { target, digest, priority, spec } = match work {
             Submitted::Function(checked) => self.check_function(*checked)?,
             Submitted::Rollback(run) => {
@@ -68,6 +69,7 @@ impl Scheduler {
             digest,
             fingerprint,
             submit: RequestId { epoch: self.epoch, serial: self.next_serial() },
+            reserved: seq,
             submitted_at,
             priority,
             opened: None,
@@ -76,6 +78,8 @@ impl Scheduler {
             revision: 0,
             last_order: None,
             overtaken: BundleSet::default(),
+            guarded,
+            rows_added: 0,
             cost: Cost::default(),
             summary: None,
             closing: false,
@@ -198,6 +202,7 @@ impl Scheduler {
         Open {
             run: id.clone(),
             submit: header.submit,
+            seq: header.reserved,
             user: header.user.clone(),
             digest: header.digest.clone(),
             target: header.target.clone(),

@@ -212,6 +212,7 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
         from: spec.sources.into_iter().map(|source| source.name).collect(),
         blocks: ranges.map(|r| BlockBounds { start: Some(r.start), end: Some(r.end) }).collect(),
         skip_gaps: false,
+        allow_shrink: false,
         evolve_schema: false,
         null_if_missing: Vec::new(),
         block_column: Some(spec.block_column),

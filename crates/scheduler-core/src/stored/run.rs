@@ -8,7 +8,7 @@ use rebundle_model::plan::{Function, Splitting};
 use rebundle_model::schema::Column;
 use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleSet, RunId, TableId, TableName, UnixMillis, UserName};
+use rebundle_model::{BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -28,6 +28,9 @@ pub(crate) struct Header {
     pub fingerprint: String,
     /// Also the recorded order of submits.
     pub submit: RequestId,
+    /// The sequence number that it asks for.
+    #[serde(default)]
+    pub reserved: Option<RunSeq>,
     pub submitted_at: UnixMillis,
     pub priority: i8,
     /// None until the catalog has opened the run.
@@ -41,6 +44,12 @@ pub(crate) struct Header {
     pub last_order: Option<Order>,
     /// Bundles that newer runs, since ended, committed in the same table.
     pub overtaken: BundleSet,
+    /// It may seal no files until it has made a tenth of the rows that it would replace.
+    #[serde(default)]
+    pub guarded: bool,
+    /// Rows that older runs, since ended, committed in the same table while it was guarded.
+    #[serde(default)]
+    pub rows_added: u64,
     pub cost: Cost,
     pub summary: Option<Summary>,
     /// Forbids resuming. Durable before the close is sent.
@@ -53,6 +62,10 @@ pub(crate) struct Header {
 pub(crate) enum Stop {
     Cancelled,
     FailsEverywhere,
+    /// It would have left only these rows.
+    Shrinks {
+        rows: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -163,6 +176,13 @@ impl Header {
             digest: self.digest.clone(),
             counts: summary.map(|summary| summary.counts.into()).unwrap_or_default(),
             rows: summary.map_or(0, |summary| summary.rows),
+            rows_before: self.opened.as_ref()?.rows_before,
+            rows_refused: if let Some(Stop::Shrinks { rows }) = self.stop {
+                Some(rows)
+            } else {
+                None
+            },
+            held_back: 0,
             submitted_at: self.submitted_at,
             ended_at: summary.map(|summary| summary.ended_at),
             stopping: false,

@@ -97,13 +97,19 @@ impl Scheduler {
         self.note_success(&id);
         let run = self.runs.get_mut(&id.run).expect("a result ends no run");
         if is_tiled {
-            let accepted = mem::take(&mut run.needs(&id).expect("it was just there").accepted);
-            let files = accepted.into_iter().flat_map(|accepted| accepted.files).collect();
-            self.seal(&id.run, id.bundle, Manifest::Files(files));
+            self.seal_or_hold_back(&id.run, id.bundle);
         } else {
             self.out.write(run.save_job(id.bundle));
             self.refresh(&id.run, id.bundle);
         }
+    }
+
+    /// For a job whose results tile its input.
+    pub(crate) fn seal_results(&mut self, id: &RunId, bundle: BundleId) {
+        let run = self.runs.get_mut(id).expect("only an unfinished run seals");
+        let job = run.job_mut(bundle).working_mut().expect("a job is sealed once");
+        let files = mem::take(&mut job.accepted).into_iter().flat_map(|accepted| accepted.files);
+        self.seal(id, bundle, Manifest::Files(files.collect()));
     }
 
     pub(crate) fn seal(&mut self, id: &RunId, bundle: BundleId, manifest: Manifest) {
@@ -131,6 +137,7 @@ impl Scheduler {
         let run = self.runs.get_mut(id).expect("only an unfinished run's jobs change");
         let before = mem::replace(&mut run.job_mut(bundle).stage, stage);
         assert!(matches!(before, Stage::Working(_)), "{id} finished bundle {bundle} twice");
+        run.held_back.remove(bundle);
         let weight = run.inputs.as_ref().map_or(0, |inputs| inputs.weight(bundle));
         run.record.weight_left = run.record.weight_left.saturating_sub(weight);
         self.out.write(run.save_job(bundle));

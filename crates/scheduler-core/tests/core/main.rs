@@ -12,4 +12,5 @@ mod pacing;
 mod sabotage;
 mod settling;
 mod sharing;
+mod shrinking;
 mod submitting;

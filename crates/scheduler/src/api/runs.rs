@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use axum::extract::DefaultBodyLimit;
 use axum::http::HeaderMap;
+use rebundle_model::api::reservations::SubmitQuery;
 use rebundle_model::api::revisions::RevisionQuery;
 use rebundle_model::api::runs::{
-    BundleDetail, BundleState, BundleStatus, DryRun, FunctionRun, ListQuery, MAX_FUNCTION_BYTES,
-    RunLogs, RunStatus, StatusQuery, Stretch, Submit,
+    BundleDetail, BundleState, BundleStatus, Cancelled, DryRun, FunctionRun, ListQuery,
+    MAX_FUNCTION_BYTES, RunLogs, RunStatus, StatusQuery, Stretch, Submit,
 };
 use rebundle_model::schema::Column;
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId};
@@ -48,7 +49,7 @@ pub fn routes() -> OpenApiRouter<Arc<App>> {
 /// Safe to repeat: the same ID with an equal body attaches, and with another body is refused. The
 /// body may be 16 MiB, the function and its ABI files 4 MiB, and the run 1,000,000 bundles.
 #[utoipa::path(put, path = "/api/v1/runs/{run}", tag = "runs", request_body = Submit,
-    params(("run" = RunId, Path)),
+    params(("run" = RunId, Path), SubmitQuery),
     responses(
         (status = OK, description = "Accepted: running or queued", body = RunStatus),
         (status = "4XX", description = "Refused, with nothing left behind", body = Problem),
@@ -57,7 +58,9 @@ pub fn routes() -> OpenApiRouter<Arc<App>> {
 async fn submit(
     app: Shared,
     caller: Caller,
+    headers: HeaderMap,
     Path(run): Path<RunId>,
+    Query(SubmitQuery { mut seq }): Query<SubmitQuery>,
     Json(submit): Json<Submit>,
 ) -> ApiResult<RunStatus> {
     let table = match &submit {
@@ -65,7 +68,10 @@ async fn submit(
         Submit::Rollback(earlier) => owned(&app, &caller, earlier, "roll it back").await?.table,
     };
     caller.require_write(&table)?;
-    Ok(Json(app.submitter.clone().submit(run, caller.name(), submit).await?))
+    if seq.is_none() && is_unknown(&app.runs.status(&run).await)? {
+        seq = Some(app.catalogs.reserve(&run, &headers).await?);
+    }
+    Ok(Json(app.submitter.clone().submit(run, seq, caller.name(), submit).await?))
 }
 
 /// Check a function and preview its output, writing nothing
@@ -172,17 +178,42 @@ async fn logs(app: Shared, Path(run): Path<RunId>) -> ApiResult<RunLogs> {
 }
 
 /// Stop new work on a run, and settle what it has sealed
+///
+/// An ID that is reserved, and not accepted yet, is withdrawn. Its revision is 0.
 #[utoipa::path(post, path = "/api/v1/runs/{run}/cancel", tag = "runs",
     params(("run" = RunId, Path), RevisionQuery),
-    responses((status = OK, body = RunStatus), (status = "default", body = Problem)))]
+    responses((status = OK, body = Cancelled), (status = "default", body = Problem)))]
 async fn cancel(
     app: Shared,
     caller: Caller,
+    headers: HeaderMap,
     Path(run): Path<RunId>,
     revision: Revision,
-) -> ApiResult<RunStatus> {
-    owned(&app, &caller, &run, "cancel it").await?;
-    give(Order::Cancel, &app, &caller, run, revision).await
+) -> ApiResult<Cancelled> {
+    let found = owned(&app, &caller, &run, "cancel it").await;
+    if !is_unknown(&found)? {
+        let Json(status) = give(Order::Cancel, &app, &caller, run, revision).await?;
+        return Ok(Json(Cancelled::Run(Box::new(status))));
+    }
+    let problem = match app.catalogs.withdraw(&run, &headers).await {
+        Ok(withdrawal) if withdrawal.withdrawn => {
+            tracing::info!(%run, user = %caller.name(), "withdrew a submit");
+            return Ok(Json(Cancelled::NotAccepted(withdrawal)));
+        }
+        Ok(_) => Problem::unavailable(format!("run `{run}` is just being accepted"))
+            .hint("cancel it again"),
+        // The scheduler's has the closest name.
+        Err(problem) => found.err().filter(|it| it.kind == problem.kind).unwrap_or(problem),
+    };
+    Err(problem.into())
+}
+
+fn is_unknown(found: &Result<RunStatus, Problem>) -> Result<bool, Problem> {
+    match found {
+        Ok(_) => Ok(false),
+        Err(problem) if problem.kind == ProblemKind::NotFound => Ok(true),
+        Err(problem) => Err(problem.clone()),
+    }
 }
 
 /// Go on with a failed or cancelled run

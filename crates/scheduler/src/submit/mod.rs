@@ -27,7 +27,8 @@ use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked};
 use rebundle_model::table::{Listing, TablePin};
 use rebundle_model::{
-    DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, TableId, TableName, UnixMillis, UserName,
+    DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UnixMillis,
+    UserName,
 };
 use rebundle_node::now;
 use rebundle_scheduler_core::{CheckedRun, Command, Described, Submission, Submitted};
@@ -76,6 +77,7 @@ impl Submitter {
     pub async fn submit(
         self: Arc<Self>,
         run: RunId,
+        seq: Option<RunSeq>,
         user: UserName,
         submit: Submit,
     ) -> Result<RunStatus, Problem> {
@@ -83,7 +85,8 @@ impl Submitter {
             // Otherwise a retry could be told "refused, nothing left behind" while the first try
             // goes on to be accepted.
             let _turn = self.turn(&run).lock_owned().await;
-            let outcome = until_current(|| self.attach_or_start(&run, &user, submit.clone())).await;
+            let outcome =
+                until_current(|| self.attach_or_start(&run, seq, &user, submit.clone())).await;
             match &outcome {
                 Ok(status) => {
                     tracing::info!(%run, %user, table = %status.table, "accepted a submit")
@@ -136,6 +139,7 @@ impl Submitter {
     async fn attach_or_start(
         &self,
         run: &RunId,
+        seq: Option<RunSeq>,
         user: &UserName,
         submit: Submit,
     ) -> Result<RunStatus, Problem> {
@@ -167,7 +171,8 @@ impl Submitter {
                 }))
             }
         };
-        let submission = Submission { run: run.clone(), user: user.clone(), submitted_at, work };
+        let submission =
+            Submission { run: run.clone(), seq, user: user.clone(), submitted_at, work };
         self.core.call_on_run(Command::Submit(Box::new(submission))).await
     }
 

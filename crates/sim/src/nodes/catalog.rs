@@ -178,7 +178,13 @@ impl Server {
             }
             Action::Answer(peer, answer) => {
                 if let Some(index) = self.deeds.remove(&peer) {
-                    env.answer(index, answer.as_ref().err());
+                    if matches!(answer, Ok(core::Answer::Withdrawal(it)) if it.withdrawn) {
+                        env.oracle.withdrawn(index);
+                    }
+                    match answer {
+                        Ok(core::Answer::Reserved(seq)) => env.reserved(index, seq),
+                        answer => env.answer(index, answer.as_ref().err()),
+                    }
                 } else if let Some(table) = self.expiring.remove(&peer)
                     && matches!(answer, Ok(core::Answer::Expired { more: true, .. }))
                 {

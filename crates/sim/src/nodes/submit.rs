@@ -33,7 +33,7 @@ pub enum Call {
     Describe(Try),
     Submit(Try),
     /// With the number of resumes that were asked for before it.
-    Cancel(usize, u64),
+    Cancel(usize, RunId, u64),
     Resume(usize),
     Close(usize),
 }
@@ -53,8 +53,8 @@ impl Server {
             }
             Deed::Cancel(run) => {
                 let resumes = env.oracle.cancelling(&run);
-                let cancel = self.order(env, deed, run, Order::Cancel);
-                self.call(env, cancel, Call::Cancel(deed, resumes));
+                let cancel = self.order(env, deed, run.clone(), Order::Cancel);
+                self.call(env, cancel, Call::Cancel(deed, run, resumes));
             }
             Deed::Resume(run) => {
                 env.oracle.resuming(&run);
@@ -125,7 +125,10 @@ impl Server {
                 self.conclude(env, &attempt, status)?;
             }
             Call::Cancel(..) | Call::Resume(_) | Call::Close(_) if !env.holds_term(self.pid) => {}
-            Call::Cancel(deed, resumes) => {
+            Call::Cancel(deed, run, resumes) => {
+                if is_unknown {
+                    env.plan(0, Deed::Withdraw(run));
+                }
                 env.answer(deed, status.as_ref().err());
                 status.iter().try_for_each(|status| env.oracle.cancelled(status, resumes))?;
             }
@@ -179,7 +182,9 @@ impl Server {
             env.oracle.submitting(&attempt.run, &attempt.body);
         }
         let (run, user) = (attempt.run.clone(), attempt.user.clone());
-        let submission = Submission { run, user, submitted_at: env.clock(self.pid).wall, work };
+        let seq = Some(env.users.reserved(attempt.deed));
+        let submission =
+            Submission { run, seq, user, submitted_at: env.clock(self.pid).wall, work };
         self.call(env, Command::Submit(Box::new(submission)), Call::Submit(attempt));
     }
 
@@ -212,6 +217,7 @@ fn as_sent(request: &Request) -> FunctionRun {
             end: bound(request.bundles.end),
         }],
         skip_gaps: true,
+        allow_shrink: request.function.allows_shrink(),
         evolve_schema: request.function.salt.is_multiple_of(2),
         null_if_missing: Vec::new(),
         block_column: None,

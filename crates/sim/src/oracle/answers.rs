@@ -96,6 +96,7 @@ impl Oracle {
 
     pub fn cannot_finish(&self, id: &RunId) -> bool {
         self.runs[id].open.bundles.iter().any(|bundle| self.is_doomed(id, bundle))
+            || self.may_be_refused_for_shrinking(id)
     }
 
     /// The limits of admission hold.
@@ -133,6 +134,8 @@ impl Oracle {
         let Counts { total, running, committing, unresolved, committed, superseded, .. } = *counts;
         let sum: u64 = counts.by_state().iter().map(|(_, count)| count).sum();
         ensure!(total == sum, Promise::P2, "the counts of {id} do not add up: {counts:?}");
+
+        self.check_refusal_to_shrink(status)?;
 
         let outcomes = || of_run(&self.jobs, id).map(|(_, job)| &job.outcome);
         let rows = |outcome: &Outcome| {
@@ -209,7 +212,8 @@ impl Oracle {
                 self.is_doomed(&job.run, job.bundle)
                     || (self.runs[&job.run].undoes().is_some()
                         && matches!(outcome, Some(Outcome::Failed { .. })))
-                    || self.excused.contains(&(job.run.clone(), job.bundle)),
+                    || self.excused.contains(&(job.run.clone(), job.bundle))
+                    || self.may_be_refused_for_shrinking(&job.run),
                 Promise::Progress,
             ),
         };

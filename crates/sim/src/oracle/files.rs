@@ -9,7 +9,7 @@ use rebundle_model::layout::{self, Place};
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::{BundleId, JobId, Span, TableId, UnixMillis};
 
-use super::{Oracle, Promise, Swap, Verdict, Violation, ensure};
+use super::{Oracle, Promise, Run, Swap, Verdict, Violation, ensure};
 use crate::coverage::Seen;
 use crate::env::bucket::{BUCKET, Bucket, Object};
 use crate::env::state::Records;
@@ -53,6 +53,12 @@ impl Oracle {
         files.iter().map(|file| file.as_source(BUCKET)).sorted_by_key(|it| it.key.clone()).collect()
     }
 
+    pub(super) fn whole_input(&self, run: &Run, bundle: BundleId) -> Span {
+        let input = run.sources().iter().flat_map(|pin| self.input(pin, bundle)).collect_vec();
+        let function = run.function.expect("only a function has input");
+        Span { start: 0, end: function.splitting.extent(&input) }
+    }
+
     /// Each row of the function's output over its pinned input is in exactly one of the job's
     /// files, and nothing else is. Returns how many there are.
     pub(super) fn check_content(&self, job: &JobId, bucket: &Bucket) -> Verdict<u64> {
@@ -60,7 +66,7 @@ impl Oracle {
         let function = run.function.expect("only a function stages files");
         ensure!(!function.fails_on(job.bundle), Promise::P1, "{job} has no output to commit");
         let input = run.sources().iter().flat_map(|pin| self.input(pin, job.bundle)).collect_vec();
-        let whole = Span { start: 0, end: function.splitting.extent(&input) };
+        let whole = self.whole_input(run, job.bundle);
         let (mut position, mut rows) = (0, 0);
         for DataFile { key, .. } in self.files(job) {
             let Some(Object::Rows(file)) = bucket.objects.get(key) else {

@@ -5,7 +5,7 @@ use rebundle_model::catalog_link::{
     Call, CallAnswer, Commit, JobAnswer, MAX_CALLS_PER_REQUEST, Reply, ReplyBody, Request,
     RequestBody,
 };
-use rebundle_model::job::Outcome;
+use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::worker_link::{SpanResult, Task};
 use rebundle_model::{AttemptId, JobId, RunId, Span};
 use rebundle_scheduler_core::stored;
@@ -84,7 +84,7 @@ impl Oracle {
                 commits.iter().try_for_each(|commit| self.committing(commit, durable))
             }
             RequestBody::Control(calls) => calls.iter().try_for_each(|call| match call {
-                Call::Describe { .. } => Ok(()),
+                Call::Describe { .. } | Call::CountRows(_) => Ok(()),
                 Call::Open(open) => {
                     let is_first = !self.opens.contains_key(&open.submit);
                     let first = self.opens.entry(open.submit).or_insert_with(|| (**open).clone());
@@ -124,6 +124,9 @@ impl Oracle {
             Promise::Rule3,
             "{job} was sent before its manifest was durable"
         );
+        if matches!(manifest, Manifest::Files(_)) {
+            self.check_may_replace_rows(&job.run)?;
+        }
         self.sent_after.insert(job.clone(), self.commits.len());
         self.commits.insert(job.clone(), manifest.clone());
         Ok(())

@@ -7,9 +7,12 @@
 mod answers;
 mod files;
 mod messages;
+mod order;
+mod shrink;
 mod swaps;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use derive_more::Display;
@@ -57,6 +60,8 @@ pub enum Promise {
     Rule8,
     #[display("rule 9 (read)")]
     Rule9,
+    #[display("no loss of nine tenths of a range's rows without leave")]
+    Shrink,
     #[display("progress once the faults end")]
     Progress,
     #[display("collection of all garbage")]
@@ -98,8 +103,12 @@ pub struct Oracle {
     imports: BTreeMap<(TableId, TableVersion), Listing>,
     /// Every swap that a bundle of a target has had, oldest first.
     swaps: BTreeMap<(TableId, BundleId), Vec<Swap>>,
+    /// The fewest and the most rows that each guarded run would have replaced, until its release.
+    stakes: BTreeMap<RunId, RangeInclusive<u64>>,
 
     // What schedulers have sent.
+    /// The guarded runs that have begun to commit.
+    released: BTreeSet<RunId>,
     opens: BTreeMap<RequestId, Open>,
     commits: BTreeMap<JobId, Manifest>,
     /// How many other jobs had been sent before each.
@@ -116,6 +125,7 @@ pub struct Oracle {
 
     // What users have asked, and been told.
     told: BTreeMap<RunId, Told>,
+    submits: order::Submits,
     /// Bundles whose slot was killed under them.
     excused: BTreeSet<(RunId, BundleId)>,
 }

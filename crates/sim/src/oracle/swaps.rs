@@ -44,18 +44,21 @@ impl Oracle {
         let mut write = self.take_apart(changes)?;
         let before = self.tables.iter().map(|(id, table)| (*id, table.version)).collect();
         write.tables.into_iter().for_each(|table| self.note_table(table, all));
-        write.runs.sort_by_key(|(_, run)| run.opened.seq);
+        write.runs.sort_by_key(|(_, run)| run.submit);
         write.runs.into_iter().try_for_each(|(id, run)| self.note_open(id, run))?;
+        self.note_rows_at_stake();
 
         // Within one write, the only order of swaps that could be right is that of their runs.
         write.jobs.sort_by_key(|(id, _)| self.runs.get(&id.run).map(|run| run.opened.seq));
         let mut touched: BTreeSet<_> = write.partitions.keys().copied().collect();
         for (id, job) in &write.jobs {
             self.note_outcome(id, job)?;
+            self.check_order_of_sending(id, &job.outcome)?;
             if let Outcome::Committed { rows } = job.outcome {
                 touched.insert(self.note_swap(id, rows, &before, bucket)?);
             }
         }
+        self.note_rows_at_stake();
         write.jobs.iter().try_for_each(|(id, job)| self.check_refusal(id, job, bucket))?;
         for (table, bundle) in touched {
             let stored = write.partitions.get(&(table, bundle));
@@ -124,8 +127,9 @@ impl Oracle {
     fn note_open(&mut self, id: RunId, record: records::Run) -> Verdict {
         ensure!(!self.runs.contains_key(&id), Promise::Rule1, "{id} was opened twice");
         let (open, seq) = (self.opens[&record.submit].clone(), record.opened.seq);
+        self.check_not_withdrawn(&id, open.seq)?;
         for (other, earlier) in &self.runs {
-            ensure!(earlier.opened.seq < seq, Promise::Rule1, "{id} is no newer than {other}");
+            ensure!(earlier.opened.seq != seq, Promise::Rule1, "{id} has the number of {other}");
             ensure!(
                 earlier.open.target != open.target || earlier.open.submit < open.submit,
                 Promise::Rule1,

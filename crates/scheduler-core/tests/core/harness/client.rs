@@ -32,6 +32,7 @@ pub struct Ask {
     pub bundles: Option<Range<u64>>,
     pub splitting: Splitting,
     pub priority: i8,
+    pub allow_shrink: bool,
     pub column: ColumnType,
 }
 
@@ -45,6 +46,7 @@ impl Ask {
             bundles: None,
             splitting: Splitting::Rows,
             priority: 0,
+            allow_shrink: false,
             column: ColumnType::String,
         }
     }
@@ -173,6 +175,7 @@ impl World {
                 end: Some(bundles.end * 1000),
             }],
             skip_gaps: false,
+            allow_shrink: ask.allow_shrink,
             evolve_schema: false,
             null_if_missing: Vec::new(),
             block_column: None,
@@ -204,7 +207,13 @@ impl World {
 
     fn submission(&self, run: &str, user: &str, work: Submitted) -> Command {
         let submitted_at = UnixMillis(self.now);
-        Command::Submit(Box::new(Submission { run: id(run), user: id(user), submitted_at, work }))
+        Command::Submit(Box::new(Submission {
+            run: id(run),
+            seq: None,
+            user: id(user),
+            submitted_at,
+            work,
+        }))
     }
 
     pub fn try_submit(&mut self, ask: &Ask) -> Result<RunStatus, Problem> {

@@ -352,7 +352,7 @@ impl World {
         });
         assert_eq!(
             tiled,
-            Some(self.rows[job.bundle.0 as usize]),
+            Some(self.rows[job.bundle.0 as usize] * u64::from((self.functions.gives_rows)(job))),
             "{job} has the wrong rows: {files:?}"
         );
     }

@@ -28,13 +28,20 @@ pub struct Functions {
     pub lead_in_ms: Box<dyn Fn(u64) -> u64>,
     /// How an attempt ends in place of reporting, given whether its task is shared.
     pub fate: Box<Fate>,
+    /// Whether a job copies its rows, or gives none.
+    pub gives_rows: Box<dyn Fn(&JobId) -> bool>,
 }
 
 type Fate = dyn Fn(&JobId, bool) -> Option<Ending>;
 
 impl Default for Functions {
     fn default() -> Self {
-        Self { cpu: Box::new(|_| 1.0), lead_in_ms: Box::new(|_| 0), fate: Box::new(|_, _| None) }
+        Self {
+            cpu: Box::new(|_| 1.0),
+            lead_in_ms: Box::new(|_| 0),
+            fate: Box::new(|_, _| None),
+            gives_rows: Box::new(|_| true),
+        }
     }
 }
 
@@ -218,7 +225,10 @@ impl Worker {
             let result = SpanResult {
                 attempt: attempt.clone(),
                 span,
-                files: (rows > 0).then_some(file).into_iter().collect(),
+                files: (rows > 0 && (functions.gives_rows)(&attempt.job))
+                    .then_some(file)
+                    .into_iter()
+                    .collect(),
                 cost_ms: (now - held.checkpoint) / sharers,
                 bytes_read: rows * ROW_BYTES / sharers,
             };

@@ -1,0 +1,54 @@
+//! What a run would overwrite in its target.
+
+use itertools::Itertools;
+use rebundle_model::{BundleId, BundleSet, RunId, RunSeq};
+
+use crate::records::{Content, Held, Table};
+use crate::store::Typed;
+use crate::txn::Txn;
+use crate::{Result, keys, runs};
+
+/// The most partitions that are in memory at once.
+const BUNDLES_PER_SCAN: u64 = 8192;
+
+/// The rows that these bundles hold, but for those that a run newer than `seq` has taken.
+pub fn rows(txn: &Txn, table: &Table, bundles: &BundleSet, seq: RunSeq) -> Result<u64> {
+    let older = partitions(txn, table, bundles).filter_ok(|held| held.seq < seq);
+    older.map_ok(|held| held.content.as_ref().map_or(0, Content::rows)).sum()
+}
+
+/// A run that holds any of these bundles, or may yet. A rollback of the run `undone` spares what
+/// is held, so its rivals are only the later runs that may yet.
+pub fn rival(
+    txn: &Txn,
+    table: &Table,
+    bundles: &BundleSet,
+    undone: Option<RunSeq>,
+) -> Result<Option<RunId>> {
+    let uses = txn.all(keys::uses(table.id))?;
+    let unclosed = runs::load_many(txn, uses.iter().map(|using| &using.run))?;
+    let writer = unclosed.into_iter().find(|(_, (run, progress))| {
+        run.opened.table == table.id
+            && Some(run.opened.seq) > undone
+            && progress.settled < run.bundles.len()
+            && run.bundles.intersects(bundles)
+    });
+    if writer.is_some() || undone.is_some() {
+        return Ok(writer.map(|(id, _)| id));
+    }
+    partitions(txn, table, bundles).map_ok(|held| held.job.run).next().transpose()
+}
+
+fn partitions(txn: &Txn, table: &Table, bundles: &BundleSet) -> impl Iterator<Item = Result<Held>> {
+    // A table that has lost its name takes no more commits.
+    let may_hold = table.totals.bundles > 0 && table.retired.is_none();
+    let spans = bundles.iter().filter(move |_| may_hold).map(|bundle| (bundle, bundle));
+    let scans = spans.coalesce(|(first, last), (next, _)| {
+        let fits = next.0 - first.0 < BUNDLES_PER_SCAN;
+        if fits { Ok((first, next)) } else { Err(((first, last), (next, next))) }
+    });
+    scans
+        .map(|(first, last)| txn.all(keys::partitions(table.id, first..BundleId(last.0 + 1))))
+        .flatten_ok()
+        .filter_ok(|held| held.content.is_some() && bundles.contains(held.job.bundle))
+}

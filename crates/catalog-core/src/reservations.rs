@@ -1,0 +1,157 @@
+//! Orders runs by when their submits were sent.
+//!
+//! A client reserves its run's sequence number before it sends the submit. Whoever begins after
+//! that gets a higher one, so a submit that is held up, or slowly checked, still opens as the older
+//! run, and is superseded wherever the newer one writes.
+//!
+//! A submit that names no number gets one on arrival, which says nothing of when it was sent. It is
+//! therefore kept off every other run's bundles.
+
+use rebundle_model::api::reservations::Withdrawal;
+use rebundle_model::catalog_link::Open;
+use rebundle_model::{BundleSet, Problem, ProblemKind, RunId, RunSeq, TableId, UserName};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::probes::Sabotage;
+use crate::records::Table;
+use crate::store::Typed;
+use crate::txn::Txn;
+use crate::{Rare, Result, Sabotaged, keys, overwrites, runs};
+
+/// For one run ID. One more takes the place of the oldest.
+const MAX_RESERVATIONS: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Reservation {
+    seq: RunSeq,
+    user: UserName,
+    on_arrival: bool,
+    withdrawn: bool,
+}
+
+/// A run whose number was reserved on its submit's arrival.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UnorderedRun {
+    run: RunId,
+    bundles: BundleSet,
+}
+
+/// The place in the order that an open may take.
+pub struct Place {
+    /// None for the next one.
+    seq: Option<RunSeq>,
+    on_arrival: bool,
+}
+
+/// A run that is open already keeps its number.
+pub fn reserve(txn: &mut Txn, run: &RunId, user: UserName, on_arrival: bool) -> Result<RunSeq> {
+    if let Some(run) = txn.find(&keys::run(run))? {
+        return Ok(run.opened.seq);
+    }
+    let seq = next_seq(txn)?;
+    let mut reserved = txn.find(&keys::reservations(run))?.unwrap_or_default();
+    reserved.push(Reservation { seq, user, on_arrival, withdrawn: false });
+    reserved.drain(..reserved.len().saturating_sub(MAX_RESERVATIONS));
+    txn.put(keys::reservations(run), &reserved);
+    Ok(seq)
+}
+
+/// Voids `owner`'s reservations under this ID, or everybody's. A later one may use the ID.
+pub fn withdraw(txn: &mut Txn, run: &RunId, owner: Option<&UserName>) -> Result<Withdrawal> {
+    if txn.find(&keys::run(run))?.is_some() {
+        return Ok(Withdrawal { withdrawn: false });
+    }
+    let key = keys::reservations(run);
+    let mut reserved = txn.find(&key)?.ok_or_else(|| Problem::unknown_run(run))?;
+    let is_own = |it: &Reservation| owner.is_none_or(|owner| it.user == *owner);
+    if !reserved.iter().any(is_own) {
+        let message = format!("run `{run}` belongs to `{}`", reserved[0].user);
+        return Err(Problem::new(ProblemKind::Forbidden, message)
+            .hint("only its owner or the operator can cancel it"));
+    }
+    reserved.iter_mut().filter(|it| is_own(it)).for_each(|it| it.withdrawn = true);
+    txn.put(key, &reserved);
+    Ok(Withdrawal { withdrawn: true })
+}
+
+fn next_seq(txn: &mut Txn) -> Result<RunSeq> {
+    let seq = RunSeq(txn.find(&keys::last_seq())?.map_or(1, |last| last.0 + 1));
+    txn.put(keys::last_seq(), &seq);
+    Ok(seq)
+}
+
+/// Refuses an open that has no place in the order. `target` is None if the run would create it.
+pub fn check(
+    txn: &mut Txn,
+    request: &Open,
+    target: Option<&Table>,
+    sabotaged: Sabotaged,
+) -> Result<Place> {
+    let Some(seq) = request.seq else {
+        return Ok(Place { seq: None, on_arrival: false });
+    };
+    let run = &request.run;
+    let reserved = txn.find(&keys::reservations(run))?.unwrap_or_default();
+    let Some(own) = reserved.iter().find(|it| it.seq == seq && it.user == request.user) else {
+        let message =
+            format!("`{}` has not reserved `seq={}` for run `{run}`", request.user, seq.0);
+        return Err(Problem::invalid(message).hint(reserve_first(run)));
+    };
+    if own.withdrawn && !sabotaged.by(Sabotage::IgnoreWithdrawal) {
+        txn.rare(Rare::OpenWithdrawn);
+        return Err(Problem::conflict(format!("run `{run}` was cancelled before it was accepted"))
+            .hint("nothing was started; submit it again if you still want it"));
+    }
+    let place = Place { seq: Some(seq), on_arrival: own.on_arrival };
+    if sabotaged.by(Sabotage::OrderByArrival) {
+        return Ok(Place { seq: None, ..place });
+    }
+    let Some(target) = target else { return Ok(place) };
+
+    let undone = request.rolls_back().map(|undone| runs::load(txn, undone)).transpose()?;
+    let undone = undone.map(|(run, _)| run.opened.seq);
+    let mut unordered = txn.all(keys::unordered_runs_after(target.id, seq))?.into_iter();
+    if undone.is_some_and(|undone| seq < undone) {
+        return Err(Problem::conflict("the rollback was sent before the run that it names")
+            .hint("nothing was started; submit it again if you still want it"));
+    } else if let Some(other) = unordered.find(|it| it.bundles.intersects(&request.bundles)) {
+        txn.rare(Rare::OpenBehindUnorderedRun);
+        return Err(Problem::conflict(format!(
+            "run `{}` has just been accepted on these blocks of `{}`. It named no `seq`, so it may \
+             be the older one",
+            other.run, target.name
+        ))
+        .hint("nothing was started; submit this run again to overwrite it"));
+    } else if place.on_arrival
+        && !sabotaged.by(Sabotage::TrustArrival)
+        && let Some(other) = overwrites::rival(txn, target, &request.bundles, undone)?
+    {
+        txn.rare(Rare::UnorderedRunRefused);
+        return Err(Problem::invalid(format!(
+            "the submit names no `seq`, so it may have been sent before run `{other}`, whose \
+             blocks of `{}` it would overwrite",
+            target.name
+        ))
+        .hint(reserve_first(run)));
+    }
+    Ok(place)
+}
+
+/// For an open that can no longer be refused.
+pub fn take(txn: &mut Txn, request: &Open, table: TableId, place: Place) -> Result<RunSeq> {
+    let seq = place.seq.map_or_else(|| next_seq(txn), Ok)?;
+    txn.delete(keys::reservations(&request.run));
+    if place.on_arrival {
+        let record = UnorderedRun { run: request.run.clone(), bundles: request.bundles.clone() };
+        txn.put(keys::unordered_run(table, seq), &record);
+    }
+    Ok(seq)
+}
+
+fn reserve_first(run: &RunId) -> String {
+    format!(
+        "send `POST /api/v1/reservations/{run}` first, and add its answer as `?seq=N`; \
+         this release's `rebundle` command does so"
+    )
+}

@@ -1,0 +1,49 @@
+//! The part of the users' API that `rebundle_model::api::reservations` lists.
+
+use axum::extract::State;
+use rebundle_catalog_core::{Answer, Command};
+use rebundle_model::api::reservations::{ReserveQuery, Withdrawal};
+use rebundle_model::{Problem, RunId, RunSeq};
+use rebundle_node::http::{Json, Path, Query};
+use rebundle_node::{ApiResult, Caller};
+
+use crate::Shared;
+
+/// Reserve a run's place in the order, before its submit is sent
+///
+/// Safe to repeat. Give the answer as `seq` in every try of that submit.
+#[utoipa::path(post, path = "/api/v1/reservations/{run}", tag = "runs",
+    params(("run" = RunId, Path), ReserveQuery),
+    responses((status = OK, body = RunSeq, content_type = "application/json"),
+        (status = "default", body = Problem)))]
+pub async fn reserve(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(run): Path<RunId>,
+    Query(ReserveQuery { on_arrival }): Query<ReserveQuery>,
+) -> ApiResult<RunSeq> {
+    caller.require_user()?;
+    match shared.inbox.command(Command::Reserve { run, user: caller.name(), on_arrival }).await? {
+        Answer::Reserved(seq) => Ok(Json(seq)),
+        other => unreachable!("a reservation was answered with {other:?}"),
+    }
+}
+
+/// Withdraw the submits under an ID that has not been accepted
+///
+/// Cancelling the run does this too.
+#[utoipa::path(delete, path = "/api/v1/reservations/{run}", tag = "runs",
+    params(("run" = RunId, Path)),
+    responses((status = OK, body = Withdrawal), (status = "default", body = Problem)))]
+pub async fn withdraw(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(run): Path<RunId>,
+) -> ApiResult<Withdrawal> {
+    caller.require_user()?;
+    let owner = (caller != Caller::Operator).then(|| caller.name());
+    match shared.inbox.command(Command::Withdraw { run, owner }).await? {
+        Answer::Withdrawal(withdrawal) => Ok(Json(withdrawal)),
+        other => unreachable!("a withdrawal was answered with {other:?}"),
+    }
+}
