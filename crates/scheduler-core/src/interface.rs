@@ -158,6 +158,8 @@ pub struct CheckedRun {
     pub checked: Checked,
     pub described: Described,
     pub bundles: BundleSet,
+    /// How many more it would have had, but for gaps.
+    pub skipped: u64,
     pub block_column: String,
     /// The target's identity, should this run create it.
     pub new_table: TableId,

@@ -215,6 +215,9 @@ pub struct RunStatus {
     pub seq: RunSeq,
     pub digest: String,
     pub counts: Counts,
+    /// Bundles that `skip_gaps` left out of the run, and so of its counts.
+    #[serde(default)]
+    pub skipped: u64,
     /// Rows in committed bundles.
     pub rows: u64,
     /// Rows that its range had before it, but for bundles that newer runs held. Null for a run

@@ -207,6 +207,10 @@ fn describe_rows(status: &RunStatus) -> String {
 
 pub fn conclude(status: &RunStatus) -> Result<(), Exit> {
     let run = &status.run;
+    if status.skipped > 0 {
+        let skipped = counted(status.skipped, "bundle");
+        note(format_args!("Skipped {skipped} with gaps, where `{}` is as it was", status.table));
+    }
     if let Some((before, after)) = status.rows_before.zip(status.rows_refused) {
         let message = format!(
             "run {run} failed: it would lose nine tenths of the rows in its blocks, so `{}` is as it was",

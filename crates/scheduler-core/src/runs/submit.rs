@@ -41,6 +41,7 @@ struct Particulars {
     target: TableName,
     digest: String,
     priority: i8,
+    skipped: u64,
     spec: Spec,
 }
 
@@ -54,7 +55,7 @@ impl Scheduler {
     ) -> Result<(), Problem> {
         let Submission { run: id, seq, user, submitted_at, work } = submission;
         let guarded = matches!(&work, Submitted::Function(run) if !run.request.allow_shrink);
-        let Particulars { target, digest, priority, spec } = match work {
+        let Particulars { target, digest, priority, skipped, spec } = match work {
             Submitted::Function(checked) => self.check_function(*checked)?,
             Submitted::Rollback(run) => {
                 let undone = self.header(&run).or(undone);
@@ -72,6 +73,7 @@ impl Scheduler {
             reserved: seq,
             submitted_at,
             priority,
+            skipped,
             opened: None,
             started: false,
             stop: None,
@@ -95,8 +97,16 @@ impl Scheduler {
     }
 
     fn check_function(&mut self, run: CheckedRun) -> Result<Particulars, Problem> {
-        let CheckedRun { request, digest, checked, described, bundles, block_column, new_table } =
-            run;
+        let CheckedRun {
+            request,
+            digest,
+            checked,
+            described,
+            bundles,
+            block_column,
+            new_table,
+            skipped,
+        } = run;
         if !(1..=MAX_RUN_BUNDLES).contains(&bundles.len()) {
             let count = bundles.len();
             return Err(Problem::invalid(format!(
@@ -125,7 +135,7 @@ impl Scheduler {
             task_timeout: request.task_timeout.unwrap_or(self.config.task_timeout),
         };
         let spec = Spec { bundles, purpose: Purpose::Function(Box::new(function)) };
-        Ok(Particulars { target: request.into, digest, priority: request.priority, spec })
+        Ok(Particulars { target: request.into, digest, priority: request.priority, skipped, spec })
     }
 
     fn check_source(
@@ -173,6 +183,7 @@ impl Scheduler {
             target: undone.target.clone(),
             digest: undone.digest.clone(),
             priority: 0,
+            skipped: 0,
             spec: Spec {
                 bundles: summary.committed.clone(),
                 purpose: Purpose::Rollback(id.clone()),

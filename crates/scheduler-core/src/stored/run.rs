@@ -33,6 +33,9 @@ pub(crate) struct Header {
     pub reserved: Option<RunSeq>,
     pub submitted_at: UnixMillis,
     pub priority: i8,
+    /// Bundles that were left out as gaps. Format 1 did not count them.
+    #[serde(default)]
+    pub skipped: u64,
     /// None until the catalog has opened the run.
     pub opened: Option<Opened>,
     /// It has been admitted before, so it goes ahead of runs that have not.
@@ -175,6 +178,7 @@ impl Header {
             seq: self.opened.as_ref()?.seq,
             digest: self.digest.clone(),
             counts: summary.map(|summary| summary.counts.into()).unwrap_or_default(),
+            skipped: self.skipped,
             rows: summary.map_or(0, |summary| summary.rows),
             rows_before: self.opened.as_ref()?.rows_before,
             rows_refused: if let Some(Stop::Shrinks { rows }) = self.stop {

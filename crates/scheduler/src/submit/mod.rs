@@ -166,6 +166,7 @@ impl Submitter {
                     checked,
                     described,
                     bundles: chosen.bundles,
+                    skipped: chosen.skipped_gaps.len(),
                     block_column,
                     new_table: TableId(Uuid::new_v4()),
                 }))

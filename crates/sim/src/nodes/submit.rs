@@ -160,6 +160,7 @@ impl Server {
         let checked = CheckedRun {
             request: as_sent(request),
             digest: request.function.text(),
+            skipped: 0,
             checked: Checked {
                 columns: request.function.columns(),
                 splitting: request.function.splitting,

@@ -199,6 +199,7 @@ impl World {
             checked,
             described,
             bundles: bundles.map(BundleId).collect(),
+            skipped: 0,
             block_column: "block_number".into(),
             new_table: TableId(Uuid::from_u128(call.0.into())),
         };
