@@ -29,6 +29,27 @@ pub fn holds_bytes(ty: &DataType) -> bool {
     }
 }
 
+/// Whether `ty` is binary of any kind.
+pub fn is_bytes(ty: &DataType) -> bool {
+    holds_bytes(ty) && !is_text(ty) && !ty.is_null()
+}
+
+/// A type in an analyst's words.
+pub fn describe(ty: &DataType) -> &'static str {
+    match ty {
+        _ if is_text(ty) => "text",
+        _ if is_bytes(ty) => "binary",
+        _ if ty.is_integer() => "an integer",
+        _ if ty.is_decimal() => "a decimal",
+        _ if ty.is_floating() => "a double",
+        _ if ty.is_temporal() => "a time",
+        _ if list_item(ty).is_some() => "a list",
+        DataType::Boolean => "a boolean",
+        DataType::Null => "null",
+        _ => "a struct or a map",
+    }
+}
+
 /// The type of the items of `ty`, if it is a list.
 pub fn list_item(ty: &DataType) -> Option<&DataType> {
     match ty {
@@ -61,12 +82,17 @@ pub fn convert(array: &dyn Array, invalid: Option<&[u8]>) -> Result<BinaryViewAr
     let mut bytes = Vec::new();
     for value in text {
         builder.append_option(value.and_then(|hex| {
-            let digits = hex.strip_prefix("0x").or_else(|| hex.strip_prefix("0X")).unwrap_or(hex);
+            let digits = after_prefix(hex).unwrap_or(hex);
             bytes.resize(digits.len() / 2, 0);
             const_hex::decode_to_slice(digits, &mut bytes).map_or(invalid, |()| Some(&bytes))
         }));
     }
     Ok(builder.finish())
+}
+
+/// What follows `0x`, if `text` starts so.
+pub fn after_prefix(text: &str) -> Option<&str> {
+    text.strip_prefix("0x").or_else(|| text.strip_prefix("0X"))
 }
 
 /// Item `index` of each list, or null where the list is shorter.

@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
 };
 use rebundle_model::Problem;
 
-use crate::bytes::{self, holds_bytes, is_text, list_item};
+use crate::bytes::{self, describe, holds_bytes, is_text, list_item};
 use crate::decoder::{Decoder, Framing, Input, Source};
 use crate::refuse;
 use crate::rows::Rows;
@@ -102,13 +102,19 @@ impl ScalarUDFImpl for Decode {
         match (self.kind, types.as_slice()) {
             (Kind::Event, [_, _, _, _, _]) | (Kind::Call | Kind::Values, [_]) => {}
             (Kind::Event, [topics, _]) if let Some(item) = list_item(topics) => types[0] = item,
+            (Kind::Event, [topics, _]) if is_text(topics) => {
+                let cause = "its topics are one text; split it with `string_to_array(topics, ',')`";
+                return Err(self.misused(cause));
+            }
             (Kind::Event, _) => {
                 return Err(self.misused("it takes four topics, or a list of them, and the data"));
             }
             _ => return Err(self.misused("it takes a signature and one column")),
         }
         if let Some(ty) = types.iter().find(|ty| !holds_bytes(ty)) {
-            return Err(self.misused(&format!("it decodes binary or hex text, not {ty}")));
+            return Err(
+                self.misused(&format!("it decodes binary or hex text, not {}", describe(ty)))
+            );
         }
         Ok(Arc::new(Field::new(self.name, bound.return_type(&[])?, true)))
     }

@@ -198,9 +198,9 @@ impl Decoder {
     fn fitting(&self, input: &Input, mut rows: Rows) -> Rows {
         let (data, start) = (&input.data, self.body_start());
         rows = match (self.static_bytes, self.framing) {
-            // Wallets and routers append tags to calldata, and contracts ignore them.
-            (Some(size), Framing::Call { .. }) => rows.with_len(data, |len| len >= start + size),
-            (Some(size), _) => rows.with_len(data, |len| len == size),
+            (Some(size), Framing::Log { .. }) => rows.with_len(data, |len| len == size),
+            // Wallets append tags to calldata, proxies pad what they return, and contracts ignore both.
+            (Some(size), _) => rows.with_len(data, |len| len >= start + size),
             (None, _) => rows,
         };
         for &(source, offset, scalar) in &self.narrow {

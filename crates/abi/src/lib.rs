@@ -3,27 +3,37 @@
 //! Data that does not fit a signature gives null, and work and memory stay proportional to the
 //! input. A result's type depends on the signature alone. Decoded bytes are views into the input.
 
+mod abi_file;
+mod arithmetic;
 mod bytes;
 mod columns;
+mod constants;
 mod decode;
 mod decoder;
 mod fit;
 mod helpers;
+mod integer;
 mod mixed;
 mod numbers;
+mod planner;
 mod rewrite;
 mod rows;
 mod signature;
+mod slices;
 mod types;
+mod typing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::error::DataFusionError;
-use datafusion::execution::FunctionRegistry;
+use datafusion::error::{DataFusionError, Result};
+use datafusion::execution::{FunctionRegistry, SessionState};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionContext;
+use datafusion::sql::parser::Statement;
 use rebundle_model::Problem;
 
+pub use constants::{keep_wide_numbers, tokenize};
 pub use mixed::refuse_mixed_unions;
 pub use rewrite::topic0_test;
 
@@ -35,15 +45,33 @@ pub fn register(context: &SessionContext, abis: &BTreeMap<String, String>) -> Re
     decode::functions(&abis)
         .chain(helpers::functions(&abis))
         .chain(numbers::functions())
+        .chain(arithmetic::functions())
+        .chain([slices::Slice::Address.function()])
         .for_each(|function| context.register_udf(function));
     context.add_analyzer_rule(Arc::new(rewrite::NarrowDecoding));
     context.add_optimizer_rule(Arc::new(rewrite::NarrowDecoding));
     let guard = Arc::new(mixed::RefuseMixedComparisons);
     context.add_analyzer_rule(guard.clone());
-    context.state_ref().write().register_function_rewrite(guard).expect("sessions take rewrites");
+    let state = context.state_ref();
+    let mut state = state.write();
+    state.register_function_rewrite(guard).expect("sessions take rewrites");
+    state.register_expr_planner(Arc::new(planner::WordPlanner)).expect("sessions take planners");
     Ok(())
+}
+
+/// Plans `statement` in a session that has the functions, and gives its words their types. The
+/// plan is not analysed yet.
+pub async fn plan(session: &SessionState, mut statement: Statement) -> Result<LogicalPlan> {
+    planner::mark(&mut statement);
+    let plan = session.statement_to_plan(statement).await?;
+    mixed::refuse_mixed_unions(&plan)?;
+    typing::resolve(plan)
 }
 
 fn refuse(problem: Problem) -> DataFusionError {
     DataFusionError::External(Box::new(problem))
+}
+
+fn refusal<T>(cause: impl Into<String>, hint: impl Into<String>) -> Result<T> {
+    Err(refuse(Problem::invalid(cause).hint(hint)))
 }

@@ -18,11 +18,12 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use rebundle_model::Problem;
 
-use crate::bytes::{holds_bytes, is_text};
+use crate::bytes::{is_bytes, is_text};
+use crate::decode::Decode;
 use crate::refuse;
 
 const COMPARING: [&str; 3] = ["greatest", "least", "nullif"];
-const HEX_HINT: &str =
+pub const HEX_HINT: &str =
     "write hex without quotes, as in `address = 0xa0b8`, or put the text in `unhex(...)`";
 
 /// A function rewrite, because only those see operands before they are coerced to one type.
@@ -83,6 +84,10 @@ fn check_conversions(expr: &Expr, schema: &DFSchema) -> Result<()> {
     let is_binary = |expr: &Expr| expr.get_type(schema).is_ok_and(|ty| ty.is_binary());
     let gives_text = || expr.get_type(schema).is_ok_and(|ty| is_text(&ty));
     let reader = match expr {
+        // A decoding checks its arguments when asked for its type, which `IS NULL` never asks.
+        Expr::ScalarFunction(call) if call.func.inner().is::<Decode>() => {
+            return expr.get_type(schema).map(drop);
+        }
         Expr::ScalarFunction(call)
             if takes_as_text(&*call.func, &call.args, schema, DataType::is_nested) =>
         {
@@ -199,7 +204,7 @@ fn check<'a>(operands: impl IntoIterator<Item = (&'a Expr, &'a DFSchema)>) -> Re
             operand.as_literal().is_some_and(|value| value.try_as_str() == Some(Some("")));
         match operand.get_type(schema) {
             Ok(ty) if is_text(&ty) && !is_empty => text = Some(operand),
-            Ok(ty) if holds_bytes(&ty) && !is_text(&ty) && !ty.is_null() => binary = Some(operand),
+            Ok(ty) if is_bytes(&ty) => binary = Some(operand),
             _ => {}
         }
     }

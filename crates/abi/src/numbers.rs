@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use alloy_primitives::{I256, U256};
 use arrow::array::{
-    Array, ArrayRef, BinaryViewArray, Decimal128Array, Float64Array, StringViewArray,
+    Array, ArrayRef, AsArray, BinaryViewArray, Decimal128Array, Float64Array, StringViewArray,
 };
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef};
+use arrow::compute::cast;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Int32Type};
 use datafusion::common::{ScalarValue, internal_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::{
@@ -20,37 +21,43 @@ use rebundle_model::Problem;
 
 use crate::decode::any_arguments;
 use crate::fit::{Word, halves};
+use crate::integer::{Integer, is_whole};
 use crate::rows::Rows;
 use crate::types::WORD;
 use crate::{bytes, refuse};
 
+/// The digits after the point where a column gives the scale, unless the call names them.
+pub const DEFAULT_DIGITS: i64 = 18;
+
 pub fn functions() -> impl Iterator<Item = ScalarUDF> {
-    [
-        ("uint256_to_text", false, Target::Text),
-        ("int256_to_text", true, Target::Text),
-        ("uint256_to_decimal", false, Target::Decimal),
-        ("int256_to_decimal", true, Target::Decimal),
-        ("uint256_to_double", false, Target::Double),
-        ("int256_to_double", true, Target::Double),
-    ]
-    .into_iter()
-    .map(|(name, signed, target)| {
-        Convert { name, signed, target, signature: any_arguments() }.into()
-    })
+    let targets = [Target::Text, Target::Decimal, Target::Double];
+    targets.into_iter().flat_map(|target| [false, true].map(|signed| conversion(signed, target)))
+}
+
+pub fn conversion(signed: bool, target: Target) -> ScalarUDF {
+    let name = match (signed, target) {
+        (false, Target::Text) => "uint256_to_text",
+        (true, Target::Text) => "int256_to_text",
+        (false, Target::Decimal) => "uint256_to_decimal",
+        (true, Target::Decimal) => "int256_to_decimal",
+        (false, Target::Double) => "uint256_to_double",
+        (true, Target::Double) => "int256_to_double",
+    };
+    Convert { name, signed, target, signature: any_arguments() }.into()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Target {
+pub enum Target {
     Text,
     Decimal,
     Double,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Convert {
+pub struct Convert {
     name: &'static str,
-    signed: bool,
-    target: Target,
+    pub signed: bool,
+    pub target: Target,
     signature: Signature,
 }
 
@@ -59,6 +66,7 @@ impl Convert {
         let name = self.name;
         let ty = args.arg_fields[0].data_type();
         if !bytes::holds_bytes(ty) {
+            let ty = bytes::describe(ty);
             return Err(Problem::invalid(format!("`{name}` takes a 32-byte word, not {ty}"))
                 .hint("integers of up to 63 bits are decoded as numbers already; use CAST"));
         }
@@ -69,8 +77,13 @@ impl Convert {
             (Target::Decimal, [Some(ScalarValue::Int64(Some(scale @ 0..=38)))]) => {
                 Ok(DataType::Decimal128(DECIMAL128_MAX_PRECISION, *scale as i8))
             }
+            (Target::Decimal, [_, Some(ScalarValue::Int64(Some(digits @ 0..=38)))])
+                if is_whole(args.arg_fields[1].data_type()) =>
+            {
+                Ok(DataType::Decimal128(DECIMAL128_MAX_PRECISION, *digits as i8))
+            }
             (Target::Decimal, _) => {
-                Err(Problem::invalid(format!("the scale of `{name}` must be a constant, 0 to 38"))
+                Err(Problem::invalid(format!("the scale of `{name}` must be an integer, 0 to 38"))
                     .hint(format!("for a token with 18 decimals, write `{name}(amount, 18)`")))
             }
             (Target::Text | Target::Double, _) => {
@@ -121,8 +134,32 @@ impl ScalarUDFImpl for Convert {
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let words = bytes::views(&args.args[0].to_array(args.number_rows)?, None)?;
-        Ok(ColumnarValue::Array(self.convert(&words, args.return_type())))
+        let (ty @ DataType::Decimal128(_, digits), [_, scales, _]) =
+            (args.return_type(), &args.args[..])
+        else {
+            return Ok(ColumnarValue::Array(self.convert(&words, args.return_type())));
+        };
+        let scales = cast(&scales.to_array(args.number_rows)?, &DataType::Int32)?;
+        let rescaled = |(word, scale): (Option<&[u8]>, Option<i32>)| {
+            let shift = i32::from(*digits) - scale.filter(|scale| *scale >= 0)?;
+            rescale(Integer::from_word(word?.try_into().ok()?, self.signed), shift)
+        };
+        let units = words.iter().zip(scales.as_primitive::<Int32Type>()).map(rescaled);
+        let units = units.collect::<Decimal128Array>().with_data_type(ty.clone());
+        Ok(ColumnarValue::Array(Arc::new(units)))
     }
+}
+
+/// `value * 10^shift`, if that is a whole number of up to 38 digits.
+fn rescale(value: Integer, shift: i32) -> Option<i128> {
+    let factor = || Integer::power_of_ten(shift.unsigned_abs());
+    let value = match shift {
+        _ if value.is_zero() => value,
+        0.. => value.times(factor()?)?,
+        _ if value.modulo(factor()?)?.is_zero() => value.over(factor()?)?,
+        _ => return None,
+    };
+    to_decimal(&value.to_word(true)?, true)
 }
 
 fn to_text(word: &Word, signed: bool) -> String {

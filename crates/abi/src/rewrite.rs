@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::functions::core::get_field;
@@ -16,6 +16,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection, ScalarUDFImpl};
 use datafusion::optimizer::{AnalyzerRule, OptimizerConfig, OptimizerRule};
 
+use crate::arithmetic::Arithmetic;
 use crate::decode::{Bound, Decode, Output, holder};
 use crate::decoder::Framing;
 use crate::types::Type;
@@ -33,7 +34,12 @@ impl AnalyzerRule for NarrowDecoding {
         let plan = plan.transform_up_with_subqueries(|node| {
             lift(node)?.transform_data(|node| rewrite_expressions(node, narrow))
         });
-        plan?.data.transform_up_with_subqueries(trust_filter).data()
+        let plan = plan?.data;
+        // The optimiser may move a trusted read into the filter, where it sees other events' words.
+        if may_overflow(&plan)? {
+            return plan.transform_down_with_subqueries(trust_topmost_filter).data();
+        }
+        plan.transform_up_with_subqueries(trust_filter).data()
     }
 }
 
@@ -64,7 +70,7 @@ fn rewrite_expressions(
 }
 
 /// The function and arguments of `expr`, if it calls an `F`.
-fn call_of<F: ScalarUDFImpl>(expr: &Expr) -> Option<(&F, &[Expr])> {
+pub fn call_of<F: ScalarUDFImpl>(expr: &Expr) -> Option<(&F, &[Expr])> {
     match expr {
         Expr::Alias(alias) => call_of(&alias.expr),
         Expr::ScalarFunction(call) => Some((call.func.inner().downcast_ref()?, &call.args)),
@@ -171,6 +177,28 @@ fn lifted(below: &Projection, node: &LogicalPlan) -> Result<Option<Projection>> 
         .zip(node.schema().iter())
         .map(|(expr, (table, field))| expr.unalias().alias_qualified(table.cloned(), field.name()));
     Projection::try_new(named.collect(), input).map(Some)
+}
+
+fn may_overflow(plan: &LogicalPlan) -> Result<bool> {
+    let calculates =
+        |expr: &Expr| Ok(call_of::<Arithmetic>(expr).is_some_and(|it| it.0.may_fail()));
+    let search = plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| {
+            let found = expr.exists(calculates)?;
+            Ok(if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        })
+    });
+    Ok(search? == TreeNodeRecursion::Stop)
+}
+
+/// Stops below the first node that has a condition to push down.
+fn trust_topmost_filter(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    match node {
+        LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
+            Ok(Transformed::new(node, false, TreeNodeRecursion::Jump))
+        }
+        _ => trust_filter(node),
+    }
 }
 
 /// Above a filter that keeps only matching rows, reads scalar fields without matching again.

@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 
 use alloy_dyn_abi::Specifier;
-use alloy_json_abi::{Event, Function, JsonAbi, Param};
+use alloy_json_abi::{Event, Function, Param};
 use rebundle_model::Problem;
-use serde::Deserialize;
 
+use crate::abi_file::{self, Item};
 use crate::decoder::{Argument, Decoder, Framing, Source};
 use crate::types::{Scalar, Type, WORD, field_names};
 
 const MAX_SIGNATURE_BYTES: usize = 8 << 10;
 /// Alloy would take a name such as `Book.Order` for an enum, and a struct would then match nothing.
 const NAMED_TYPE: &str = "write a struct as the tuple of its members, and an enum as uint8";
+const INDEXED: &str = " indexed";
 
 /// What a signature describes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,14 +35,15 @@ impl Kind {
 
 /// A function's ABI files, by name.
 #[derive(Debug, PartialEq, Eq, Hash)]
-pub struct Abis(BTreeMap<String, JsonAbi>);
+pub struct Abis(BTreeMap<String, Vec<Item>>);
 
 impl Abis {
     pub fn parse(files: &BTreeMap<String, String>) -> Result<Self, Problem> {
         let abis = files.iter().map(|(name, text)| {
-            let abi = parse_file(text).map_err(|error| {
+            let abi = abi_file::read(text).map_err(|error| {
                 Problem::invalid(format!("the ABI `{name}` cannot be read: {error}")).hint(
-                    "give a JSON list of events and functions, or an artifact with an `abi` key",
+                    "give a JSON list of events and functions, a compiler's artifact, \
+                     Etherscan's reply or a list of signatures",
                 )
             })?;
             Ok((name.clone(), abi))
@@ -54,36 +56,20 @@ impl Abis {
             let message = format!("a signature is longer than {MAX_SIGNATURE_BYTES} bytes");
             return Err(Problem::invalid(message).hint("put it in an ABI file"));
         }
-        // Signatures are pasted from Solidity, with its line breaks, `payable` and semicolon.
-        let text = typed.split_whitespace().collect::<Vec<_>>().join(" ");
-        let text = text.replace("address payable ", "address ");
-        let text = text.trim_end_matches([';', ' ']);
-        let reference = text.split_once('(').map_or(text, |(name, _)| name).rfind('.');
-        let reference = reference.map(|dot| (&text[..dot], &text[dot + 1..]));
-        let decoder = match (kind, reference) {
-            (Kind::Event, Some((abi, item))) => {
-                let events = self.named(abi)?.events();
-                event(pick(abi, item, events.map(|event| (event.signature(), event)))?)
-            }
-            (Kind::Call, Some((abi, item))) => {
-                let functions = self.named(abi)?.functions();
-                call(pick(abi, item, functions.map(|function| (function.signature(), function)))?)
-            }
-            _ if text.contains('.') => Err(NAMED_TYPE.into()),
-            (Kind::Event, None) => Event::parse(text).map_err(cause).and_then(|e| event(&e)),
-            (Kind::Call, None) => Function::parse(text).map_err(cause).and_then(|f| call(&f)),
-            (Kind::Values, _) => Function::parse(&format!("values({text})"))
-                .map_err(cause)
-                .and_then(|function| parameters(&function, Framing::Bare)),
+        let text = tidy(typed);
+        let dot = head(&text).rfind('.').filter(|_| kind != Kind::Values);
+        let parsed = match dot.map(|dot| (&text[..dot], &text[dot + 1..])) {
+            Some((abi, item)) => pick(kind, abi, item, self.named(abi)?)?,
+            None => parse(kind, &text),
         };
-        decoder.map_err(|cause| {
+        parsed.map(|parsed| parsed.decoder).map_err(|cause| {
             Problem::invalid(format!("`{text:.200}` is not a valid signature: {cause}"))
                 .hint(format!("write it like {}", kind.example()))
         })
     }
 
-    fn named(&self, name: &str) -> Result<&JsonAbi, Problem> {
-        self.0.get(name).ok_or_else(|| {
+    fn named(&self, name: &str) -> Result<&[Item], Problem> {
+        self.0.get(name).map(Vec::as_slice).ok_or_else(|| {
             Problem::invalid(format!("no ABI file is named `{name}`"))
                 .hint(format!("pass it with `--abi {name}.json`"))
                 .suggest(name, self.0.keys())
@@ -91,40 +77,94 @@ impl Abis {
     }
 }
 
-fn parse_file(text: &str) -> serde_json::Result<JsonAbi> {
-    #[derive(Deserialize)]
-    struct Artifact {
-        abi: JsonAbi,
-    }
-    let text = text.trim_start_matches('\u{feff}');
-    match text.trim_start().starts_with('{') {
-        true => serde_json::from_str(text).map(|Artifact { abi }| abi),
-        false => serde_json::from_str(text),
-    }
+/// Signatures are pasted from Solidity, with its line breaks, `payable` and semicolon.
+pub fn tidy(typed: &str) -> String {
+    let text = typed.split_whitespace().collect::<Vec<_>>().join(" ");
+    text.replace("address payable ", "address ").trim_end_matches([';', ' ']).to_owned()
 }
 
-/// The one item that `typed` names, by its name or, among overloads, by its signature.
-fn pick<'a, T: PartialEq>(
+fn head(signature: &str) -> &str {
+    signature.split_once('(').map_or(signature, |(head, _)| head).trim()
+}
+
+struct Parsed {
+    decoder: Decoder,
+    /// All that tells it from another item of its name: its types, and which are indexed.
+    layout: String,
+}
+
+fn parse(kind: Kind, text: &str) -> Result<Parsed, String> {
+    if text.contains('.') {
+        return Err(NAMED_TYPE.into());
+    }
+    if kind == Kind::Event {
+        let parsed = Event::parse(text).map_err(cause)?;
+        let types = parsed.inputs.iter().map(|input| {
+            format!("{}{}", input.selector_type(), if input.indexed { INDEXED } else { "" })
+        });
+        let anonymous = if parsed.anonymous { " anonymous" } else { "" };
+        let layout = format!("{}({}){anonymous}", parsed.name, types.collect::<Vec<_>>().join(","));
+        return Ok(Parsed { decoder: event(&parsed)?, layout });
+    }
+    let function = match kind {
+        Kind::Values => Function::parse(&format!("values({text})")),
+        _ => Function::parse(text),
+    };
+    let function = function.map_err(cause)?;
+    let framing = match kind {
+        Kind::Values => Framing::Bare,
+        _ => Framing::Call { selector: function.selector().0 },
+    };
+    Ok(Parsed { decoder: parameters(&function, framing)?, layout: function.signature() })
+}
+
+/// The one item that `typed` names, by its name or, among overloads, by its signature. The inner
+/// error says why that item cannot be used.
+fn pick(
+    kind: Kind,
     abi: &str,
     typed: &str,
-    items: impl Iterator<Item = (String, &'a T)>,
-) -> Result<&'a T, Problem> {
-    let typed = typed.replace(' ', "");
-    let name = |signature: &str| signature.split('(').next().unwrap_or_default().to_owned();
-    let (mut found, others): (Vec<_>, Vec<_>) =
-        items.partition(|(signature, _)| *signature == typed || name(signature) == typed);
-    found.dedup();
-    match found.as_slice() {
-        [(_, item)] => Ok(item),
-        [] => Err(Problem::invalid(format!("the ABI `{abi}` has no such item as `{typed}`"))
-            .hint("`decode_event` takes an event's name, and `decode_call` a function's")
-            .suggest(&typed, others.iter().map(|(signature, _)| name(signature)))),
-        overloads => {
-            let choices = overloads.iter().map(|(signature, _)| format!("'{abi}.{signature}'"));
-            Err(Problem::invalid(format!("the ABI `{abi}` has several items named `{typed}`"))
-                .hint(format!("choose {}", choices.collect::<Vec<_>>().join(" or "))))
-        }
+    items: &[Item],
+) -> Result<Result<Parsed, String>, Problem> {
+    let items = items.iter().filter(|item| item.kind.is_none_or(|it| it == kind));
+    let named = items.clone().filter(|item| item.name == head(typed));
+    let mut found: Vec<_> = named.map(|item| parse(kind, &item.signature)).collect();
+    let mut choices: Vec<_> = found.iter().flatten().map(|it| it.layout.clone()).collect();
+    choices.sort();
+    choices.dedup();
+    let choose = || {
+        let choices = choices.iter().map(|layout| format!("'{abi}.{layout}'"));
+        format!("choose {}", choices.collect::<Vec<_>>().join(" or "))
+    };
+    if typed.contains('(') && !choices.is_empty() {
+        let wanted = match parse(kind, typed) {
+            Ok(wanted) => wanted,
+            invalid => return Ok(invalid),
+        };
+        // Without `indexed`, a signature stands for every event of those types.
+        let plain = |layout: &str| layout.replace(INDEXED, "").replace(" anonymous", "");
+        let fits = |layout: &str| match choices.contains(&wanted.layout) {
+            true => layout == wanted.layout,
+            false => plain(layout) == wanted.layout,
+        };
+        found.retain(|item| item.as_ref().is_ok_and(|it| fits(&it.layout)));
+        // Two contracts may give one event's arguments different names.
+        found.sort_by_key(|item| item.as_ref().is_ok_and(|it| it.decoder != wanted.decoder));
     }
+    found.dedup_by(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a.layout == b.layout));
+    if found.len() > 1 && !choices.is_empty() {
+        let cause = format!("the ABI `{abi}` has several items named `{typed}`");
+        return Err(Problem::invalid(cause).hint(choose()));
+    }
+    found.into_iter().next().ok_or_else(|| {
+        let problem = Problem::invalid(format!("the ABI `{abi}` has no such item as `{typed}`"));
+        match choices.is_empty() {
+            false => problem.hint(choose()),
+            true => problem
+                .hint("`decode_event` takes an event's name, and `decode_call` a function's")
+                .suggest(head(typed), items.map(|item| &item.name)),
+        }
+    })
 }
 
 /// Parser errors repeat the input on lines of their own; the last line holds the reason.
@@ -154,23 +194,9 @@ fn event(event: &Event) -> Result<Decoder, String> {
             }
         })
     });
-    let topic0 = Some(hash(&event.signature())?).filter(|_| !event.anonymous);
+    let topic0 = Some(event.selector().0).filter(|_| !event.anonymous);
     let framing = Framing::Log { topic0, topics: event.num_topics() };
     Ok(Decoder::new(&event.name, framing, arguments.collect::<Result<_, String>>()?))
-}
-
-fn call(function: &Function) -> Result<Decoder, String> {
-    let [a, b, c, d, ..] = hash(&function.signature())?;
-    parameters(function, Framing::Call { selector: [a, b, c, d] })
-}
-
-/// Parses the signature again, since Alloy keeps an ABI file's types as they are written, and the
-/// hash of one with `uint` for `uint256` would match nothing.
-fn hash(signature: &str) -> Result<[u8; WORD], String> {
-    match signature.contains('.') {
-        true => Err(NAMED_TYPE.into()),
-        false => Ok(Event::parse(signature).map_err(cause)?.selector().0),
-    }
 }
 
 fn parameters(function: &Function, framing: Framing) -> Result<Decoder, String> {

@@ -10,6 +10,9 @@ use heck::ToSnakeCase;
 /// The ABI's unit, in bytes.
 pub const WORD: usize = 32;
 
+/// An address's length, in bytes.
+pub const ADDRESS: usize = 20;
+
 /// Bounds every recursion over a type.
 const MAX_DEPTH: usize = 32;
 

@@ -1,5 +1,7 @@
 //! The functions as analysts meet them: through SQL.
 
+mod abi_files;
+mod constants;
 mod encoder;
 mod hostile;
 mod inputs;
@@ -8,3 +10,4 @@ mod plans;
 mod real;
 mod signatures;
 mod support;
+mod words;

@@ -63,8 +63,8 @@ async fn helpers_give_known_answers() {
         ("hex(X'00ff')", "0x00ff"),
         ("hex('0xABcd')", "0xabcd"),
         ("unhex('0xABcd')", "abcd"),
-        ("unhex('abc')", "null"),
-        ("unhex('0xzz')", "null"),
+        ("unhex(lower('abc'))", "null"),
+        ("unhex(lower('0xzz'))", "null"),
         ("hex(NULL)", "null"),
         ("uint256_to_double(NULL)", "null"),
         ("keccak256('')", empty),
@@ -78,4 +78,26 @@ async fn helpers_give_known_answers() {
     ] {
         assert_eq!(rows(&session(), &format!("SELECT {expr}")).await, [expected], "{expr}");
     }
+}
+
+#[tokio::test]
+async fn a_scale_may_be_a_column() {
+    let session = with_data(&[word(1_500_000)]);
+    let sql = "SELECT uint256_to_decimal(data, d), int256_to_decimal(data, d, 2) FROM t,
+               (VALUES (0), (6), (23), (24), (-1), (255), (NULL)) v(d) ORDER BY d";
+    assert_eq!(
+        rows(&session, sql).await,
+        [
+            "null,null",
+            "1500000.000000000000000000,1500000.00",
+            "1.500000000000000000,1.50",
+            "0.000000000000000015,null",
+            "null,null",
+            "null,null",
+            "null,null"
+        ]
+    );
+    // The optimiser finds this one to be constant.
+    let sql = "SELECT uint256_to_decimal(data, d) FROM (SELECT data, 6 AS d FROM t)";
+    assert_eq!(rows(&session, sql).await, ["1.500000000000000000"]);
 }

@@ -1,12 +1,13 @@
 //! Plans decode no more than they use, and rewriting them changes no result.
 
+use arrow::array::RecordBatch;
 use datafusion::physical_plan::displayable;
 use datafusion::prelude::SessionContext;
 
 use crate::support::*;
 
 async fn physical_plan(session: &SessionContext, sql: &str) -> Vec<String> {
-    let plan = session.sql(sql).await.unwrap().create_physical_plan().await.unwrap();
+    let plan = frame(session, sql).await.unwrap().create_physical_plan().await.unwrap();
     let text = displayable(plan.as_ref()).indent(false).to_string();
     text.lines().map(|line| line.trim().to_owned()).collect()
 }
@@ -76,4 +77,38 @@ async fn rewriting_changes_no_result() {
         };
         assert_eq!(sorted(&view).await, sorted("SELECT * FROM stored").await, "{select}");
     }
+}
+
+/// Knowing the words' types costs a decoder nothing unless it calculates with them.
+#[tokio::test]
+async fn the_dozen_plan_as_they_would_without_types() {
+    let session = session();
+    let logs = batch(&[]);
+    let index = ("transaction_index", logs.column(0).clone());
+    let names = logs.schema_ref().fields().iter().map(|field| field.name().as_str());
+    let columns = names.zip(logs.columns().iter().cloned()).chain([index]);
+    session.register_batch("logs", RecordBatch::try_from_iter(columns).unwrap()).unwrap();
+    let files =
+        std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/dozen")).unwrap();
+    let files = files.map(|file| std::fs::read_to_string(file.unwrap().path()).unwrap());
+    let dozen: Vec<_> = files.chain([TRANSFERS.into(), SWAPS.into()]).collect();
+    assert_eq!(dozen.len(), 12);
+    for sql in dozen {
+        let untyped = session.sql(&sql).await.unwrap().into_optimized_plan().unwrap();
+        let typed = frame(&session, &sql).await.unwrap().into_optimized_plan().unwrap();
+        assert_eq!(typed.display_indent().to_string(), untyped.display_indent().to_string());
+    }
+}
+
+#[tokio::test]
+async fn an_unsigned_word_is_compared_with_a_constant_as_plain_bytes() {
+    let session = with_logs(&[transfer(1, 2, word(3))]);
+    let test = |constant: &str| {
+        format!("SELECT 1 FROM logs WHERE decode_event({TRANSFER}, {LOG})['value'] > {constant}")
+    };
+    let bytes = physical_plan(&session, &test(&format!("0x{:064x}", 1000))).await;
+    for constant in ["1000", "1e3", "0x3e8"] {
+        assert_eq!(physical_plan(&session, &test(constant)).await, bytes);
+    }
+    assert!(bytes.iter().all(|line| !line.contains("sort_key")), "{bytes:#?}");
 }

@@ -8,7 +8,9 @@ use arrow::array::{ArrayRef, BinaryViewArray, RecordBatch, UInt32Array};
 use arrow::compute::concat_batches;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::error::DataFusionError;
-use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion::prelude::{DataFrame, SessionConfig, SessionContext};
+use datafusion::sql::parser::{DFParserBuilder, Statement};
+use datafusion::sql::sqlparser::ast::visit_expressions_mut;
 
 pub const TRANSFERS: &str = include_str!("../../../../examples/erc20_transfers.sql");
 pub const SWAPS: &str = include_str!("../../../../examples/uniswap_v3_swaps.sql");
@@ -66,10 +68,21 @@ pub fn with_logs(logs: &[Log]) -> SessionContext {
     session
 }
 
+pub async fn frame(session: &SessionContext, sql: &str) -> Result<DataFrame, DataFusionError> {
+    let mut parser = DFParserBuilder::new(rebundle_abi::tokenize(sql)?).build()?;
+    let mut statement = parser.parse_statement()?;
+    if let Statement::Statement(query) = &mut statement {
+        let _ = visit_expressions_mut(query, rebundle_abi::keep_wide_numbers);
+    }
+    let state = session.state();
+    let plan = rebundle_abi::plan(&state, statement).await?;
+    Ok(DataFrame::new(state, plan))
+}
+
 pub async fn query(session: &SessionContext, sql: &str) -> RecordBatch {
-    let frame = session.sql(sql).await.unwrap();
+    let frame = frame(session, sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
     let planned = frame.schema().inner().clone();
-    let batches = frame.collect().await.unwrap();
+    let batches = frame.collect().await.unwrap_or_else(|error| panic!("{sql}: {error}"));
     let schema = batches.first().map_or(planned, RecordBatch::schema);
     let batch = concat_batches(&schema, &batches).unwrap();
     batch.columns().iter().for_each(|column| column.to_data().validate_full().unwrap());
@@ -96,9 +109,9 @@ pub fn with_data(values: &[Vec<u8>]) -> SessionContext {
 
 /// The cause and hint with which planning refuses `sql`.
 pub async fn refusal(session: &SessionContext, sql: &str) -> String {
-    let planned = async { session.sql(sql).await?.into_optimized_plan() };
+    let planned = async { frame(session, sql).await?.into_optimized_plan() };
     let error = planned.await.err().unwrap_or_else(|| panic!("accepted: {sql}"));
-    let DataFusionError::External(problem) = error.find_root() else { panic!("{error}") };
+    let DataFusionError::External(problem) = error.find_root() else { panic!("{sql}: {error}") };
     let problem = problem.downcast_ref::<rebundle_model::Problem>().unwrap();
     format!("{problem}; {}", problem.hint.as_ref().unwrap())
 }

@@ -1,0 +1,143 @@
+//! A whole number that holds any `uint256` and any `int256`. No operation on it wraps around.
+
+use std::fmt;
+
+use alloy_primitives::U256;
+use arrow::datatypes::DataType;
+
+use crate::bytes::after_prefix;
+use crate::fit::Word;
+use crate::types::WORD;
+
+pub fn is_whole(ty: &DataType) -> bool {
+    ty.is_integer() || matches!(ty, DataType::Decimal128(_, ..=0) | DataType::Decimal256(_, ..=0))
+}
+
+pub fn type_name(signed: bool) -> &'static str {
+    if signed { "int256" } else { "uint256" }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Integer {
+    /// Never set for zero.
+    negative: bool,
+    magnitude: U256,
+}
+
+impl Integer {
+    pub fn new(negative: bool, magnitude: U256) -> Self {
+        Self { negative: negative && !magnitude.is_zero(), magnitude }
+    }
+
+    pub fn power_of_ten(exponent: u32) -> Option<Self> {
+        Some(Self::new(false, U256::from(10).checked_pow(U256::from(exponent))?))
+    }
+
+    pub fn from_word(word: &Word, signed: bool) -> Self {
+        let (bits, negative) = (U256::from_be_bytes(*word), signed && word[0] >= 0x80);
+        Self::new(negative, if negative { bits.wrapping_neg() } else { bits })
+    }
+
+    /// From 1 to 32 big-endian bytes.
+    pub fn from_bytes(bytes: &[u8], signed: bool) -> Option<Self> {
+        let mut word = [if signed && *bytes.first()? >= 0x80 { 0xff } else { 0 }; WORD];
+        word[WORD.checked_sub(bytes.len()).filter(|at| *at < WORD)?..].copy_from_slice(bytes);
+        Some(Self::from_word(&word, signed))
+    }
+
+    /// The greatest integer that is not above the number in `text`, and whether it is below it.
+    pub fn floor(text: &str) -> Option<(Self, bool)> {
+        let text = text.trim();
+        let digits = |text: &str, radix| {
+            let valid = !text.is_empty() && text.chars().all(|c| c.is_digit(radix));
+            U256::from_str_radix(text, radix.into()).ok().filter(|_| valid)
+        };
+        if let Some(hex) = after_prefix(text) {
+            return Some((Self::new(false, digits(hex, 16)?), false));
+        }
+        let (negative, text) =
+            (text.starts_with('-'), text.strip_prefix(['-', '+']).unwrap_or(text));
+        if let Some(magnitude) = digits(text, 10) {
+            return Some((Self::new(negative, magnitude), false));
+        }
+        let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+        let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        let all = [whole, fraction].concat();
+        if all.is_empty() || !all.bytes().all(|byte| byte.is_ascii_digit()) {
+            return None;
+        }
+        let point = whole.len().saturating_add_signed(exponent.parse::<i16>().ok()?.into());
+        let all = format!("{all:0<point$}", point = point.min(u16::MAX.into()));
+        let (whole, fraction) = all.split_at_checked(point)?;
+        let inexact = fraction.bytes().any(|digit| digit != b'0');
+        let magnitude = digits(&format!("0{whole}"), 10)?;
+        Some((
+            Self::new(negative, magnitude.checked_add(U256::from(negative && inexact))?),
+            inexact,
+        ))
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        Self::floor(text).and_then(|(value, inexact)| (!inexact).then_some(value))
+    }
+
+    /// `None` if it is out of that type's range.
+    pub fn to_word(self, signed: bool) -> Option<Word> {
+        let word = self.bits();
+        (self.negative == (signed && word[0] >= 0x80)).then_some(word)
+    }
+
+    /// Its last 256 bits in two's complement.
+    pub fn bits(self) -> Word {
+        if self.negative { self.magnitude.wrapping_neg() } else { self.magnitude }.to_be_bytes()
+    }
+
+    pub fn is_negative(self) -> bool {
+        self.negative
+    }
+
+    pub fn is_zero(self) -> bool {
+        self.magnitude.is_zero()
+    }
+
+    pub fn negated(self) -> Self {
+        Self::new(!self.negative, self.magnitude)
+    }
+
+    pub fn abs(self) -> Self {
+        Self::new(false, self.magnitude)
+    }
+
+    pub fn plus(self, other: Self) -> Option<Self> {
+        if self.negative == other.negative {
+            return Some(Self::new(self.negative, self.magnitude.checked_add(other.magnitude)?));
+        }
+        let negative = if self.magnitude > other.magnitude { self } else { other }.negative;
+        Some(Self::new(negative, self.magnitude.abs_diff(other.magnitude)))
+    }
+
+    pub fn times(self, other: Self) -> Option<Self> {
+        Some(Self::new(
+            self.negative != other.negative,
+            self.magnitude.checked_mul(other.magnitude)?,
+        ))
+    }
+
+    /// Cuts toward zero.
+    pub fn over(self, other: Self) -> Option<Self> {
+        Some(Self::new(
+            self.negative != other.negative,
+            self.magnitude.checked_div(other.magnitude)?,
+        ))
+    }
+
+    pub fn modulo(self, other: Self) -> Option<Self> {
+        Some(Self::new(self.negative, self.magnitude.checked_rem(other.magnitude)?))
+    }
+}
+
+impl fmt::Display for Integer {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}{}", if self.negative { "-" } else { "" }, self.magnitude)
+    }
+}

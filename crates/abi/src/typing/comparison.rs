@@ -1,0 +1,221 @@
+//! Makes a comparison of words compare their values, and refuses one that could never hold.
+
+use datafusion::error::Result;
+use datafusion::logical_expr::Expr;
+
+use super::hex_text;
+use super::kind::{Convention, Kind};
+use super::operand::{Operand, binary};
+use super::scope::{constant_bytes, constant_text};
+use crate::bytes::{is_bytes, is_text, list_item};
+use crate::integer::is_whole;
+use crate::refusal;
+use crate::types::{ADDRESS, WORD};
+
+/// A constant that is shorter than a selector is no slip of the hand. It says that a column's name
+/// misleads.
+const SELECTOR: usize = 4;
+/// A longer constant is more likely an address or a hash that lost some digits than a number.
+const MAX_NUMBER: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Test {
+    Equality,
+    Order,
+}
+
+/// Takes operands that are all compared with the first.
+pub fn compare(operands: &mut [Operand], test: Test) -> Result<()> {
+    if let Some(nested) = operands.iter().find(|it| it.ty.is_nested()) {
+        return if test == Test::Order { check_nested_order(nested) } else { Ok(()) };
+    }
+    if operands.iter().any(|it| is_bytes(&it.ty)) {
+        // `crate::mixed` refuses text.
+        return match operands.iter().any(|it| it.kind.sign().is_some()) {
+            _ if operands.iter().any(|it| is_text(&it.ty)) => Ok(()),
+            true => compare_numbers(operands, test),
+            false => compare_bytes(operands, test),
+        };
+    }
+    // DataFusion would cast the text to the integer's type, which an amount soon outgrows.
+    if operands.iter().any(|it| is_text(&it.ty) && constant_text(it.expr).is_none())
+        && operands.iter().any(|it| is_whole(&it.ty))
+    {
+        operands.iter_mut().for_each(|it| it.make_sort_key(false));
+    } else if test == Test::Equality {
+        hex_text::ignore_case(operands)?;
+    }
+    Ok(())
+}
+
+/// Makes `operand` sort by its value.
+pub fn order(mut operand: Operand) -> Result<()> {
+    match operand.kind {
+        Kind::Number { signed: true } if is_bytes(&operand.ty) => operand.make_sort_key(true),
+        Kind::Mixed if is_bytes(&operand.ty) => return operand.not_a_number(),
+        _ if operand.ty.is_nested() => check_nested_order(&operand)?,
+        _ => {}
+    }
+    Ok(())
+}
+
+pub fn check_nested_order(operand: &Operand) -> Result<()> {
+    if !operand.kind.has_sign() {
+        return Ok(());
+    }
+    let cause =
+        format!("not supported: the order of `{}`, which holds signed words", operand.shown());
+    refusal(cause, "order by its fields, or `unnest` its items")
+}
+
+/// Leaves the bytes to be compared wherever they sort as the values do.
+fn compare_numbers(operands: &mut [Operand], test: Test) -> Result<()> {
+    let signed = operands.iter().any(|it| it.kind.sign() == Some(true));
+    let word = |it: &Operand| it.constant(signed)?.to_word(signed);
+    let is_plain = |it: &Operand| match it.kind.sign() {
+        Some(sign) => sign == signed,
+        None => word(it).is_some() || it.ty.is_null() || !it.is_number(),
+    };
+    let plain = operands.iter().all(is_plain) && !(signed && test == Test::Order);
+    for operand in operands {
+        if !operand.is_number() {
+            if operand.kind.width().is_some_and(|width| width != WORD) {
+                let cause =
+                    format!("`{}` is compared with a number, but is no word", operand.shown());
+                return refusal(cause, "a word has 32 bytes; `to_uint256(x)` reads fewer");
+            }
+            if !plain || operand.kind == Kind::Mixed {
+                return operand.not_a_number();
+            }
+        }
+        match word(operand) {
+            Some(word) if plain => operand.set_bytes(&word),
+            _ if plain => {}
+            Some(word) => {
+                operand.set_bytes(&word);
+                operand.make_sort_key(signed);
+            }
+            None => operand.make_sort_key(false),
+        }
+    }
+    Ok(())
+}
+
+fn compare_bytes(operands: &mut [Operand], test: Test) -> Result<()> {
+    let Some(at) =
+        operands.iter().position(|it| is_bytes(&it.ty) && constant_bytes(it.expr).is_none())
+    else {
+        return operands.iter().find(|it| it.odd).map_or(Ok(()), Operand::odd_digits);
+    };
+    let (before, rest) = operands.split_at_mut(at);
+    let (value, after) = rest.split_first_mut().expect("it was found there");
+    before.iter_mut().chain(after).try_for_each(|other| fit(value, other, test))
+}
+
+/// Fits `item`, which is looked for in `list`, to its items.
+pub fn search(list: &Operand, item: &mut Operand) -> Result<()> {
+    match list.kind.sign() {
+        _ if !list_item(&list.ty).is_some_and(is_bytes) || is_text(&item.ty) => Ok(()),
+        Some(signed) if item.is_number() => item.convert(signed),
+        _ => fit(list, item, Test::Equality),
+    }
+}
+
+/// Gives a constant the width of `value`, or refuses it.
+fn fit(value: &Operand, other: &mut Operand, test: Test) -> Result<()> {
+    if other.ty.is_numeric() || value.kind == Kind::Mixed && test == Test::Order {
+        return value.not_a_number();
+    }
+    let Some(bytes) = constant_bytes(other.expr).filter(|it| !it.is_empty()).map(<[u8]>::to_vec)
+    else {
+        return match test {
+            Test::Equality => check_widths(value, other),
+            Test::Order if other.kind == Kind::Mixed => other.not_a_number(),
+            Test::Order => Ok(()),
+        };
+    };
+    if let Some(fitted) =
+        refitted(&value.kind, &bytes).filter(|_| !other.odd || bytes.len() < ADDRESS)
+    {
+        other.set_bytes(&fitted);
+        return Ok(());
+    }
+    let is_short = bytes.len() < WORD && bytes.len() != ADDRESS;
+    if matches!(value.kind, Kind::Untyped | Kind::Mixed)
+        && is_short
+        && (test == Test::Order || bytes.iter().all(|byte| *byte == 0))
+    {
+        let (name, constant) = (value.shown(), other.shown());
+        return refusal(
+            format!("`{name}` would be compared with `{constant}` as bytes, and not as a number"),
+            format!(
+                "write `to_uint256({name})` or `to_int256({name})`; for bytes, compare `hex({name})`"
+            ),
+        );
+    }
+    match test {
+        _ if other.odd => other.odd_digits(),
+        Test::Equality => check_widths(value, other),
+        Test::Order => Ok(()),
+    }
+}
+
+/// The same address or number, as a value of `kind` holds it, if that is another way.
+fn refitted(kind: &Kind, bytes: &[u8]) -> Option<Vec<u8>> {
+    let is_zero = |bytes: &[u8]| bytes.iter().all(|byte| *byte == 0);
+    match (kind, bytes.len()) {
+        (_, 0) => None,
+        (Kind::Address | Kind::Named(Convention::Address), len) => match len {
+            WORD if is_zero(&bytes[..WORD - ADDRESS]) => Some(bytes[WORD - ADDRESS..].to_vec()),
+            ..ADDRESS if is_zero(bytes) => Some(vec![0; ADDRESS]),
+            _ => None,
+        },
+        (Kind::Named(Convention::Topic), ..=MAX_NUMBER | ADDRESS) => Some(padded(bytes)),
+        _ => None,
+    }
+}
+
+fn padded(bytes: &[u8]) -> Vec<u8> {
+    [&[0; WORD][bytes.len()..], bytes].concat()
+}
+
+/// The constants that `value = constant` should try, if they are more than the one. It takes text,
+/// or bytes whose width is not certain, so the constant as it was written is among them.
+pub fn spellings(value: &Operand, constant: &Operand) -> Result<Option<Vec<Expr>>> {
+    if is_text(&value.ty) {
+        return constant_text(constant.expr).map_or(Ok(None), |it| hex_text::spellings(value, it));
+    }
+    let Some(bytes) = constant_bytes(constant.expr) else { return Ok(None) };
+    let other = match value.kind {
+        _ if constant.odd && bytes.len() >= SELECTOR => return constant.odd_digits(),
+        Kind::Untyped | Kind::Mixed => {
+            (1..=MAX_NUMBER).contains(&bytes.len()).then(|| padded(bytes))
+        }
+        _ => refitted(&value.kind, bytes),
+    };
+    Ok(other.map(|other| vec![binary(bytes), binary(&other)]))
+}
+
+fn check_widths(a: &Operand, b: &Operand) -> Result<()> {
+    let (Some(a_width), Some(b_width)) = (a.kind.width(), b.kind.width()) else { return Ok(()) };
+    let name_misleads = |named: &Kind, other: &Kind| match (named, other) {
+        (Kind::Named(Convention::Address), Kind::Fixed(WORD)) => true,
+        (Kind::Named(_), Kind::Fixed(len)) => *len < SELECTOR,
+        _ => false,
+    };
+    if a_width == b_width
+        || a_width.min(b_width) == 0
+        || name_misleads(&a.kind, &b.kind)
+        || name_misleads(&b.kind, &a.kind)
+    {
+        return Ok(());
+    }
+    let (a, b) = (a.shown(), b.shown());
+    refusal(
+        format!("`{a}` has {a_width} bytes and `{b}` has {b_width}, so they are never equal"),
+        match (a_width.min(b_width), a_width.max(b_width)) {
+            (ADDRESS, WORD) => "`to_address(word)` gives the address in a word",
+            _ => "look for digits that were lost or doubled; `starts_with` tests a prefix",
+        },
+    )
+}

@@ -1,0 +1,352 @@
+//! Resolves one expression whose operands have been resolved.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::error::Result;
+use datafusion::logical_expr::expr::{InList, InSubquery, ScalarFunction, SetComparison};
+use datafusion::logical_expr::{Cast, Expr, Operator, SortExpr, Subquery, TryCast, lit};
+
+use super::comparison::{Test, check_nested_order, compare, order, search, spellings};
+use super::kind::Kind;
+use super::operand::{Operand, binary, shown};
+use super::scope::{Scope, constant_bytes, constant_text};
+use super::{hex_text, project};
+use crate::arithmetic::{Arithmetic, Operation};
+use crate::bytes::{after_prefix, is_bytes, is_text, list_item};
+use crate::integer::is_whole;
+use crate::numbers::{Convert, Target, conversion};
+use crate::planner::{Pending, SEARCHING, UNIFYING, Untyped};
+use crate::refusal;
+use crate::rewrite::call_of;
+use crate::slices::Slice;
+use crate::types::WORD;
+
+pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
+    match expr {
+        Expr::BinaryExpr(it) if it.op == Operator::StringConcat => {
+            hex_text::check_prefixes(&[&it.left, &it.right], scope)?;
+        }
+        Expr::BinaryExpr(it) if matches!(it.op, Operator::Eq | Operator::NotEq) => {
+            let is_constant = |it| constant_text(it).is_some() || constant_bytes(it).is_some();
+            let (value, other) = match is_constant(&it.left) {
+                true => (&mut it.right, &mut it.left),
+                false => (&mut it.left, &mut it.right),
+            };
+            if let Some(list) = equal_to_any(value, std::slice::from_mut(other), scope)? {
+                *expr = Expr::InList(InList::new(value.clone(), list, it.op == Operator::NotEq));
+            }
+        }
+        Expr::InList(it) => {
+            if let Some(list) = equal_to_any(&mut it.expr, &mut it.list, scope)? {
+                it.list = list;
+            }
+        }
+        Expr::BinaryExpr(it) if let Some(test) = test(it.op) => {
+            compare(&mut operands([&mut *it.left, &mut it.right], scope), test)?;
+        }
+        Expr::Between(it) => {
+            compare(&mut operands([&mut *it.expr, &mut it.low, &mut it.high], scope), Test::Order)?;
+        }
+        Expr::InSubquery(InSubquery { expr: value, subquery, .. }) => {
+            compare_with_rows(value, subquery, Test::Equality, scope)?;
+        }
+        Expr::SetComparison(SetComparison { expr: value, subquery, op, .. }) => {
+            compare_with_rows(value, subquery, test(*op).unwrap_or(Test::Equality), scope)?;
+        }
+        Expr::Like(it) => it.case_insensitive |= hex_text::is_prefix_with_capitals(&it.pattern),
+        Expr::Case(case) => {
+            let (tests, results): (Vec<_>, Vec<_>) = case
+                .when_then_expr
+                .iter_mut()
+                .map(|(when, then)| (&mut **when, &mut **then))
+                .unzip();
+            if let Some(value) = case.expr.as_deref_mut() {
+                compare(&mut operands([value].into_iter().chain(tests), scope), Test::Equality)?;
+            }
+            unify(&mut operands(results.into_iter().chain(case.else_expr.as_deref_mut()), scope))?;
+        }
+        Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
+            cast(value, field.data_type(), scope)?;
+        }
+        Expr::AggregateFunction(call) => {
+            sort(&mut call.params.order_by, scope)?;
+            aggregate(call.func.name(), &mut call.params.args, scope)?;
+        }
+        Expr::WindowFunction(call) => {
+            sort(&mut call.params.order_by, scope)?;
+            aggregate(call.fun.name(), &mut call.params.args, scope)?;
+        }
+        Expr::ScalarFunction(call) => {
+            if let Some(replacement) = function(call, scope)? {
+                *expr = replacement;
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+pub fn test(operator: Operator) -> Option<Test> {
+    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+    match operator {
+        Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom => Some(Test::Equality),
+        Lt | LtEq | Gt | GtEq => Some(Test::Order),
+        _ => None,
+    }
+}
+
+fn operands<'a>(exprs: impl IntoIterator<Item = &'a mut Expr>, scope: &Scope) -> Vec<Operand<'a>> {
+    exprs.into_iter().map(|expr| Operand::new(expr, scope)).collect()
+}
+
+pub fn sort(keys: &mut [SortExpr], scope: &Scope) -> Result<()> {
+    keys.iter_mut().try_for_each(|key| order(Operand::new(&mut key.expr, scope)))
+}
+
+/// A longer list, if a constant in this one has several spellings.
+fn equal_to_any(value: &mut Expr, list: &mut [Expr], scope: &Scope) -> Result<Option<Vec<Expr>>> {
+    let mut all = operands([value].into_iter().chain(list), scope);
+    let is_constant = |it: &Operand| match is_text(&all[0].ty) {
+        true => constant_text(it.expr).is_some(),
+        false => {
+            constant_bytes(it.expr).is_some()
+                && matches!(all[0].kind, Kind::Named(_) | Kind::Untyped | Kind::Mixed)
+        }
+    };
+    if !all[1..].iter().all(|it| is_constant(it) || it.ty.is_null()) {
+        return compare(&mut all, Test::Equality).map(|()| None);
+    }
+    let mut longer = Vec::new();
+    for at in 1..all.len() {
+        if let Some(spellings) = spellings(&all[0], &all[at])? {
+            longer.extend(spellings);
+            continue;
+        }
+        if is_bytes(&all[0].ty) {
+            all.swap(1, at);
+            compare(&mut all[..2], Test::Equality)?;
+            all.swap(1, at);
+        }
+        longer.push(all[at].expr.clone());
+    }
+    Ok((longer.len() >= all.len()).then_some(longer))
+}
+
+fn compare_with_rows(
+    value: &mut Expr,
+    rows: &mut Subquery,
+    test: Test,
+    scope: &Scope,
+) -> Result<()> {
+    let kinds = scope.subquery(rows).to_vec();
+    let values = match value {
+        Expr::ScalarFunction(tuple) if tuple.name() == "struct" && kinds.len() > 1 => {
+            &mut tuple.args[..]
+        }
+        _ => std::slice::from_mut(value),
+    };
+    let mut values = values.iter_mut();
+    rows.subquery = project(Arc::clone(&rows.subquery), &kinds, |column| match values.next() {
+        Some(value) => compare(&mut [Operand::new(value, scope), column], test),
+        None => Ok(()),
+    })?;
+    Ok(())
+}
+
+/// The one type that holds these numbers, if any is a word: whether it is signed.
+pub fn common_sign(operands: &[Operand]) -> Option<bool> {
+    let is_negative = |it: &Operand| it.constant(false).is_some_and(|value| value.is_negative());
+    let signed = operands.iter().filter_map(|it| it.kind.sign()).max()?;
+    Some(signed || operands.iter().any(is_negative))
+}
+
+/// Gives one type to the values that an expression chooses among.
+fn unify(operands: &mut [Operand]) -> Result<()> {
+    let other = operands.iter().find(|it| !it.is_number());
+    if let (Some(signed), None) = (common_sign(operands), other)
+        && !operands.iter().any(|it| it.ty.is_nested())
+    {
+        return operands.iter_mut().try_for_each(|it| it.convert(signed));
+    }
+    let bytes = other.filter(|it| is_bytes(&it.ty)).or(operands.iter().find(|it| is_bytes(&it.ty)));
+    if let Some(bytes) = bytes.filter(|_| operands.iter().any(|it| it.ty.is_numeric())) {
+        return bytes.not_a_number();
+    }
+    operands.iter().find(|it| it.odd).map_or(Ok(()), Operand::odd_digits)
+}
+
+fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
+    let from = scope.data_type(value);
+    if is_text(&from) && list_item(to).is_some() {
+        let cause = format!("not supported: a cast of the text `{}` to a list", shown(value));
+        return refusal(cause, "split it, as in `string_to_array(translate(x, '[]\" ', ''), ',')`");
+    }
+    let may_be_hex = constant_text(value).is_none_or(|text| after_prefix(text).is_some());
+    if is_text(&from) && (is_whole(to) || to.is_decimal()) && may_be_hex {
+        *value = Arithmetic::new(Operation::Digits, [false; 2], false).call(vec![value.clone()]);
+    } else if is_bytes(&from) && (to.is_numeric() || is_text(to)) {
+        let mut operand = Operand::new(value, scope);
+        let target = if to.is_floating() { Target::Double } else { Target::Text };
+        match operand.kind.sign() {
+            Some(signed) => operand.wrap(|word| conversion(signed, target).call(vec![word])),
+            None if to.is_numeric() => return operand.not_a_number(),
+            None => {}
+        }
+    }
+    Ok(())
+}
+
+/// The node that holds it turns the key of a signed `min` or `max` back into a word.
+fn aggregate(name: &str, arguments: &mut [Expr], scope: &Scope) -> Result<()> {
+    match (name, arguments) {
+        ("min" | "max", [value]) => order(Operand::new(value, scope)),
+        ("lag" | "lead", [value, _, default]) => {
+            let (value, mut default) = (Operand::new(value, scope), Operand::new(default, scope));
+            match value.kind.sign().filter(|_| is_bytes(&value.ty) && default.is_number()) {
+                Some(signed) => default.convert(signed),
+                None if is_bytes(&value.ty) && default.ty.is_numeric() => value.not_a_number(),
+                None => Ok(()),
+            }
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn from_sort_key(key: Expr) -> Expr {
+    Slice::Substring.function().call(vec![key, lit(2_i64)])
+}
+
+fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
+    let function = Arc::clone(&call.func);
+    if let Some(Untyped { pending, .. }) = function.inner().downcast_ref() {
+        return bind(*pending, &mut call.args, scope);
+    }
+    if let Some(read) = function.inner().downcast_ref::<Arithmetic>()
+        && let [value] = &mut call.args[..]
+    {
+        let value = Operand::new(value, scope);
+        if let Some(from) = value.kind.sign().filter(|_| is_bytes(&value.ty)) {
+            call.func = Arc::new(Arithmetic::new(Operation::Read, [from; 2], read.signed).into());
+        }
+        return Ok(None);
+    }
+    if let Some(convert) = function.inner().downcast_ref::<Convert>()
+        && let Some(word) = call.args.first()
+    {
+        match scope.kind(word) {
+            Kind::Number { signed: true } => call.func = Arc::new(conversion(true, convert.target)),
+            kind @ (Kind::Address | Kind::Fixed(_)) if kind.width() != Some(WORD) => {
+                let cause =
+                    format!("`{}` takes 32 bytes, which `{}` has not", call.name(), shown(word));
+                return refusal(cause, "put it in `to_uint256(...)`, which reads fewer");
+            }
+            _ => {}
+        }
+        return Ok(None);
+    }
+    match (function.name(), &mut call.args[..]) {
+        ("nullif", [value, other]) => {
+            let (value, mut other) = (Operand::new(value, scope), Operand::new(other, scope));
+            match value.kind.sign().filter(|_| is_bytes(&value.ty) && other.is_number()) {
+                Some(signed) => other.convert(signed)?,
+                None if is_bytes(&value.ty) || is_bytes(&other.ty) => match other.kind.sign() {
+                    Some(_) => unify(&mut [value, other])?,
+                    None => compare(&mut [value, other], Test::Equality)?,
+                },
+                None => {}
+            }
+        }
+        (name, arguments) if UNIFYING.contains(&name) => {
+            unify(&mut operands(&mut *arguments, scope))?;
+            if matches!(name, "greatest" | "least") {
+                let kind = Kind::any_of(arguments.iter().map(|it| scope.kind(it)));
+                for argument in arguments {
+                    order(Operand { kind: kind.clone(), ..Operand::new(argument, scope) })?;
+                }
+                if kind.sign() == Some(true) {
+                    return Ok(Some(from_sort_key(Expr::ScalarFunction(call.clone()))));
+                }
+            }
+        }
+        (name, [list, item, ..]) if SEARCHING.contains(&name) => {
+            search(&Operand::new(list, scope), &mut Operand::new(item, scope))?;
+        }
+        ("array_min" | "array_max" | "array_sort", [list, ..]) => {
+            check_nested_order(&Operand::new(list, scope))?;
+        }
+        ("array_element", [list, Expr::Literal(ScalarValue::Int64(Some(0)), _)]) => {
+            let list = shown(list);
+            let cause = format!("`{list}[0]` is always null, since lists count from 1");
+            return refusal(cause, format!("the first item is `{list}[1]`"));
+        }
+        ("concat", parts) => hex_text::check_prefixes(&parts.iter().collect::<Vec<_>>(), scope)?,
+        ("starts_with", [text, prefix]) if hex_text::is_prefix_with_capitals(prefix) => {
+            hex_text::ignore_case(&mut operands([text, prefix], scope))?;
+        }
+        (name @ ("unhex" | "hex" | "to_address"), [text])
+            if let Some(text) = constant_text(text) =>
+        {
+            let digits = after_prefix(text).unwrap_or(text);
+            let Some(bytes) =
+                const_hex::decode(digits).ok().filter(|it| 2 * it.len() == digits.len())
+            else {
+                let cause = format!("`{name}` is given '{text:.80}', which is not hex");
+                return refusal(
+                    cause,
+                    "write pairs of hex digits, with one `0x` or none, and no spaces",
+                );
+            };
+            return Ok((name == "unhex").then(|| binary(&bytes)));
+        }
+        _ => {}
+    }
+    Ok(None)
+}
+
+fn bind(pending: Pending, arguments: &mut [Expr], scope: &Scope) -> Result<Option<Expr>> {
+    let operation = match pending {
+        // The expression around them says what they are.
+        Pending::Number | Pending::OddHex => return Ok(None),
+        Pending::Operation(Operation::Total) => {
+            let signed = scope.kind(&arguments[0]) == Kind::Half { signed: true };
+            let total = Arithmetic::new(Operation::Total, [signed; 2], signed);
+            return Ok(Some(total.call(arguments.to_vec())));
+        }
+        Pending::Operation(operation) => Some(operation),
+        Pending::Double => None,
+    };
+    let operands = operands(&mut *arguments, scope);
+    let mut words = operands.iter().filter(|it| is_bytes(&it.ty));
+    let unknown = words.clone().find(|it| !it.is_number());
+    let (Some(signed), None) = (common_sign(&operands), unknown) else {
+        return unknown.or(words.next()).unwrap_or(&operands[0]).not_a_number();
+    };
+    operands.iter().try_for_each(Operand::check_whole)?;
+    let sign = |it: &Operand| it.kind.sign().unwrap_or(signed && it.kind == Kind::Fixed(WORD));
+    let signs = [0, operands.len() - 1].map(|at| sign(&operands[at]));
+    let function = match operation {
+        None => conversion(signed, Target::Double),
+        Some(Operation::Negate) => Arithmetic::new(Operation::Negate, signs, true).into(),
+        Some(Operation::Abs) => Arithmetic::new(Operation::Abs, signs, false).into(),
+        Some(operation) => Arithmetic::new(operation, signs, signed).into(),
+    };
+    Ok(Some(function.call(arguments.to_vec())))
+}
+
+/// Takes an expression that has been resolved whole, and refuses any constant that nothing took.
+pub fn check_bound(expr: &Expr, scope: &Scope) -> Result<()> {
+    match call_of::<Untyped>(expr) {
+        Some(_) => {
+            let mut expr = expr.clone();
+            let operand = Operand::new(&mut expr, scope);
+            if operand.odd {
+                return operand.odd_digits();
+            }
+            let cause = format!("the number `{}` stands beside binary", operand.shown());
+            refusal(cause, "make words of both with `to_uint256(x)` or `to_int256(x)`")
+        }
+        None => Ok(()),
+    }
+}

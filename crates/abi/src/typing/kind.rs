@@ -1,0 +1,137 @@
+//! What is known of a value beyond its SQL type. A list has the kind of its items.
+
+use arrow::datatypes::{DataType, Field};
+use datafusion::common::utils::base_type;
+
+use crate::bytes::is_bytes;
+use crate::types::{ADDRESS, Scalar, Type, WORD};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Unknown,
+    /// Always null, and so of any kind.
+    Null,
+    Number {
+        signed: bool,
+    },
+    /// Half of a number, or a sum of such halves.
+    Half {
+        signed: bool,
+    },
+    /// The sort key of a signed number.
+    SortKey,
+    Address,
+    /// Other bytes of one length.
+    Fixed(usize),
+    /// A table's column whose name says what it holds on an EVM chain.
+    Named(Convention),
+    /// Bytes that may be numbers, as in a table that a decoder wrote.
+    Untyped,
+    /// Signed numbers in some rows, and something else in others.
+    Mixed,
+    /// Text that `hex` made, so it starts with `0x`.
+    HexText,
+    /// Constant addresses or hashes as text, and whether any has a capital.
+    HexConstant {
+        capitals: bool,
+    },
+    Struct(Vec<(String, Kind)>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Convention {
+    Address,
+    Hash,
+    /// A word that may hold an address or a number.
+    Topic,
+}
+
+impl Kind {
+    pub fn decoded(ty: &Type) -> Self {
+        match ty {
+            Type::Scalar(Scalar::Address) => Self::Address,
+            Type::Scalar(Scalar::FixedBytes(len)) => Self::Fixed(*len),
+            Type::Scalar(scalar) if is_bytes(&scalar.data_type()) => {
+                Self::Number { signed: matches!(scalar, Scalar::Int(_)) }
+            }
+            Type::Scalar(_) | Type::Bytes | Type::String => Self::Unknown,
+            Type::Array { item, .. } => Self::decoded(item),
+            Type::Tuple(members) => Self::Struct(
+                members.iter().map(|it| (it.name.clone(), Self::decoded(&it.ty))).collect(),
+            ),
+        }
+    }
+
+    pub fn stored(field: &Field) -> Self {
+        match field.name().to_lowercase().as_str() {
+            _ if let DataType::Struct(fields) = base_type(field.data_type()) => Self::Struct(
+                fields.iter().map(|it| (it.name().clone(), Self::stored(it))).collect(),
+            ),
+            _ if !is_bytes(&base_type(field.data_type())) => Self::Unknown,
+            "topic1" | "topic2" | "topic3" | "topics" => Self::Named(Convention::Topic),
+            "topic0" | "hash" | "block_hash" | "transaction_hash" => Self::Named(Convention::Hash),
+            name if name == "address" || name.ends_with("_address") => {
+                Self::Named(Convention::Address)
+            }
+            _ => Self::Untyped,
+        }
+    }
+
+    pub fn field(&self, name: &str) -> Self {
+        match self {
+            Self::Struct(fields) => {
+                fields.iter().find(|field| field.0 == name).map_or(Self::Unknown, |it| it.1.clone())
+            }
+            Self::Mixed | Self::Untyped => self.clone(),
+            _ => Self::Unknown,
+        }
+    }
+
+    /// Whether it is signed, if it is a number.
+    pub fn sign(&self) -> Option<bool> {
+        if let Self::Number { signed } = self { Some(*signed) } else { None }
+    }
+
+    /// Whether its bytes may sort otherwise than its values.
+    pub fn has_sign(&self) -> bool {
+        match self {
+            Self::Struct(fields) => fields.iter().any(|field| field.1.has_sign()),
+            _ => matches!(self, Self::Number { signed: true } | Self::Mixed),
+        }
+    }
+
+    pub fn width(&self) -> Option<usize> {
+        match self {
+            Self::Number { .. } | Self::Named(Convention::Hash | Convention::Topic) => Some(WORD),
+            Self::Address | Self::Named(Convention::Address) => Some(ADDRESS),
+            Self::Fixed(len) => Some(*len),
+            _ => None,
+        }
+    }
+
+    /// Of a value that may be any of `kinds`.
+    pub fn any_of(kinds: impl IntoIterator<Item = Self>) -> Self {
+        kinds.into_iter().fold(Self::Null, Self::or)
+    }
+
+    fn or(self, other: Self) -> Self {
+        use Kind::*;
+        match (self, other) {
+            (Null, kind) | (kind, Null) => kind,
+            (a, b) if a == b => a,
+            (Struct(fields), other @ Struct(_)) => {
+                let both =
+                    |(name, kind): (String, Self)| (name.clone(), kind.or(other.field(&name)));
+                Struct(fields.into_iter().map(both).collect())
+            }
+            (a, b) if a.has_sign() || b.has_sign() => Mixed,
+            (Number { .. } | Untyped, _) | (_, Number { .. } | Untyped) => Untyped,
+            (HexConstant { .. }, HexConstant { .. }) => HexConstant { capitals: true },
+            (constant @ HexConstant { capitals: true }, _)
+            | (_, constant @ HexConstant { capitals: true }) => constant,
+            (a, b) if a.width().is_none() || a.width() != b.width() => Unknown,
+            (Named(_), Named(_)) => Named(Convention::Topic),
+            (kind @ Named(_), _) | (_, kind @ Named(_)) | (Fixed(_), kind) | (kind, _) => kind,
+        }
+    }
+}

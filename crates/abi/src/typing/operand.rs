@@ -1,0 +1,147 @@
+//! One operand of a comparison or a calculation, and the ways to make it a word.
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::error::Result;
+use datafusion::logical_expr::{Expr, lit};
+
+use super::kind::Kind;
+use super::scope::{Scope, constant_bytes, constant_text};
+use crate::arithmetic::{Arithmetic, Operation};
+use crate::bytes::{describe, is_bytes};
+use crate::integer::{Integer, is_whole, type_name};
+use crate::planner::{Pending, Untyped};
+use crate::refusal;
+use crate::rewrite::call_of;
+use crate::types::WORD;
+
+pub struct Operand<'a> {
+    pub expr: &'a mut Expr,
+    pub kind: Kind,
+    pub ty: DataType,
+    /// Whether it was written with an odd number of hex digits.
+    pub odd: bool,
+}
+
+impl<'a> Operand<'a> {
+    /// Takes off the cover that made a number look like binary to the planner.
+    pub fn new(expr: &'a mut Expr, scope: &Scope) -> Self {
+        let mut odd = false;
+        if let Some((Untyped { pending, .. }, [inner])) = call_of::<Untyped>(expr) {
+            odd = *pending == Pending::OddHex;
+            *expr = inner.clone();
+        }
+        Self { kind: scope.kind(expr), ty: scope.data_type(expr), odd, expr }
+    }
+
+    pub fn shown(&self) -> String {
+        match constant_bytes(self.expr) {
+            Some(bytes) => format!("0x{:.80}", &const_hex::encode(bytes)[self.odd.into()..]),
+            None => shown(self.expr),
+        }
+    }
+
+    pub fn wrap(&mut self, wrapper: impl FnOnce(Expr) -> Expr) {
+        *self.expr = wrapper(std::mem::take(self.expr));
+    }
+
+    pub fn set_bytes(&mut self, bytes: &[u8]) {
+        (*self.expr, self.kind, self.odd) = (binary(bytes), Kind::Fixed(bytes.len()), false);
+    }
+
+    /// Its value, if it is a constant whole number. Only a full word of hex can have a sign.
+    pub fn constant(&self, signed: bool) -> Option<Integer> {
+        match constant_bytes(self.expr) {
+            Some(bytes) => Integer::from_bytes(bytes, signed && bytes.len() == WORD),
+            None => constant_number(self.expr),
+        }
+    }
+
+    /// Whether it can stand beside a number without being told what it is.
+    pub fn is_number(&self) -> bool {
+        self.kind.sign().is_some()
+            || self.ty.is_numeric()
+            || self.ty.is_null()
+            || self.constant(false).is_some()
+    }
+
+    /// Makes it a word of the given type, or fail where it does not fit.
+    pub fn convert(&mut self, signed: bool) -> Result<()> {
+        if let Some(value) = self.constant(signed) {
+            let Some(word) = value.to_word(signed) else {
+                let cause = format!("{value} is out of range for {}", type_name(signed));
+                return refusal(cause, "convert with `to_int256(x)` or `to_uint256(x)`");
+            };
+            *self.expr = Arithmetic::read(signed).call(vec![binary(&word)]);
+        } else if self.kind.sign() != Some(signed) && !self.ty.is_null() {
+            self.check_whole()?;
+            let from = self.kind.sign().unwrap_or(false);
+            self.wrap(|it| Arithmetic::new(Operation::Read, [from; 2], signed).call(vec![it]));
+        }
+        Ok(())
+    }
+
+    pub fn check_whole(&self) -> Result<()> {
+        match &self.ty {
+            ty if is_whole(ty) || ty.is_null() || is_bytes(ty) => Ok(()),
+            ty => refusal(
+                format!(
+                    "`{}` is {}, but stands beside a 256-bit integer",
+                    self.shown(),
+                    describe(ty)
+                ),
+                "convert that integer first, as in `uint256_to_decimal(amount, 18)` or `amount::DOUBLE`",
+            ),
+        }
+    }
+
+    pub fn make_sort_key(&mut self, signed: bool) {
+        let signed = self.kind.sign().unwrap_or(signed && self.kind == Kind::Fixed(WORD));
+        self.wrap(|it| Arithmetic::new(Operation::SortKey, [signed; 2], signed).call(vec![it]));
+    }
+
+    pub fn not_a_number<T>(&self) -> Result<T> {
+        let name = self.shown();
+        refusal(
+            format!("`{name}` is binary, and not known to be a signed or an unsigned number"),
+            format!("write `to_uint256({name})` or `to_int256({name})`"),
+        )
+    }
+
+    pub fn odd_digits<T>(&self) -> Result<T> {
+        refusal(
+            format!("`{}` has an odd number of hex digits", self.shown()),
+            "an address has 40 and a hash 64: look for one that was lost or doubled",
+        )
+    }
+}
+
+pub fn binary(bytes: &[u8]) -> Expr {
+    lit(ScalarValue::BinaryView(Some(bytes.to_vec())))
+}
+
+pub fn shown(expr: &Expr) -> String {
+    match expr {
+        Expr::Column(column) => format!("{:.80}", column.name),
+        _ => format!("{:.80}", expr.human_display().to_string()),
+    }
+}
+
+/// A double stands for the digits that were written.
+fn constant_number(expr: &Expr) -> Option<Integer> {
+    match expr {
+        Expr::Literal(value, _)
+            if value.data_type().is_integer() || value.data_type().is_floating() =>
+        {
+            Integer::parse(&value.to_string())
+        }
+        Expr::Cast(cast)
+            if cast.field.data_type().is_decimal()
+                || *cast.field.data_type() == DataType::Float64 =>
+        {
+            Integer::parse(constant_text(&cast.expr)?)
+        }
+        Expr::Negative(operand) => constant_number(operand).map(Integer::negated),
+        _ => None,
+    }
+}

@@ -1,0 +1,223 @@
+//! Infers the kind of an expression from those of the columns that it may name.
+
+use arrow::datatypes::DataType;
+use datafusion::common::{Column, DFSchema, DFSchemaRef, ScalarValue};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
+
+use super::hex_text;
+use super::kind::Kind;
+use crate::arithmetic::{Arithmetic, Operation};
+use crate::bytes::{is_bytes, is_text};
+use crate::decode::Decode;
+use crate::rewrite::call_of;
+use crate::slices::{Slice, Slicer};
+use crate::types::WORD;
+
+/// Functions that give one of their arguments, or items of them. So do those named `array_...`.
+const PASSING: [&str; 16] = [
+    "any_value",
+    "coalesce",
+    "first_value",
+    "flatten",
+    "greatest",
+    "lag",
+    "last_value",
+    "lead",
+    "least",
+    "make_array",
+    "max",
+    "min",
+    "nth_value",
+    "nullif",
+    "nvl",
+    "nvl2",
+];
+
+/// A plan's columns.
+#[derive(Clone)]
+pub struct Relation {
+    pub schema: DFSchemaRef,
+    pub kinds: Vec<Kind>,
+}
+
+/// Looks in `relations` from the last to the first.
+pub fn find(relations: &[Relation], column: &Column) -> Option<Kind> {
+    let kind = |relation: &Relation, at: Option<usize>| Some(relation.kinds[at?].clone());
+    let exact = |it: &Relation| {
+        let mut columns = it.schema.iter();
+        kind(
+            it,
+            columns.position(|(table, field)| {
+                table == column.relation.as_ref() && *field.name() == column.name
+            }),
+        )
+    };
+    let loose = |it: &Relation| kind(it, it.schema.maybe_index_of_column(column));
+    relations.iter().rev().find_map(exact).or_else(|| relations.iter().rev().find_map(loose))
+}
+
+/// What the expressions of one node see.
+pub struct Scope<'a> {
+    pub schema: DFSchema,
+    pub inputs: &'a [Relation],
+    pub outer: &'a [Relation],
+    /// The subqueries that have been resolved so far, and their columns' kinds.
+    pub subqueries: Vec<(Subquery, Vec<Kind>)>,
+}
+
+impl Scope<'_> {
+    /// Whatever leaves an expression without a type is reported by the analyser.
+    pub fn data_type(&self, expr: &Expr) -> DataType {
+        expr.get_type(&self.schema).unwrap_or(DataType::Null)
+    }
+
+    pub fn subquery(&self, subquery: &Subquery) -> &[Kind] {
+        let found = self.subqueries.iter().rfind(|known| known.0.subquery == subquery.subquery);
+        found.map_or(&[], |known| &known.1)
+    }
+
+    /// Takes an expression that has been resolved.
+    pub fn kind(&self, expr: &Expr) -> Kind {
+        match expr {
+            Expr::Alias(alias) => self.kind(&alias.expr),
+            Expr::Column(column) => find(self.inputs, column).unwrap_or(Kind::Unknown),
+            Expr::OuterReferenceColumn(_, column) => {
+                find(self.outer, column).unwrap_or(Kind::Unknown)
+            }
+            Expr::ScalarSubquery(rows) => {
+                self.subquery(rows).first().cloned().unwrap_or(Kind::Unknown)
+            }
+            Expr::Literal(value, _) if value.is_null() => Kind::Null,
+            Expr::Literal(..) if let Some(bytes) = constant_bytes(expr) => Kind::Fixed(bytes.len()),
+            Expr::Literal(..) => constant_text(expr).map_or(Kind::Unknown, hex_text::kind),
+            Expr::Cast(cast) => self.cast(&cast.expr, cast.field.data_type()),
+            Expr::TryCast(cast) => self.cast(&cast.expr, cast.field.data_type()),
+            Expr::Case(case) => {
+                let results = case.when_then_expr.iter().map(|(_, result)| result);
+                Kind::any_of(results.chain(&case.else_expr).map(|result| self.kind(result)))
+            }
+            Expr::ScalarFunction(call) => self.call(expr, call),
+            Expr::AggregateFunction(call) => self.passed(call.func.name(), &call.params.args),
+            Expr::WindowFunction(call) => self.passed(call.fun.name(), &call.params.args),
+            Expr::BinaryExpr(it)
+                if it.op == Operator::StringConcat && self.data_type(expr).is_nested() =>
+            {
+                Kind::any_of([self.kind(&it.left), self.kind(&it.right)])
+            }
+            _ => Kind::Unknown,
+        }
+    }
+
+    fn cast(&self, value: &Expr, to: &DataType) -> Kind {
+        let from = self.data_type(value);
+        let same = |test: fn(&DataType) -> bool| test(&from) && test(to);
+        let keeps = from.is_null() || same(is_bytes) || same(is_text) || same(DataType::is_nested);
+        if keeps { self.kind(value) } else { Kind::Unknown }
+    }
+
+    fn call(&self, expr: &Expr, call: &ScalarFunction) -> Kind {
+        if let Some((arithmetic, _)) = call_of::<Arithmetic>(expr) {
+            return match arithmetic.operation {
+                Operation::SortKey => Kind::SortKey,
+                Operation::Sign | Operation::Digits => Kind::Unknown,
+                Operation::HighHalf | Operation::LowHalf => {
+                    Kind::Half { signed: arithmetic.signed }
+                }
+                _ => Kind::Number { signed: arithmetic.signed },
+            };
+        }
+        if let Some((slicer, arguments)) = call_of::<Slicer>(expr) {
+            return match (slicer.slice, arguments) {
+                (Slice::Address, _) => Kind::Address,
+                (Slice::Substring, [key, _]) if self.kind(key) == Kind::SortKey => {
+                    Kind::Number { signed: true }
+                }
+                (
+                    Slice::Substring,
+                    [_, _, Expr::Literal(ScalarValue::Int64(Some(len @ 1..=32)), _)],
+                ) => Kind::Fixed(*len as usize),
+                _ => Kind::Unknown,
+            };
+        }
+        if let Some((decode, [signature, ..])) = call_of::<Decode>(expr) {
+            let Ok(bound) = decode.bind(signature.as_literal()) else { return Kind::Unknown };
+            let fields = bound.decoder.arguments.iter();
+            return Kind::Struct(
+                fields.map(|it| (it.name.clone(), Kind::decoded(&it.ty))).collect(),
+            );
+        }
+        match (call.name(), &call.args[..]) {
+            ("get_field", [whole, path @ ..]) => {
+                path.iter().fold(self.kind(whole), |kind, name| {
+                    kind.field(constant_text(name).unwrap_or_default())
+                })
+            }
+            ("struct", values) => Kind::Struct(
+                values
+                    .iter()
+                    .enumerate()
+                    .map(|(at, it)| (format!("c{at}"), self.kind(it)))
+                    .collect(),
+            ),
+            ("named_struct", parts) => {
+                let field = |[name, value]: &[Expr; 2]| {
+                    (constant_text(name).unwrap_or_default().to_owned(), self.kind(value))
+                };
+                Kind::Struct(parts.as_chunks().0.iter().map(field).collect())
+            }
+            ("hex", _) => Kind::HexText,
+            ("lower" | "btrim" | "ltrim" | "rtrim", [text]) => self.kind(text),
+            ("keccak256" | "event_topic", _) => Kind::Fixed(WORD),
+            ("call_selector", _) => Kind::Fixed(4),
+            (name, arguments) => self.passed(name, arguments),
+        }
+    }
+
+    fn passed(&self, name: &str, arguments: &[Expr]) -> Kind {
+        let kinds =
+            |values: &mut dyn Iterator<Item = &Expr>| Kind::any_of(values.map(|it| self.kind(it)));
+        // The other arguments are places and counts.
+        let is_value = |it: &&Expr| !matches!(self.data_type(it), ty if ty.is_numeric() || ty == DataType::Boolean);
+        match name {
+            "sum" | "nullif" | "array_sort" => kinds(&mut arguments.iter().take(1)),
+            "array_length" | "array_ndims" | "array_dims" | "array_to_string" => Kind::Unknown,
+            _ if name.starts_with("array_has") || name.starts_with("array_position") => {
+                Kind::Unknown
+            }
+            _ if PASSING.contains(&name) || name.starts_with("array_") => {
+                kinds(&mut arguments.iter().filter(is_value))
+            }
+            _ if name.starts_with("map") || name.starts_with("arr") => self.lost(arguments),
+            _ => Kind::Unknown,
+        }
+    }
+
+    /// For a function that rearranges its arguments in a way that is not followed.
+    fn lost(&self, arguments: &[Expr]) -> Kind {
+        if arguments.iter().any(|it| self.kind(it).has_sign()) {
+            Kind::Mixed
+        } else {
+            Kind::Untyped
+        }
+    }
+}
+
+fn constant(expr: &Expr, of_type: fn(&DataType) -> bool) -> Option<&ScalarValue> {
+    match expr {
+        Expr::Literal(value, _) => Some(value).filter(|it| of_type(&it.data_type())),
+        Expr::Cast(cast) if of_type(cast.field.data_type()) => constant(&cast.expr, of_type),
+        _ => None,
+    }
+}
+
+pub fn constant_text(expr: &Expr) -> Option<&str> {
+    constant(expr, is_text)?.try_as_str()?
+}
+
+pub fn constant_bytes(expr: &Expr) -> Option<&[u8]> {
+    match constant(expr, is_bytes)? {
+        ScalarValue::Binary(bytes) | ScalarValue::BinaryView(bytes) => bytes.as_deref(),
+        _ => None,
+    }
+}
