@@ -34,7 +34,6 @@ use datafusion::sql::parser::Statement;
 use rebundle_model::Problem;
 
 pub use constants::{keep_wide_numbers, tokenize};
-pub use mixed::refuse_mixed_unions;
 pub use rewrite::topic0_test;
 
 /// Adds every function to `context`. `abis` maps a name to the text of an ABI JSON file.

@@ -13,7 +13,7 @@ use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStor
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::{SQLOptions, SessionConfig};
-use datafusion::sql::parser::{DFParser, Statement};
+use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
 use rebundle_model::{Problem, TableName, UnixMillis};
@@ -36,7 +36,9 @@ impl Select {
     pub fn parse(text: &str) -> Result<Self, Problem> {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
         let patches = Patches::of(text)?;
-        let mut statements = DFParser::parse_sql(text).map_err(problem)?;
+        let mut statements = rebundle_abi::tokenize(text)
+            .and_then(|tokens| DFParserBuilder::new(tokens).build()?.parse_statements())
+            .map_err(problem)?;
         let Some(statement) = statements.pop_front() else {
             return Err(only_select("the SQL is empty"));
         };
@@ -56,6 +58,7 @@ impl Select {
             }
         };
         let functions = allowed::check_syntax(&query)?;
+        let _ = ast::visit_expressions_mut(&mut query, rebundle_abi::keep_wide_numbers);
         exact::text(&mut query, &patches)?;
         let (references, _) =
             resolve_table_references(&statement_of(&query), true).map_err(problem)?;
@@ -134,8 +137,8 @@ impl Select {
         session.register_catalog_list(catalogs);
 
         allowed::check_calls(&self.query, &session)?;
-        let plan = session.statement_to_plan(statement_of(&self.query)).await.map_err(problem)?;
-        rebundle_abi::refuse_mixed_unions(&plan).map_err(problem)?;
+        let plan =
+            rebundle_abi::plan(&session, statement_of(&self.query)).await.map_err(problem)?;
         // No allowed syntax writes, but this does not depend on that list.
         SQLOptions::new()
             .with_allow_ddl(false)
