@@ -40,7 +40,7 @@ class Cluster:
         if certificate := connection.get("ca_certificate"):
             self._tls.load_verify_locations(cadata=certificate)
 
-    def request(self, method: str, path: str, body: Json | None = None) -> Json:
+    def request(self, method: str, path: str, body: Json | None = None) -> Any:
         """Repeats the request until it gets a verdict, so it must be one that is safe to repeat."""
         deadline = time.monotonic() + self._patience_s
         while True:
@@ -60,7 +60,7 @@ class Cluster:
             self._urls.append(self._urls.pop(0))
             time.sleep(0.5)
 
-    def _send(self, url: str, method: str, path: str, body: Json | None) -> Json:
+    def _send(self, url: str, method: str, path: str, body: Json | None) -> Any:
         request = urllib.request.Request(
             f"{url.rstrip('/')}/api/v1/{path}",
             method=method,
@@ -69,14 +69,16 @@ class Cluster:
         )
         timeout_s = WAIT_MS / 1000 + 10
         with urllib.request.urlopen(request, timeout=timeout_s, context=self._tls) as response:
-            answer: Json = json.load(response)
-            return answer
+            return json.load(response)
 
 
 def drive(cluster: Cluster, run: str, function_run: Json) -> Json:
     """Starts the run or attaches to it, and returns its status once it has ended."""
-    path = f"runs/{urllib.parse.quote(run, safe='')}"
-    status = cluster.request("PUT", path, {"function": function_run})
+    name = urllib.parse.quote(run, safe="")
+    path = f"runs/{name}"
+    # However late this submit arrives, it then overwrites no run that was submitted after it.
+    seq = cluster.request("POST", f"reservations/{name}")
+    status: Json = cluster.request("PUT", f"{path}?seq={seq}", {"function": function_run})
     if status["state"] == "failed" and status["resumable"]:
         # With the revision, the run is resumed once however often the request is repeated.
         status = cluster.request("POST", f"{path}/resume?revision={status['revision']}")

@@ -51,7 +51,7 @@ deleted, like a run's. Analysts are in one object that every node reads, so it k
 
 | Write | A late copy is stopped by | Checked |
 |---|---|---|
-| Submit, rollback | The run ID is never forgotten, so it attaches. But see "What is left" | Test |
+| Submit, rollback | The run ID is never forgotten, so it attaches. A first try is [ordered by its reservation](submit-order.md) | Test |
 | Cancel, resume, close | The run's revision. Closing is final | Test |
 | Import, publish, drop | The names' revision | Test |
 | `PUT /faults` | Their revision | Test |
@@ -96,10 +96,6 @@ These were read, and the simulator drives them all.
 
 ## What is left
 
-- **A submit that nobody settles.** If it exits 4, and the user goes on under another ID, it can be
-  accepted last, and is then the newer run. A test shows this, and that `rollback` undoes it. The
-  table's revision would refuse it, but would also refuse every submit that another on the same table
-  overtakes during its check, which can take minutes. The hint now says to repeat it with its ID.
 - **A store whose ETag is not a function of the content**, such as S3 with KMS keys. A late PUT of the
   same bytes would change a file's ETag, and runs that read it would fail loudly. Not tried.
 - **A state that is restored from a backup** takes its revisions back with it.

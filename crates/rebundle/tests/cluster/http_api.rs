@@ -30,7 +30,7 @@ pub fn send(
 }
 
 /// As the operator, to the first scheduler.
-fn ask(cluster: &Cluster, method: Method, path: &str, body: &Value) -> (StatusCode, String) {
+pub fn ask(cluster: &Cluster, method: Method, path: &str, body: &Value) -> (StatusCode, String) {
     let connection = cluster.connection();
     let url = format!("{}{path}", connection.schedulers[0]);
     send(cluster, method, &url, connection.token.expose(), &body.to_string())

@@ -66,7 +66,7 @@ fn a_late_copy_of_a_submit_runs_nothing_again() {
 }
 
 #[test]
-fn a_submit_that_was_never_settled_becomes_the_newer_run_and_can_be_rolled_back() {
+fn a_submit_that_exited_4_and_arrives_after_its_fix_is_superseded() {
     let cluster = start();
     cluster.import_numbers("numbers", 0..2);
     cluster.write("buggy.sql", "select block_number, n * 2 as n from numbers");
@@ -80,10 +80,26 @@ fn a_submit_that_was_never_settled_becomes_the_newer_run_and_can_be_rolled_back(
     cluster.ok("run f.sql --into t");
     deliver_the_first_try(link);
 
-    cluster.ok("wait buggy");
-    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 2));
-    cluster.ok("rollback buggy");
+    cluster.ok("wait buggy").says("2 superseded");
     assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n));
+}
+
+#[test]
+fn a_submit_that_exited_4_and_was_cancelled_never_runs() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..2);
+    cluster.node("worker-1").pause();
+    cluster.ok("run f.sql --into t --id first --detach");
+    let link = link_to(&cluster, Role::Scheduler);
+    link.set(Condition::Strands("PUT ", u64::MAX));
+    cluster.run("run f.sql --into u --id second").exits(4).says("rebundle cancel second");
+    cluster.ok("cancel second").says("withdrawn");
+    cluster.node("worker-1").wake();
+    cluster.ok("wait first");
+    deliver_the_first_try(link);
+
+    cluster.run("status second").exits(2);
+    cluster.run("table u").exits(2);
 }
 
 #[test]

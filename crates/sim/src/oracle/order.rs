@@ -78,7 +78,10 @@ impl Oracle {
         let other = &holder.by.run;
         let is_overwritten = match outcome {
             Outcome::Committed { .. } => {
-                holder.content.is_some() && self.was_sent_before(&id.run, other)
+                // To overwrite a higher number is a broken P3, which the swap's own check reports.
+                holder.seq < run.opened.seq
+                    && holder.content.is_some()
+                    && self.was_sent_before(&id.run, other)
             }
             Outcome::Superseded { by } => by == other && self.was_sent_before(other, &id.run),
             Outcome::Failed { .. } | Outcome::Abandoned => false,
