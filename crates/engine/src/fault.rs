@@ -7,6 +7,7 @@ use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 use rebundle_model::Problem;
 use rebundle_model::worker_link::Failure;
+use rebundle_s3::ErrorKind;
 use regex::Regex;
 
 const MAX_CAUSE_CHARS: usize = 300;
@@ -14,7 +15,7 @@ const MAX_DETAIL_CHARS: usize = 4000;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Fault {
-    /// The store failed. The function is not to blame, so no retry is used up.
+    /// The store failed, for now. The function is not to blame, so no retry is used up.
     #[error("{0}")]
     Store(String),
     /// The function needs more memory than it was given. It may fit alone, or by spilling.
@@ -73,7 +74,14 @@ impl From<rebundle_columnar::Error> for Fault {
     fn from(error: rebundle_columnar::Error) -> Self {
         use rebundle_columnar::Error;
         let cause = match error {
-            Error::Store { .. } => return Self::Store(error.to_string()),
+            Error::Store { ref key, ref source } => {
+                let ErrorKind::Refused(refusal) = ErrorKind::of(source) else {
+                    return Self::Store(error.to_string());
+                };
+                let cause = format!("the store refused a request: {}", rebundle_s3::cause(source));
+                let detail = format!("{cause}, for {key}\nhint: {}", refusal.hint());
+                return Self::with_cause(&cause, &detail);
+            }
             Error::Output(problem) => return problem.into(),
             Error::Changed { .. } => "a source file has changed or gone",
             Error::Corrupt { .. } => "a source file is damaged",

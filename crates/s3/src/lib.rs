@@ -1,24 +1,28 @@
 //! The one way that rebundle reaches an S3 store.
 //!
 //! A client uses exactly the endpoint, region and keys that it is given: it never reads `AWS_*`
-//! variables or asks a metadata address. Every request ends, in an answer or an error.
+//! variables or asks a metadata address. Every request ends, in an answer or an error, and
+//! [`ErrorKind`] says what to do about that. Every upload carries a checksum.
 
+mod checksum;
+mod create;
+mod error;
+mod stall;
+mod throttle;
 mod transport;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, S3ConditionalPut};
-use object_store::path::Path;
-use object_store::{
-    Attribute, AttributeValue, Attributes, BackoffConfig, ClientOptions, Error, GetOptions,
-    ObjectStore, PutMode, PutOptions, RetryConfig, StaticCredentialProvider,
-};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, Checksum, S3ConditionalPut};
+use object_store::{BackoffConfig, ClientOptions, RetryConfig, StaticCredentialProvider};
 use rebundle_model::Problem;
 use rebundle_model::connection::{Secret, StoreAccess, is_loopback};
 use url::Url;
-use uuid::Uuid;
+
+pub use self::checksum::{Crc64, create_headers, verifies_checksums};
+pub use self::create::{Creation, create, create_if_absent};
+pub use self::error::{ErrorKind, Missing, Refusal, cause, cause_of_answer};
 
 const LOOPBACK: &str = "localhost,127.0.0.0/8,::1";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -91,53 +95,10 @@ pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Pr
         .with_bucket_name(bucket)
         .with_region(&access.region)
         .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
-        // Data files carry their own checksums, so hashing each upload again only costs CPU.
+        // The store verifies this CRC, which costs a small part of the SHA-256 of a signed payload.
+        .with_checksum_algorithm(Checksum::CRC64NVME)
         .with_unsigned_payload(true)
         .with_conditional_put(S3ConditionalPut::ETagMatch)
         .build()
         .map_err(|error| Problem::invalid(format!("cannot set up the store's client: {error}")))
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[must_use]
-pub enum Creation {
-    Created,
-    /// Another call got there first.
-    Taken,
-}
-
-/// How often "it exists" may be followed by "it doesn't" before that counts as an error.
-const CREATE_ATTEMPTS: u32 = 8;
-
-/// Creates an object unless one is there. After an error, it may or may not exist.
-///
-/// "Already exists" alone proves nothing. The client resends a PUT whose reply was lost, which
-/// then loses to its own first copy; and S3 answers 409 to a race that stored nothing. So each
-/// call marks its object, and reads the mark back.
-pub async fn create_if_absent(
-    store: &dyn ObjectStore,
-    path: &Path,
-    body: Bytes,
-) -> object_store::Result<Creation> {
-    let key = Attribute::Metadata("rebundleputid".into());
-    let mark = AttributeValue::from(Uuid::new_v4().to_string());
-    let options = PutOptions {
-        mode: PutMode::Create,
-        attributes: Attributes::from_iter([(key.clone(), mark.clone())]),
-        ..PutOptions::default()
-    };
-    let mut attempts = 0;
-    loop {
-        match store.put_opts(path, body.clone().into(), options.clone()).await {
-            Ok(_) => return Ok(Creation::Created),
-            Err(Error::AlreadyExists { .. }) => attempts += 1,
-            Err(error) => return Err(error),
-        }
-        match store.get_opts(path, GetOptions::new().with_head(true)).await {
-            Ok(found) if found.attributes.get(&key) == Some(&mark) => return Ok(Creation::Created),
-            Ok(_) => return Ok(Creation::Taken),
-            Err(Error::NotFound { .. }) if attempts < CREATE_ATTEMPTS => {}
-            Err(error) => return Err(error),
-        }
-    }
 }

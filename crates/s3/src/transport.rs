@@ -1,26 +1,43 @@
-//! Gives up on a request that has gone silent, but not on an upload that is merely slow.
+//! Sends each request: again if it stalls, and more slowly if the store is over its rate.
 //!
-//! The HTTP client's read timeout runs from the start of a request until its reply begins. So it
-//! counts the time to send the body, and on a slow line a large part could never be uploaded.
+//! A stalled request is hedged, not cancelled: a copy goes on another connection, and the first
+//! answer counts. So a store that is merely slow still works. Any write may arrive twice or late
+//! as it is, since a reply can be lost; `journal/late-requests.md` says why each is safe.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+    HttpResponseBody, HttpService, ReqwestConnector,
 };
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
+
+use crate::error::is_spoiled_in_transit;
+use crate::stall::{Latency, WatchedBody, listen_for};
+use crate::throttle::Throttle;
 
 /// A large read may take as long as it keeps moving.
 const SILENCE: Duration = Duration::from_secs(30);
 /// An upload that is slower than this many bytes a second counts as stuck.
 const SLOWEST_UPLOAD: usize = 64 << 10;
-/// Only a backstop: each upload has its own, shorter deadline.
+/// Only a backstop. The HTTP client's read timeout counts the time to send the body, so each upload
+/// has its own, shorter deadline.
 const LONGEST_UPLOAD: Duration = Duration::from_hours(1);
+/// How many copies of a small request may follow it, each after twice the wait.
+const SMALL_HEDGES: u32 = 3;
 
 /// A connection keeps a buffer as large as its largest reply. So reads of more than this have a pool
 /// of their own, or each of the hundreds that small reads open would swell in its turn.
 const SMALL_READ_BYTES: u64 = 32 << 10;
+
+/// An extension that has a request's body replaced after its checksum was taken, to test a store.
+#[derive(Clone, Copy)]
+pub(crate) struct DamageBody;
 
 #[derive(Debug)]
 pub struct Connector;
@@ -29,33 +46,124 @@ impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let connect =
             |wait| ReqwestConnector::default().connect(&options.clone().with_read_timeout(wait));
-        Ok(HttpClient::new(Clients {
-            brisk: connect(SILENCE)?,
-            bulky: connect(SILENCE)?,
-            patient: connect(LONGEST_UPLOAD)?,
+        Ok(HttpClient::new(Transport {
+            small_reads: connect(SILENCE)?,
+            large_reads: connect(SILENCE)?,
+            uploads: connect(LONGEST_UPLOAD)?,
+            latency: Arc::default(),
+            upload_hedges: Semaphore::new(1),
+            throttle: Throttle::default(),
         }))
     }
 }
 
 #[derive(Debug)]
-struct Clients {
-    brisk: HttpClient,
-    bulky: HttpClient,
-    patient: HttpClient,
+struct Transport {
+    small_reads: HttpClient,
+    large_reads: HttpClient,
+    uploads: HttpClient,
+    latency: Arc<Latency>,
+    /// Copies of large uploads would clog a slow line, so there is one at a time.
+    upload_hedges: Semaphore,
+    throttle: Throttle,
 }
 
 #[async_trait::async_trait]
-impl HttpService for Clients {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let sending =
-            Duration::from_secs((request.body().content_length() / SLOWEST_UPLOAD) as u64);
-        if sending.is_zero() {
-            let is_large = range_bytes(&request).is_some_and(|bytes| bytes > SMALL_READ_BYTES);
-            return if is_large { &self.bulky } else { &self.brisk }.execute(request).await;
+impl HttpService for Transport {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_damaged = request.extensions().get::<DamageBody>().is_some();
+        if is_damaged {
+            *request.body_mut() = vec![0; request.body().content_length()].into();
         }
-        let reply = tokio::time::timeout(SILENCE + sending, self.patient.execute(request)).await;
-        reply.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
+        let sent_at = self.throttle.wait_for_turn().await;
+        let reply = self.send_hedged(&request).await.map_err(|error| match error.kind() {
+            // Otherwise the client would not repeat a conditional PUT whose connection broke.
+            HttpErrorKind::Interrupted | HttpErrorKind::Unknown if request.method() == "PUT" => {
+                HttpError::new(HttpErrorKind::Request, error)
+            }
+            _ => error,
+        })?;
+        match reply.status().as_u16() {
+            429 | 503 => self.throttle.note_refused(sent_at),
+            _ => self.throttle.note_accepted(),
+        }
+        if reply.status() == 400 && !is_damaged {
+            retry_if_spoiled(reply).await
+        } else if request.method() == "GET" && reply.headers().contains_key("etag") {
+            let watched = |body| WatchedBody::new(body, self.latency.clone());
+            Ok(reply.map(|body| HttpResponseBody::new(watched(body))))
+        } else {
+            Ok(reply)
+        }
     }
+}
+
+impl Transport {
+    async fn send_hedged(&self, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
+        let bytes = request.body().content_length();
+        let sending = Duration::from_secs((bytes / SLOWEST_UPLOAD) as u64);
+        let upload = (!sending.is_zero()).then_some(bytes);
+        let mut deadline = Instant::now() + SILENCE + sending;
+        let mut copies = FuturesUnordered::from_iter([self.send(request.clone(), upload)]);
+        let (mut hedges, mut _permit) = (0, None);
+        loop {
+            let stalled = async move {
+                listen_for(self.latency.patience(upload) * (1 << hedges)).await;
+                upload?;
+                self.upload_hedges.acquire().await.ok()
+            };
+            tokio::select! {
+                biased;
+                Some(reply) = copies.next() => {
+                    // The copy that is still out may have completed that multipart upload.
+                    let is_gone = reply.as_ref().is_ok_and(|reply| reply.status() == 404);
+                    if !(is_gone && request.method() == "POST") || copies.is_empty() {
+                        return reply;
+                    }
+                }
+                permit = stalled, if hedges < upload.map_or(SMALL_HEDGES, |_| 1) => {
+                    copies.push(self.send(request.clone(), upload));
+                    (hedges, _permit) = (hedges + 1, permit);
+                    // The two share the line.
+                    deadline += sending;
+                }
+                () = sleep_until(deadline) => {
+                    let cause = "the store did not answer in time".into();
+                    return Err(HttpError::new_boxed(HttpErrorKind::Timeout, cause));
+                }
+            }
+        }
+    }
+
+    async fn send(
+        &self,
+        request: HttpRequest,
+        upload: Option<usize>,
+    ) -> Result<HttpResponse, HttpError> {
+        let client = match (upload, range_bytes(&request)) {
+            (Some(_), _) => &self.uploads,
+            (None, Some(bytes)) if bytes > SMALL_READ_BYTES => &self.large_reads,
+            (None, _) => &self.small_reads,
+        };
+        let began = Instant::now();
+        let reply = client.execute(request).await?;
+        self.latency.note(upload, began.elapsed());
+        Ok(reply)
+    }
+}
+
+/// The client retries no 400, though some only say that the body was damaged or late.
+async fn retry_if_spoiled(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = reply.into_parts();
+    let body = body.bytes().await?;
+    let text = String::from_utf8_lossy(&body);
+    if is_spoiled_in_transit(&text) {
+        let cause = crate::cause_of_answer(400, &text);
+        tracing::warn!(cause, "an upload was spoiled on its way to the store; sending it again");
+        // The store did nothing, and this is the kind of error that is always retried.
+        return Err(HttpError::new_boxed(HttpErrorKind::Request, cause.into()));
+    }
+    Ok(HttpResponse::from_parts(head, body.into()))
 }
 
 fn range_bytes(request: &HttpRequest) -> Option<u64> {

@@ -1,10 +1,11 @@
 //! The S3 stand-in for local clusters and tests.
 //!
 //! It keeps the part of S3's contract that rebundle's promises rest on: a conditional PUT has one
-//! winner, user metadata is kept, and an object is neither acknowledged nor visible until its file
-//! and its directory are synced.
+//! winner, user metadata is kept, checksums are verified, and an object is neither acknowledged nor
+//! visible until its file and its directory are synced.
 
 mod bucket;
+mod checksum;
 mod config;
 mod listing;
 mod multipart;

@@ -14,6 +14,7 @@ use uuid::Uuid;
 
 use crate::blocking;
 use crate::bucket::Bucket;
+use crate::checksum::{Verifier, checksums_of};
 use crate::listing::{self, MAX_PAGE};
 use crate::multipart::{Upload, UploadName};
 use crate::object::{self, Attributes, Description, Draft};
@@ -96,11 +97,13 @@ impl Backend {
         blocking(move || upload.is_some()).await
     }
 
-    async fn receive(&self, body: Option<StreamingBlob>) -> S3Result<Draft> {
+    async fn receive(&self, body: Option<StreamingBlob>, expected: Checksum) -> S3Result<Draft> {
+        let mut verifier = Verifier::new(expected);
         let body = body.unwrap_or_else(|| s3s::Body::empty().into()).map_err(io::Error::other);
+        let body = body.inspect_ok(|bytes| verifier.update(bytes));
         let draft = Draft::receive(self.drafts.clone(), body).await.map_err(disk_error)?;
         self.received_bytes.inc_by(draft.size);
-        Ok(draft)
+        verifier.finish().map(|()| draft)
     }
 }
 
@@ -160,7 +163,7 @@ impl S3 for Backend {
         let conditions =
             Conditions { if_match: input.if_match, if_none_match: input.if_none_match };
         let attributes = attributes(input.content_type, input.metadata);
-        let draft = self.receive(input.body).await?;
+        let draft = self.receive(input.body, checksums_of!(input)).await?;
         let put =
             move || bucket.put(input.key, draft, attributes, |now| conditions.allow_write(now));
         let stored = blocking(put).await.map_err(disk_error)??;
@@ -245,9 +248,10 @@ impl S3 for Backend {
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
+        let expected = checksums_of!(request.input);
         let UploadPartInput { bucket, key, upload_id: id, part_number, body, .. } = request.input;
         let upload = self.upload(&UploadName { bucket, key, id })?;
-        let part = self.receive(body).await?;
+        let part = self.receive(body, expected).await?;
         let e_tag = Some(ETag::Strong(part.etag.clone()));
         upload.add(part_number, part)?;
         Ok(S3Response::new(UploadPartOutput { e_tag, ..Default::default() }))

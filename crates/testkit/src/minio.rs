@@ -20,15 +20,26 @@ pub struct Minio {
     folder: TempDir,
     ports: Vec<Port>,
     servers: Vec<Option<Child>>,
+    encrypts: bool,
 }
 
 impl Minio {
     /// One node, or four and more with erasure coding. Returns once every node can store an object.
     pub fn start(nodes: usize) -> Self {
+        Self::start_with(nodes, false)
+    }
+
+    /// One node that puts every object under SSE-KMS, where an ETag is no hash of the content.
+    pub fn start_encrypting() -> Self {
+        Self::start_with(1, true)
+    }
+
+    fn start_with(nodes: usize, encrypts: bool) -> Self {
         let mut minio = Self {
             folder: TempDir::with_prefix("rebundle-minio-").unwrap(),
             ports: (0..nodes).map(|_| Port::reserve(None).unwrap()).collect(),
             servers: (0..nodes).map(|_| None).collect(),
+            encrypts,
         };
         for node in 0..nodes {
             fs::create_dir_all(minio.disk(node).join(BUCKET)).unwrap();
@@ -106,6 +117,10 @@ impl Minio {
             ("MINIO_CI_CD", "1"),
             ("_MINIO_SERVER_LOCAL", &address),
         ]);
+        if self.encrypts {
+            let key = format!("test:{}=", "A".repeat(43));
+            command.env("MINIO_KMS_SECRET_KEY", key).env("MINIO_KMS_AUTO_ENCRYPTION", "on");
+        }
         command.env("HOME", self.folder.path()).stdout(log.try_clone().unwrap()).stderr(log);
         rebundle_node::die_with_parent(&mut command);
         self.servers[node] = Some(command.spawn().expect("minio starts"));

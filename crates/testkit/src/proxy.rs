@@ -47,6 +47,13 @@ pub enum Condition {
     Full,
     /// The store reports success for a conditional PUT that should have lost.
     IgnoresConditions,
+    /// One in this many PUTs whose first line has this text gets a bit of its body flipped.
+    FlipsUploads(&'static str, u64),
+    /// One in this many requests that start like this is never delivered, nor its connection closed.
+    Stalls(&'static str, u64),
+    /// The store gives this answer, such as `("403 Forbidden", "AccessDenied")`, to requests whose
+    /// first line starts with the first text and has the second.
+    Refuses((&'static str, &'static str), (&'static str, &'static str)),
 }
 
 pub struct Proxy {
@@ -103,7 +110,14 @@ impl Proxy {
         self.link.condition.send_replace(condition);
     }
 
-    /// How many requests were refused or stranded, or had their reply lost or changed.
+    /// Sets a condition that counts its occasions afresh, and so strikes the next one.
+    pub fn strike_next(&self, condition: Condition) {
+        self.set(Condition::Healthy);
+        self.link.occasions.store(0, Relaxed);
+        self.set(condition);
+    }
+
+    /// How many requests were refused, stranded, stalled or damaged, or had their reply lost or changed.
     pub fn spoiled(&self) -> u64 {
         self.link.spoiled.load(Relaxed)
     }
@@ -139,6 +153,10 @@ impl Link {
     }
 }
 
+fn first_line(request: &[u8]) -> std::borrow::Cow<'_, str> {
+    String::from_utf8_lossy(request.split(|&byte| byte == b'\r').next().unwrap_or_default())
+}
+
 /// HTTP/1.1 clients send one request at a time, so each request starts a read of its own.
 struct Connection<'a> {
     link: &'a Link,
@@ -154,10 +172,23 @@ impl Connection<'_> {
         mut server: WriteHalf<'_>,
     ) -> io::Result<()> {
         let mut buffer = vec![0; BUFFER_BYTES];
+        let mut owes_a_flip = false;
         loop {
             let length = client.read(&mut buffer).await.unwrap_or(0);
             self.link.until(|now| !matches!(now, Condition::Cut | Condition::RequestsCut)).await;
-            let request = &buffer[..length];
+            let request = &mut buffer[..length];
+            if let Condition::FlipsUploads(text, one_in) = self.link.now() {
+                let is_head = request.starts_with(b"PUT ");
+                if is_head {
+                    owes_a_flip = first_line(request).contains(text) && self.link.strikes(one_in);
+                }
+                // A head may come alone, and then the body follows.
+                if owes_a_flip && length > 0 && !(is_head && request.ends_with(b"\r\n\r\n")) {
+                    request[length - 1] ^= 1;
+                    owes_a_flip = false;
+                    self.link.spoiled.fetch_add(1, Relaxed);
+                }
+            }
             let is_put = request.starts_with(b"PUT ");
             match self.link.now() {
                 _ if length == 0 => return server.shutdown().await,
@@ -171,6 +202,22 @@ impl Connection<'_> {
                 Condition::Full if is_put => {
                     let _first_wins = self.hang_up.set(NO_SPACE);
                     return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
+                }
+                Condition::Refuses((start, text), (status, code))
+                    if request.starts_with(start.as_bytes())
+                        && first_line(request).contains(text) =>
+                {
+                    let head = format!("HTTP/1.1 {status}\r\nconnection: close\r\n\r\n");
+                    let answer = format!("{head}<Error><Code>{code}</Code></Error>");
+                    let _first_wins = self.hang_up.set(answer.leak().as_bytes());
+                    return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
+                }
+                Condition::Stalls(start, one_in)
+                    if request.starts_with(start.as_bytes()) && self.link.strikes(one_in) =>
+                {
+                    self.link.spoiled.fetch_add(1, Relaxed);
+                    let _closed_or_reset = client.read_to_end(&mut Vec::new()).await;
+                    return server.shutdown().await;
                 }
                 stranding @ Condition::Strands(method, one_in)
                     if request.starts_with(method.as_bytes()) && self.link.strikes(one_in) =>

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
+use rebundle_s3::ErrorKind;
 
 use crate::Error;
 
@@ -24,10 +25,12 @@ impl Object {
     pub async fn read(&self, range: Range<u64>) -> Result<Bytes, Error> {
         let changed =
             |reason: &str| Error::Changed { key: self.key.clone(), reason: reason.into() };
-        let failed = |error| match error {
-            object_store::Error::Precondition { .. } => changed("its content differs"),
-            object_store::Error::NotFound { .. } => changed("it is gone"),
-            error => Error::store(&self.key, error),
+        let failed = |error| match ErrorKind::of(&error) {
+            ErrorKind::Changed => changed("its content differs"),
+            ErrorKind::Missing(_) => changed("it is gone"),
+            ErrorKind::Refused(_) | ErrorKind::Throttled | ErrorKind::Transient => {
+                Error::store(&self.key, error)
+            }
         };
         let path = Path::parse(&self.key).map_err(|error| Error::corrupt(&self.key, error))?;
         let options = GetOptions {

@@ -17,6 +17,7 @@ use super::dictionary::MAX_ENTRIES;
 use super::flat::FlatColumn;
 use super::ledger::Ledger;
 use super::upload::Upload;
+use crate::page_header::{PageHeader, PageKind};
 
 /// The most rows that one call may add.
 pub(super) const STEP_ROWS: usize = 8192;
@@ -167,10 +168,33 @@ fn stock_chunks(mut writer: ArrowWriter<Vec<u8>>) -> Result<Vec<Chunk>> {
     assert_eq!(metadata.num_row_groups(), 1, "the stock writer has no limit on a row group");
     let chunk = |column: &ColumnChunkMetaData| {
         let (start, length) = column.byte_range();
-        let pieces = vec![file.slice(start as usize..(start + length) as usize)];
-        Ok(Chunk { metadata: moved(column.clone(), -(start as i64))?, pieces })
+        with_crcs(column, file.slice(start as usize..(start + length) as usize))
     };
     metadata.row_group(0).columns().iter().map(chunk).collect()
+}
+
+/// The `parquet` crate writes no CRCs, so its pages get new headers.
+fn with_crcs(column: &ColumnChunkMetaData, mut pages: Bytes) -> Result<Chunk> {
+    let (mut pieces, mut bytes, mut dictionary_bytes) = (Vec::new(), 0, None);
+    while !pages.is_empty() {
+        let (header, length) = PageHeader::read(&pages).expect("the stock writer made this page");
+        let body = pages.split_to(length + header.compressed_bytes as usize).split_off(length);
+        let mut head = Vec::new();
+        PageHeader { crc: Some(crc32fast::hash(&body)), ..header }.write(&mut head);
+        bytes += (head.len() + body.len()) as i64;
+        if header.kind == PageKind::Dictionary {
+            dictionary_bytes = Some(bytes);
+        }
+        // A slice would keep the whole chunk in memory until its last page is sent.
+        pieces.extend([head.into(), Bytes::copy_from_slice(&body)]);
+    }
+    let metadata = (column.clone().into_builder())
+        .set_dictionary_page_offset(dictionary_bytes.map(|_| 0))
+        .set_data_page_offset(dictionary_bytes.unwrap_or(0))
+        .set_total_compressed_size(bytes)
+        .set_total_uncompressed_size(column.uncompressed_size() + bytes - column.compressed_size())
+        .build()?;
+    Ok(Chunk { metadata, pieces })
 }
 
 fn moved(chunk: ColumnChunkMetaData, by: i64) -> Result<ColumnChunkMetaData> {

@@ -94,13 +94,15 @@ impl Pages {
         frame: Frame,
     ) -> usize {
         let (compressed_bytes, mut header) = (frame.iter().map(Bytes::len).sum::<usize>(), vec![]);
+        let mut crc = crc32fast::Hasher::new();
+        frame.iter().for_each(|piece| crc.update(piece));
         PageHeader {
             kind,
             encoding,
             values: count as u32,
             compressed_bytes: compressed_bytes as u32,
             uncompressed_bytes: uncompressed_bytes as u32,
-            crc: None,
+            crc: Some(crc.finalize()),
         }
         .write(&mut header);
         let bytes = header.len() + compressed_bytes;

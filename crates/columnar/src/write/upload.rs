@@ -1,6 +1,7 @@
 //! Sends one object to the store with a bounded number of bytes in flight.
 //!
 //! A small object takes one PUT. A larger one goes in equal parts, and is aborted if dropped.
+//! Either way the object is made once: a late copy of a request cannot give it another ETag.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -158,15 +159,15 @@ impl Upload {
             self.wait_until(0).await?;
         }
         let stored = match &mut self.multipart {
-            Some(multipart) => multipart.complete().await,
+            Some(multipart) => multipart.complete().await.map(|stored| stored.e_tag),
             None => {
                 let payload = self.take(self.unsent_bytes);
-                self.store.put(&self.path, payload).await
+                rebundle_s3::create(&*self.store, &self.path, payload).await
             }
         };
         let stored = stored.map_err(|error| Error::store(&self.path, error))?;
         self.multipart = None;
-        let etag = stored.e_tag.ok_or_else(|| {
+        let etag = stored.ok_or_else(|| {
             let source = "its reply has no ETag".into();
             Error::store(&self.path, object_store::Error::Generic { store: "data", source })
         })?;

@@ -1,15 +1,16 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{AsArray, BinaryArray, RecordBatch};
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, AsArray, BinaryArray, Int64Array, ListArray, RecordBatch};
+use arrow::datatypes::{DataType, Int64Type};
 use object_store::ObjectStoreExt;
+use parquet::file::metadata::ParquetMetaDataReader;
 use rebundle_columnar::{Error, Footer, Scan, ScanOptions};
 
 use crate::heap::peak;
 use crate::random::Random;
 use crate::reader::{hashes, import_hashes, properties};
-use crate::support::{Watched, import, read_all, stock_file};
+use crate::support::{Watched, import, own_file, read_all, stock_file, write_options};
 
 /// Without page checksums, a changed value cannot be told from a true one. All else can.
 #[tokio::test]
@@ -40,6 +41,32 @@ async fn damaged_files_give_an_error_or_valid_arrays_of_the_right_length() {
         }
     }
     assert!(refused > 2000, "{refused}");
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_any_page_of_our_own_files_fails_its_checksum() {
+    let mut random = Random::new(1);
+    let lists = (0..500).map(|row| Some([Some(row % 7), Some(row)]));
+    let columns: [(&str, ArrayRef); 4] = [
+        ("block", Arc::new(Int64Array::from_iter_values(0..500))),
+        ("hash", Arc::new(BinaryArray::from_iter_values((0..500).map(|_| random.bytes(32))))),
+        ("few", Arc::new(BinaryArray::from_iter_values((0..500).map(|row| [(row % 3) as u8; 20])))),
+        ("nested", Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>(lists))),
+    ];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let file = own_file(std::slice::from_ref(&batch), &write_options(&batch, 16 << 20)).await;
+    let metadata = ParquetMetaDataReader::new().parse_and_finish(&file).unwrap();
+    for chunk in metadata.row_group(0).columns() {
+        let (start, length) = chunk.byte_range();
+        let dictionary_end = chunk.dictionary_page_offset().map(|_| chunk.data_page_offset());
+        for end in dictionary_end.map(|end| end as u64).into_iter().chain([start + length]) {
+            let mut damaged = file.to_vec();
+            damaged[end as usize - 1] ^= 1;
+            let (input, options) = import(Arc::new(Watched::default()), "f", damaged.into()).await;
+            let error = read_all(vec![input], options).await.unwrap_err().to_string();
+            assert!(error.contains("fails its checksum"), "{}: {error}", chunk.column_path());
+        }
+    }
 }
 
 /// Writers on the JVM also name that encoding for the levels that a column does not have.

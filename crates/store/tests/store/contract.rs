@@ -12,6 +12,8 @@ use object_store::{
     Attribute, Attributes, Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode,
     UpdateVersion,
 };
+use rebundle_model::connection::StoreAccess;
+use rebundle_testkit::{Condition, Proxy};
 
 macro_rules! on_every_store {
     ($($check:ident),* $(,)?) => {
@@ -46,6 +48,7 @@ on_every_store!(
     a_multipart_upload_appears_whole_or_not_at_all,
     an_object_has_just_the_parts_that_its_completion_names,
     keys_are_text,
+    checksums_are_verified,
 );
 
 fn pattern(length: usize) -> Bytes {
@@ -162,6 +165,34 @@ async fn an_object_has_just_the_parts_that_its_completion_names(store: AmazonS3)
         store.complete_multipart(&path, &id, parts).await.unwrap();
         assert!(read(&store, &path).await == content, "after a stray part {stray}");
     }
+}
+
+async fn checksums_are_verified(store: AmazonS3) {
+    let path = Path::from("damaged");
+    assert!(rebundle_s3::verifies_checksums(&store, &path).await.unwrap());
+    assert!(matches!(store.head(&path).await, Err(Error::NotFound { .. })));
+}
+
+#[test]
+fn a_part_that_is_damaged_on_its_way_is_sent_again() {
+    let (minio, dir) = (rebundle_testkit::Minio::start(1), tempfile::tempdir().unwrap());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let config = rebundle_store::Config::generate(dir.path());
+        let stand_in = rebundle_store::Server::start(config).await.unwrap();
+        for access in [stand_in.access(), minio.access(0)] {
+            let link = Proxy::start(access.endpoint["http://".len()..].parse().unwrap()).await;
+            link.set(Condition::FlipsUploads("partNumber", 2));
+            let store = rebundle_s3::connect(&StoreAccess { endpoint: link.url(), ..access });
+            let (store, path, content) = (store.unwrap(), Path::from("parts"), pattern(6 << 20));
+            let mut upload = store.put_multipart(&path).await.unwrap();
+            for part in [content.slice(..5 << 20), content.slice(5 << 20..)] {
+                upload.put_part(part.into()).await.unwrap();
+            }
+            upload.complete().await.unwrap();
+            assert_eq!(link.spoiled(), 2);
+            assert!(read(&store, &path).await == content);
+        }
+    });
 }
 
 async fn keys_are_text(store: AmazonS3) {

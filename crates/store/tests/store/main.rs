@@ -1,2 +1,3 @@
 mod contract;
+mod policy;
 mod stand_in;

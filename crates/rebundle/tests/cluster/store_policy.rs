@@ -1,0 +1,65 @@
+//! A store that refuses for good fails bundles with its cause, and one that stalls costs seconds.
+
+use std::time::{Duration, Instant};
+
+use rebundle_model::api::runs::RunStatus;
+use rebundle_testkit::{Condition, Deployment, Layout, Shell, numbers};
+
+fn start() -> Deployment {
+    let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
+    let cluster = Deployment::start(Shell::default(), layout, |_| {});
+    cluster.import_numbers("numbers", 0..3);
+    cluster.write("f.sql", "select block_number, n from numbers");
+    cluster
+}
+
+#[test]
+fn a_permanent_refusal_fails_its_bundles_with_the_cause_and_the_run_can_be_resumed() {
+    let cluster = start();
+    let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
+    let folder = "uploads/default/numbers".into();
+    let files = object_store::ObjectStore::list_with_delimiter(&store, Some(&folder));
+    let archived = cluster.block_on(files).unwrap().objects[0].location.to_string().leak();
+    for (run, request, answer, failed, hint) in [
+        ("cold", ("GET", &*archived), ("403 Forbidden", "InvalidObjectState"), 1, "restore"),
+        ("denied", ("PUT", ".1000.0/"), ("403 Forbidden", "AccessDenied"), 1, "KMS"),
+        ("expired", ("GET", ""), ("400 Bad Request", "ExpiredToken"), 3, "expiry"),
+    ] {
+        let from_worker =
+            |link: &rebundle_testkit::Link| link.from == "worker-1" && link.to == "store";
+        cluster.spoil(Condition::Refuses(request, answer), from_worker);
+        let ended = cluster.run(&format!("run f.sql --into {run} --id {run}"));
+        ended.exits(1).says(answer.1).says(hint);
+        let status: RunStatus = cluster.json(&format!("status {run}"));
+        assert_eq!((status.counts.failed, status.counts.committed), (failed, 3 - failed));
+
+        cluster.spoil(Condition::Healthy, from_worker);
+        cluster.ok(&format!("resume {run}"));
+        cluster.ok(&format!("wait {run}"));
+        assert_eq!(cluster.numbers(run), numbers(0..3, |n| n));
+    }
+}
+
+#[test]
+fn a_stalled_read_upload_or_write_of_the_state_does_not_wait_for_the_timeout() {
+    let cluster = start();
+    let cluster_id =
+        rebundle_node::Settings::read(&cluster.node("catalog-1").config).unwrap().cluster;
+    let log = |role| &*format!("PUT /rebundle/state/{cluster_id}/{role}/db/wal/").leak();
+    for (node, request) in [
+        ("worker-1", "GET "),
+        ("worker-1", "PUT "),
+        ("catalog-1", "HEAD "),
+        ("catalog-1", log("catalog")),
+        ("scheduler-1", log("scheduler")),
+    ] {
+        let link = cluster.links.iter().find(|it| it.from == node && it.to == "store").unwrap();
+        let (before, began) = (link.proxy.spoiled(), Instant::now());
+        link.proxy.strike_next(Condition::Stalls(request, u64::MAX));
+        cluster.ok("run f.sql --into t");
+        assert_eq!(link.proxy.spoiled(), before + 1, "{request}");
+        assert!(began.elapsed() < Duration::from_secs(15), "{request} took {:?}", began.elapsed());
+    }
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+    assert!(cluster.nodes.iter().all(|node| node.exits().is_empty()));
+}

@@ -1,0 +1,126 @@
+//! What a failed request means, by what the caller should do about it.
+
+use object_store::{Error, RetryError};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// A store of several machines can say so for a moment while one of them restarts, so look
+    /// again before doing anything final.
+    Missing(Missing),
+    /// The object is not the version that the request's condition asked for.
+    Changed,
+    /// The same request would get the same answer. Someone has to be told.
+    Refused(Refusal),
+    /// The store is over its request rate. The client has slowed down already.
+    Throttled,
+    /// The store is down, slow or full, or the request was damaged on its way. Try again.
+    Transient,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Missing {
+    Bucket,
+    Object,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The keys are wrong, have expired, or lack a right.
+    Keys,
+    Region,
+    /// The object is in cold storage.
+    Archived,
+    /// The store takes no such request.
+    Request,
+}
+
+impl Refusal {
+    pub fn hint(self) -> &'static str {
+        match self {
+            Self::Keys => {
+                "check the store's keys, their expiry and their rights to that bucket and its KMS \
+                 key, the region, and the machine's clock"
+            }
+            Self::Region => "set `region` and `endpoint` to the bucket's own",
+            Self::Archived => "restore the object from its archive storage class",
+            Self::Request => {
+                "check the endpoint and the bucket's policy. The store must implement S3's API as \
+                 Amazon S3 and MinIO do"
+            }
+        }
+    }
+}
+
+/// The codes of a 400 to a body that was damaged or held up on its way. It can be sent again as it is.
+const SPOILED_IN_TRANSIT: [&str; 4] =
+    ["BadDigest", "XAmzContentChecksumMismatch", "IncompleteBody", "RequestTimeout"];
+
+impl ErrorKind {
+    pub fn of(error: &Error) -> Self {
+        match (error, find_answer(error)) {
+            // `object_store` gives no status for S3's answer to another region's endpoint.
+            (_, Some(answer)) if answer.to_string().contains("redirect without LOCATION") => {
+                Self::Refused(Refusal::Region)
+            }
+            (Error::Precondition { .. } | Error::AlreadyExists { .. }, _) => Self::Changed,
+            (_, Some(answer)) => answer.status().map_or(Self::Transient, |status| {
+                Self::of_answer(status.as_u16(), answer.body().unwrap_or_default())
+            }),
+            (Error::NotFound { .. }, None) => Self::Missing(Missing::Object),
+            (Error::PermissionDenied { .. } | Error::Unauthenticated { .. }, None) => {
+                Self::Refused(Refusal::Keys)
+            }
+            (_, None) => Self::Transient,
+        }
+    }
+
+    /// For a request that went past the client, such as the PUT to a signed address.
+    pub fn of_answer(status: u16, body: &str) -> Self {
+        match (status, error_code(body).unwrap_or_default()) {
+            (404, "NoSuchBucket") => Self::Missing(Missing::Bucket),
+            (404, _) => Self::Missing(Missing::Object),
+            (304 | 412, _) => Self::Changed,
+            (429 | 503, _)
+            | (_, "SlowDown" | "ThrottlingException" | "KMS.ThrottlingException") => {
+                Self::Throttled
+            }
+            (403, "InvalidObjectState") => Self::Refused(Refusal::Archived),
+            (401 | 403, _) | (400, "ExpiredToken" | "InvalidToken") => Self::Refused(Refusal::Keys),
+            (301 | 307, _) | (400, "AuthorizationHeaderMalformed") => {
+                Self::Refused(Refusal::Region)
+            }
+            // A late copy of a part has replaced it, or the bucket is full.
+            (400, "InvalidPart" | "XMinioAdminBucketQuotaExceeded") => Self::Transient,
+            (400, _) if is_spoiled_in_transit(body) => Self::Transient,
+            (408 | 409, _) => Self::Transient,
+            (400..=499 | 501, _) => Self::Refused(Refusal::Request),
+            _ => Self::Transient,
+        }
+    }
+}
+
+/// The store's own words for an error, without the request's address: `403 AccessDenied`.
+pub fn cause(error: &Error) -> String {
+    let answer = find_answer(error).and_then(|answer| Some((answer.status()?, answer.body())));
+    match answer {
+        Some((status, body)) => cause_of_answer(status.as_u16(), body.unwrap_or_default()),
+        None => error.to_string(),
+    }
+}
+
+pub fn cause_of_answer(status: u16, body: &str) -> String {
+    error_code(body).map_or(status.to_string(), |code| format!("{status} {code:.64}"))
+}
+
+pub(crate) fn is_spoiled_in_transit(body: &str) -> bool {
+    error_code(body).is_some_and(|code| SPOILED_IN_TRANSIT.contains(&code))
+}
+
+fn error_code(body: &str) -> Option<&str> {
+    Some(body.split_once("<Code>")?.1.split_once("</Code>")?.0.trim())
+}
+
+fn find_answer(error: &Error) -> Option<&RetryError> {
+    let error: &(dyn std::error::Error + 'static) = error;
+    std::iter::successors(Some(error), |error| error.source()).find_map(|it| it.downcast_ref())
+}

@@ -1,0 +1,112 @@
+//! Tells a stalled request from a slow store, by how long its other requests have taken.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body::{Body, Frame, SizeHint};
+use object_store::client::{HttpError, HttpErrorKind, HttpResponseBody};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+/// What AWS advises for small requests.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+/// A request is stalled once it has taken this many times what is usual.
+const TIMES_USUAL: f64 = 3.0;
+/// The weight of the newest request in what is usual.
+const WEIGHT: f64 = 0.25;
+/// The client resumes a read only within its time for retries, so a later stall is waited out.
+const RESUMABLE_FOR: Duration = Duration::from_secs(10);
+
+/// Moving averages of the time from a request to the head of its reply.
+#[derive(Debug)]
+pub struct Latency(Mutex<Averages>);
+
+#[derive(Debug)]
+struct Averages {
+    small_seconds: f64,
+    upload_seconds: f64,
+    upload_bytes: f64,
+}
+
+impl Default for Latency {
+    /// Until it knows better, a prompt store and a line of 16 MB/s.
+    fn default() -> Self {
+        Self(Mutex::new(Averages { small_seconds: 0.0, upload_seconds: 0.001, upload_bytes: 16e3 }))
+    }
+}
+
+impl Latency {
+    /// `upload` is the size of a large upload's body.
+    pub fn note(&self, upload: Option<usize>, took: Duration) {
+        let blend = |average: &mut f64, newest: f64| *average += WEIGHT * (newest - *average);
+        let mut usual = self.0.lock();
+        match upload {
+            None => blend(&mut usual.small_seconds, took.as_secs_f64()),
+            Some(bytes) => {
+                blend(&mut usual.upload_seconds, took.as_secs_f64());
+                blend(&mut usual.upload_bytes, bytes as f64);
+            }
+        }
+    }
+
+    /// How long a request may be silent before it counts as stalled.
+    pub fn patience(&self, upload: Option<usize>) -> Duration {
+        let usual = self.0.lock();
+        let sending = upload.unwrap_or(0) as f64 * usual.upload_seconds / usual.upload_bytes;
+        let [waiting, sending] =
+            [usual.small_seconds, sending].map(|it| Duration::from_secs_f64(TIMES_USUAL * it));
+        waiting.max(LEAST_PATIENCE) + sending
+    }
+}
+
+/// Sleeps in steps, so that time in which this thread was busy or the process paused hardly counts.
+/// A reply that arrived meanwhile has only not been read yet.
+pub async fn listen_for(time: Duration) {
+    const STEPS: u32 = 8;
+    for _ in 0..STEPS {
+        sleep(time / STEPS).await;
+    }
+}
+
+/// An object's bytes, which fail if they stall. The client then asks for the rest of them again.
+pub struct WatchedBody {
+    body: HttpResponseBody,
+    latency: Arc<Latency>,
+    began: Instant,
+    silence: Option<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>,
+}
+
+impl WatchedBody {
+    pub fn new(body: HttpResponseBody, latency: Arc<Latency>) -> Self {
+        Self { body, latency, began: Instant::now(), silence: None }
+    }
+}
+
+impl Body for WatchedBody {
+    type Data = Bytes;
+    type Error = HttpError;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, HttpError>>> {
+        let Self { body, latency, began, silence } = self.get_mut();
+        let frame = Pin::new(body).poll_frame(context);
+        if frame.is_ready() || began.elapsed() > RESUMABLE_FOR {
+            *silence = None;
+            return frame;
+        }
+        let waiting = silence.get_or_insert_with(|| Box::pin(listen_for(latency.patience(None))));
+        ready!(waiting.as_mut().poll(context));
+        *silence = None;
+        let stalled = HttpError::new_boxed(HttpErrorKind::Timeout, "the reply has stalled".into());
+        Poll::Ready(Some(Err(stalled)))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}

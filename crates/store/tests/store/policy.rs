@@ -1,0 +1,153 @@
+//! How the client meets a store that stalls, throttles, refuses or is slow.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::{HeaderMap, StatusCode};
+use futures::{StreamExt, stream};
+use object_store::aws::AmazonS3;
+use object_store::{ObjectStoreExt, PutPayload};
+use parking_lot::Mutex;
+use rebundle_model::connection::StoreAccess;
+use rebundle_s3::{ErrorKind, Missing, Refusal};
+use rebundle_store::{Config, Server};
+use rebundle_testkit::{Condition, Proxy};
+use tokio::net::TcpListener;
+
+/// Half of the time after which a request is given up.
+const WELL_BEFORE_THE_TIMEOUT: Duration = Duration::from_secs(15);
+const FOUND: [(&str, &str); 2] =
+    [("etag", "\"1\""), ("last-modified", "Wed, 21 Oct 2015 07:28:00 GMT")];
+
+async fn mock(routes: Router) -> AmazonS3 {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = Config { listen: listener.local_addr().unwrap(), ..Config::generate("") };
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    rebundle_s3::connect(&config.access()).unwrap()
+}
+
+fn error(code: &str) -> String {
+    format!("<Error><Code>{code}</Code></Error>")
+}
+
+#[tokio::test]
+async fn answers_are_sorted_by_remedy() {
+    for (status, code, kind) in [
+        (404, "NoSuchKey", ErrorKind::Missing(Missing::Object)),
+        (404, "NoSuchBucket", ErrorKind::Missing(Missing::Bucket)),
+        (412, "PreconditionFailed", ErrorKind::Changed),
+        (403, "AccessDenied", ErrorKind::Refused(Refusal::Keys)),
+        (400, "ExpiredToken", ErrorKind::Refused(Refusal::Keys)),
+        (403, "InvalidObjectState", ErrorKind::Refused(Refusal::Archived)),
+        (301, "PermanentRedirect", ErrorKind::Refused(Refusal::Region)),
+        (400, "InvalidArgument", ErrorKind::Refused(Refusal::Request)),
+        (501, "NotImplemented", ErrorKind::Refused(Refusal::Request)),
+        (400, "KMS.ThrottlingException", ErrorKind::Throttled),
+        (400, "InvalidPart", ErrorKind::Transient),
+    ] {
+        let answer = async move || (StatusCode::from_u16(status).unwrap(), error(code));
+        let store = mock(Router::new().fallback(answer)).await;
+        // A key's name has no say.
+        let failure = store.get(&"ExpiredToken/NoSuchBucket".into()).await.unwrap_err();
+        assert_eq!(ErrorKind::of(&failure), kind, "{failure}");
+    }
+}
+
+#[tokio::test]
+async fn an_upload_that_timed_out_at_the_store_is_sent_again() {
+    let calls = Arc::new(AtomicU64::new(0));
+    let answer = async move || match calls.fetch_add(1, Relaxed) {
+        0 => (StatusCode::BAD_REQUEST, FOUND, error("RequestTimeout")),
+        _ => (StatusCode::OK, FOUND, String::new()),
+    };
+    let store = mock(Router::new().fallback(answer)).await;
+    rebundle_s3::create(&store, &"key".into(), "body".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_store_that_ignores_checksums_is_found_out() {
+    let store = mock(Router::new().fallback(async || FOUND)).await;
+    assert!(!rebundle_s3::verifies_checksums(&store, &"probe".into()).await.unwrap());
+}
+
+#[tokio::test]
+async fn a_read_that_stalls_half_way_is_resumed() {
+    let answer = async |request: HeaderMap| {
+        if request["range"] == "bytes=0-7" {
+            let half = stream::iter([std::io::Result::Ok("half")]).chain(stream::pending());
+            let head = [("content-range", "bytes 0-7/8"), ("content-length", "8")];
+            (StatusCode::PARTIAL_CONTENT, FOUND, head, Body::from_stream(half))
+        } else {
+            let head = [("content-range", "bytes 4-7/8"), ("content-length", "4")];
+            (StatusCode::PARTIAL_CONTENT, FOUND, head, Body::from("rest"))
+        }
+    };
+    let (store, began) = (mock(Router::new().fallback(answer)).await, Instant::now());
+    assert_eq!(store.get_range(&"key".into(), 0..8).await.unwrap(), "halfrest");
+    assert!(began.elapsed() < WELL_BEFORE_THE_TIMEOUT);
+}
+
+#[tokio::test]
+async fn a_store_that_is_always_slow_works_and_is_soon_asked_only_once() {
+    let calls = Arc::new(AtomicU64::new(0));
+    let counted = calls.clone();
+    let answer = async move || {
+        counted.fetch_add(1, Relaxed);
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        FOUND
+    };
+    let (store, path) = (mock(Router::new().fallback(answer)).await, "key".into());
+    futures::future::try_join_all((0..8).map(|_| store.head(&path))).await.unwrap();
+    let before = calls.load(Relaxed);
+    store.head(&path).await.unwrap();
+    assert_eq!(calls.load(Relaxed), before + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_step_of_a_multipart_upload_may_stall() {
+    let dir = tempfile::tempdir().unwrap();
+    let server = Server::start(Config::generate(dir.path())).await.unwrap();
+    let link = Proxy::start(server.access().endpoint["http://".len()..].parse().unwrap()).await;
+    let store = rebundle_s3::connect(&StoreAccess { endpoint: link.url(), ..server.access() });
+    let (store, path) = (store.unwrap(), "parts".into());
+    let stall = |method| link.strike_next(Condition::Stalls(method, u64::MAX));
+    let began = Instant::now();
+    stall("POST ");
+    let mut upload = store.put_multipart(&path).await.unwrap();
+    stall("PUT ");
+    upload.put_part(PutPayload::from(vec![7; 5 << 20])).await.unwrap();
+    stall("POST ");
+    upload.complete().await.unwrap();
+    assert!(began.elapsed() < WELL_BEFORE_THE_TIMEOUT);
+    assert_eq!((link.spoiled(), store.head(&path).await.unwrap().size), (3, 5 << 20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_throttled_client_slows_down_to_the_stores_rate() {
+    const REQUESTS: u64 = 500;
+    const PER_SECOND: f64 = 100.0;
+    let (refused, bucket) =
+        (Arc::new(AtomicU64::new(0)), Arc::new(Mutex::new((0.0, Instant::now()))));
+    let counted = refused.clone();
+    let answer = async move || {
+        let (tokens, at) = &mut *bucket.lock();
+        *tokens = f64::min(10.0, *tokens + PER_SECOND * at.elapsed().as_secs_f64());
+        *at = Instant::now();
+        if *tokens < 1.0 {
+            counted.fetch_add(1, Relaxed);
+            return (StatusCode::SERVICE_UNAVAILABLE, FOUND);
+        }
+        *tokens -= 1.0;
+        (StatusCode::OK, FOUND)
+    };
+    let (store, path) = (mock(Router::new().fallback(answer)).await, "key".into());
+    let (began, lookups) = (Instant::now(), stream::iter(0..REQUESTS).map(|_| store.head(&path)));
+    lookups.buffer_unordered(128).for_each(async |found| drop(found.unwrap())).await;
+    let (refused, took) = (refused.load(Relaxed), began.elapsed());
+    println!("{refused} refusals in {took:?}");
+    assert!(refused < REQUESTS, "{refused} refusals");
+    assert!(took < WELL_BEFORE_THE_TIMEOUT, "{took:?}");
+}
