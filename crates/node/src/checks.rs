@@ -12,7 +12,7 @@ use object_store::{
 };
 use rebundle_model::FORMAT_VERSION;
 use rebundle_model::connection::StoreAccess;
-use rebundle_s3::{Creation, create_if_absent};
+use rebundle_s3::{Creation, ErrorKind, Refusal, create_if_absent, verifies_checksums};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -74,8 +74,9 @@ impl<'a> Bucket<'a> {
         ))
     }
 
-    pub(crate) async fn is_vacant(&self) -> Result<(), Halt> {
-        self.identity().await?.map_or(Ok(()), |_| Err(self.occupied()))
+    pub(crate) async fn is_free_for(&self, cluster: Uuid) -> Result<(), Halt> {
+        let is_taken = self.identity().await?.is_some_and(|found| found.cluster != Some(cluster));
+        if is_taken { Err(self.occupied()) } else { Ok(()) }
     }
 
     /// Marks the bucket as `cluster`'s, unless it is another's.
@@ -128,19 +129,44 @@ impl<'a> Bucket<'a> {
         })
     }
 
-    /// Tries what fencing rests on. This finds a store that lacks it; it proves none correct.
+    /// Tries what the cluster needs of either bucket. This finds a store that lacks it; it proves
+    /// none correct.
+    pub(crate) async fn is_fit(&self) -> Result<(), Halt> {
+        self.can_fence().await?;
+        let (name, path) = (&self.name, probe());
+        if !self.patiently(|| verifies_checksums(self.store, &path)).await? {
+            let _litter_at_worst = self.store.delete(&path).await;
+            return Err(Halt::new(
+                format!("{name} stored an upload that fails its checksum"),
+                "use a store that verifies `x-amz-checksum-crc64nvme`, such as Amazon S3, or MinIO \
+                 from RELEASE.2025-01-20",
+            ));
+        }
+        let stored = self.patiently(|| self.store.put(&path, "".into())).await?;
+        if stored.version.is_some_and(|version| version != "null") {
+            tracing::warn!(
+                "{name} is versioned, so it keeps all that is overwritten or collected, and S3 \
+                 throttles a bucket with millions of versions of one key. Give it a lifecycle rule \
+                 that expires noncurrent versions, unless it has one"
+            );
+        }
+        self.patiently(|| self.store.delete(&path)).await
+    }
+
+    /// Tries what fencing, and writing a file only once, rest on.
     pub async fn can_fence(&self) -> Result<(), Halt> {
         for _ in 0..RACES {
-            let path = Path::from(format!("probes/{}", Uuid::new_v4()));
+            let path = probe();
             let flaw = self.find_flaw(&path).await?;
-            self.patiently(|| self.store.delete(&path)).await?;
+            let deleted = self.patiently(|| self.store.delete(&path)).await;
             if let Some(flaw) = flaw {
                 return Err(Halt::new(
                     format!("{} cannot keep state safely: {flaw}", self.name),
                     "use a store with atomic conditional PUT and user metadata, such as Amazon S3 \
-                     or MinIO. It can hold only the state: see `state_store`",
+                     or MinIO",
                 ));
             }
+            deleted?;
         }
         Ok(())
     }
@@ -189,26 +215,28 @@ impl<'a> Bucket<'a> {
                     Err(_) => tracing::warn!("waiting for {name}"),
                 }
             };
-            match outcome {
+            let error = match outcome {
                 Ok(value) => return Ok(value),
-                Err(error) if is_refusal_of_keys(&error) => {
-                    return Err(Halt::new(
-                        format!("{name} refused this node's keys"),
-                        "check `access_key`, `secret_key`, `session_token` and `region`, and this \
-                         machine's clock. A node's keys must be able to read, write, list and delete",
-                    ));
+                Err(error) => error,
+            };
+            match ErrorKind::of(&error) {
+                ErrorKind::Refused(refusal) => {
+                    let message = match refusal {
+                        Refusal::Keys => format!("{name} refused this node's keys"),
+                        Refusal::Region => format!("{name} is in another region"),
+                        Refusal::Archived | Refusal::Request => {
+                            format!("{name} refused a request: {error}")
+                        }
+                    };
+                    return Err(Halt::new(message, refusal.hint()));
                 }
-                Err(error) if is_wrong_region(&error) => {
-                    return Err(Halt::new(
-                        format!("{name} is in another region"),
-                        "set `region` and `endpoint` to the bucket's own",
-                    ));
-                }
-                Err(Error::NotFound { .. }) if not_found == LOOKS_BEFORE_EMPTY => {
+                ErrorKind::Missing(_) if not_found == LOOKS_BEFORE_EMPTY => {
                     return Err(Halt::new(format!("{name} does not exist"), "create it first"));
                 }
-                Err(Error::NotFound { .. }) => not_found += 1,
-                Err(error) => tracing::warn!(%error, "waiting for {name}"),
+                ErrorKind::Missing(_) => not_found += 1,
+                ErrorKind::Changed | ErrorKind::Throttled | ErrorKind::Transient => {
+                    tracing::warn!(%error, "waiting for {name}");
+                }
             }
             tokio::time::sleep(RETRY_PAUSE).await;
         }
@@ -224,17 +252,8 @@ pub(crate) fn newer_format(what: &str, format: u32) -> Halt {
     )
 }
 
-/// S3 answers a bad session token with a 400.
-fn is_refusal_of_keys(error: &Error) -> bool {
-    matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
-        || ["ExpiredToken", "InvalidToken"].iter().any(|code| error.to_string().contains(code))
-}
-
-/// S3 answers another region's endpoint with a 301 that leads nowhere, and a signature for another
-/// region with a 400. `object_store` tells these from other errors only in its text.
-fn is_wrong_region(error: &Error) -> bool {
-    let text = error.to_string();
-    text.contains("redirect without LOCATION") || text.contains("AuthorizationHeaderMalformed")
+fn probe() -> Path {
+    Path::from(format!("probes/{}", Uuid::new_v4()))
 }
 
 /// The stored form of the few objects that are kept outside a role's state.

@@ -1,10 +1,11 @@
 //! `rebundle init`: the only way that a cluster comes to exist.
 //!
-//! Everything is written under the new cluster's own ID, and the bucket's identity last. So an
-//! interrupted `init` can be run again, and of two at once only one succeeds.
+//! Everything is written under the new cluster's own ID, and the buckets' identities last, so of
+//! two at once only one succeeds. The ID and tokens are saved first, so an `init` that failed or
+//! was interrupted can be run again.
 
 use std::net::{IpAddr, Ipv4Addr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -15,6 +16,7 @@ use url::Host;
 use uuid::Uuid;
 
 use crate::checks::Bucket;
+use crate::isolation::Isolation;
 use crate::settings::{KeyPair, Layers, Log, base_url};
 use crate::state::Home;
 use crate::users::{Caller, Directory, new_token};
@@ -43,25 +45,42 @@ pub struct Cluster {
 
 /// Sets up a cluster in buckets that hold none.
 pub async fn create(new: NewCluster) -> Result<Cluster, Halt> {
-    let NewCluster { store, state_store, read_only_store } = new;
-    let cluster = Cluster {
-        id: Uuid::new_v4(),
-        store,
-        state_store,
-        read_only_store,
-        operator_token: new_token(),
-        scheduler_token: new_token(),
-        worker_token: new_token(),
-    };
+    let cluster = Cluster::new(new, Secrets::generate());
+    set_up(&cluster).await?;
+    Ok(cluster)
+}
+
+/// What an `init` must remember to finish what an earlier one began.
+#[derive(Serialize, Deserialize)]
+struct Secrets {
+    id: Uuid,
+    tokens: [Secret; 3],
+}
+
+impl Secrets {
+    fn generate() -> Self {
+        Self { id: Uuid::new_v4(), tokens: std::array::from_fn(|_| new_token()) }
+    }
+
+    fn load_or_save(path: &Path) -> anyhow::Result<Self> {
+        if !path.exists() {
+            write_private(path, &serde_json::to_vec(&Self::generate())?)?;
+        }
+        Ok(serde_json::from_slice(&std::fs::read(path)?)?)
+    }
+}
+
+/// Safe to repeat.
+async fn set_up(cluster: &Cluster) -> Result<(), Halt> {
     let settings = cluster.settings(Role::Catalog, &[], &[]);
     settings.validate()?;
     let data_store = rebundle_s3::connect(&settings.store)?;
     let state_store = Arc::new(rebundle_s3::connect(settings.state_access())?);
     let data = Bucket::new(&data_store, &settings.store);
     let state = Bucket::new(&state_store, settings.state_access());
-    data.is_vacant().await?;
-    state.is_vacant().await?;
-    state.can_fence().await?;
+    data.is_free_for(cluster.id).await?;
+    state.is_free_for(cluster.id).await?;
+    tokio::try_join!(state.is_fit(), data.is_fit())?;
 
     let home = |role| Home::new(state_store.clone(), cluster.id, role);
     let (catalog, scheduler) = (home(Role::Catalog), home(Role::Scheduler));
@@ -77,11 +96,32 @@ pub async fn create(new: NewCluster) -> Result<Cluster, Halt> {
         state.patiently(|| directory.create(&tokens)),
     )?;
     state.assign_to(cluster.id).await?;
-    data.assign_to(cluster.id).await?;
-    Ok(cluster)
+    data.assign_to(cluster.id).await
+}
+
+/// Refuses keys for workers or analysts that reach the state.
+async fn require_isolation(settings: &Settings) -> Result<(), Halt> {
+    settings.validate()?;
+    let (isolation, store) = (Isolation::of(settings)?, rebundle_s3::connect(&settings.store)?);
+    let state = Bucket::new(&store, settings.state_access());
+    state.patiently(|| isolation.breach()).await?.map_or(Ok(()), |breach| Err(breach.into()))
 }
 
 impl Cluster {
+    fn new(new: NewCluster, Secrets { id, tokens }: Secrets) -> Self {
+        let NewCluster { store, state_store, read_only_store } = new;
+        let [operator_token, scheduler_token, worker_token] = tokens;
+        Self {
+            id,
+            store,
+            state_store,
+            read_only_store,
+            operator_token,
+            scheduler_token,
+            worker_token,
+        }
+    }
+
     /// Settings with only the secrets that `role` needs.
     pub fn settings(&self, role: Role, schedulers: &[String], catalogs: &[String]) -> Settings {
         let common = Settings {
@@ -126,10 +166,10 @@ pub(crate) fn connection(
     }
 }
 
-/// Set up a new cluster in an empty bucket
+/// Set up a new cluster in empty buckets
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// A TOML file with a [store] section, and perhaps [state_store] and [read_only_store]
+    /// A TOML file with the sections [store], [state_store] and, for analysts, [read_only_store]
     #[arg(long, value_name = "FILE")]
     pub config: Option<PathBuf>,
     /// Where to write the connection file and each role's settings
@@ -144,6 +184,9 @@ pub struct Args {
     /// The PEM certificate of the authority that signed the nodes', if the system lacks it
     #[arg(long, value_name = "FILE")]
     pub ca_certificate: Option<PathBuf>,
+    /// Accept that workers' and analysts' keys reach the state, and so can forge tokens and commits
+    #[arg(long)]
+    pub allow_shared_state: bool,
 }
 
 /// A new cluster, and the only files that hold its tokens.
@@ -157,13 +200,12 @@ pub struct Created {
 pub async fn run(args: Args) -> anyhow::Result<Created> {
     const SECTIONS: [&str; 3] = ["store.", "state_store.", "read_only_store."];
     crate::logs::init(&Log::default());
-    let Args { config, dir, schedulers, catalogs, ca_certificate } = args;
+    let Args { config, dir, schedulers, catalogs, ca_certificate, allow_shared_state } = args;
     let new: NewCluster = Layers::default()
         .file(config.as_deref())?
         .environment(|key| SECTIONS.iter().any(|section| key.starts_with(section)))
         .extract()?;
 
-    // The tokens exist only in these files, so whatever can fail here fails before they are made.
     let listeners = [
         (Role::Catalog, listen_address("--catalog", &catalogs)?),
         (Role::Scheduler, listen_address("--scheduler", &schedulers)?),
@@ -176,17 +218,19 @@ pub async fn run(args: Args) -> anyhow::Result<Created> {
         let message = format!("{} already has a cluster's files", dir.display());
         return Err(Halt::new(message, "choose another `--dir`").into());
     }
-    std::fs::create_dir_all(&dir)
-        .and_then(|()| tempfile::tempfile_in(&dir))
+    let unfinished = dir.join("unfinished-init.json");
+    let secrets = (std::fs::create_dir_all(&dir).map_err(Into::into))
+        .and_then(|()| Secrets::load_or_save(&unfinished))
         .with_context(|| format!("cannot write to {}", dir.display()))?;
 
-    let cluster = create(new).await?;
-    let connection =
-        Connection { ca_certificate: authority, ..cluster.connection(&schedulers, &catalogs) };
-    write_private(&connection_file, &serde_json::to_vec_pretty(&connection)?)?;
+    let cluster = Cluster::new(new, secrets);
+    let settings_of =
+        |role| Settings { allow_shared_state, ..cluster.settings(role, &schedulers, &catalogs) };
+    require_isolation(&settings_of(Role::Catalog)).await?;
+    set_up(&cluster).await?;
     let mut settings_files = Vec::new();
     for (role, listen) in listeners {
-        let mut settings = cluster.settings(role, &schedulers, &catalogs);
+        let mut settings = settings_of(role);
         settings.listen = listen.unwrap_or(settings.listen);
         settings.tls.ca_certificate =
             ca_certificate.as_ref().map(std::path::absolute).transpose()?;
@@ -194,6 +238,11 @@ pub async fn run(args: Args) -> anyhow::Result<Created> {
         settings.save(&path)?;
         settings_files.push((role, path));
     }
+    // This file says that `init` has finished.
+    let connection =
+        Connection { ca_certificate: authority, ..cluster.connection(&schedulers, &catalogs) };
+    write_private(&connection_file, &serde_json::to_vec_pretty(&connection)?)?;
+    std::fs::remove_file(unfinished)?;
     Ok(Created { id: cluster.id, connection_file, settings_files })
 }
 

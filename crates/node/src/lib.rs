@@ -9,6 +9,7 @@ mod halt;
 mod host;
 pub mod http;
 pub mod init;
+mod isolation;
 pub mod link;
 pub mod logs;
 mod node;

@@ -27,6 +27,7 @@ use tower::ServiceExt;
 use crate::checks::Bucket;
 use crate::http::listener::Listener;
 use crate::http::{Json, MAX_BODY_BYTES};
+use crate::isolation::Isolation;
 use crate::link::Dialer;
 use crate::state::Home;
 use crate::users::Directory;
@@ -96,10 +97,16 @@ impl Node {
 
         let settings = node.settings();
         let state_bucket = Bucket::new(&state_store, settings.state_access());
+        let data_bucket = Bucket::new(node.store(), &settings.store);
         let checks = async {
-            Bucket::new(node.store(), &settings.store).belongs_to(settings.cluster).await?;
+            data_bucket.belongs_to(settings.cluster).await?;
             state_bucket.belongs_to(settings.cluster).await?;
-            state_bucket.can_fence().await
+            tokio::try_join!(state_bucket.is_fit(), data_bucket.is_fit())?;
+            let isolation = Isolation::of(settings)?;
+            if let Some(breach) = state_bucket.patiently(|| isolation.breach()).await? {
+                tracing::warn!(hint = breach.hint, "{}", breach.message);
+            }
+            Ok::<_, Halt>(())
         };
         checks.await.inspect_err(|_| node.stop())?;
         tracing::info!(url = node.url(), "the {role} is standing by");

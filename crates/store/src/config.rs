@@ -15,8 +15,10 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Created at start.
     pub buckets: Vec<String>,
-    /// One more bucket, which the read-only key cannot read.
+    /// One more bucket, which only the private key can use. That key can use no other.
     pub private_bucket: Option<String>,
+    pub private_access_key: Option<String>,
+    pub private_secret_key: Option<Secret>,
     pub access_key: String,
     pub secret_key: Secret,
     pub read_only_access_key: String,
@@ -29,15 +31,20 @@ pub struct Config {
     pub delay: Duration,
 }
 
+fn key() -> String {
+    Uuid::new_v4().simple().to_string()
+}
+
 impl Config {
     /// Random keys, a bucket for data and a private one, and any free loopback port.
     pub fn generate(dir: impl Into<PathBuf>) -> Self {
-        let key = || Uuid::new_v4().simple().to_string();
         Self {
             dir: dir.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             buckets: vec!["rebundle".into()],
             private_bucket: Some("rebundle-state".into()),
+            private_access_key: Some(key()),
+            private_secret_key: Some(key().into()),
             access_key: key(),
             secret_key: key().into(),
             read_only_access_key: key(),
@@ -45,6 +52,12 @@ impl Config {
             allow_plaintext: false,
             delay: Duration::ZERO,
         }
+    }
+
+    /// Gives the private bucket a key of its own, if it has none.
+    pub fn ensure_private_key(&mut self) {
+        self.private_access_key.get_or_insert_with(key);
+        self.private_secret_key.get_or_insert_with(|| key().into());
     }
 
     /// The first bucket, with keys that can write.
@@ -60,7 +73,12 @@ impl Config {
     }
 
     pub fn private_access(&self) -> Option<StoreAccess> {
-        Some(StoreAccess { bucket: self.private_bucket.clone()?, ..self.access() })
+        Some(StoreAccess {
+            bucket: self.private_bucket.clone()?,
+            access_key: self.private_access_key.clone()?,
+            secret_key: self.private_secret_key.clone()?,
+            ..self.access()
+        })
     }
 
     pub fn read_only_access(&self) -> StoreAccess {

@@ -60,6 +60,13 @@ impl Server {
             "the stand-in has no TLS; to listen on {}, set `allow_plaintext = true`",
             config.listen
         );
+        let other_keys = [&config.access_key, &config.read_only_access_key];
+        ensure!(
+            config.private_bucket.is_none()
+                || config.private_access().is_some_and(|it| !other_keys.contains(&&it.access_key)),
+            "`private_bucket` needs a key of its own: set `private_access_key` and \
+             `private_secret_key`, and give them to catalogs and schedulers in `[state_store]`"
+        );
         let (dir_lock, backend) = blocking({
             let config = config.clone();
             move || open(&config).with_context(|| format!("cannot open {}", config.dir.display()))
@@ -78,6 +85,10 @@ impl Server {
 
     pub fn access(&self) -> StoreAccess {
         self.config.access()
+    }
+
+    pub fn private_access(&self) -> Option<StoreAccess> {
+        self.config.private_access()
     }
 
     pub fn read_only_access(&self) -> StoreAccess {
@@ -128,12 +139,13 @@ fn routes(config: &Config, backend: Backend) -> Router {
 
     let mut keys = SimpleAuth::from_single(&config.access_key, config.secret_key.expose());
     keys.register(config.read_only_access_key.clone(), config.read_only_secret_key.expose().into());
+    let private = config.private_access();
+    if let Some(private) = &private {
+        keys.register(private.access_key.clone(), private.secret_key.expose().into());
+    }
     let mut s3 = S3ServiceBuilder::new(backend);
     s3.set_auth(keys);
-    s3.set_access(OneWriter {
-        key: config.access_key.clone(),
-        private_bucket: config.private_bucket.clone(),
-    });
+    s3.set_access(Rights { writer: config.access_key.clone(), private });
     let s3 = s3.build();
 
     let status = NodeStatus {
@@ -168,25 +180,28 @@ fn routes(config: &Config, backend: Backend) -> Router {
         .fallback(serve_s3)
 }
 
-/// Every known key may read. Only this one may write, or use the private bucket.
-struct OneWriter {
-    key: String,
-    private_bucket: Option<String>,
+/// The private key has the private bucket to itself. Of the others, all may read and one may write.
+struct Rights {
+    writer: String,
+    private: Option<StoreAccess>,
 }
 
 #[async_trait::async_trait]
-impl S3Access for OneWriter {
+impl S3Access for Rights {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
+        let Some(key) = request.credentials().map(|signer| &signer.access_key) else {
+            return Err(s3_error!(AccessDenied, "the request is not signed"));
+        };
+        let (bucket, private) = (request.s3_path().get_bucket_name(), self.private.as_ref());
+        let is_private_bucket = private.is_some_and(|it| bucket == Some(&it.bucket));
+        let is_private_key = private.is_some_and(|it| *key == it.access_key);
         let reads = matches!(*request.method(), Method::GET | Method::HEAD);
-        let is_private = request.s3_path().get_bucket_name() == self.private_bucket.as_deref();
-        match request.credentials() {
-            Some(signer) if signer.access_key == self.key => Ok(()),
-            Some(_) if is_private => {
-                Err(s3_error!(AccessDenied, "this key cannot use that bucket"))
-            }
-            Some(_) if reads => Ok(()),
-            Some(_) => Err(s3_error!(AccessDenied, "this key can only read")),
-            None => Err(s3_error!(AccessDenied, "the request is not signed")),
+        if is_private_bucket != is_private_key {
+            Err(s3_error!(AccessDenied, "this key cannot use that bucket"))
+        } else if reads || is_private_key || *key == self.writer {
+            Ok(())
+        } else {
+            Err(s3_error!(AccessDenied, "this key can only read"))
         }
     }
 }

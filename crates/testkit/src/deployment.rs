@@ -109,7 +109,7 @@ impl Deployment {
         shell.write("stores.toml", stores.to_string());
         let flags = of(Role::Scheduler).chain(of(Role::Catalog));
         let flags: String = flags.map(|node| format!(" --{} {}", node.role, node.url())).collect();
-        shell.ok(&format!("init --config stores.toml --dir init{flags}"));
+        shell.ok(&format!("init --config stores.toml --dir init --allow-shared-state{flags}"));
 
         let mut links = Vec::new();
         let mut route = |from: &str, role| -> Vec<String> {

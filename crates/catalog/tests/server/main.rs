@@ -40,7 +40,9 @@ const ONE_SNAPSHOT: [&str; 4] = [
 /// The store stops when the second part is dropped.
 async fn stand_in() -> (StoreAccess, (Server, TempDir)) {
     let dir = TempDir::new().unwrap();
-    let server = Server::start(Config::generate(dir.path())).await.unwrap();
+    let mut config = Config::generate(dir.path());
+    config.buckets.push("backup".into());
+    let server = Server::start(config).await.unwrap();
     (server.access(), (server, dir))
 }
 
@@ -253,7 +255,9 @@ async fn an_upload_needs_no_key_and_a_digest_cannot_choose_its_place() {
 async fn an_analyst_reads_everything_and_changes_only_their_own_tables() {
     let (store, (server, _dir)) = stand_in().await;
     let keys = server.read_only_access().into();
-    let for_analysts = |settings: &mut Settings| settings.read_only_store = Some(keys);
+    let for_analysts = |settings: &mut Settings| {
+        (settings.read_only_store, settings.allow_shared_state) = (Some(keys), true);
+    };
     let mut cluster = Cluster::start_with(store, for_analysts).await;
     cluster.write("theirs", "swaps").await;
     cluster.write("hers", "ada.swaps").await;
@@ -361,7 +365,7 @@ async fn restore_without_the_last_run(store: StoreAccess) -> (init::Cluster, Set
     let keep = |settings: &mut Settings| settings.catalog.retention = Duration::from_hours(1);
     let mut cluster = Cluster::start_with(store, keep).await;
     cluster.write("kept", "swaps").await;
-    let backup = StoreAccess { bucket: "rebundle-state".into(), ..cluster.identity.store.clone() };
+    let backup = StoreAccess { bucket: "backup".into(), ..cluster.identity.store.clone() };
     let copy = rebundle_s3::connect(&backup).unwrap();
     let state = cluster.bucket.list(Some(&"state".into())).map_ok(|it| it.location);
     for path in state.try_collect::<Vec<_>>().await.unwrap().iter().chain([&"identity.json".into()])

@@ -39,6 +39,11 @@ pub struct Settings {
     pub store: StoreAccess,
     /// Where state and tokens are kept, if not in `store`.
     pub state_store: Option<StoreAccess>,
+    /// Lets workers' and analysts' keys reach the state, which saves a bucket and a key. It is off
+    /// because they could then forge tokens and commits, so turn it on only where all are trusted
+    /// as the operator is. See `journal/integrity.md`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub allow_shared_state: bool,
     /// The keys to `store` that analysts receive.
     pub read_only_store: Option<KeyPair>,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -217,6 +222,7 @@ impl Settings {
             catalogs: Vec::new(),
             store,
             state_store: None,
+            allow_shared_state: false,
             read_only_store: None,
             tls: Tls::default(),
             log: Log::default(),

@@ -9,6 +9,7 @@ use rebundle_model::connection::{Connection, StoreAccess};
 use rebundle_model::{Problem, UserName};
 
 use crate::http::{Json, Path, Revision};
+use crate::isolation::Isolation;
 use crate::settings::KeyPair;
 use crate::{ApiResult, Caller, Node};
 
@@ -62,6 +63,10 @@ async fn add(
                 .hint("put a pair under `[read_only_store]` in its settings, and restart it")
         })?;
     let store = StoreAccess { access_key, secret_key, session_token, ..settings.store.clone() };
+    let breach = Isolation::of(settings)?.breach_by_analysts().await.map_err(|error| {
+        Problem::unavailable(format!("cannot try analysts' keys on the state store: {error}"))
+    })?;
+    breach.map_or(Ok(()), Err)?;
     let ca_certificate = (settings.tls.ca_certificate.as_ref().map(std::fs::read_to_string))
         .transpose()
         .map_err(|error| Problem::conflict(format!("cannot read `tls.ca_certificate`: {error}")))?;

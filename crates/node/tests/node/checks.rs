@@ -156,6 +156,7 @@ async fn init_writes_private_files_that_start_a_node_on_a_separate_state_store()
         schedulers: vec!["http://127.0.0.1:7410".into()],
         catalogs: vec!["http://127.0.0.1:7420".into()],
         ca_certificate: None,
+        allow_shared_state: false,
     };
     init::run(args).await.unwrap();
 

@@ -33,7 +33,7 @@ impl Fixture {
     }
 
     pub fn settings(&self, role: Role) -> Settings {
-        self.cluster.settings(role, &[], &[])
+        Settings { allow_shared_state: true, ..self.cluster.settings(role, &[], &[]) }
     }
 
     pub async fn standby(&self, role: Role) -> Node {

@@ -99,6 +99,8 @@ impl Folder {
         }
         // The folder may have been moved.
         saved.store.dir = store;
+        // A folder of stored format 1 has one key for both buckets.
+        saved.store.ensure_private_key();
         if self.connection_file().exists() {
             fs::remove_file(self.connection_file())?;
         }
