@@ -30,6 +30,7 @@ pub type Row = Vec<Option<String>>;
 
 pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
     let columns = columns(&sql.output, check)?;
+    let lock = sql.lock.clone()?;
     let (splitting, mut explain) = (sql.splitting, sql.explain());
     let function: Arc<dyn Function> = Arc::new(sql);
 
@@ -48,7 +49,7 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     }
     explain.extend(coverage.describe().map(|note| format!("\n{note}")));
     let read_share = share.ok().and_then(Result::ok).unwrap_or(1.0);
-    Ok(Checked { columns, splitting, lock: None, explain, read_share, preview })
+    Ok(Checked { columns, splitting, lock, explain, read_share, preview })
 }
 
 /// The columns that a function with this output would write.

@@ -44,7 +44,8 @@ impl Languages {
         let Check { function, sources, submitted_at, .. } = check;
         match function.language {
             Language::Sql => {
-                let sql = SqlFunction::plan(function, sources, *submitted_at, &self.operators);
+                let sql =
+                    SqlFunction::plan(function, sources, *submitted_at, true, &self.operators);
                 check::sql(sql.await?, check, stores).await
             }
             Language::Python => python::check(&self.python, check, stores).await,
@@ -60,7 +61,15 @@ impl Languages {
         let RunPlan { function, sources, submitted_at, .. } = plan;
         match function.language {
             Language::Sql => {
-                let sql = SqlFunction::plan(function, sources, *submitted_at, &self.operators);
+                // The check has decided. Only a run with a lock has something left to prove.
+                let per_bundle = plan.lock.is_none();
+                let sql = SqlFunction::plan(
+                    function,
+                    sources,
+                    *submitted_at,
+                    per_bundle,
+                    &self.operators,
+                );
                 Ok(Arc::new(sql.await?))
             }
             Language::Python => Ok(Arc::new(PythonFunction::load(&self.python, plan).await?)),

@@ -15,6 +15,7 @@ pub enum Patch {
     GroupingKeys,
     ListNames,
     LongNumbers,
+    Lookups,
     LossyRecursion,
     OddCalls,
     OneOrder,

@@ -20,14 +20,18 @@ use super::class::classify;
 use super::direct::Direct;
 use super::operators::Operators;
 use super::table::SourceTable;
-use super::{prune, sieve};
+use super::{cross_bundle, prune, sieve};
 use crate::{Batches, Call, Function};
 
+/// The lock of a run that is right only while certain hashes are not null.
+const CHECKS_HASHES: &str = "checks hashes";
 const MAX_EXPLAIN_LINE_CHARS: usize = 2000;
 
 pub struct SqlFunction {
     pub output: SchemaRef,
     pub splitting: Splitting,
+    /// The run's lock, or why its rows would differ from those of one query over whole tables.
+    pub lock: Result<Option<String>, Problem>,
     plan: LogicalPlan,
     reads: Vec<SchemaRef>,
     skip: Option<Prune>,
@@ -41,10 +45,12 @@ enum Executor {
 }
 
 impl SqlFunction {
+    /// With `per_bundle`, the rows need not be those of one query.
     pub async fn plan(
         function: &plan::Function,
         sources: &[TablePin],
         now: UnixMillis,
+        per_bundle: bool,
         runtime: &RuntimeEnv,
     ) -> Result<Self, Problem> {
         let select = Select::parse(&function.text)?;
@@ -67,6 +73,10 @@ impl SqlFunction {
         let skip = filter.as_ref().and_then(|filter| prune::row_groups(filter, &session));
         let sieves = filter.map_or(Vec::new(), |filter| sieve::sieves(&filter, &session));
         let splitting = classify(&plan, sources.len());
+        let needs = if per_bundle { Ok(Vec::new()) } else { cross_bundle::prove(&plan) };
+        let plan = cross_bundle::with_checks(plan, needs.as_deref().unwrap_or_default())
+            .map_err(problem)?;
+        let lock = needs.map(|needs| (!needs.is_empty()).then(|| CHECKS_HASHES.to_owned()));
         let executor = match Direct::compile(&plan, &session).map_err(problem)? {
             Some(direct) if sources.len() == 1 => Executor::Direct(Arc::new(direct)),
             _ => {
@@ -77,6 +87,7 @@ impl SqlFunction {
         Ok(Self {
             output,
             splitting,
+            lock,
             reads: columns_read(&plan, &schemas),
             plan,
             skip,

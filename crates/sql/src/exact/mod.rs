@@ -14,6 +14,7 @@ mod filters;
 mod frames;
 mod grouping;
 mod limits;
+mod lookups;
 mod order;
 mod overflow;
 mod ranges;
@@ -179,6 +180,7 @@ pub fn plan(
     }
     let rewrites = patches.keep::<fn(LogicalPlan) -> Result<LogicalPlan>>([
         (Patch::SubquerySorts, drop_unused_sorts as _),
+        (Patch::Lookups, lookups::restate as _),
         (Patch::ListNames, name_lists as _),
         (Patch::TwinSubqueries, twins::name_series as _),
     ]);

@@ -43,10 +43,15 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "1.000000000000000001",
             "1.000000000000000000",
         ),
+        Patch::Lookups => (
+            "SELECT (SELECT gas FROM blocks b WHERE b.block_number = t.block_number) FROM txs t",
+            "100 100 200 300",
+            "error: Correlated scalar subquery must be aggregated",
+        ),
         Patch::LossyRecursion => (
-            "WITH RECURSIVE r(k, a, b) AS (SELECT 0, 1, NULL::BIGINT UNION SELECT k, b, a FROM r) SELECT * FROM r",
+            "WITH RECURSIVE r(a, b, c) AS (SELECT * FROM (VALUES (0, 1, NULL), (0, NULL, 1), (5, 5, 5)) UNION SELECT * FROM r) SELECT count(*) FROM r",
             REFUSED,
-            "?",
+            "2",
         ),
         Patch::OddCalls => ("SELECT regexp_match('b', '(a)?(b)')", REFUSED, "[b]"),
         Patch::OneOrder => ("SELECT INTERVAL '1000 hours' > INTERVAL '1 day'", "true", "false"),
@@ -85,7 +90,7 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
         Patch::UnorderedJoins => (
             "SELECT string_agg(n::TEXT, '') FROM (SELECT b.k * 2 + a.k AS n FROM (SELECT value % 2 AS k, value / 9 AS o FROM range(4) ORDER BY k LIMIT 4) a JOIN (SELECT value / 2 AS k, value / 9 AS o FROM range(4) ORDER BY k LIMIT 4) b ON a.o = b.o ORDER BY b.k, a.k LIMIT 99)",
             "0000111122223333",
-            "?",
+            "0011001122332233",
         ),
         Patch::WatchLimits => {
             ("SELECT round(x, 10) FROM (VALUES (1e308)) v(x)", "error: a value is too large", "inf")

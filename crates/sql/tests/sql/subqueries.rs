@@ -72,3 +72,60 @@ async fn an_outer_column_out_of_reach_is_refused_for_what_it_is() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn a_lookup_gives_its_one_row_or_null() {
+    let select = |rest: &str| format!("SELECT gas, (SELECT {rest}) FROM blocks b");
+    let tied = "FROM events e WHERE e.block_number = b.block_number";
+    let cases = [
+        (select(&format!("pool {tied} AND address = 1")), "100|10 200|10 300|null"),
+        (select(&format!("coalesce(pool, 0) + 1 {tied} AND tx = 1")), "100|11 200|null 300|null"),
+        (select(&format!("block_number {tied} AND address = 3")), "100|null 200|8 300|null"),
+        (select(&format!("DISTINCT block_number {tied}")), "100|7 200|8 300|null"),
+        (select(&format!("sum(pool) {tied} GROUP BY block_number")), "100|31 200|22 300|null"),
+        (select(&format!("count(*) {tied} GROUP BY block_number")), "100|3 200|2 300|null"),
+        (select(&format!("pool {tied} ORDER BY pool DESC LIMIT 1")), "100|11 200|12 300|null"),
+        (
+            select(&format!("pool + 1 {tied} ORDER BY address DESC, tx LIMIT 1")),
+            "100|12 200|13 300|null",
+        ),
+        (
+            select(&format!("nullif(pool, 12) {tied} ORDER BY pool DESC LIMIT 1")),
+            "100|11 200|null 300|null",
+        ),
+        (
+            select(&format!("pool {tied} GROUP BY pool ORDER BY count(*) DESC, pool DESC LIMIT 1")),
+            "100|10 200|12 300|null",
+        ),
+        (select(&format!("1 {tied} LIMIT 1")), "100|1 200|1 300|null"),
+        (
+            select(&format!("pool {tied}")),
+            "error: a subquery that stands for one value gave more than one row",
+        ),
+        // Only the rows that are looked up need be single.
+        (format!("{} WHERE gas = 300", select(&format!("pool {tied}"))), "300|null"),
+        (
+            format!("SELECT gas FROM blocks b WHERE (SELECT pool {tied} AND address = 3) = 12"),
+            "200",
+        ),
+    ];
+    expect(&cases.each_ref().map(|(sql, rows)| (sql.as_str(), *rows))).await;
+}
+
+#[tokio::test]
+async fn a_subquery_may_stand_in_an_aggregate_or_in_a_joins_condition() {
+    let tied = |to: &str| format!("FROM events e WHERE e.block_number = {to}.block_number");
+    let (of_b, of_t) = (tied("b"), tied("t"));
+    let on = "txs t ON t.block_number = b.block_number AND";
+    let cases = [
+        (format!("SELECT sum((SELECT count(*) {of_t})) FROM txs t"), "8"),
+        (format!("SELECT tx, count(*) FILTER (WHERE EXISTS (SELECT 1 {of_t})) FROM txs t GROUP BY tx"), "0|2 1|1"),
+        ("SELECT sum(CASE WHEN block_number IN (SELECT block_number FROM events) THEN gas END) FROM blocks".into(), "300"),
+        (format!("SELECT EXISTS (SELECT 1 {of_t}) AS has, count(*) FROM txs t GROUP BY 1"), "false|1 true|3"),
+        (format!("SELECT gas, tx FROM blocks b JOIN {on} EXISTS (SELECT 1 {of_b})"), "100|0 100|1 200|0"),
+        (format!("SELECT gas, tx FROM blocks b JOIN {on} tx + 2 = (SELECT count(*) {of_b})"), "100|1 200|0"),
+        (format!("SELECT gas, tx FROM blocks b LEFT JOIN {on} EXISTS (SELECT 1 {of_t})"), "100|0 100|1 200|0 300|null"),
+        (format!("SELECT gas, tx FROM blocks b LEFT JOIN {on} EXISTS (SELECT 1 {of_b})"), "error: not supported: a subquery in an outer join's ON"),
+    ];
+    expect(&cases.each_ref().map(|(sql, rows)| (sql.as_str(), *rows))).await;
+}

@@ -1,0 +1,302 @@
+//! Proves that a plan, run on each bundle alone, gives the rows of one query over whole tables.
+//!
+//! It does if every join, group and window brings together only rows that have a bundle
+//! [key](keys) in common. That is weaker than what [`class`](super::class) asks for: a hash will do,
+//! though input cannot be cut by one.
+
+mod keys;
+mod null_hashes;
+mod words;
+
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DFSchema, JoinType, NullEquality};
+use datafusion::logical_expr::{
+    Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, MaterializedCteId,
+    MaterializedCtePlan, RecursiveQuery, TableScan,
+};
+use itertools::Itertools;
+use rebundle_model::Problem;
+
+use self::keys::{BLOCK, Key, Keys, Kind, joined};
+pub use self::null_hashes::{NeedsHash, with_checks};
+use self::words::{limit, refusal, untied};
+use super::table::SourceTable;
+
+/// Each gives the value of one of its rows.
+const PICKING: [&str; 5] = ["any_value", "first_value", "last_value", "max", "min"];
+
+/// Takes an optimised plan. Gives the places where the proof holds only for hashes that are not null.
+pub fn prove(plan: &LogicalPlan) -> Result<Vec<NeedsHash>, Problem> {
+    let mut proof = Proof::default();
+    proof.rows(plan)?;
+    Ok(proof.needs)
+}
+
+/// `None` for rows that come from no source, and so are the same in every bundle.
+type Rows = Option<Keys>;
+
+#[derive(Default)]
+struct Proof {
+    needs: Vec<NeedsHash>,
+    work_tables: Vec<(String, Rows)>,
+    materialized: Vec<(MaterializedCteId, Rows)>,
+}
+
+impl Proof {
+    fn rows(&mut self, plan: &LogicalPlan) -> Result<Rows, Problem> {
+        let mut subqueries = Vec::new();
+        let found = plan.apply_subqueries(|subquery| {
+            subqueries.push(subquery.clone());
+            Ok(TreeNodeRecursion::Continue)
+        });
+        found.expect("the visit cannot fail");
+        if subqueries.iter().any(|subquery| !matches!(self.rows(subquery), Ok(None))) {
+            return Err(refusal(
+                "a subquery is tied neither to the block nor to a transaction or block hash",
+                "it would read only the rows of the same bundle",
+                "tie it to the outer row, as in `WHERE s.block_number = t.block_number`",
+            ));
+        }
+        match plan {
+            LogicalPlan::TableScan(scan) => Ok(self.scan(scan)),
+            LogicalPlan::Join(join) => {
+                let nulls_count =
+                    join.null_aware || join.null_equality == NullEquality::NullEqualsNull;
+                self.join(plan, join.join_type, &join.on, nulls_count)
+            }
+            LogicalPlan::AsOfJoin(join) => self.join(plan, JoinType::Left, &join.on, false),
+            LogicalPlan::Union(union) => {
+                let arms: Vec<_> = union.inputs.iter().map(|arm| self.rows(arm)).try_collect()?;
+                arms[1..].iter().try_fold(arms[0].clone(), |all, arm| united(&all, arm))
+            }
+            LogicalPlan::RecursiveQuery(query) => self.recursion(query),
+            LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(with)) => {
+                let rows = self.rows(&with.cte)?;
+                self.materialized.push((with.id, rows));
+                self.rows(&with.continuation)
+            }
+            LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) => {
+                let known = self.materialized.iter().rfind(|(id, _)| *id == scan.id);
+                Ok(known.expect("a WITH comes before its uses").1.clone())
+            }
+            _ => match plan.inputs().first().map(|input| self.rows(input)).transpose()? {
+                Some(Some(input)) => self.over_one_input(plan, input).map(Some),
+                _ => Ok(None),
+            },
+        }
+    }
+
+    fn scan(&self, scan: &TableScan) -> Rows {
+        let Some(source) = SourceTable::of(scan) else {
+            let name = scan.table_name.table();
+            let mut keys = self.work_tables.iter().rfind(|(work, _)| work == name)?.1.clone()?;
+            if let Some(columns) = &scan.projection {
+                keys.columns = columns.iter().map(|at| keys.columns[*at]).collect();
+            }
+            return Some(keys);
+        };
+        Some(Keys::new(scan.projected_schema.fields().iter().map(|field| {
+            let block = (*field.name() == source.block_column).then_some(BLOCK);
+            Some((block.or(Kind::of_hash(scan.table_name.table(), field.name()))?, true))
+        })))
+    }
+
+    fn over_one_input(&mut self, plan: &LogicalPlan, input: Keys) -> Result<Keys, Problem> {
+        let schema = plan.inputs()[0].schema();
+        let mut columns = match plan {
+            LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => {
+                return Ok(input);
+            }
+            LogicalPlan::Sort(sort) if sort.fetch.is_none() => return Ok(input),
+            LogicalPlan::Aggregate(aggregate) => return self.aggregate(plan, aggregate, &input),
+            LogicalPlan::Projection(select) => {
+                select.expr.iter().map(|it| input.of(it, schema)).collect()
+            }
+            LogicalPlan::Unnest(unnest) => {
+                unnest.dependency_indices.iter().map(|at| input.columns[*at]).collect()
+            }
+            LogicalPlan::Window(window) => {
+                for expr in &window.window_expr {
+                    let keys = match expr.clone().unalias_nested().data {
+                        Expr::WindowFunction(call) => call.params.partition_by,
+                        _ => Vec::new(),
+                    };
+                    if !self.groups_within_bundles(plan, &keys, &input) {
+                        return Err(refusal(
+                            &untied("a window", "partitioned by", &keys),
+                            "it would start again in each bundle",
+                            "add the block column or the transaction's hash to PARTITION BY",
+                        ));
+                    }
+                }
+                input.columns
+            }
+            // The optimiser has made groups of `DISTINCT`, so only a limit is left.
+            _ => return Err(limit()),
+        };
+        columns.resize(plan.schema().fields().len(), None);
+        Ok(Keys { columns, origins: input.origins })
+    }
+
+    fn aggregate(
+        &mut self,
+        plan: &LogicalPlan,
+        aggregate: &Aggregate,
+        input: &Keys,
+    ) -> Result<Keys, Problem> {
+        let (keys, sets) = match &aggregate.group_expr[..] {
+            [Expr::GroupingSet(all @ GroupingSet::GroupingSets(sets))] => {
+                (all.distinct_expr(), sets.clone())
+            }
+            // `ROLLUP` and `CUBE` end with a grand total.
+            [Expr::GroupingSet(_)] => (Vec::new(), vec![Vec::new()]),
+            keys => (keys.iter().collect(), vec![keys.to_vec()]),
+        };
+        if let Some(set) = sets.iter().find(|set| !self.groups_within_bundles(plan, set, input)) {
+            return Err(refusal(
+                &untied("an aggregate or a DISTINCT", "grouped by", set),
+                "a group would give one row for each bundle, with only that bundle's share",
+                "add the block column or the transaction's hash to the keys, and total the result \
+                 with `rebundle query`",
+            ));
+        }
+        let key = |expr: &Expr, in_every_row: bool| {
+            let Key { kind, present } = input.of(expr, aggregate.input.schema())?;
+            Some((kind, in_every_row && present == input.origins))
+        };
+        let mut columns: Vec<_> = keys
+            .into_iter()
+            .map(|expr| key(expr, sets.iter().all(|set| set.contains(expr))))
+            .collect();
+        columns.resize(plan.schema().fields().len() - aggregate.aggr_expr.len(), None);
+        columns.extend(aggregate.aggr_expr.iter().map(|expr| {
+            match expr.clone().unalias_nested().data {
+                Expr::AggregateFunction(call) if PICKING.contains(&call.func.name()) => {
+                    key(call.params.args.first()?, call.params.filter.is_none())
+                }
+                _ => None,
+            }
+        }));
+        Ok(Keys::new(columns))
+    }
+
+    /// Whether the rows of `node`'s input that agree in `exprs` are all of one bundle.
+    fn groups_within_bundles(&mut self, node: &LogicalPlan, exprs: &[Expr], input: &Keys) -> bool {
+        let schema = node.inputs()[0].schema();
+        let keys =
+            exprs.iter().filter_map(|expr| Some((expr, input.of(expr, schema)?))).collect_vec();
+        let covers = |keys: &[(&Expr, Key)]| {
+            keys.iter().fold(0, |all, (_, key)| all | key.present) == input.origins
+        };
+        let blocks = keys.iter().copied().filter(|(_, key)| key.kind != Kind::Hash).collect_vec();
+        if covers(&keys) && !covers(&blocks) {
+            self.need_hash(node, 0, keys.iter().map(|(expr, _)| *expr), schema);
+        }
+        covers(&keys)
+    }
+
+    fn need_hash<'a>(
+        &mut self,
+        node: &LogicalPlan,
+        input: usize,
+        hashes: impl Iterator<Item = &'a Expr>,
+        schema: &DFSchema,
+    ) {
+        let hashes = hashes.map(|hash| hash.clone().unalias()).collect_vec();
+        if hashes.iter().all(|hash| hash.nullable(schema).unwrap_or(true)) {
+            self.needs.push(NeedsHash { node: node.clone(), input, hashes });
+        }
+    }
+
+    /// With `nulls_count`, a null key is not simply a row without a match.
+    fn join(
+        &mut self,
+        plan: &LogicalPlan,
+        kind: JoinType,
+        on: &[(Expr, Expr)],
+        nulls_count: bool,
+    ) -> Result<Rows, Problem> {
+        use JoinType::*;
+        let [left_plan, right_plan] = plan.inputs()[..] else {
+            unreachable!("a join has two sides")
+        };
+        let (left_schema, right_schema) = (left_plan.schema(), right_plan.schema());
+        // Whether every row of the output has a row of that side.
+        let from_left = matches!(kind, Inner | Left | LeftSemi | LeftAnti | LeftMark);
+        let from_right = matches!(kind, Inner | Right | RightSemi | RightAnti | RightMark);
+        let no_keys = |schema: &DFSchema| Keys::new(vec![None; schema.fields().len()]);
+        let (left, right) = match (self.rows(left_plan)?, self.rows(right_plan)?) {
+            (None, None) => return Ok(None),
+            (Some(left), None) if from_left => (left, no_keys(right_schema)),
+            (None, Some(right)) if from_right => (no_keys(left_schema), right),
+            (Some(left), Some(right)) => {
+                let tie = |(l, r): &&(Expr, Expr)| {
+                    let kinds = match nulls_count {
+                        true => (left.present(l, left_schema)?, right.present(r, right_schema)?),
+                        false => (left.of(l, left_schema)?.kind, right.of(r, right_schema)?.kind),
+                    };
+                    (kinds.0 == kinds.1).then_some(kinds.0)
+                };
+                let ties = on.iter().filter(|pair| tie(pair).is_some()).collect_vec();
+                if ties.is_empty() {
+                    let keys = on.iter().map(|(l, r)| l.clone().eq(r.clone())).collect_vec();
+                    return Err(refusal(
+                        &untied("a join or a subquery", "on", &keys),
+                        "a row would meet only the rows of its own bundle, and miss its matches in any other",
+                        "if matching rows are always in one block, add `a.block_number = b.block_number`",
+                    ));
+                }
+                if nulls_count && ties.iter().all(|pair| tie(pair) == Some(Kind::Hash)) {
+                    self.need_hash(plan, 0, ties.iter().map(|(l, _)| l), left_schema);
+                    self.need_hash(plan, 1, ties.iter().map(|(_, r)| r), right_schema);
+                }
+                (left, right)
+            }
+            _ => {
+                return Err(refusal(
+                    "a join or a subquery keeps constant rows, by whether a table has a match for them",
+                    "each bundle would give them again, by its own matches",
+                    "start from the table, and join the constants to it",
+                ));
+            }
+        };
+        Ok(Some(joined(kind, left, right, plan.schema().fields().len())))
+    }
+
+    fn recursion(&mut self, query: &RecursiveQuery) -> Result<Rows, Problem> {
+        let mut rows = self.rows(&query.static_term)?;
+        // Each round loses a key, or is the last.
+        loop {
+            self.work_tables.push((query.name.clone(), rows.clone()));
+            let step = self.rows(&query.recursive_term);
+            self.work_tables.pop();
+            let next = united(&rows, &step?)?;
+            if next == rows {
+                break;
+            }
+            rows = next;
+        }
+        let has_block =
+            |keys: &Keys| keys.plain().any(|key| matches!(key, Some((Kind::Block { .. }, true))));
+        if query.is_distinct && rows.as_ref().is_some_and(|keys| !has_block(keys)) {
+            return Err(refusal(
+                "a recursive UNION does not keep the block column",
+                "it would drop repeated rows only inside each bundle",
+                "keep the block column, with UNION ALL",
+            ));
+        }
+        Ok(rows)
+    }
+}
+
+fn united(a: &Rows, b: &Rows) -> Result<Rows, Problem> {
+    match (a, b) {
+        (Some(a), Some(b)) => Ok(Some(a.union(b))),
+        (None, None) => Ok(None),
+        _ => Err(refusal(
+            "a UNION adds constant rows to a table's",
+            "each bundle would give them again",
+            "leave them out, or join them to the table",
+        )),
+    }
+}
