@@ -3,10 +3,11 @@
 //! A job gets one outcome, for good. The recorded outcome is looked at first, then the run order,
 //! then the files to swap in, and the swap is in the same transaction as all three.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rebundle_model::catalog_link::{Commit, JobAnswer};
 use rebundle_model::job::{DataFile, Manifest, Outcome};
+use rebundle_model::table::TableVersion;
 use rebundle_model::{JobId, RunId, TableId, UnixMillis};
 
 use crate::probes::Sabotage;
@@ -16,7 +17,11 @@ use crate::records::{
 use crate::staged::{self, Checked, Verdict};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Note, Rare, Records, Result, Sabotaged, coverage, keys, runs};
+use crate::writers::Writers;
+use crate::{Note, Rare, Records, Result, Sabotaged, coverage, keys, runs, undo};
+
+/// Of a bundle's standing runs, the newest few are all that a rollback mostly has to look at.
+const RUNS_READ_AHEAD: usize = 3;
 
 /// What a commit comes to, before its files are looked at.
 enum Ruling {
@@ -35,6 +40,10 @@ pub struct Ledger<'t, 'a> {
     runs: BTreeMap<RunId, (Run, Progress)>,
     /// Lacks purged tables, whose runs are all closed.
     tables: BTreeMap<TableId, Table>,
+    /// Only for tables where one of the commits needs more than the order of two runs.
+    writers: BTreeMap<TableId, Writers>,
+    /// For each run that reads its own target, the version that it reads.
+    updates: BTreeMap<RunId, TableVersion>,
 }
 
 impl<'t, 'a> Ledger<'t, 'a> {
@@ -53,14 +62,40 @@ impl<'t, 'a> Ledger<'t, 'a> {
         });
         let outcomes = jobs().map(|job| String::from(keys::jobs(&job.run, job.bundle)));
         txn.preload(outcomes.chain(partitions))?;
-        let mut undone_steps = Vec::new();
-        for Commit { job, .. } in commits.iter().filter(|it| it.manifest == Manifest::Restore) {
-            let Some(table) = runs.get(&job.run).map(|(run, _)| run.opened.table) else { continue };
-            let held = txn.find(&keys::partition(table, job.bundle))?;
-            undone_steps.extend(held.map(|held| keys::step(table, held.version)));
+        let (writers, updates) = Default::default();
+        let mut ledger = Self { txn, sabotaged, runs, tables, writers, updates };
+        ledger.load_histories(commits)?;
+        Ok(ledger)
+    }
+
+    /// Reads nothing more for a request of ordinary runs that nothing newer has overtaken.
+    fn load_histories(&mut self, commits: &[Commit]) -> Result<()> {
+        let (mut entangled, mut newer) = (BTreeSet::new(), BTreeSet::new());
+        for (id, (run, _)) in self.runs.iter().filter(|(_, (run, _))| run.builds_on_target()) {
+            entangled.insert(run.opened.table);
+            let read =
+                self.txn.find(&keys::table_use(run.opened.table, id))?.and_then(|it| it.pins);
+            self.updates
+                .extend(read.filter(|_| run.rolls_back.is_none()).map(|it| (id.clone(), it)));
         }
-        txn.preload(undone_steps)?;
-        Ok(Self { txn, sabotaged, runs, tables })
+        let opened =
+            || commits.iter().filter_map(|it| Some((&it.job, &self.runs.get(&it.job.run)?.0)));
+        for (job, run) in opened() {
+            let held = self.txn.find(&keys::partition(run.opened.table, job.bundle))?;
+            newer.extend(held.filter(|held| held.seq > run.opened.seq).map(|held| held.job.run));
+        }
+        for (run, _) in runs::load_many(self.txn, newer.iter())?.values() {
+            entangled.extend(run.builds_on_target().then_some(run.opened.table));
+        }
+        for table in entangled {
+            self.writers.insert(table, Writers::load(self.txn, table)?);
+        }
+        let due = opened().filter(|(_, run)| run.rolls_back.is_some()).flat_map(|(job, run)| {
+            let standing = self.writers[&run.opened.table].standing_in(job.bundle);
+            standing.take(RUNS_READ_AHEAD).map(|(writer, _)| keys::jobs(&writer.run, job.bundle))
+        });
+        let due: Vec<_> = due.collect();
+        self.txn.preload(due)
     }
 
     /// The files that this commit would swap in, if only they stand between it and a swap.
@@ -170,7 +205,18 @@ impl<'t, 'a> Ledger<'t, 'a> {
         if let Some(by) = newer
             && (*manifest == Manifest::Yield || !self.sabotaged.by(Sabotage::NoRunOrder))
         {
-            return Ok(Ruling::Refuse(Outcome::Superseded { by }));
+            return self.overtaken(run, held.as_ref(), by).map(Ruling::Refuse);
+        }
+        if let Some((read, held)) = self.updates.get(&job.run).zip(held.as_ref())
+            && held.version > *read
+            && !self.sabotaged.by(Sabotage::UpdateOverChangedRows)
+        {
+            let reason = format!(
+                "run `{}` changed these rows after this run had read them; run the function again \
+                 on these `--blocks`",
+                held.job.run
+            );
+            return Ok(Ruling::Refuse(Outcome::Conflicted { reason }));
         }
         match (manifest, &run.rolls_back) {
             (Manifest::Files(files), None) => {
@@ -185,9 +231,16 @@ impl<'t, 'a> Ledger<'t, 'a> {
                 let content = Some(Content { staged_by: job.clone(), files: files.clone() });
                 Ok(Ruling::Swap { held, content })
             }
-            (Manifest::Restore, Some((undone, _))) => {
-                let content = self.content_before(undone, run.opened.table, held.as_ref())?;
-                Ok(Ruling::Swap { held, content })
+            (Manifest::Restore, Some((subject, _))) => {
+                let now = held.as_ref().and_then(|held| held.content.as_ref());
+                Ok(match undo::due(self.txn, &self.writers[&run.opened.table], job.bundle)? {
+                    Err(reason) => Ruling::Refuse(Outcome::Conflicted { reason }),
+                    Ok(content) if content.as_ref() == now => {
+                        let by = held.map_or(subject.clone(), |held| held.job.run);
+                        Ruling::Refuse(Outcome::Superseded { by })
+                    }
+                    Ok(content) => Ruling::Swap { held, content },
+                })
             }
             (Manifest::Yield, _) => reject(format!("job {job} yields, but to no newer run")),
             (Manifest::Files(_), Some(_)) => reject(format!("job {job} can only restore")),
@@ -200,25 +253,19 @@ impl<'t, 'a> Ledger<'t, 'a> {
         // Publishing replaces every bundle at once.
         let retired = self.tables.get(&run.opened.table).and_then(|table| table.retired.as_ref());
         let published = retired.and_then(|retired| retired.successor.clone());
-        // A rollback spares whatever came after the run that it undoes.
-        let rank = run.rolls_back.as_ref().map_or(run.opened.seq, |(_, seq)| *seq);
-        published.or_else(|| held.filter(|held| held.seq > rank).map(|held| held.job.run.clone()))
+        let newer = held.filter(|held| held.seq > run.opened.seq);
+        published.or_else(|| newer.map(|held| held.job.run.clone()))
     }
 
-    fn content_before(
-        &self,
-        undone: &RunId,
-        table: TableId,
-        held: Option<&Held>,
-    ) -> Result<Option<Content>> {
-        let Some(held) = held.filter(|held| held.job.run == *undone) else {
-            // That run never got here. The bundle keeps its rows, and is now fenced against it.
-            return Ok(held.and_then(|held| held.content.clone()));
+    /// What a job comes to whose bundle the newer run `by` has taken.
+    fn overtaken(&self, run: &Run, held: Option<&Held>, by: RunId) -> Result<Outcome> {
+        let held = held.filter(|held| held.job.run == by);
+        let Some((held, writers)) = held.zip(self.writers.get(&run.opened.table)) else {
+            return Ok(Outcome::Superseded { by });
         };
-        // The rollback pinned this step when it opened.
-        match self.txn.require(&keys::step(table, held.version))?.kind {
-            StepKind::Swap { replaced, .. } => Ok(replaced.and_then(|held| held.content)),
-            StepKind::AddedColumns | StepKind::Import => panic!("{} made no swap", held.job),
+        match run.rolls_back {
+            None => undo::outcome_under(self.txn, writers, run.opened.seq, held),
+            Some(_) => undo::outcome_of_late_rollback(self.txn, writers, held),
         }
     }
 
@@ -275,7 +322,7 @@ impl<'t, 'a> Ledger<'t, 'a> {
         });
         self.txn.put(key, &jobs);
 
-        if !matches!(outcome, Outcome::Failed { .. }) {
+        if !matches!(outcome, Outcome::Failed { .. } | Outcome::Conflicted { .. }) {
             let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
             progress.settled += 1;
             if progress.settled == run.bundles.len() {

@@ -11,11 +11,14 @@ use rebundle_model::{BundleId, BundleSet, RunId, RunSeq, TableId, TableName, Uni
 
 use crate::coverage::Holes;
 use crate::faults::FaultsRecord;
+use crate::lineage::Marks;
 use crate::records::{
     Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table,
     Upload, Use,
 };
 use crate::reservations::{Reservation, UnorderedRun};
+use crate::restore::LoggedEdit;
+use crate::writers::Writer;
 
 pub struct Key<T>(String, PhantomData<T>);
 
@@ -88,6 +91,14 @@ pub fn name(name: &TableName) -> Key<TableId> {
     key(format!("name/{name}"))
 }
 
+pub fn edit(name: &TableName, edit: &LoggedEdit) -> Key<LoggedEdit> {
+    key(format!("edit/{name}/{:020}-{:020}", edit.revision, edit.at.0))
+}
+
+pub fn edits(name: &TableName) -> Keys<LoggedEdit> {
+    under(&format!("edit/{name}"))
+}
+
 pub fn table(table: TableId) -> Key<Table> {
     key(format!("table/{table}"))
 }
@@ -146,6 +157,18 @@ pub fn imported_page(table: TableId, version: TableVersion, page: usize) -> Key<
 
 pub fn imported_pages(table: TableId, version: TableVersion) -> Keys<Vec<SourceFile>> {
     under(&format!("in/{table}/files/{:020}", version.0))
+}
+
+pub fn import_marks(table: TableId, version: TableVersion) -> Key<Marks> {
+    key(format!("in/{table}/marks/{:020}", version.0))
+}
+
+pub fn writer(table: TableId, run: RunSeq) -> Key<Writer> {
+    key(format!("in/{table}/writer/{:020}", run.0))
+}
+
+pub fn writers_after(table: TableId, run: RunSeq) -> Keys<Writer> {
+    between(writer(table, RunSeq(run.0.saturating_add(1))), writer(table, RunSeq(u64::MAX)))
 }
 
 pub fn held_uploads(table: TableId, version: TableVersion) -> Key<HeldUploads> {

@@ -13,6 +13,7 @@ pub mod coverage;
 mod expire;
 pub mod faults;
 mod keys;
+pub mod lineage;
 mod machine;
 mod messages;
 mod overwrites;
@@ -20,13 +21,16 @@ mod probes;
 pub mod read;
 pub mod records;
 mod reservations;
+pub mod restore;
 mod revisions;
 mod runs;
 mod staged;
 mod store;
 mod tables;
 mod txn;
+pub mod undo;
 mod uploads;
+pub mod writers;
 
 use rebundle_model::{Problem, ProblemKind};
 

@@ -24,7 +24,7 @@ use crate::staged::{Checked, Suspects};
 use crate::txn::{Batch, Txn};
 use crate::{
     Action, Answer, CheckId, Command, Edit, Event, Note, Peer, Rare, Records, Result, Sabotaged,
-    Sighting, collect, expire, read, reservations, runs, tables, uploads,
+    Sighting, collect, expire, read, reservations, restore, runs, tables, uploads,
 };
 
 /// With this many requests delayed, being checked or not yet durable, more are refused.
@@ -247,13 +247,24 @@ impl Catalog {
                     uploads::offer(txn, &table, &digests).map(Answer::Uploads)
                 }
                 Command::Edit(Edit::Import { name, import, new_table, data_bucket }, seen) => {
-                    tables::import(txn, name, import, new_table, &data_bucket, seen).map(changed)
+                    restore::logging(txn, &name, None, |txn| {
+                        tables::import(txn, name.clone(), import, new_table, &data_bucket, seen)
+                    })
+                    .map(changed)
                 }
                 Command::Edit(Edit::Publish { table, name, allow_shrink }, seen) => {
-                    tables::publish(txn, &table, name, allow_shrink, seen).map(changed)
+                    restore::logging(txn, &name, Some(&table), |txn| {
+                        tables::publish(txn, &table, name.clone(), allow_shrink, seen)
+                    })
+                    .map(changed)
                 }
                 Command::Edit(Edit::Drop(name), seen) => {
-                    tables::drop(txn, &name, seen).map(changed)
+                    restore::logging(txn, &name, None, |txn| tables::drop(txn, &name, seen))
+                        .map(changed)
+                }
+                Command::Edit(Edit::Restore { name, other, data_bucket }, seen) => {
+                    restore::restore(txn, &name, other.as_ref(), &data_bucket, seen)
+                        .map(Answer::Restored)
                 }
                 Command::Edit(Edit::SetFaults(faults), seen) => {
                     faults::set(txn, faults, config.testing, seen).map(|is_new| {

@@ -3,6 +3,7 @@
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::{Import, TableSummary};
+use rebundle_model::api::undo::Restored;
 use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::job::Outcome;
 use rebundle_model::layout::{Digest, UploadKey};
@@ -68,12 +69,20 @@ pub enum Edit {
         allow_shrink: bool,
     },
     Drop(TableName),
+    /// Undoes the name's last drop, publish or import.
+    Restore {
+        name: TableName,
+        /// Its [`crate::restore::other_name`], which the caller may write too.
+        other: Option<TableName>,
+        data_bucket: String,
+    },
     SetFaults(Faults),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     Table(TableSummary),
+    Restored(Restored),
     /// One for each digest, in order.
     Uploads(Vec<UploadKey>),
     Reserved(RunSeq),

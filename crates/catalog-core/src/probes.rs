@@ -39,6 +39,7 @@ pub enum Sabotage {
     RunOrderBeforeOutcome,
     AnswerBeforeDurable,
     CollectOpenJobs,
+    UpdateOverChangedRows,
     OrderByArrival,
     TrustArrival,
     IgnoreWithdrawal,

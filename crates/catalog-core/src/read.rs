@@ -17,9 +17,11 @@ use rebundle_model::{
 };
 
 use crate::coverage::{self, Holes};
+use crate::lineage::Input;
 use crate::records::{FinishedRun, Held, Run, Standing, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
-use crate::{Records, Result, keys, runs};
+use crate::writers::{Writer, Writers};
+use crate::{Records, Result, keys, lineage, runs};
 
 pub const EVERY_BUNDLE: Range<BundleId> = BundleId(0)..BundleId(u64::MAX);
 
@@ -66,14 +68,16 @@ pub fn summary(table: &Table) -> TableSummary {
 
 pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
     let table = table(records, name)?;
-    let (coverage, written) = match table.kind {
+    let (coverage, written, stale) = match table.kind {
         TableKind::Imported(_) => {
             let (covered, holes) = coverage::of_import(records, table.id, table.version)?;
-            (Coverage::of(&covered, &holes.missing, &holes.unsure, []), Vec::new())
+            (Coverage::of(&covered, &holes.missing, &holes.unsure, []), Vec::new(), Vec::new())
         }
         TableKind::Target(_) => {
             let held = partitions(records, &table, table.version, EVERY_BUNDLE)?;
-            (coverage::of_bundles(records, &held)?, written(records, &held)?)
+            let writers = Writers::load(records, table.id)?;
+            let stale = lineage::stale(records, &writers, &held)?;
+            (coverage::of_bundles(records, &held)?, written(records, &writers, &held)?, stale)
         }
     };
     let (partial, blocks) = (coverage.partial(), coverage.blocks);
@@ -85,6 +89,7 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
         partial,
         gaps,
         written,
+        stale,
         iceberg: None,
     })
 }
@@ -216,14 +221,14 @@ pub fn job(records: &dyn Records, job: &JobId) -> Result<JobStatus> {
             reason: Some(format!("superseded by run `{by}`")),
             ..status(JobState::Superseded)
         },
-        Outcome::Failed { reason } => {
+        Outcome::Failed { reason } | Outcome::Conflicted { reason } => {
             JobStatus { reason: Some(reason.clone()), ..status(JobState::Failed) }
         }
         Outcome::Abandoned => status(JobState::Abandoned),
     })
 }
 
-/// The newer runs that now hold bundles which `id` committed.
+/// The newer runs and rollbacks that have taken the rows of `id` out of bundles which it committed.
 pub fn replaced(records: &dyn Records, id: &RunId) -> Result<Vec<Written>> {
     let run = run(records, id)?;
     let was_committed = |outcome: &Outcome| matches!(outcome, Outcome::Committed { .. });
@@ -235,25 +240,51 @@ pub fn replaced(records: &dyn Records, id: &RunId) -> Result<Vec<Written>> {
         return Ok(Vec::new());
     };
     let mut held = records.all(keys::partitions(run.opened.table, first..BundleId(last.0 + 1)))?;
-    held.retain(|held| held.job.run != *id && committed.contains(held.job.bundle));
-    written(records, &held)
+    held.retain(|held| {
+        ![&held.job.run, held.maker()].contains(&id) && committed.contains(held.job.bundle)
+    });
+    // Here it is the swap that counts, and not whose rows it brought.
+    held.iter_mut().for_each(|held| held.content = None);
+    written(records, &Writers::load(records, run.opened.table)?, &held)
 }
 
-/// Joins neighbours that one run holds.
-fn written(records: &dyn Records, held: &[Held]) -> Result<Vec<Written>> {
-    let runs = runs::load_many(records, held.iter().map(|held| &held.job.run))?;
-    let joins = |a: &Held, b: &Held| a.job.run == b.job.run && a.job.bundle.0 + 1 == b.job.bundle.0;
+/// Joins neighbours that one run made, and one put there.
+fn written(records: &dyn Records, writers: &Writers, held: &[Held]) -> Result<Vec<Written>> {
+    let runs = runs::load_many(records, held.iter().map(Held::maker))?;
+    let joins = |a: &Held, b: &Held| {
+        (&a.job.run, a.maker(), a.job.bundle.0 + 1) == (&b.job.run, b.maker(), b.job.bundle.0)
+    };
     let ranges = held.chunk_by(joins).map(|range| {
-        let (first, last) = (&range[0].job, &range[range.len() - 1].job);
-        let (run, _) = &runs[&first.run];
+        let (first, last, maker) = (&range[0].job, &range[range.len() - 1].job, range[0].maker());
+        let (run, _) = &runs[maker];
+        let inputs = writers.find(run.opened.seq).and_then(Writer::recipe).map(|it| &it.inputs);
         Written {
             blocks: BlockRange { start: first.bundle.first_block(), end: last.bundle.blocks().end },
-            run: first.run.clone(),
+            run: maker.clone(),
             user: run.user.clone(),
             digest: run.digest.clone(),
+            inputs: inputs.into_iter().flatten().map(Input::shown).collect(),
+            restored_by: (first.run != *maker).then(|| first.run.clone()),
         }
     });
     Ok(ranges.collect())
+}
+
+/// The runs whose functions made the rows that `id` had put in a table by `version`: itself,
+/// unless it is a rollback or a restore.
+pub fn makers(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+    id: &RunId,
+) -> Result<BTreeMap<RunId, Run>> {
+    let own = run(records, id)?;
+    if own.rolls_back.is_none() {
+        return Ok([(id.clone(), own)].into());
+    }
+    let held = partitions(records, table, version, EVERY_BUNDLE)?;
+    let makers = held.iter().filter(|held| held.job.run == *id).map(Held::maker);
+    Ok(runs::load_many(records, makers)?.into_iter().map(|(id, (run, _))| (id, run)).collect())
 }
 
 pub fn faults(records: &dyn Records) -> Result<Faults> {

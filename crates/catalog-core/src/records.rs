@@ -15,10 +15,16 @@ use utoipa::ToSchema;
 
 use crate::coverage::Holes;
 use crate::faults::FaultsRecord;
+use crate::lineage::Marks;
 use crate::reservations::{Reservation, UnorderedRun};
+use crate::restore::{self, LoggedEdit};
+use crate::writers::{self, Writer};
 
 /// The steps that bring older records up to date, oldest first.
-pub const MIGRATIONS: &[Migration] = &[];
+pub const MIGRATIONS: &[Migration] = &[
+    Migration { name: "writers", prefix: "run/", rewrite: writers::from_format_1 },
+    Migration { name: "edits", prefix: "table/", rewrite: restore::from_format_1 },
+];
 
 stored_records![
     BundleSet,
@@ -28,6 +34,8 @@ stored_records![
     HeldUploads,
     Holes,
     Jobs,
+    LoggedEdit,
+    Marks,
     Offer,
     Progress,
     Refusal,
@@ -43,6 +51,7 @@ stored_records![
     Use,
     Vec<Reservation>,
     Vec<SourceFile>,
+    Writer,
     u64,
 ];
 
@@ -141,6 +150,13 @@ pub struct Content {
     pub files: Vec<DataFile>,
 }
 
+impl Held {
+    /// The run whose function made the rows, or the rollback that left none.
+    pub fn maker(&self) -> &RunId {
+        &self.content.as_ref().map_or(&self.job, |content| &content.staged_by).run
+    }
+}
+
 impl Content {
     pub fn rows(&self) -> u64 {
         self.files.iter().map(|file| file.rows).sum()
@@ -181,6 +197,7 @@ pub struct Run {
     pub digest: String,
     pub bundles: BundleSet,
     pub sources: Vec<TableId>,
+    /// The run that a rollback undoes, or that a restore goes back to.
     pub rolls_back: Option<(RunId, RunSeq)>,
 }
 
@@ -259,6 +276,11 @@ pub(crate) enum Standing<'a> {
 }
 
 impl Run {
+    /// Whether it is an update, a rollback or a restore. Any other run replaces rows whole.
+    pub(crate) fn builds_on_target(&self) -> bool {
+        self.sources.contains(&self.opened.table)
+    }
+
     pub(crate) fn standing<'a>(
         &self,
         progress: &Progress,

@@ -14,9 +14,11 @@ use crate::records::{
 };
 use crate::store::Typed;
 use crate::txn::Txn;
+use crate::undo::Plan;
+use crate::writers::{Act, Recipe, Writer};
 use crate::{
-    Note, Rare, Records, Result, Sabotaged, collect, columns, coverage, keys, overwrites, read,
-    reservations, revisions,
+    Note, Rare, Records, Result, Sabotaged, collect, columns, coverage, keys, lineage, overwrites,
+    read, reservations, revisions, undo,
 };
 
 /// The outer error is a failed read, which answers nothing.
@@ -83,6 +85,15 @@ fn open(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opened> {
 }
 
 fn open_new(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opened> {
+    // Without a number of its own, a run is the newest.
+    let own = request.seq.unwrap_or(RunSeq(u64::MAX));
+    let plan = match &request.kind {
+        OpenKind::Function { .. } => None,
+        OpenKind::Rollback(run) => Some(undo::plan_rollback(txn, run, &request.target)?),
+        OpenKind::Restore(to) => Some(undo::plan_restore(txn, to, &request.target, own)?),
+    };
+    let bundles = plan.as_ref().map_or(&request.bundles, |plan| &plan.undoing.bundles).clone();
+    let request = &Open { bundles, ..request.clone() };
     if request.bundles.is_empty() {
         return Err(Problem::invalid("the run has no bundles").hint("widen `--blocks`"));
     }
@@ -90,25 +101,32 @@ fn open_new(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opene
     let place = reservations::check(txn, request, existing.as_ref(), sabotaged)?;
     // The oldest version of each table that the run needs.
     let mut pins = BTreeMap::new();
-    let (mut table, rolls_back) = match &request.kind {
+    let (mut table, act, rolls_back, undoing) = match &request.kind {
         OpenKind::Function { sources, columns, block_column, evolve_schema, new_table } => {
+            let mut inputs = Vec::new();
             for source in sources {
                 check_pin(txn, source)?;
+                inputs.push(lineage::input(txn, source, &request.bundles, &request.target)?);
                 pins.insert(source.id, source.version);
             }
             columns::check(columns, block_column)?;
             let table = match existing {
-                Some(table) => fit_target(txn, table, columns, block_column, *evolve_schema)?,
+                Some(table) => {
+                    undo::refuse_if_undone(txn, &table, own)?;
+                    fit_target(txn, table, columns, block_column, *evolve_schema)?
+                }
                 None => create_target(txn, request, *new_table, columns, block_column),
             };
             let holes = coverage::of_run(txn, sources, &request.bundles)?;
             txn.put(keys::run_holes(&request.run), &holes);
-            (table, None)
+            let (digest, is_update) = (request.digest.clone(), pins.contains_key(&table.id));
+            (table, Act::Function(Recipe { digest, is_update, inputs }), None, None)
         }
-        OpenKind::Rollback(undone) => {
-            let (table, seq, before) = check_rollback(txn, undone, &request.target)?;
-            pins.insert(table.id, before);
-            (table, Some((undone.clone(), seq)))
+        OpenKind::Rollback(_) | OpenKind::Restore(_) => {
+            let Plan { table, subject, act, undoing } = plan.expect("it was made above");
+            // The rows that are due may be those of any earlier run.
+            pins.insert(table.id, table.oldest);
+            (table, act, Some(subject), Some(undoing))
         }
     };
     let seq = reservations::take(txn, request, table.id, place)?;
@@ -119,7 +137,10 @@ fn open_new(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opene
     } else {
         target.newest_run = request.run.clone();
     }
-    let opened = Opened { seq, table: table.id, rows_before, columns: target.columns().to_vec() };
+    let columns = target.columns().to_vec();
+    let opened = Opened { seq, table: table.id, rows_before, columns, undoing };
+    let writer = Writer { run: request.run.clone(), seq, bundles: request.bundles.clone(), act };
+    txn.put(keys::writer(table.id, seq), &writer);
     let run = Run {
         submit: request.submit,
         opened: opened.clone(),
@@ -202,31 +223,6 @@ fn fit_target(
         txn.advance(&mut table, StepKind::AddedColumns);
     }
     Ok(table)
-}
-
-/// The undone run's table and sequence number, and the last version that it had not touched.
-fn check_rollback(
-    txn: &Txn,
-    undone: &RunId,
-    name: &TableName,
-) -> Result<(Table, RunSeq, TableVersion)> {
-    let (run, progress) = load(txn, undone)?;
-    let refuse = |why: String, hint: &str| {
-        Problem::conflict(format!("run `{undone}` cannot be rolled back: {why}")).hint(hint)
-    };
-    let rerun = "run the function that you want over those blocks instead";
-    // The caller's right to write was checked against this name.
-    let table = read::find_table(txn, name)?
-        .filter(|table| table.id == run.opened.table)
-        .ok_or_else(|| refuse(format!("`{name}` has since been dropped or published"), rerun))?;
-    let first_swap = progress.first_swap.ok_or_else(|| {
-        refuse("it has committed nothing".into(), "if it is still going, `rebundle cancel` it")
-    })?;
-    let before = TableVersion(first_swap.0 - 1);
-    if !table.retains(before) {
-        return Err(refuse("the versions that it replaced have expired".into(), rerun));
-    }
-    Ok((table, run.opened.seq, before))
 }
 
 fn close(txn: &mut Txn, id: &RunId) -> Result<()> {

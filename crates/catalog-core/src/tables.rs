@@ -6,11 +6,9 @@ use itertools::Itertools;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::Import;
 use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{
-    BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges,
-};
+use rebundle_model::{BundleId, Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges};
 
-use crate::coverage::Holes;
+use crate::coverage::{self, Holes};
 use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
 use crate::txn::Txn;
@@ -130,8 +128,7 @@ pub fn publish(
         return Err(Problem::invalid(format!("`{from}` cannot be published as itself"))
             .hint("give `--as` the name of the table to replace"));
     }
-    let writers = unfinished_users(txn, table.id, |run| run.opened.table == table.id)?;
-    refuse_if_any(&writers, ["has", "have"], &format!("not finished writing `{from}`"))?;
+    refuse_if_written(txn, &table)?;
     if let Some(mut replaced) = read::find_table(txn, &name)? {
         if matches!(replaced.kind, TableKind::Imported(_)) {
             return Err(is_source(&name));
@@ -152,10 +149,7 @@ pub fn publish(
 
 /// A trial over a few blocks, or a function that matches nothing, must not replace a full table.
 fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
-    let covered =
-        |table: &Table| read::listing(txn, table.id, table.version, "").map(|it| it.covered);
-    let (has, had) = (covered(new)?, covered(old)?);
-    let lacking: BundleSet = had.iter().filter(|bundle| !has.contains(*bundle)).collect();
+    let lacking = coverage::of(txn, old)?.known.difference(&coverage::of(txn, new)?.blocks);
     let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
     let message = if !lacking.is_empty() {
         format!("`{from}` lacks blocks {}, which `{name}` has", list_ranges(lacking.ranges()))
@@ -175,12 +169,21 @@ pub fn drop(txn: &mut Txn, name: &TableName, seen: u64) -> Result<Table> {
         return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));
     }
     let mut table = read::table(txn, name)?;
-    let users = unfinished_users(txn, table.id, |_| true)?;
-    refuse_if_any(&users, ["still needs", "still need"], &format!("`{name}`"))?;
+    refuse_if_needed(txn, &table)?;
     table.retired = Some(Retired { at: txn.now, successor: None });
     txn.delete(keys::name(name));
     txn.put(keys::table(table.id), &table);
     Ok(table)
+}
+
+pub fn refuse_if_written(txn: &Txn, table: &Table) -> Result<()> {
+    let writers = unfinished_users(txn, table.id, |run| run.opened.table == table.id)?;
+    refuse_if_any(&writers, ["has", "have"], &format!("not finished writing `{}`", table.name))
+}
+
+pub fn refuse_if_needed(txn: &Txn, table: &Table) -> Result<()> {
+    let users = unfinished_users(txn, table.id, |_| true)?;
+    refuse_if_any(&users, ["still needs", "still need"], &format!("`{}`", table.name))
 }
 
 /// Names the runs that are in the way. Only the scheduler knows which of them have stopped.

@@ -40,6 +40,8 @@ const PUBLISH_LOOKUPS_AT_ONCE: usize = 256;
     import,
     publish,
     drop_table,
+    crate::undo::restore_table,
+    crate::undo::undone,
     uploads,
     reservations::reserve,
     reservations::withdraw,
@@ -60,6 +62,8 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/coverage", get(table_coverage))
         .route("/api/v1/tables/{table}/import", import)
         .route("/api/v1/tables/{table}/publish", post(publish))
+        .route("/api/v1/tables/{table}/restore", post(crate::undo::restore_table))
+        .route("/api/v1/undone/{run}", get(crate::undo::undone))
         .route("/api/v1/uploads", post(uploads))
         .route(
             "/api/v1/reservations/{run}",
@@ -75,7 +79,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
 }
 
 /// Any user may read anything. So may the scheduler, which reports on runs' behalf.
-async fn answer<T: Send + 'static>(
+pub async fn answer<T: Send + 'static>(
     shared: &Shared,
     caller: &Caller,
     question: impl FnOnce(&dyn Records) -> Result<T> + Send + 'static,

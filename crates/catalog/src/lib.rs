@@ -13,6 +13,7 @@ mod multipart;
 mod recent;
 mod reservations;
 mod stored;
+mod undo;
 
 use std::sync::Arc;
 

@@ -23,6 +23,7 @@ use rebundle_model::api::tables::{
     Collected, Import, JobStatus, Publish, TableDetail, TableFiles, TableSummary, Upload,
     UploadRequest,
 };
+use rebundle_model::api::undo::{Restored, Undone};
 use rebundle_model::api::users::{NewUser, User, WebSession};
 use rebundle_model::connection::Connection;
 use rebundle_model::schema::Column;
@@ -211,6 +212,16 @@ impl Client {
     pub async fn drop_table(&self, table: &TableName) -> Result<TableSummary> {
         let path = self.as_of_now(Collection::Tables, &format!("tables/{table}")).await?;
         self.catalog(Request::new(Method::DELETE, path, Effect::Once)).await
+    }
+
+    /// Undoes the name's last drop, publish or import.
+    pub async fn restore(&self, table: &TableName) -> Result<Restored> {
+        let path = self.as_of_now(Collection::Tables, &format!("tables/{table}/restore")).await?;
+        self.catalog(Request::new(Method::POST, path, Effect::Once)).await
+    }
+
+    pub async fn undone(&self, run: &RunId) -> Result<Option<Undone>> {
+        self.catalog(Request::get(format!("undone/{run}"))).await
     }
 
     pub async fn uploads(&self, request: &UploadRequest) -> Result<Vec<Upload>> {

@@ -23,6 +23,8 @@ use crate::{Moment, failed};
 /// Snapshots from the middle of a run that stay listed, for a reader who noted one's ID.
 const INTERIM_SNAPSHOTS: usize = 16;
 const MANIFESTS_AT_ONCE: usize = 16;
+/// The summary's key for the runs whose functions made the rows that its run put there.
+const MADE_BY: &str = "rebundle.made-by";
 
 /// A table as the catalog's state has it.
 pub struct History {
@@ -53,7 +55,7 @@ impl History {
         };
         let is_listed = |run: &FinishedRun| {
             let place = snapshots.binary_search_by_key(&run.version, |it| it.sequence_number);
-            place.is_ok_and(|place| snapshots[place].summary.contains_key(RUN))
+            place.is_ok_and(|place| snapshots[place].summary.contains_key(MADE_BY))
                 && refs.contains_key(run.run.as_str())
         };
         (need == Need::FinishedRuns || *last_sequence_number >= self.table.version)
@@ -88,11 +90,17 @@ impl History {
                 snapshots.insert(version, writer.snapshot(version, at, base).await?);
             }
             let summary = &mut snapshots.get_mut(&version).expect("it is there by now").summary;
-            if let Some(id) = run.filter(|_| !summary.contains_key(RUN)).cloned() {
+            if let Some(id) = run.filter(|_| !summary.contains_key(MADE_BY)).cloned() {
                 summary.insert(RUN.into(), id.to_string());
-                let run = moment.read(move |records| read::run(records, &id)).await?;
-                summary.insert("rebundle.user".into(), run.user.to_string());
-                summary.insert("rebundle.digest".into(), run.digest);
+                let table = table.clone();
+                let about = moment.read(move |it| {
+                    Ok((read::run(it, &id)?.user, read::makers(it, &table, version, &id)?))
+                });
+                let (user, makers) = about.await?;
+                summary.insert("rebundle.user".into(), user.to_string());
+                summary.insert(MADE_BY.into(), makers.keys().join(","));
+                let digests = makers.values().map(|run| &run.digest).join(",");
+                summary.insert("rebundle.digest".into(), digests);
             }
         }
 

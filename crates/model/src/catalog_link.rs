@@ -94,8 +94,10 @@ pub enum OpenKind {
         /// The target's identity, if this run creates it.
         new_table: TableId,
     },
-    /// Puts back what that run replaced, with [`Manifest::Restore`].
+    /// Undoes that run, with [`Manifest::Restore`]. The catalog chooses the bundles.
     Rollback(RunId),
+    /// Likewise undoes every run after that one.
+    Restore(RunId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,4 +149,15 @@ pub struct Opened {
     pub rows_before: Option<u64>,
     /// The run's columns, in the target's order and with its field IDs.
     pub columns: Vec<Column>,
+    /// For a rollback or a restore.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undoing: Option<Undoing>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Undoing {
+    /// The run's bundles, in place of those that its open named.
+    pub bundles: BundleSet,
+    /// The runs that it undoes, which must not be resumed.
+    pub runs: Vec<RunId>,
 }

@@ -44,9 +44,9 @@ impl DataFile {
 pub enum Manifest {
     /// Staged files, in input order. None empties the bundle.
     Files(Vec<DataFile>),
-    /// Whatever the run that this one rolls back replaced.
+    /// The files of the newest run that is not rolled back.
     Restore,
-    /// Nothing: a newer run holds the bundle, so the catalog can only record `superseded`.
+    /// Nothing: a newer run holds the bundle, so the catalog can only record that.
     Yield,
 }
 
@@ -73,6 +73,10 @@ pub enum Outcome {
     },
     /// A file to swap in is definitely missing or wrong. The next generation may now be sent.
     Failed {
+        reason: String,
+    },
+    /// The bundle cannot be given the right rows, and was left alone. No generation follows.
+    Conflicted {
         reason: String,
     },
     /// The run was closed first.

@@ -82,8 +82,10 @@ enum Command {
     },
     /// Start a new run with an earlier run's function
     Redo(submit::RedoArgs),
-    /// Put back what a run replaced, copying no data
+    /// Undo a run, copying no data
     Rollback(submit::RollbackArgs),
+    /// Undo a table's last drop, publish or import, or put it back as a run left it
+    Restore(submit::RestoreArgs),
     /// List runs, newest first
     #[command(after_help = "Example:\n  rebundle runs --json | jq -r '.[].run'")]
     Runs {
@@ -194,6 +196,7 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Close { run } => runs::close(global, &run).await,
         Command::Redo(args) => submit::redo(global, args).await,
         Command::Rollback(args) => submit::rollback(global, args).await,
+        Command::Restore(args) => submit::restore(global, args).await,
         Command::Runs { all } => runs::list(global, all).await,
         Command::Logs { run } => runs::logs(global, &run).await,
         Command::Job { id } => runs::job(global, &id).await,

@@ -147,6 +147,7 @@ pub struct Submission {
 pub enum Submitted {
     Function(Box<CheckedRun>),
     Rollback(RunId),
+    Restore { table: TableName, to: RunId },
 }
 
 /// A request whose function has passed its check.

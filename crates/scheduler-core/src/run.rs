@@ -152,7 +152,7 @@ impl Run {
     pub fn function(&self) -> Option<&FunctionSpec> {
         match &self.spec.purpose {
             Purpose::Function(function) => Some(function),
-            Purpose::Rollback(_) => None,
+            Purpose::Rollback(_) | Purpose::Restore(_) => None,
         }
     }
 

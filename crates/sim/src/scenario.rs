@@ -22,6 +22,8 @@ pub const SOURCE: &str = "logs";
 /// The first runs are submitted once the source has had time to be imported.
 const FIRST_SUBMIT_MS: u64 = 200;
 /// Enough for a run that counts as long. No other scenario has nearly as many.
+/// Beyond the streams of dice that the source's editions use.
+const UNDOING_STREAM: u64 = 1 << 20;
 const CROWD_BUNDLES: u64 = 1200;
 
 #[derive(Clone, Debug)]
@@ -80,6 +82,7 @@ pub enum Deed {
         name: TableName,
     },
     Drop(TableName),
+    Restore(TableName),
     SetFaults(Faults),
 }
 
@@ -87,6 +90,7 @@ pub enum Deed {
 pub enum Body {
     Function(Request),
     Rollback(RunId),
+    Restore { table: TableName, to: RunId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -149,7 +153,34 @@ impl Scenario {
         if (30..=40).contains(&scenario.bundles) && dice.chance(0.5) {
             scenario.add_hopeless_run(dice);
         }
+        if !scenario.is_crowd() {
+            scenario.add_undoing(&mut Dice::new(seed, UNDOING_STREAM));
+        }
         scenario
+    }
+
+    /// Late in the storm, rolls several runs back in any order, and restores tables.
+    fn add_undoing(&mut self, dice: &mut Dice) {
+        let (chance, storm_ms) = (dice.pick(&[0.0, 0.0, 0.5, 0.9]), self.storm_ms);
+        for (index, (at, deed)) in self.deeds.clone().into_iter().enumerate() {
+            let undo = match deed {
+                Deed::Submit { run, user, body } => {
+                    let body = match body {
+                        Body::Function(Request { into: table, .. }) if dice.chance(0.25) => {
+                            Body::Restore { table, to: run }
+                        }
+                        _ => Body::Rollback(run),
+                    };
+                    Deed::Submit { run: name(&format!("late-{index}")), user, body }
+                }
+                Deed::Drop(name) | Deed::Publish { name, .. } => Deed::Restore(name),
+                Deed::Import { edition: 1.. } => Deed::Restore(name(SOURCE)),
+                _ => continue,
+            };
+            if dice.chance(chance) {
+                self.deeds.push((dice.within(at.max(storm_ms / 2).min(storm_ms)..=storm_ms), undo));
+            }
+        }
     }
 
     /// A close may follow anything that is done to a run, and so races whatever comes next.

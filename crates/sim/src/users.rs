@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rebundle_catalog_core::{Command, Edit, read};
+use rebundle_catalog_core::{Command, Edit, read, restore};
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
@@ -89,6 +89,11 @@ impl Env<'_> {
                 Edit::Publish { table, name, allow_shrink: !index.is_multiple_of(4) }
             }
             Deed::Drop(table) => Edit::Drop(table),
+            Deed::Restore(name) => {
+                let other = restore::other_name(&self.catalog_state.records, &name)
+                    .expect("it can be read");
+                Edit::Restore { name, other, data_bucket: "data".into() }
+            }
             // A late retry must not bring the faults back.
             Deed::SetFaults(_) if !self.is_stormy() => Edit::SetFaults(Default::default()),
             Deed::SetFaults(faults) => Edit::SetFaults(faults),

@@ -95,6 +95,11 @@ fn collecting_an_open_jobs_files_is_caught() {
 }
 
 #[test]
+fn an_update_over_rows_that_it_has_not_seen_is_caught() {
+    assert_breaks(Promise::Updates, in_catalog(catalog::Sabotage::UpdateOverChangedRows));
+}
+
+#[test]
 fn open_taken_as_failure_is_caught() {
     assert_breaks(Promise::P2, in_scheduler(scheduler::Sabotage::OpenTakenAsFailure));
 }

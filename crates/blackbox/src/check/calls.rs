@@ -48,6 +48,7 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
     };
     let one_of = |codes: &[i32]| codes.contains(&call.code);
     match &call.request {
+        Request::Submit { run, .. } if history.says_undone(call, run) => true,
         Request::Submit { follow: true, .. } | Request::Wait(_) => as_it_ended(),
         Request::Submit { run, .. } if history.runs[run].accepted_by() < call.begin => {
             one_of(&[DONE])

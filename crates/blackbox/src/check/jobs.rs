@@ -92,7 +92,10 @@ fn words<'a>(
                 spoilt.iter().filter(|it| (&it.run, it.bundle) == (&job.run, job.bundle));
             let fits = usize::from(job.generation) <= failures.count()
                 && match word {
-                    Word::Catalog(state) => (state == JobState::Failed) == is_spoilt,
+                    Word::Catalog(JobState::Failed) => {
+                        is_spoilt || history.is_conflicted(&job.run, job.bundle)
+                    }
+                    Word::Catalog(_) => !is_spoilt,
                     Word::Scheduler { .. } => !(is_spoilt && word.is_committed()),
                 };
             require!(found, SettledCommits, fits, "{} shows {job} as {word:?}", at(call));
@@ -152,6 +155,7 @@ fn broken_by(was: Word, is: Word) -> Option<Promise> {
         (Catalog(Job::Abandoned), Scheduler { state, .. }) => {
             (!in_doubt(state) && outcome(state).is_none(), Promise::SettledCommits)
         }
+        (Catalog(Job::Failed), Scheduler { state: Bundle::Failed, .. }) => return None,
         (Catalog(was), Scheduler { state, .. }) => {
             (in_doubt(state) || outcome(state) == Some(was), Promise::NothingLost)
         }
@@ -184,22 +188,14 @@ fn respect_the_order(history: &History<'_>, commits: &Commits<'_>, found: &mut F
                 newer.is_none(),
                 "{run} overwrote {newer:?} in {table}[{bundle}]"
             );
-            if let Work::Rollback(undone) = history.runs[run].work {
-                let previous = commits[..index].last().map(|previous| previous.run);
-                require!(
-                    found,
-                    RunOrder,
-                    previous == Some(undone),
-                    "{run} undid {previous:?} in {table}[{bundle}]"
-                );
-            }
         }
     }
     for (run, last) in history.accepted() {
         let table = history.table_of(run.id);
         let commits = |bundle| commits.get(&(table, bundle)).into_iter().flatten();
+        // A rollback also leaves alone a bundle that is right already, which the reads judge.
         let since = match run.work {
-            Work::Rollback(undone) => history.runs[undone].last().map_or(last.seq, |it| it.seq),
+            Work::Rollback(_) => RunSeq(0),
             _ => last.seq,
         };
         let is_replacing = |it: &Request| matches!(it, Request::Publish { table: new, name } if new != table && *name == last.table.name());

@@ -14,6 +14,7 @@ mod repairs;
 mod runs;
 mod sources;
 mod stored;
+mod undo;
 
 use std::collections::BTreeMap;
 

@@ -274,12 +274,17 @@ impl<'a> Reads<'a, '_> {
         }
     }
 
-    /// The run whose function made what these commits leave. A rollback undoes the commit before it.
+    /// The run whose function made what these commits leave. A rollback brings back the
+    /// newest that stands.
     fn author(&self, commits: &[Commit<'a>]) -> Option<&'a RunId> {
         let (last, earlier) = commits.split_last()?;
-        match self.history.runs[last.run].work {
-            Work::Rollback(_) => self.author(earlier.split_last()?.1),
-            _ => Some(last.run),
+        let is_function = |run: &RunId| !matches!(self.history.runs[run].work, Work::Rollback(_));
+        if is_function(last.run) {
+            return Some(last.run);
         }
+        earlier
+            .iter()
+            .map(|it| it.run)
+            .rfind(|run| is_function(run) && self.history.stood(run, last))
     }
 }

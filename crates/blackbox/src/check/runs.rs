@@ -68,13 +68,19 @@ fn covers_what_was_asked(
         }
         Work::Question(_) => (covered.iter().copied().eq(0..history.record.source.bundles), None),
         Work::Rollback(earlier) => {
-            let committed = |before| -> BTreeSet<u64> {
+            let is_rollback = matches!(history.runs[earlier].work, Work::Rollback(_));
+            let reached = |before| -> BTreeSet<u64> {
                 let seen = history.runs[earlier].seen.iter().filter(|(call, _)| call.end < before);
-                seen.flat_map(|(_, status)| bundles_in(status, BundleState::Committed)).collect()
+                let is_settled =
+                    |state| matches!(state, BundleState::Committed | BundleState::Superseded);
+                let all = seen.flat_map(|(_, status)| bundles(status));
+                all.filter(|(_, it)| is_rollback || is_settled(it.state))
+                    .map(|(number, _)| number)
+                    .collect()
             };
             (
-                committed(run.submitted_at()).is_subset(&covered)
-                    && covered.is_subset(&committed(u64::MAX)),
+                reached(run.submitted_at()).is_subset(&covered)
+                    && covered.is_subset(&reached(u64::MAX)),
                 None,
             )
         }
@@ -93,8 +99,9 @@ fn covers_what_was_asked(
         require!(found, WholeAdmission, same, "{} gives {id} another function or time", at(call));
     }
     let failures = run.seen.iter().flat_map(|(_, status)| &status.errors);
-    let undeserved =
-        failures.into_iter().find(|it| it.bundles.iter().any(|it| Some(it.0) != poison));
+    let undeserved = failures.into_iter().find(|it| {
+        it.bundles.iter().any(|it| Some(it.0) != poison && !history.is_conflicted(id, it))
+    });
     require!(found, Recovery, undeserved.is_none(), "a fault failed {id}: {undeserved:?}");
     let swallowed = bundles_in(last, BundleState::Committed).any(|bundle| Some(bundle) == poison);
     require!(found, ExactRows, !swallowed, "{id} committed the bundle that its function fails on");

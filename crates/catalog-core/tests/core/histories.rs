@@ -8,6 +8,7 @@ use rebundle_catalog_core::read;
 use rebundle_model::catalog_link::{Commit, JobAnswer, Open, OpenKind};
 use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::TableVersion;
+use rebundle_model::{BundleId, BundleSet};
 
 use crate::harness::{Harness, RETENTION, columns, committed, id, superseded};
 
@@ -17,62 +18,102 @@ const BUNDLES: u64 = 3;
 struct Run {
     undoes: Option<usize>,
     closed: bool,
+    bundles: BundleSet,
     answers: BTreeMap<u64, (Commit, JobAnswer)>,
-    /// The rows that each bundle had before this run swapped it.
-    replaced: BTreeMap<u64, Option<u64>>,
+    is_rolled_back: bool,
 }
 
 #[derive(Default)]
 struct Model {
     runs: Vec<Run>,
-    /// Each bundle's holder, and its rows unless it is absent.
-    held: BTreeMap<u64, (usize, Option<u64>)>,
+    /// Each bundle's holder, and the run that made its rows unless it is absent.
+    held: BTreeMap<u64, (usize, Option<usize>)>,
     restored: usize,
+}
+
+fn rows_of(maker: usize) -> u64 {
+    maker as u64 + 1
 }
 
 impl Model {
     fn open(&mut self, catalog: &mut Harness, undoes: Option<usize>) {
         let open = catalog.submit(&self.runs.len().to_string(), "t", 0..BUNDLES, columns(), &[]);
         let kind = undoes.map_or(open.kind, |run| OpenKind::Rollback(id(&run.to_string())));
-        if catalog.try_open(&Open { kind, ..open }).is_ok() {
-            let (answers, replaced) = Default::default();
-            self.runs.push(Run { undoes, closed: false, answers, replaced });
-        }
+        let all = open.bundles.clone();
+        let Ok(opened) = catalog.try_open(&Open { kind, ..open }) else { return };
+        let bundles = opened.undoing.map_or(all, |undoing| undoing.bundles);
+        let answers = BTreeMap::new();
+        self.runs.push(Run { undoes, closed: false, bundles, answers, is_rolled_back: false });
+        let Some(undone) = undoes else { return };
+        // As the scheduler does.
+        catalog.close(&undone.to_string());
+        self.runs[undone].closed = true;
+        let chain: Vec<_> = std::iter::successors(undoes, |run| self.runs[*run].undoes).collect();
+        self.runs[chain[chain.len() - 1]].is_rolled_back = chain.len() % 2 == 1;
+    }
+
+    /// The newest function run that stands and has reached the bundle, and whether it made rows.
+    fn due(&self, bundle: u64) -> Option<(usize, bool)> {
+        let standing = self.runs.iter().enumerate().rev();
+        let mut standing = standing.filter(|(_, run)| run.undoes.is_none() && !run.is_rolled_back);
+        standing.find_map(|(place, run)| match run.answers.get(&bundle)?.1 {
+            JobAnswer::Recorded(Outcome::Committed { .. }) => Some((place, true)),
+            JobAnswer::Recorded(Outcome::Superseded { .. }) => Some((place, false)),
+            _ => None,
+        })
     }
 
     fn commit(&mut self, catalog: &mut Harness, run: usize, bundle: u64) {
         let job = format!("{run}.{}.0", bundle * 1000);
-        let Run { undoes, closed, answers, .. } = &self.runs[run];
+        let Run { undoes, closed, answers, bundles, .. } = &self.runs[run];
         if let Some((commit, answer)) = answers.get(&bundle) {
             return assert_eq!(catalog.commit(commit), *answer);
+        } else if !bundles.contains(BundleId(bundle)) {
+            return;
         }
         let (holder, current) = self.held.get(&bundle).copied().unzip();
-        let (commit, rows) = match *undoes {
-            None => {
-                catalog.upload(&job, 2, 1);
-                (catalog.stage(&job, run as u64 + 1), Some(run as u64 + 1))
-            }
-            Some(undone) => {
-                let rows = self.runs[undone].replaced.get(&bundle).copied().or(current).flatten();
-                (Commit { job: id(&job), manifest: Manifest::Restore }, rows)
-            }
-        };
-        let expected = if *closed {
-            JobAnswer::Recorded(Outcome::Abandoned)
-        } else if let Some(newer) = holder.filter(|holder| *holder > undoes.unwrap_or(run)) {
-            superseded(&newer.to_string())
+        let (newer, due) = (holder.filter(|holder| *holder > run), self.due(bundle));
+        let (commit, maker, is_conflict) = if undoes.is_none() {
+            catalog.upload(&job, 2, 1);
+            let is_put_back = newer.is_some_and(|newer| self.runs[newer].undoes.is_some());
+            let is_lost = due.is_none_or(|(due, _)| due < run);
+            (catalog.stage(&job, rows_of(run)), Some(run), is_put_back && is_lost)
         } else {
-            self.restored += usize::from(undoes.is_some());
-            self.held.insert(bundle, (run, rows));
-            self.runs[run].replaced.insert(bundle, current.flatten());
-            committed(rows.unwrap_or(0))
+            let commit = Commit { job: id(&job), manifest: Manifest::Restore };
+            (commit, due.map(|(due, _)| due), due.is_some_and(|(_, is_made)| !is_made))
         };
-        assert_eq!(catalog.commit(&commit), expected);
-        self.runs[run].answers.insert(bundle, (commit, expected));
+        let answer = catalog.commit(&commit);
+        let has_expired = || {
+            let table = catalog.table("t");
+            let staged = format!("/{}.{}.0/", maker.unwrap(), bundle * 1000);
+            let retained = (table.oldest.0..=table.version.0).map(TableVersion);
+            let listings = retained.map(|it| read::listing(&catalog.state, table.id, it, "data"));
+            !listings.flat_map(|it| it.unwrap().files).any(|file| file.key.contains(&staged))
+        };
+        if *closed {
+            assert_eq!(answer, JobAnswer::Recorded(Outcome::Abandoned));
+        } else if matches!(answer, JobAnswer::Recorded(Outcome::Conflicted { .. })) {
+            let is_replaced_by_undone =
+                undoes.is_none() && newer.is_some() && due.is_none_or(|it| it.0 < run);
+            assert!(
+                is_conflict || is_replaced_by_undone || (undoes.is_some() && has_expired()),
+                "{answer:?}"
+            );
+        } else if is_conflict {
+            panic!("{job} is {answer:?}");
+        } else if let Some(holder) = newer.or(holder.filter(|_| current == Some(maker))) {
+            assert_eq!(answer, superseded(&holder.to_string()));
+        } else {
+            assert_eq!(answer, committed(maker.map_or(0, rows_of)));
+            self.restored += usize::from(undoes.is_some());
+            self.held.insert(bundle, (run, maker));
+        }
+        self.runs[run].answers.insert(bundle, (commit, answer));
     }
 
     fn check(&self, catalog: &Harness) {
-        let rows = self.held.iter().filter_map(|(bundle, (_, rows))| Some((*bundle, (*rows)?)));
+        let rows =
+            self.held.iter().filter_map(|(bundle, (_, maker))| Some((*bundle, rows_of((*maker)?))));
         assert_eq!(catalog.rows("t"), rows.collect::<Vec<_>>());
         let table = catalog.table("t");
         for version in (table.oldest.0..=table.version.0).map(TableVersion) {

@@ -5,8 +5,10 @@ mod commits;
 mod faults;
 mod harness;
 mod histories;
+mod lineage;
 mod opens;
 mod reservations;
+mod restore;
 mod revisions;
 mod rollback;
 #[cfg(feature = "sabotage")]

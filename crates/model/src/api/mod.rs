@@ -5,4 +5,5 @@ pub mod reservations;
 pub mod revisions;
 pub mod runs;
 pub mod tables;
+pub mod undo;
 pub mod users;

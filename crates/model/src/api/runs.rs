@@ -40,6 +40,11 @@ pub const MAX_LISTED_RUNS: usize = 1000;
 pub enum Submit {
     Function(FunctionRun),
     Rollback(RunId),
+    /// Undoes all that later runs have done to the table that `to` wrote.
+    Restore {
+        table: TableName,
+        to: RunId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use strum::Display;
 use utoipa::{IntoParams, ToSchema};
 
+use super::undo::{InputVersion, Stale};
 use crate::job::DataFile;
 use crate::schema::{Columns, SourceColumn};
 use crate::table::{Listing, SourceFile, TablePin};
@@ -48,6 +49,8 @@ pub struct TableDetail {
     pub gaps: Vec<BlockRange>,
     /// Empty for an imported source.
     pub written: Vec<Written>,
+    /// Bundles whose inputs have changed since they were made, or that a run left half rewritten.
+    pub stale: Vec<Stale>,
     /// Absent for an imported source.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub iceberg: Option<IcebergLocation>,
@@ -62,13 +65,17 @@ pub struct IcebergLocation {
     pub metadata_location: Option<String>,
 }
 
-/// Consecutive bundles that one run holds.
+/// Consecutive bundles, and the run whose function made their rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Written {
     pub blocks: BlockRange,
     pub run: RunId,
     pub user: UserName,
     pub digest: String,
+    /// The versions of its sources that the run read.
+    pub inputs: Vec<InputVersion>,
+    /// The rollback or restore that put these rows back.
+    pub restored_by: Option<RunId>,
 }
 
 /// One consistent version of a table.

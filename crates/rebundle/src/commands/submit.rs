@@ -1,4 +1,4 @@
-//! `run`, `redo` and `rollback`: the commands that start a run.
+//! `run`, `redo`, `rollback` and `restore`: the commands that start a run.
 //!
 //! The run's ID exists before anything is sent, so every way out can name it.
 
@@ -6,9 +6,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use rebundle_model::api::runs::{BlockBounds, DryRun, FunctionRun, Submit};
+use rebundle_model::api::runs::{
+    BlockBounds, BundleState, DryRun, FunctionRun, StatusQuery, Submit,
+};
 use rebundle_model::plan::Splitting;
-use rebundle_model::{RunId, TableName, list_ranges};
+use rebundle_model::{BundleSet, RunId, TableName, list_ranges};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -73,6 +75,22 @@ pub struct RunArgs {
 pub struct RollbackArgs {
     /// The run to undo. Bundles that a newer run has written are spared
     run: RunId,
+    #[command(flatten)]
+    start: StartArgs,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  rebundle restore swaps
+  rebundle restore swaps --to fix-swaps")]
+#[command(mut_arg("id", |arg| arg.requires("to")), mut_arg("detach", |arg| arg.requires("to")))]
+pub struct RestoreArgs {
+    /// The table's name. Each restore goes one drop, publish or import further back
+    name: TableName,
+    /// Undo every run and rollback after this one instead
+    #[arg(long, value_name = "RUN")]
+    to: Option<RunId>,
     #[command(flatten)]
     start: StartArgs,
 }
@@ -147,7 +165,46 @@ pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
         null_if_missing: args.null_if_missing,
         ..earlier
     };
+    if run.from.contains(&run.into) {
+        refuse_to_update_twice(global, &args.run, &run).await?;
+    }
     start(global, new_id(run.into.name()), Submit::Function(run), args.start).await
+}
+
+/// A redo is meant to give the same rows again, which a function of its own target would not.
+async fn refuse_to_update_twice(
+    global: &Global,
+    earlier: &RunId,
+    redo: &FunctionRun,
+) -> anyhow::Result<()> {
+    let client = global.client()?;
+    let status = client.status(earlier, StatusQuery { bundles: true, wait_ms: 0 }).await?;
+    let is_redone = |block: u64| {
+        let holds =
+            |it: &BlockBounds| (it.start.unwrap_or(0)..it.end.unwrap_or(u64::MAX)).contains(&block);
+        redo.blocks.iter().any(holds)
+    };
+    let twice: BundleSet = (status.bundles.iter().flatten())
+        .filter(|it| it.state == BundleState::Committed && is_redone(it.first_block))
+        .map(|it| it.job.bundle)
+        .collect();
+    if status.table != redo.into || twice.is_empty() || client.undone(earlier).await?.is_some() {
+        return Ok(());
+    }
+    let (table, blocks) = (&redo.into, list_ranges(twice.ranges()));
+    let message = format!(
+        "run `{earlier}` reads `{table}` itself, so a redo would change blocks {blocks} twice"
+    );
+    let hint =
+        format!("`rebundle rollback {earlier}` first, or use `rebundle run` if twice is meant");
+    Err(Exit::new(Code::Invalid, message, hint).into())
+}
+
+pub async fn restore(global: &Global, args: RestoreArgs) -> anyhow::Result<()> {
+    let RestoreArgs { name: table, to, start: how } = args;
+    let Some(to) = to else { return super::tables::restore(global, &table).await };
+    let id = new_id(&format!("restore-{}", table.name()));
+    start(global, id, Submit::Restore { table, to }, how).await
 }
 
 pub async fn rollback(global: &Global, args: RollbackArgs) -> anyhow::Result<()> {
@@ -189,6 +246,11 @@ async fn start(
         status.table
     ));
     if status.state.has_ended() {
+        if let Some(undone) = client.undone(&id).await? {
+            let message = format!("run {id} has ended already, and since then {}", undone.reason);
+            let hint = "an ID is never run again; choose another `--id`, or leave it out";
+            return Err(Exit::new(Code::Failed, message, hint).into());
+        }
         note("It has ended already, and is not run again. For a new run, choose another `--id`");
     }
     if args.detach {

@@ -1,7 +1,8 @@
-//! The commands that describe, rename and drop tables.
+//! The commands that describe, rename, drop and restore tables.
 
 use rebundle_client::Client;
 use rebundle_model::api::tables::{IcebergLocation, Publish, TableDetail, TableSummary, Written};
+use rebundle_model::api::undo::{Restored, Stale};
 use rebundle_model::schema::Columns;
 use rebundle_model::{TableName, layout, list_ranges};
 
@@ -66,17 +67,29 @@ pub async fn drop(global: &Global, name: &TableName) -> anyhow::Result<()> {
     global.show(&table, |table| format!("Dropped {name}: {}", counted(table.rows, "row")))
 }
 
-/// No command brings a table back, and once its name has gone none shows its location.
+pub async fn restore(global: &Global, name: &TableName) -> anyhow::Result<()> {
+    let restored = global.client()?.restore(name).await;
+    let restored =
+        restored.map_err(|error| Exit::asking(error, &format!("rebundle table {name}")))?;
+    global.show(&restored, |Restored { undid, unpublished, table }| {
+        let mut lines = vec![format!("Undid the last {undid} of {name}")];
+        lines.extend(unpublished.as_ref().map(|it| format!("The published table is {it} again")));
+        lines.push(format!("{} has {}", table.pin.name, counted(table.rows, "row")));
+        lines.join("\n")
+    })
+}
+
+/// Once a table's name has gone, no command shows its location.
 fn note_remains(client: &Client, gone: &TableSummary) {
+    let name = &gone.pin.name;
+    note(format_args!(
+        "The old {name} had {} in {}. Until its retention ends, `rebundle restore {name}` brings it back",
+        counted(gone.rows, "row"),
+        counted(gone.bundles, "bundle"),
+    ));
     if let Columns::Target(_) = gone.pin.columns {
-        note(format_args!(
-            "The old {} had {} in {}. Until its retention ends, Iceberg readers find it at s3://{}/{}",
-            gone.pin.name,
-            counted(gone.rows, "row"),
-            counted(gone.bundles, "bundle"),
-            client.connection().store.bucket,
-            layout::table(gone.pin.id),
-        ));
+        let (bucket, folder) = (&client.connection().store.bucket, layout::table(gone.pin.id));
+        note(format_args!("Iceberg readers still find it at s3://{bucket}/{folder}"));
     }
 }
 
@@ -111,11 +124,19 @@ fn describe(detail: &TableDetail) -> String {
     };
     let mut sections = vec![facts, output::table(["COLUMN", "TYPE"], columns)];
     if !detail.written.is_empty() {
-        let row = |Written { blocks, run, user, digest }: &Written| {
-            [blocks.to_string(), run.to_string(), user.to_string(), digest.clone()]
+        let row = |Written { blocks, run, user, digest, inputs, restored_by }: &Written| {
+            let restored = restored_by.as_ref().map(|by| format!(", put back by {by}"));
+            let inputs: Vec<_> =
+                inputs.iter().map(|it| format!("{} v{}", it.table, it.version.0)).collect();
+            let run = format!("{run}{}", restored.unwrap_or_default());
+            [blocks.to_string(), run, user.to_string(), digest.clone(), inputs.join(", ")]
         };
-        let heading = ["BLOCKS", "RUN", "USER", "FUNCTION"];
+        let heading = ["BLOCKS", "RUN", "USER", "FUNCTION", "INPUTS"];
         sections.push(output::table(heading, detail.written.iter().map(row)));
+    }
+    if !detail.stale.is_empty() {
+        let row = |Stale { blocks, reason }: &Stale| [blocks.to_string(), reason.clone()];
+        sections.push(output::table(["STALE", "BECAUSE"], detail.stale.iter().map(row)));
     }
     if let Some(IcebergLocation { location, metadata_location }) = detail.iceberg.clone() {
         let metadata = metadata_location.unwrap_or_else(|| "none until a run finishes".into());

@@ -166,6 +166,9 @@ impl Scheduler {
                 self.record_verdict(id, Verdict::Unrestored(failure(cause, Some(reason))));
             }
             Outcome::Failed { reason: _ } => self.start_next_generation(id),
+            Outcome::Conflicted { reason } => {
+                self.record_verdict(id, Verdict::Refused(failure(&reason, None)));
+            }
             Outcome::Abandoned => {
                 self.out.act(Action::Alarm(format!("job {id} was abandoned while it was sealed")));
                 let cause = "the catalog had closed the run";

@@ -87,6 +87,9 @@ impl Scheduler {
                 let fingerprint = fingerprint(&match &submission.work {
                     Submitted::Function(checked) => Submit::Function(checked.request.clone()),
                     Submitted::Rollback(undone) => Submit::Rollback(undone.clone()),
+                    Submitted::Restore { table, to } => {
+                        Submit::Restore { table: table.clone(), to: to.clone() }
+                    }
                 });
                 (submission.run.clone(), Wish::Submit { fingerprint, submission, undone: None })
             }
@@ -149,7 +152,8 @@ impl Scheduler {
 
     fn serve_unknown(&mut self, call: Call) {
         if let Wish::Submit { submission, undone: None, .. } = &call.wish
-            && let Submitted::Rollback(undone) = &submission.work
+            && let Submitted::Rollback(undone) | Submitted::Restore { to: undone, .. } =
+                &submission.work
             && self.header(undone).is_none()
         {
             let undone = undone.clone();

@@ -152,7 +152,12 @@ impl Scheduler {
             return self.out.when_durable(Then::Answer(call, id.clone()));
         }
         let header = &self.ended[id];
-        let undoes = |run: &&Run| matches!(&run.spec.purpose, Purpose::Rollback(of) if of == id);
+        let undoes = |run: &&Run| match &run.spec.purpose {
+            Purpose::Rollback(of) => of == id,
+            // Only the answer to its open says which runs it undoes.
+            Purpose::Restore(_) => run.header.target == header.target && run.table().is_none(),
+            Purpose::Function(_) => false,
+        };
         let allowed = if header.closing {
             header.resume_after_close()
         } else if let Some(rollback) = self.runs.values().find(undoes) {

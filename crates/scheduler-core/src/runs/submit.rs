@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rebundle_model::api::runs::MAX_RUN_BUNDLES;
-use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId};
+use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId, Undoing};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
@@ -60,6 +60,10 @@ impl Scheduler {
             Submitted::Rollback(run) => {
                 let undone = self.header(&run).or(undone);
                 self.check_rollback(undone.ok_or_else(|| Problem::unknown_run(&run))?)?
+            }
+            Submitted::Restore { table, to } => {
+                let kept = self.header(&to).or(undone);
+                self.check_restore(table, kept.ok_or_else(|| Problem::unknown_run(&to))?)?
             }
         };
         self.admits(&user).inspect_err(|_| self.out.count(Rare::RefusedForLoad))?;
@@ -170,9 +174,6 @@ impl Scheduler {
         if self.calls.is_held(id) && self.header(id).is_some() {
             return Err(Problem::unavailable(format!("run `{id}` is ending, resuming or closing")));
         }
-        if summary.committed.is_empty() {
-            return Err(Problem::invalid(format!("run `{id}` committed nothing to roll back")));
-        }
         if let Some(writer) = self.writer_of(opened.table, &undone.target, &summary.committed) {
             return Err(Problem::conflict(format!(
                 "run `{writer}` is still rewriting blocks that `{id}` wrote"
@@ -184,11 +185,28 @@ impl Scheduler {
             digest: undone.digest.clone(),
             priority: 0,
             skipped: 0,
+            // The catalog adds the bundles in which that run was superseded.
             spec: Spec {
                 bundles: summary.committed.clone(),
                 purpose: Purpose::Rollback(id.clone()),
             },
         })
+    }
+
+    fn check_restore(&self, table: TableName, to: &Header) -> Result<Particulars, Problem> {
+        if let Some(writer) = self.runs.values().find(|run| run.header.target == table).map(Run::id)
+        {
+            return Err(Problem::conflict(format!("run `{writer}` is still rewriting `{table}`"))
+                .hint(format!("wait for it, or stop it with `rebundle cancel {writer}`")));
+        }
+        let mut stopped = self.ended.values().filter(|it| it.target == table && !it.closing);
+        if let Some(Header { run, .. }) = stopped.find(|it| self.calls.is_held(&it.run)) {
+            return Err(Problem::unavailable(format!("run `{run}` is resuming or closing")));
+        }
+        // The catalog chooses the bundles.
+        let spec =
+            Spec { bundles: BundleSet::default(), purpose: Purpose::Restore(to.run.clone()) };
+        Ok(Particulars { target: table, digest: to.digest.clone(), priority: 0, skipped: 0, spec })
     }
 
     /// An unfinished run that writes any of these bundles.
@@ -227,6 +245,7 @@ impl Scheduler {
                     new_table: function.new_table,
                 },
                 Purpose::Rollback(undone) => OpenKind::Rollback(undone.clone()),
+                Purpose::Restore(to) => OpenKind::Restore(to.clone()),
             },
         }
     }
@@ -245,14 +264,13 @@ impl Scheduler {
         run.phase = Phase::Answered;
         self.catalog.control.opened(&run.header);
         match answer {
-            Ok(opened) => {
+            Ok(mut opened) => {
+                let undoing = opened.undoing.take();
                 run.header.opened = Some(opened);
                 self.out.write(run.header.save());
                 self.out.when_durable(Then::Accept(id.clone()));
-                // Resuming a run that was rolled back would leave the table half one, half the other.
-                if let Purpose::Rollback(undone) = &run.spec.purpose {
-                    let undone = undone.clone();
-                    self.begin_closing(&undone);
+                if let Some(undoing) = undoing {
+                    self.begin_undoing(id, undoing);
                 }
             }
             Err(problem) => {
@@ -260,6 +278,20 @@ impl Scheduler {
                 self.out.write(Change::delete(stored::live_key(id)));
                 self.out.write(Change::delete(stored::spec_key(id)));
                 self.out.when_durable(Then::Refuse(id.clone(), problem));
+            }
+        }
+    }
+
+    fn begin_undoing(&mut self, id: &RunId, Undoing { bundles, runs }: Undoing) {
+        let run = self.runs.get_mut(id).expect("it has just been opened");
+        (run.counts.total, run.counts.pending) = (bundles.len(), bundles.len());
+        run.spec.bundles = bundles;
+        self.out.write(stored::put(stored::spec_key(id), &run.spec));
+        // Resuming a run that was rolled back would leave the table half one, half the other. One
+        // that is held wrote the table under another name, and has nothing left to swap.
+        for undone in runs {
+            if !self.calls.is_held(&undone) {
+                self.begin_closing(&undone);
             }
         }
     }

@@ -225,7 +225,7 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
 pub fn columns(run: &RunId, records: &[Record]) -> Result<Vec<Column>, Corrupt> {
     Ok(match decode_run(run, records)?.0.purpose {
         Purpose::Function(spec) => spec.columns,
-        Purpose::Rollback(_) => Vec::new(),
+        Purpose::Rollback(_) | Purpose::Restore(_) => Vec::new(),
     })
 }
 

@@ -136,6 +136,7 @@ pub(crate) struct Spec {
 pub(crate) enum Purpose {
     Function(Box<FunctionSpec>),
     Rollback(RunId),
+    Restore(RunId),
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -30,8 +30,18 @@ use crate::submit::Submitter;
 use crate::web::sessions::{self, Sessions};
 
 /// The catalog's part of the users' API, which is passed on so that users need one address.
-const CATALOG_COLLECTIONS: [&str; 9] =
-    ["tables", "uploads", "jobs", "replaced", "gc", "faults", "users", "revisions", "reservations"];
+const CATALOG_COLLECTIONS: [&str; 10] = [
+    "tables",
+    "uploads",
+    "jobs",
+    "replaced",
+    "undone",
+    "gc",
+    "faults",
+    "users",
+    "revisions",
+    "reservations",
+];
 
 pub struct App {
     pub core: Core,

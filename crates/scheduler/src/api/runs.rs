@@ -66,6 +66,7 @@ async fn submit(
     let table = match &submit {
         Submit::Function(request) => request.into.clone(),
         Submit::Rollback(earlier) => owned(&app, &caller, earlier, "roll it back").await?.table,
+        Submit::Restore { table, .. } => table.clone(),
     };
     caller.require_write(&table)?;
     if seq.is_none() && is_unknown(&app.runs.status(&run).await)? {

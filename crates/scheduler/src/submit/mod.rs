@@ -157,6 +157,7 @@ impl Submitter {
         let submitted_at = now().wall;
         let work = match submit {
             Submit::Rollback(earlier) => Submitted::Rollback(earlier),
+            Submit::Restore { table, to } => Submitted::Restore { table, to },
             Submit::Function(request) => {
                 let Examined { described, chosen, block_column, checked, .. } =
                     self.examine(&request, submitted_at, 0).await?;

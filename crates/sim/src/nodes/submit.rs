@@ -87,6 +87,7 @@ impl Server {
         let submit = match &attempt.body {
             Body::Function(request) => Submit::Function(as_sent(request)),
             Body::Rollback(undone) => Submit::Rollback(undone.clone()),
+            Body::Restore { table, to } => Submit::Restore { table: table.clone(), to: to.clone() },
         };
         self.call(env, Command::Attach { run: attempt.run.clone(), submit }, Call::Attach(attempt));
     }
@@ -118,6 +119,10 @@ impl Server {
                 }
                 Body::Rollback(undone) => {
                     let work = Submitted::Rollback(undone.clone());
+                    self.submit(env, attempt, work);
+                }
+                Body::Restore { table, to } => {
+                    let work = Submitted::Restore { table: table.clone(), to: to.clone() };
                     self.submit(env, attempt, work);
                 }
             },

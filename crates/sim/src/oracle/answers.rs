@@ -4,6 +4,7 @@ use itertools::Itertools;
 use rebundle_catalog_core::read;
 use rebundle_model::api::runs::{BundleState, BundleStatus, Counts, RunState, RunStatus};
 use rebundle_model::api::tables::JobState;
+use rebundle_model::catalog_link::OpenKind;
 use rebundle_model::job::{MAX_GENERATIONS, Outcome};
 use rebundle_model::{BundleId, JobId, Problem, ProblemKind, RunId};
 use rebundle_scheduler_core::stored;
@@ -17,7 +18,10 @@ impl Run {
     pub(super) fn is_of(&self, body: &Body) -> bool {
         match body {
             Body::Function(it) => self.function == Some(it.function) && self.open.target == it.into,
-            Body::Rollback(undone) => self.undoes() == Some(undone),
+            Body::Rollback(undone) => self.open.kind == OpenKind::Rollback(undone.clone()),
+            Body::Restore { table, to } => {
+                self.open.kind == OpenKind::Restore(to.clone()) && self.open.target == *table
+            }
         }
     }
 }
@@ -92,6 +96,9 @@ impl Oracle {
     fn is_doomed(&self, id: &RunId, bundle: BundleId) -> bool {
         self.runs[id].function.is_some_and(|function| function.fails_on(bundle))
             || self.has_no_generation_left(id, bundle)
+            || of_run(&self.jobs, id).any(|(job, it)| {
+                job.bundle == bundle && matches!(it.outcome, Outcome::Conflicted { .. })
+            })
     }
 
     pub fn cannot_finish(&self, id: &RunId) -> bool {
@@ -238,7 +245,7 @@ impl Oracle {
                 let due = match self.outcome(&job) {
                     Some(Outcome::Committed { .. }) => JobState::Committed,
                     Some(Outcome::Superseded { .. }) => JobState::Superseded,
-                    Some(Outcome::Failed { .. }) => JobState::Failed,
+                    Some(Outcome::Failed { .. } | Outcome::Conflicted { .. }) => JobState::Failed,
                     Some(Outcome::Abandoned) | None => JobState::Abandoned,
                 };
                 let found = read::job(catalog, &job).map(|status| status.state);
@@ -253,7 +260,7 @@ impl Oracle {
             let left = scheduler.keys().find(is_its);
             ensure!(left.is_none(), Promise::P5, "{id} was never accepted, and left {left:?}");
         }
-        Ok(())
+        self.audit_rollbacks()
     }
 
     /// No run read a target of which another, in one go, had written some and would write more.

@@ -34,7 +34,7 @@ impl Oracle {
     }
 
     /// The job whose files a bundle had at that version.
-    fn content_at(
+    pub(super) fn content_at(
         &self,
         table: TableId,
         bundle: BundleId,

@@ -10,6 +10,7 @@ mod messages;
 mod order;
 mod shrink;
 mod swaps;
+mod undo;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -62,6 +63,10 @@ pub enum Promise {
     Rule9,
     #[display("no loss of nine tenths of a range's rows without leave")]
     Shrink,
+    #[display("each bundle holds the newest run that is not rolled back")]
+    Rollbacks,
+    #[display("no update is lost")]
+    Updates,
     #[display("progress once the faults end")]
     Progress,
     #[display("collection of all garbage")]
@@ -100,6 +105,7 @@ pub struct Oracle {
     jobs: BTreeMap<JobId, Job>,
     tables: BTreeMap<TableId, Table>,
     purged: BTreeSet<TableId>,
+    ever_published_over: BTreeSet<TableId>,
     imports: BTreeMap<(TableId, TableVersion), Listing>,
     /// Every swap that a bundle of a target has had, oldest first.
     swaps: BTreeMap<(TableId, BundleId), Vec<Swap>>,
@@ -166,14 +172,15 @@ impl Run {
     fn sources(&self) -> &[TablePin] {
         match &self.open.kind {
             OpenKind::Function { sources, .. } => sources,
-            OpenKind::Rollback(_) => &[],
+            OpenKind::Rollback(_) | OpenKind::Restore(_) => &[],
         }
     }
 
+    /// The run that a rollback or a restore names.
     fn undoes(&self) -> Option<&RunId> {
         match &self.open.kind {
             OpenKind::Function { .. } => None,
-            OpenKind::Rollback(undone) => Some(undone),
+            OpenKind::Rollback(run) | OpenKind::Restore(run) => Some(run),
         }
     }
 }

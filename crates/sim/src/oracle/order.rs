@@ -84,7 +84,7 @@ impl Oracle {
                     && self.was_sent_before(&id.run, other)
             }
             Outcome::Superseded { by } => by == other && self.was_sent_before(other, &id.run),
-            Outcome::Failed { .. } | Outcome::Abandoned => false,
+            Outcome::Failed { .. } | Outcome::Conflicted { .. } | Outcome::Abandoned => false,
         };
         ensure!(
             !is_overwritten,

@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use rebundle_catalog_core::read;
 use rebundle_catalog_core::records::{self, Held, Job, Jobs, Progress, Table, TableKind};
+use rebundle_model::catalog_link::OpenKind;
 use rebundle_model::job::{MAX_GENERATIONS, Manifest, Outcome};
 use rebundle_model::state::Change;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleId, JobId, RunId, RunSeq, TableId};
+use rebundle_model::{BundleId, JobId, RunId, TableId};
 use serde::de::DeserializeOwned;
 
 use super::{Oracle, Promise, Run, Swap, Verdict, ensure, of_run};
@@ -113,6 +114,11 @@ impl Oracle {
             let is_dropped = table.retired.as_ref().is_some_and(|it| it.successor.is_none());
             self.coverage.hit_if(old.name != table.name, Seen::Published);
             self.coverage.hit_if(is_dropped && old.retired.is_none(), Seen::Dropped);
+            self.coverage
+                .hit_if(old.retired.is_some() && table.retired.is_none(), Seen::NameRestored);
+        }
+        if table.retired.as_ref().is_some_and(|it| it.successor.is_some()) {
+            self.ever_published_over.insert(table.id);
         }
         self.tables.insert(table.id, table);
     }
@@ -137,6 +143,9 @@ impl Oracle {
             );
         }
         let mut run = Run { open, opened: record.opened, function: None, is_closed: false };
+        if run.undoes().is_some() {
+            run.open.bundles = record.bundles;
+        }
         run.function = run.undoes().is_none().then(|| Behaviour::parse(&run.open.digest));
         ensure!(
             run.function.is_none_or(|function| function.columns != Shape::NoBlockColumn),
@@ -175,11 +184,6 @@ impl Oracle {
         Ok(())
     }
 
-    /// A rollback leaves alone whatever is newer than the run that it undoes.
-    fn rank(&self, run: &Run) -> RunSeq {
-        run.undoes().map_or(run, |undone| &self.runs[undone]).opened.seq
-    }
-
     fn is_published_over(&self, table: TableId) -> bool {
         self.tables[&table].retired.as_ref().is_some_and(|retired| retired.successor.is_some())
     }
@@ -195,7 +199,7 @@ impl Oracle {
         let (table, seq) = (&self.tables[&run.opened.table], run.opened.seq);
         let history = self.swaps.get(&(table.id, id.bundle)).map_or(&[][..], Vec::as_slice);
         if let Some(Swap { by, seq, .. }) = history.last() {
-            ensure!(*seq <= self.rank(run), Promise::P3, "{id} overwrote the newer {by}");
+            ensure!(*seq <= run.opened.seq, Promise::P3, "{id} overwrote the newer {by}");
             ensure!(by.run != id.run, Promise::P4, "{id} committed again, after {by}");
         }
         ensure!(
@@ -203,13 +207,9 @@ impl Oracle {
             Promise::P3,
             "{id} changed a table that has lost its name"
         );
-        let content = match run.undoes() {
-            None => Some(id.clone()),
-            Some(undone) => {
-                let kept = history.iter().rfind(|swap| swap.by.run != *undone);
-                kept.and_then(|swap| swap.content.clone())
-            }
-        };
+        self.check_swap_loses_nothing(id)?;
+        let content =
+            if run.function.is_some() { Some(id.clone()) } else { self.due(table.id, id.bundle) };
         let held =
             content.iter().map(|job| self.check_content(job, bucket)).sum::<Verdict<u64>>()?;
         ensure!(rows == held, Promise::P1, "{id} is said to have {rows} rows, and has {held}");
@@ -226,6 +226,11 @@ impl Oracle {
             (!history.is_empty(), Seen::Overwritten),
             (!history.is_empty() && rows == 0 && run.function.is_some(), Seen::Emptied),
             (run.function.is_none() && rows > 0, Seen::Restored),
+            (
+                run.undoes().zip(history.last()).is_some_and(|(named, last)| last.by.run != *named),
+                Seen::RollbacksStacked,
+            ),
+            (matches!(run.open.kind, OpenKind::Restore(_)), Seen::RestoredToRun),
         ];
         let (before, version, at) = (versions_before[&table.id], table.version, table.changed_at);
         let place = (table.id, id.bundle);
@@ -243,21 +248,16 @@ impl Oracle {
             (Outcome::Superseded { .. }, _) if self.is_published_over(run.opened.table) => {
                 self.coverage.hit(Seen::SupersededByPublish);
             }
-            (Outcome::Superseded { .. }, _) => ensure!(
-                self.holder(run.opened.table, id.bundle).is_some_and(|it| it.seq > self.rank(run)),
-                Promise::Rule4,
-                "{id} is superseded, but no newer run holds its bundle"
-            ),
+            (Outcome::Superseded { .. }, _) => self.check_superseded(id)?,
+            (Outcome::Conflicted { .. }, _) => self.check_conflicted(id)?,
             (Outcome::Failed { .. }, Manifest::Files(files)) => ensure!(
                 files.iter().any(|file| self.seemed_bad(&file.key, bucket)),
                 Promise::Rule4,
                 "{id} failed, though its files are sound"
             ),
             (Outcome::Failed { .. }, Manifest::Restore) => {
-                let history = self.history(run.opened.table, id.bundle);
-                let before = history.iter().rfind(|swap| swap.seq < self.rank(run));
-                let content = before.and_then(|swap| swap.content.as_ref());
-                let mut files = content.into_iter().flat_map(|job| self.files(job));
+                let due = self.due(run.opened.table, id.bundle);
+                let mut files = due.iter().flat_map(|job| self.files(job));
                 ensure!(
                     files.any(|file| self.seemed_bad(&file.key, bucket)),
                     Promise::Rule4,

@@ -1,0 +1,340 @@
+//! What each bundle of a target was made from, and whether that still holds.
+//!
+//! A bundle names the run that made its rows, and the run records its inputs once, at its open. So
+//! a commit pays nothing, and a rollback carries the lineage along with the files.
+//!
+//! A source's bundle has a *mark* that stands for its files: in a target, the run that made them;
+//! in an import, the version that last changed them. Neighbours mostly share one, so marks are kept
+//! as ranges. They outlive the versions that they speak of.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use itertools::Itertools;
+use rangemap::RangeMap;
+use rebundle_model::api::undo::{InputVersion, Stale};
+use rebundle_model::table::{SourceFile, TablePin, TableVersion};
+use rebundle_model::{
+    BlockRange, BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName, list_ranges,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::records::{Held, Table, TableKind};
+use crate::store::Typed;
+use crate::txn::Txn;
+use crate::writers::Writers;
+use crate::{Records, Result, keys, read};
+
+/// One source as a run read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Input {
+    pub name: TableName,
+    pub id: TableId,
+    pub version: TableVersion,
+    /// Over the run's own blocks.
+    pub marks: Marks,
+}
+
+/// In block order. A bundle that the table lacks has no mark.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Marks(Vec<Marked>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+struct Marked {
+    blocks: BlockRange,
+    mark: u64,
+}
+
+/// From blocks to their mark.
+type MarkMap = RangeMap<u64, u64>;
+
+impl Marks {
+    fn of(map: &MarkMap) -> Self {
+        let marked =
+            |(&Range { start, end }, &mark)| Marked { blocks: BlockRange { start, end }, mark };
+        Self(map.iter().map(marked).collect())
+    }
+
+    fn map(&self) -> MarkMap {
+        self.0.iter().map(|it| (it.blocks.start..it.blocks.end, it.mark)).collect()
+    }
+}
+
+impl Input {
+    pub fn mark_of(&self, bundle: BundleId) -> Option<u64> {
+        let (block, Marks(marks)) = (bundle.first_block(), &self.marks);
+        let next = marks.get(marks.partition_point(|it| it.blocks.end <= block))?;
+        (next.blocks.start <= block).then_some(next.mark)
+    }
+
+    pub fn shown(&self) -> InputVersion {
+        InputVersion { table: self.name.clone(), version: self.version }
+    }
+}
+
+fn span(bundles: &BundleSet) -> Range<BundleId> {
+    let mut all = bundles.iter();
+    let first = all.next().expect("a run has bundles");
+    first..BundleId(all.next_back().unwrap_or(first).0 + 1)
+}
+
+fn bundles_in(blocks: &Range<u64>) -> impl Iterator<Item = BundleId> + use<> {
+    BlockRange { start: blocks.start, end: blocks.end }.bundles()
+}
+
+fn within(marks: &MarkMap, bundles: &BundleSet) -> MarkMap {
+    let mut clipped = MarkMap::new();
+    for &BlockRange { start, end } in bundles.ranges() {
+        for (blocks, mark) in marks.overlapping(start..end) {
+            clipped.insert(blocks.start.max(start)..blocks.end.min(end), *mark);
+        }
+    }
+    clipped
+}
+
+/// The run whose function made each bundle's rows, by its place in the order.
+fn makers(writers: &Writers, held: &[Held]) -> MarkMap {
+    let places: BTreeMap<&RunId, RunSeq> = writers.iter().map(|it| (&it.run, it.seq)).collect();
+    let made = held.iter().filter_map(|held| Some(&held.content.as_ref()?.staged_by));
+    let marked = made.map(|job| (job.bundle.blocks(), places[&job.run].0));
+    let joined = marked.map(|(blocks, mark)| (blocks.start..blocks.end, mark)).coalesce(|a, b| {
+        if (a.0.end, a.1) == (b.0.start, b.1) { Ok((a.0.start..b.0.end, a.1)) } else { Err((a, b)) }
+    });
+    joined.collect()
+}
+
+fn makers_at(
+    records: &dyn Records,
+    table: &Table,
+    writers: &Writers,
+    version: TableVersion,
+    bundles: Range<BundleId>,
+) -> Result<MarkMap> {
+    Ok(makers(writers, &read::partitions(records, table, version, bundles)?))
+}
+
+/// A source's first version has no record of its marks, nor has one of format 1.
+fn import_marks(records: &dyn Records, id: TableId, version: TableVersion) -> Result<MarkMap> {
+    if let Some(marks) = records.find(&keys::import_marks(id, version))? {
+        return Ok(marks.map());
+    }
+    let covered = records.require(&keys::imported_bundles(id, version))?;
+    Ok(covered.ranges().iter().map(|it| (it.start..it.end, version.0)).collect())
+}
+
+/// Marks the bundles whose files differ between a source's `old` version and its `new` one.
+pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()> {
+    let (before, after) =
+        (read::imported(txn, old.id, old.version)?, read::imported(txn, new.id, new.version)?);
+    let identify = |files: Vec<SourceFile>| -> BTreeSet<_> {
+        files.into_iter().map(|file| (file.blocks, file.bucket, file.key, file.etag)).collect()
+    };
+    let mut marks: MarkMap =
+        after.covered.ranges().iter().map(|it| (it.start..it.end, new.version.0)).collect();
+    if old.block_column == new.block_column {
+        let mut kept = within(&import_marks(txn, old.id, old.version)?, &after.covered);
+        let (before, after) = (identify(before.files), identify(after.files));
+        let changed = BundleSet::covering(before.symmetric_difference(&after).map(|file| file.0));
+        changed.ranges().iter().for_each(|it| kept.remove(it.start..it.end));
+        marks.extend(kept);
+    }
+    txn.put(keys::import_marks(new.id, new.version), &Marks::of(&marks));
+    Ok(())
+}
+
+/// For a source whose current version has just the files of `earlier`.
+pub(crate) fn mark_as(txn: &mut Txn, table: &Table, earlier: TableVersion) -> Result<()> {
+    let marks = import_marks(txn, table.id, earlier)?;
+    txn.put(keys::import_marks(table.id, table.version), &Marks::of(&marks));
+    Ok(())
+}
+
+/// What a run over `bundles` reads of a source. Refused where that is half rewritten.
+pub(crate) fn input(
+    records: &dyn Records,
+    pin: &TablePin,
+    bundles: &BundleSet,
+    target: &TableName,
+) -> Result<Input> {
+    let source = records.require(&keys::table(pin.id))?;
+    let marks = match source.kind {
+        TableKind::Imported(_) => import_marks(records, pin.id, pin.version)?,
+        TableKind::Target(_) => {
+            let writers = Writers::load(records, pin.id)?;
+            let reader = Reader { records, source: &source, writers: &writers, bundles, target };
+            match reader.read(pin.version)? {
+                Ok(marks) => marks,
+                Err(_) => match reader.read(source.version)? {
+                    Ok(_) => return Err(Problem::outdated(&pin.name)),
+                    Err(refusal) => return Err(refusal),
+                },
+            }
+        }
+    };
+    let marks = Marks::of(&within(&marks, bundles));
+    Ok(Input { name: pin.name.clone(), id: pin.id, version: pin.version, marks })
+}
+
+struct Reader<'a> {
+    records: &'a dyn Records,
+    source: &'a Table,
+    writers: &'a Writers,
+    bundles: &'a BundleSet,
+    target: &'a TableName,
+}
+
+impl Reader<'_> {
+    /// The inner error is the refusal.
+    fn read(&self, version: TableVersion) -> Result<Result<MarkMap>> {
+        let makers = |span| makers_at(self.records, self.source, self.writers, version, span);
+        let read = within(&makers(span(self.bundles))?, self.bundles);
+        let mut found = leftovers(self.writers, &read);
+        // An update of just what a run has left is how that run is finished with a mended function.
+        let is_update = self.source.name == *self.target;
+        if is_update {
+            found.retain(|it| it.matters_beside(&read));
+        } else if !found.iter().all(|it| it.matters_beside(&read)) {
+            let whole = makers(read::EVERY_BUNDLE)?;
+            found.retain(|it| it.matters_beside(&whole));
+        }
+        let Some(first) = found.first() else { return Ok(Ok(read)) };
+        let (name, blocks) = (&self.source.name, list_ranges(first.bundles.ranges()));
+        let (reason, run) = (first.reason(self.writers), &self.writers.get(first.run).run);
+        let hint = match self.writers.undoer(first.run) {
+            Some(_) => format!("roll `{run}` back again, or run a function over those `--blocks`"),
+            None => format!(
+                "finish it with `rebundle resume {run}` or a new run over those `--blocks`, or undo \
+                 it with `rebundle rollback {run}`"
+            ),
+        };
+        let message = format!("`{name}` is half rewritten in blocks {blocks}: {reason}");
+        Ok(Err(Problem::conflict(message).hint(hint)))
+    }
+}
+
+/// Bundles that a run or a rollback set out to replace, and did not.
+struct Leftover {
+    /// The run that should hold them, or the one that should not.
+    run: RunSeq,
+    is_rolled_back: bool,
+    bundles: BundleSet,
+}
+
+impl Leftover {
+    /// A run that holds no bundle has not mixed two functions' rows.
+    fn matters_beside(&self, makers: &MarkMap) -> bool {
+        self.is_rolled_back || makers.iter().any(|(_, maker)| *maker == self.run.0)
+    }
+
+    fn reason(&self, writers: &Writers) -> String {
+        let run = &writers.get(self.run).run;
+        match writers.undoer(self.run) {
+            Some(by) => format!("run `{}` has not undone the rows of `{run}` there", by.run),
+            None => format!("run `{run}` has not replaced the older rows there"),
+        }
+    }
+}
+
+fn leftovers(writers: &Writers, makers: &MarkMap) -> Vec<Leftover> {
+    let set = |marks: &mut dyn Iterator<Item = &Range<u64>>| {
+        BundleSet::covering(marks.map(|&Range { start, end }| BlockRange { start, end }))
+    };
+    let undone = makers.iter().filter(|(_, maker)| writers.undoer(RunSeq(**maker)).is_some());
+    let undone = undone.map(|(blocks, maker)| (RunSeq(*maker), blocks)).into_group_map();
+    let undone = undone.into_iter().sorted_by_key(|(run, _)| *run).map(|(run, blocks)| Leftover {
+        run,
+        is_rolled_back: true,
+        bundles: set(&mut blocks.into_iter()),
+    });
+    let unfinished = writers.standing().map(|(writer, recipe)| {
+        // The same function over the same table makes no mixture, unless it builds on its own rows.
+        let is_other = |maker: RunSeq| {
+            recipe.is_update
+                || writers.get(maker).recipe().is_none_or(|older| older.digest != recipe.digest)
+        };
+        let held = within(makers, &writer.bundles);
+        let older = held.iter().filter(|(_, it)| **it < writer.seq.0 && is_other(RunSeq(**it)));
+        let bundles = set(&mut older.map(|(blocks, _)| blocks));
+        Leftover { run: writer.seq, is_rolled_back: false, bundles }
+    });
+    undone.chain(unfinished.filter(|it| !it.bundles.is_empty())).collect()
+}
+
+/// The bundles of a target that are half rewritten, or whose inputs have changed. `held` is all
+/// that it has.
+pub(crate) fn stale(records: &dyn Records, writers: &Writers, held: &[Held]) -> Result<Vec<Stale>> {
+    let makers = makers(writers, held);
+    let mut by_reason = BTreeMap::<String, Vec<BlockRange>>::new();
+    for leftover in leftovers(writers, &makers).iter().filter(|it| it.matters_beside(&makers)) {
+        by_reason.entry(leftover.reason(writers)).or_default().extend(leftover.bundles.ranges());
+    }
+    let mut sources = Sources { records, tables: BTreeMap::new(), marks: BTreeMap::new() };
+    for (blocks, maker) in makers.iter() {
+        let recipe = writers.get(RunSeq(*maker)).recipe().expect("only a function makes rows");
+        for input in recipe.inputs.iter().filter(|input| input.id != writers.table) {
+            let (change, bundles): (_, Vec<_>) = match sources.table(input)? {
+                None => ("has been dropped", bundles_in(blocks).collect()),
+                // It was published over the table that it was made from.
+                Some(now) if now.id == writers.table => continue,
+                Some(now) if now.id != input.id => {
+                    ("has been replaced", bundles_in(blocks).collect())
+                }
+                Some(now) if now.version == input.version => continue,
+                Some(now) => {
+                    let marks = sources.marks(&now)?;
+                    let differs =
+                        |it: &BundleId| marks.get(&it.first_block()).copied() != input.mark_of(*it);
+                    ("has changed", bundles_in(blocks).filter(differs).collect())
+                }
+            };
+            let reason = format!("the source `{}` {change}", input.name);
+            by_reason.entry(reason).or_default().extend(bundles.into_iter().map(BundleId::blocks));
+        }
+    }
+    let mut stale = Vec::new();
+    for (reason, ranges) in by_reason {
+        let entry = |&blocks| Stale { blocks, reason: reason.clone() };
+        stale.extend(BundleSet::covering(ranges).ranges().iter().map(entry));
+    }
+    stale.sort_by_key(|it| it.blocks);
+    Ok(stale)
+}
+
+/// Sources as they are now, each read once.
+struct Sources<'a> {
+    records: &'a dyn Records,
+    tables: BTreeMap<(TableName, TableId), Option<Table>>,
+    marks: BTreeMap<TableId, MarkMap>,
+}
+
+impl Sources<'_> {
+    /// What has the name that was read or, if nothing has, that table under its new one.
+    fn table(&mut self, Input { name, id, .. }: &Input) -> Result<Option<Table>> {
+        Ok(match self.tables.entry((name.clone(), *id)) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(place) => {
+                let table = match read::find_table(self.records, name)? {
+                    Some(table) => Some(table),
+                    None => read::table_with_id(self.records, *id)?,
+                };
+                place.insert(table.filter(|table| table.retired.is_none())).clone()
+            }
+        })
+    }
+
+    fn marks(&mut self, table: &Table) -> Result<&MarkMap> {
+        let records = self.records;
+        Ok(match self.marks.entry(table.id) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert(match table.kind {
+                TableKind::Imported(_) => import_marks(records, table.id, table.version)?,
+                TableKind::Target(_) => {
+                    let writers = Writers::load(records, table.id)?;
+                    makers_at(records, table, &writers, table.version, read::EVERY_BUNDLE)?
+                }
+            }),
+        })
+    }
+}

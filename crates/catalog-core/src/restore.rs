@@ -1,0 +1,183 @@
+//! Undoes a name's drops, publishes and imports, newest first.
+//!
+//! Each leaves an entry in the name's log. Nothing is copied: what they replace is retained anyway.
+
+use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::tables::Import;
+use rebundle_model::api::undo::{Restored, TableEdit};
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::state::{Change, Record};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{Problem, TableId, TableName, UnixMillis};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::records::{Retired, Table, TableKind};
+use crate::store::Typed;
+use crate::txn::Txn;
+use crate::{Records, Result, keys, lineage, read, revisions, tables};
+
+/// How many of a name's edits can be undone in a row.
+const EDITS_KEPT: usize = 100;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LoggedEdit {
+    /// Zero for those of format 1, which only their time orders.
+    pub revision: u64,
+    pub at: UnixMillis,
+    pub table: TableId,
+    pub kind: EditKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EditKind {
+    Dropped,
+    Published { from: TableName, replaced: Option<TableId> },
+    FirstImport,
+    Imported { before: TableVersion, columns: Vec<SourceColumn>, block_column: String },
+}
+
+/// Carries out `edit`, which may change what `name` stands for, and logs how to undo that.
+/// `from` is the name of a table that it publishes.
+pub(crate) fn logging(
+    txn: &mut Txn,
+    name: &TableName,
+    from: Option<&TableName>,
+    edit: impl FnOnce(&mut Txn) -> Result<Table>,
+) -> Result<Table> {
+    let old = read::find_table(txn, name)?;
+    let table = edit(txn)?;
+    let kind = match (old, from) {
+        (old, Some(from)) => {
+            EditKind::Published { from: from.clone(), replaced: old.map(|it| it.id) }
+        }
+        _ if table.retired.is_some() => EditKind::Dropped,
+        (None, None) => EditKind::FirstImport,
+        (Some(old), None) if old.version == table.version => return Ok(table),
+        (Some(old), None) => {
+            lineage::mark_import(txn, &old, &table)?;
+            let TableKind::Imported(columns) = old.kind else { panic!("a target was imported") };
+            EditKind::Imported { before: old.version, columns, block_column: old.block_column }
+        }
+    };
+    let edit = LoggedEdit { revision: read::revision(txn)?, at: txn.now, table: table.id, kind };
+    txn.put(keys::edit(name, &edit), &edit);
+    let excess = txn.all(keys::edits(name))?.len().saturating_sub(EDITS_KEPT);
+    if excess > 0 {
+        txn.delete_first(keys::edits(name), excess)?;
+    }
+    Ok(table)
+}
+
+/// The other name that a restore of this one would write.
+pub fn other_name(records: &dyn Records, name: &TableName) -> Result<Option<TableName>> {
+    Ok(records.all(keys::edits(name))?.pop().and_then(|last| match last.kind {
+        EditKind::Published { from, .. } => Some(from),
+        EditKind::Dropped | EditKind::FirstImport | EditKind::Imported { .. } => None,
+    }))
+}
+
+/// `other` is the [`other_name`] that the caller was found to have the right to write.
+pub(crate) fn restore(
+    txn: &mut Txn,
+    name: &TableName,
+    other: Option<&TableName>,
+    data_bucket: &str,
+    seen: u64,
+) -> Result<Restored> {
+    let names: Vec<_> = [name].into_iter().chain(other).map(keys::name_revision).collect();
+    if other_name(txn, name)?.as_ref() != other || !revisions::claim(txn, &names, seen)? {
+        return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));
+    }
+    let nothing = || {
+        Problem::not_found(format!("`{name}` has no drop, publish or import to undo"))
+            .hint(format!("to undo runs, use `rebundle restore {name} --to RUN`"))
+    };
+    let mut log = txn.all(keys::edits(name))?;
+    let last = log.pop().ok_or_else(nothing)?;
+    let current = read::find_table(txn, name)?;
+    let is_same = current.as_ref().is_some_and(|table| table.id == last.table);
+    if current.is_some() && !is_same {
+        return Err(Problem::conflict(format!("another table has the name `{name}` now")).hint(
+            format!("move it aside with `rebundle publish {name} --as OTHER`, and restore again"),
+        ));
+    }
+    let (undid, unpublished, table) = match (last.kind.clone(), current) {
+        (EditKind::Dropped, _) => {
+            let table = retained(txn, last.table, name)?;
+            (TableEdit::Drop, None, give_name(txn, table, name))
+        }
+        (EditKind::Published { from, replaced }, published) => {
+            let replaced = replaced.map(|id| retained(txn, id, name)).transpose()?;
+            let moved = published.map(|table| unpublish(txn, table, &from)).transpose()?;
+            let unpublished = moved.is_some().then_some(from);
+            let table = replaced.map(|table| give_name(txn, table, name)).or(moved);
+            (TableEdit::Publish, unpublished, table.ok_or_else(nothing)?)
+        }
+        (EditKind::FirstImport, Some(mut imported)) => {
+            let Some(drop) = log.pop().filter(|edit| edit.kind == EditKind::Dropped) else {
+                return Err(Problem::conflict(format!("`{name}` has had no earlier import"))
+                    .hint(format!("`rebundle drop {name}` removes it")));
+            };
+            let table = retained(txn, drop.table, name)?;
+            tables::refuse_if_needed(txn, &imported)?;
+            imported.retired = Some(Retired { at: txn.now, successor: None });
+            txn.put(keys::table(imported.id), &imported);
+            txn.delete(keys::edit(name, &drop));
+            (TableEdit::Import, None, give_name(txn, table, name))
+        }
+        (EditKind::Imported { before, columns, block_column }, Some(table)) => {
+            if !table.retains(before) {
+                return Err(expired(name));
+            }
+            let listing = read::imported(txn, table.id, before)?;
+            let (import, seen) = (Import { columns, block_column, listing }, read::revision(txn)?);
+            let table = tables::import(txn, name.clone(), import, table.id, data_bucket, seen)?;
+            lineage::mark_as(txn, &table, before)?;
+            (TableEdit::Import, None, table)
+        }
+        (EditKind::FirstImport | EditKind::Imported { .. }, None) => return Err(nothing()),
+    };
+    txn.delete(keys::edit(name, &last));
+    Ok(Restored { undid, unpublished, table: read::summary(&table) })
+}
+
+/// A table that has lost its name, and none of its files yet.
+fn retained(txn: &Txn, id: TableId, name: &TableName) -> Result<Table> {
+    let table = read::table_with_id(txn, id)?;
+    table.filter(|table| table.retains(table.version)).ok_or_else(|| expired(name))
+}
+
+fn expired(name: &TableName) -> Problem {
+    Problem::conflict(format!("the earlier `{name}` has expired"))
+        .hint("it was kept for `catalog.retention`; import it or run its function again")
+}
+
+fn unpublish(txn: &mut Txn, table: Table, from: &TableName) -> Result<Table> {
+    if read::find_table(txn, from)?.is_some() {
+        let message = format!("`{}` cannot get its name `{from}` back: it is taken", table.name);
+        return Err(Problem::conflict(message)
+            .hint(format!("drop `{from}` or publish it under another name, and restore again")));
+    }
+    tables::refuse_if_written(txn, &table)?;
+    txn.delete(keys::name(&table.name));
+    Ok(give_name(txn, table, from))
+}
+
+fn give_name(txn: &mut Txn, table: Table, name: &TableName) -> Table {
+    let table = Table { name: name.clone(), retired: None, ..table };
+    txn.put(keys::name(name), &table.id);
+    txn.put(keys::table(table.id), &table);
+    table
+}
+
+/// Format 1 logged no edits. A table that it retired comes back as a dropped one does.
+pub fn from_format_1((_, value): &Record) -> std::result::Result<Vec<Change>, String> {
+    let table: Table = serde_json::from_slice(value).map_err(|error| error.to_string())?;
+    let edit = table.retired.map(|Retired { at, .. }| {
+        let edit = LoggedEdit { revision: 0, at, table: table.id, kind: EditKind::Dropped };
+        Change::put(keys::edit(&table.name, &edit).into(), &edit)
+    });
+    Ok(edit.into_iter().collect())
+}

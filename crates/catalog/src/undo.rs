@@ -1,0 +1,46 @@
+//! The part of the users' API that `rebundle_model::api::undo` lists.
+
+use axum::extract::State;
+use rebundle_catalog_core::{Answer, Command, Edit, restore, undo};
+use rebundle_model::api::revisions::{Collection, RevisionQuery};
+use rebundle_model::api::undo::{Restored, Undone};
+use rebundle_model::{Problem, RunId, TableName};
+use rebundle_node::http::{Json, Path, Revision};
+use rebundle_node::{ApiResult, Caller};
+
+use crate::Shared;
+use crate::api::answer;
+
+/// Undo a name's last drop, publish or import
+#[utoipa::path(post, path = "/api/v1/tables/{table}/restore",
+    params(("table" = String, Path), RevisionQuery),
+    responses((status = OK, body = Restored), (status = "default", body = Problem)))]
+pub async fn restore_table(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<TableName>,
+    revision: Revision,
+) -> ApiResult<Restored> {
+    caller.require_write(&name)?;
+    let seen = revision.require(&Collection::Tables.source())?;
+    let subject = name.clone();
+    let other = shared.read(move |records| restore::other_name(records, &subject)).await?;
+    other.iter().try_for_each(|other| caller.require_write(other))?;
+    let edit = Edit::Restore { name, other, data_bucket: shared.bucket.name.clone() };
+    match shared.inbox.command(Command::Edit(edit, seen)).await? {
+        Answer::Restored(restored) => Ok(Json(restored)),
+        other => unreachable!("a restore was answered with {other:?}"),
+    }
+}
+
+/// Ask whether a run has been rolled back, or its table dropped or replaced
+#[utoipa::path(get, path = "/api/v1/undone/{run}",
+    params(("run" = String, Path)),
+    responses((status = OK, body = Option<Undone>), (status = "default", body = Problem)))]
+pub async fn undone(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(run): Path<RunId>,
+) -> ApiResult<Option<Undone>> {
+    answer(&shared, &caller, move |records| undo::undone(records, &run)).await
+}
