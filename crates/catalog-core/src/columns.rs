@@ -2,11 +2,19 @@
 //!
 //! A target's columns never change type or leave, so no reader can see mixed types.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use rebundle_model::schema::{Column, ColumnType, PARTITION_FIELD};
 use rebundle_model::{Problem, TableName};
 
 use crate::Result;
+
+/// Arrow's scanner adds columns of these names to every file that it reads for pyiceberg.
+const SCANNER_COLUMNS: [&str; 4] =
+    ["__batch_index", "__filename", "__fragment_index", "__last_in_fragment"];
+/// A schema travels as JSON, whose parsers stop at some depth.
+const MAX_DEPTH: usize = 32;
 
 /// Refuses output that no target could hold.
 pub fn check(columns: &[Column], block_column: &str) -> Result<()> {
@@ -19,6 +27,7 @@ pub fn check(columns: &[Column], block_column: &str) -> Result<()> {
         let message = format!("`{PARTITION_FIELD}` is the name of every table's partition field");
         return Err(Problem::invalid(message).hint("give the column another name"));
     }
+    check_readable(columns)?;
     match columns.iter().find(|column| column.name == block_column).map(|column| &column.ty) {
         Some(ColumnType::Int | ColumnType::Long) => Ok(()),
         Some(ty) => Err(Problem::invalid(format!("the block column `{block_column}` is {ty}"))
@@ -26,6 +35,46 @@ pub fn check(columns: &[Column], block_column: &str) -> Result<()> {
         None => Err(Problem::invalid(format!("the output has no block column `{block_column}`"))
             .hint(format!("add `{block_column}` to the output"))),
     }
+}
+
+/// Refuses what Iceberg's readers could not load, or would read as something else.
+fn check_readable(columns: &[Column]) -> Result<()> {
+    let refuse = |message: String, hint: &str| Err(Problem::invalid(message).hint(hint));
+    if let Some(Column { name, .. }) =
+        columns.iter().find(|it| SCANNER_COLUMNS.contains(&&*it.name))
+    {
+        return refuse(format!("pyiceberg cannot read a column named `{name}`"), "rename it");
+    }
+    let mut paths = BTreeSet::new();
+    let mut pending = columns.iter().map(|it| (it.name.clone(), &it.ty, 0)).collect_vec();
+    while let Some((path, ty, depth)) = pending.pop() {
+        if path.contains('\0') {
+            let message = format!("readers would cut the name {path:?} short at its zero byte");
+            return refuse(message, "rename it");
+        }
+        if depth > MAX_DEPTH {
+            let message = format!("`{path}` is nested more than {MAX_DEPTH} levels deep");
+            return refuse(message, "flatten it, or store it as JSON text");
+        }
+        // Iceberg finds a field by its path with dots, and most readers ignore case.
+        if !paths.insert(path.to_lowercase()) {
+            let message = format!("the output has two columns or fields whose path is `{path}`");
+            return refuse(message, "rename the one that has a dot in its name");
+        }
+        let children = match ty {
+            ColumnType::Decimal { precision, scale } if scale > precision => {
+                let message = format!("`{path}` is {ty}, with more places than digits");
+                return refuse(message, "give it at least as many digits as places");
+            }
+            ColumnType::List(element) => vec![("element", &element.ty)],
+            ColumnType::Map { key, value } => vec![("key", &key.ty), ("value", &value.ty)],
+            ColumnType::Struct(fields) => fields.iter().map(|it| (&*it.name, &it.ty)).collect(),
+            _ => Vec::new(),
+        };
+        pending
+            .extend(children.iter().map(|(name, ty)| (format!("{path}.{name}"), *ty, depth + 1)));
+    }
+    Ok(())
 }
 
 /// A target's block column is fixed, since its partitions are defined by it.
