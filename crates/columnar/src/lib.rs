@@ -13,7 +13,7 @@ mod write;
 pub use error::Error;
 pub use read::{Footer, Input, Keep, Prune, Scan, ScanBatch, ScanOptions, Sieve, is_true};
 pub use types::{
-    check_fits, conform, output_columns, output_columns_with_block, scan_schema, target_schema,
-    to_text, unify,
+    Content, LITTLE_ENDIAN, check_fits, conform, little_endian_columns, output_columns,
+    output_columns_with_block, scan_schema, target_schema, to_text, unify,
 };
 pub use write::{FileWriter, WriteOptions};

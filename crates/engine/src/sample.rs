@@ -7,7 +7,7 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use rebundle_columnar::{Error, ScanOptions, scan_schema};
+use rebundle_columnar::{Error, ScanOptions, little_endian_columns, scan_schema};
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, list_ranges};
 
@@ -52,6 +52,7 @@ impl Sample {
             let extra = blocks.filter(|_| read.column_with_name(&pin.block_column).is_none());
             let fields: Vec<_> = read.fields().iter().chain(extra).cloned().collect();
             let mut options = ScanOptions::new(Arc::new(Schema::new(fields)));
+            options.little_endian = little_endian_columns(&pin.columns);
             options.memory = 2 * SAMPLE_BYTES;
             let source = Source::new(stores, files, &pin.block_column, options)?;
             Ok::<_, Problem>((pin.clone(), source, Arc::clone(read)))

@@ -20,7 +20,7 @@ use super::plan::OpenFile;
 use super::steps::Steps;
 use super::{Sieve, extent};
 use crate::Error;
-use crate::types::scan_type;
+use crate::types::{reversed, scan_type};
 
 /// Until a piece has been decoded, its rows are taken to be this wide.
 const ROW_BYTES: usize = 32;
@@ -36,6 +36,10 @@ pub(super) struct Limits {
 pub(super) struct ColumnReader {
     file: Arc<OpenFile>,
     decoder: Decoder,
+    /// Its place among the file's columns.
+    root: usize,
+    /// Applied to what [`Steps`] gives.
+    convert: fn(ArrayRef) -> ArrayRef,
     /// The next row to decode, and how many the decoder must pass over to reach it.
     row: usize,
     skip: usize,
@@ -76,9 +80,8 @@ impl ColumnReader {
     ) -> Self {
         let (footer, most_bytes) = (&file.footer, limits.leaf_bytes * leaf_range.len());
         let layout = footer.metadata().file_metadata().schema_descr();
-        let ty = scan_type(
-            footer.schema().field(layout.get_column_root_idx(leaf_range.start)).data_type(),
-        );
+        let root = layout.get_column_root_idx(leaf_range.start);
+        let ty = scan_type(footer.schema().field(root).data_type());
         let is_bytes = layout.column(leaf_range.start).physical_type() == Type::BYTE_ARRAY
             && matches!(ty, DataType::BinaryView | DataType::Utf8View);
         let metadata = footer.metadata().row_group(group);
@@ -92,7 +95,16 @@ impl ColumnReader {
             Decoder::Steps(Steps::new(file, group, leaf_range, leaves, limits))
         };
         let (picked, passed) = (VecDeque::new(), BooleanBufferBuilder::new(0));
-        Self { file: file.clone(), decoder, row: 0, skip: 0, picked, most_bytes, passed }
+        let (file, convert) = (file.clone(), std::convert::identity);
+        Self { file, decoder, root, convert, row: 0, skip: 0, picked, most_bytes, passed }
+    }
+
+    /// Gives each value's bytes in the opposite order, if it is one of these columns.
+    pub fn reversing(self, columns: &[String]) -> Self {
+        match columns.contains(self.file.footer.schema().field(self.root).name()) {
+            true => Self { convert: reversed, ..self },
+            false => self,
+        }
     }
 
     /// Passes over the rows before `row`, and waits for some of those up to `end`.
@@ -134,7 +146,7 @@ impl ColumnReader {
             let rest = rest.slice(0, extent(&rest, needed.max(self.most_bytes / ROW_BYTES)));
             let piece = guarded(&self.file.object.key, || match &mut self.decoder {
                 Decoder::Picker(picker) => picker.pick(&rest),
-                Decoder::Steps(steps) => Piece::of(&steps.take(rest.len()), &rest),
+                Decoder::Steps(steps) => Piece::of(&(self.convert)(steps.take(rest.len())), &rest),
             })?;
             (rows, bytes) = (rows + piece.array.len(), bytes + piece.weight());
             self.picked.push_back(piece);
@@ -163,7 +175,7 @@ impl ColumnReader {
             let count = self.ready(self.row.max(rows.start), rows.end).await?;
             let passed = guarded(&self.file.object.key, || match &mut self.decoder {
                 Decoder::Picker(picker) => picker.sift(count, sieve),
-                Decoder::Steps(steps) => sieve.passing(&steps.take(count)),
+                Decoder::Steps(steps) => sieve.passing(&(self.convert)(steps.take(count))),
             })?;
             self.passed.append_buffer(&passed);
             self.row += count;

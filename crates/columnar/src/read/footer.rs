@@ -176,7 +176,7 @@ impl Footer {
     }
 
     /// The Parquet columns under a top-level one. There are none if the file lacks it.
-    pub(super) fn leaves(&self, column: &str) -> Range<usize> {
+    pub(crate) fn leaves(&self, column: &str) -> Range<usize> {
         let schema = self.metadata.file_metadata().schema_descr();
         let within = |leaf: &usize| schema.get_column_root(*leaf).name() == column;
         let start = (0..schema.num_columns()).find(within).unwrap_or(schema.num_columns());

@@ -11,7 +11,7 @@ use super::column::{ColumnReader, Limits};
 use super::plan::{OpenFile, Planned};
 use super::{ScanBatch, ScanOptions, Sieve, extent};
 use crate::Error;
-use crate::types::cast_exact;
+use crate::types::cast_stored;
 
 /// Rows are sieved this far ahead, so that a page is done with while it is still in the cache.
 const SIEVED_ROWS: usize = 128 << 10;
@@ -35,7 +35,10 @@ impl GroupReader {
         let leaf_bytes = options.memory / 4 / chunks.len().max(1);
         let limits = Limits { batch_rows: options.batch_rows.max(1), leaf_bytes };
         let mut chunks = chunks.into_iter();
-        let reader = |leaves| ColumnReader::new(&file, group.index, leaves, &mut chunks, limits);
+        let reader = |leaves| {
+            let reader = ColumnReader::new(&file, group.index, leaves, &mut chunks, limits);
+            reader.reversing(&options.little_endian)
+        };
         let mut readers = group.columns.into_iter().map(reader);
         let sieves = group.sieves.into_iter().zip(&mut readers).collect();
         let (readers, wanted) = (readers.collect(), BooleanBuffer::new_set(0));
@@ -86,7 +89,7 @@ impl GroupReader {
             }
             let stored = present.next().expect("each present column has a reader").take(rows)?;
             let inexact = |loss| Error::corrupt(key, format!("column `{}` {loss}", field.name()));
-            columns.push(cast_exact(&stored, field.data_type()).map_err(inexact)?);
+            columns.push(cast_stored(&stored, field.data_type()).map_err(inexact)?);
         }
         let count = RecordBatchOptions::new().with_row_count(Some(rows));
         RecordBatch::try_new_with_options(options.schema.clone(), columns, &count)

@@ -54,6 +54,8 @@ pub type Prune = Arc<dyn Fn(&RowGroupMetaData) -> bool + Send + Sync>;
 pub struct ScanOptions {
     /// A projection of [`crate::scan_schema`]. A column that a file lacks is null.
     pub schema: SchemaRef,
+    /// Columns of fixed width whose values are to be reversed.
+    pub little_endian: Vec<String>,
     pub keep: Option<Keep>,
     /// Rows of the files laid end to end, before any is filtered out.
     pub span: Option<Span>,
@@ -69,6 +71,7 @@ impl ScanOptions {
     pub fn new(schema: SchemaRef) -> Self {
         Self {
             schema,
+            little_endian: Vec::new(),
             keep: None,
             span: None,
             prune: None,

@@ -149,7 +149,10 @@ impl Planner {
             let first_row = next_row;
             next_row += group.num_rows() as u64;
             let rows = self.within(first_row..next_row);
-            if rows.is_empty() || self.options.prune.as_ref().is_some_and(|prune| prune(group)) {
+            // The bounds of reversed values are no bounds of what is delivered.
+            let prune =
+                self.options.prune.as_ref().filter(|_| self.options.little_endian.is_empty());
+            if rows.is_empty() || prune.is_some_and(|prune| prune(group)) {
                 continue;
             }
             let leaves = |sieve: &Sieve| file.footer.leaves(&sieve.column);

@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, FieldRef, UInt64Type};
 use rebundle_model::BlockRange;
 
 use super::page::invalid;
-use crate::types::cast_exact;
+use crate::types::cast_stored;
 
 type Test = dyn Fn(&ArrayRef) -> Result<BooleanBuffer, String> + Send + Sync;
 
@@ -30,7 +30,7 @@ impl Sieve {
     ) -> Self {
         let column = field.name().clone();
         let test = move |values: &ArrayRef| {
-            test(cast_exact(values, field.data_type()).map_err(|loss| loss.to_string())?)
+            test(cast_stored(values, field.data_type()).map_err(|loss| loss.to_string())?)
         };
         Self { column, test: Arc::new(test) }
     }

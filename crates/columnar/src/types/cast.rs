@@ -138,7 +138,10 @@ fn cast_struct(array: &StructArray, fields: &Fields) -> Result<ArrayRef, Loss> {
 }
 
 /// The part of its values that a sliced list refers to.
-fn used_values(offsets: &OffsetBuffer<i32>, values: &ArrayRef) -> (OffsetBuffer<i32>, ArrayRef) {
+pub(super) fn used_values(
+    offsets: &OffsetBuffer<i32>,
+    values: &ArrayRef,
+) -> (OffsetBuffer<i32>, ArrayRef) {
     let (first, last) = (offsets[0] as usize, offsets[offsets.len() - 1] as usize);
     (OffsetBuffer::from_lengths(offsets.lengths()), values.slice(first, last - first))
 }

@@ -1,12 +1,15 @@
 //! Conversions between Arrow's types and those of sources and targets.
 
 mod cast;
+mod clickhouse;
 mod source;
 mod target;
 mod text;
 
 pub(crate) use cast::cast_exact;
 pub use cast::conform;
+pub use clickhouse::{Content, LITTLE_ENDIAN, little_endian_columns};
+pub(crate) use clickhouse::{cast_stored, reversed};
 pub(crate) use source::scan_type;
 pub use source::{scan_schema, unify};
 pub use target::{check_fits, output_columns, output_columns_with_block, target_schema};

@@ -7,7 +7,7 @@ use rebundle_model::Problem;
 use rebundle_model::schema::{Columns, SourceColumn};
 
 use super::target::describe;
-use super::{UTC, target_schema};
+use super::{LITTLE_ENDIAN, UTC, target_schema};
 
 /// The columns that a scan of a table yields. All may hold nulls.
 pub fn scan_schema(columns: &Columns) -> Result<SchemaRef, Problem> {
@@ -17,6 +17,7 @@ pub fn scan_schema(columns: &Columns) -> Result<SchemaRef, Problem> {
             .iter()
             .map(|SourceColumn { name, ty }| match ty.parse() {
                 Ok(ty) => Ok(Field::new(name, scan_type(&ty), true)),
+                Err(_) if ty == LITTLE_ENDIAN => Ok(Field::new(name, DataType::BinaryView, true)),
                 Err(_) => Err(Problem::invalid(format!("column `{name}` has unknown type {ty}"))),
             })
             .collect::<Result<_, _>>()?,

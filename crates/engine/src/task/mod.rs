@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use arrow::datatypes::{FieldRef, Fields, Schema};
 use futures::FutureExt;
-use rebundle_columnar::{Prune, Scan, ScanOptions, Sieve};
+use rebundle_columnar::{Prune, Scan, ScanOptions, Sieve, little_endian_columns};
 use rebundle_model::Problem;
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::SlotSetup;
@@ -163,6 +163,7 @@ impl Runner {
             };
             let columns: Fields = all.fields().iter().filter(wanted).cloned().collect();
             let mut options = ScanOptions::new(Arc::new(Schema::new(columns)));
+            options.little_endian = little_endian_columns(&plan.sources[index].columns);
             options.memory = self.budget.scan() / plan.sources.len();
             options.batch_rows = functions().map(|f| f.batch_rows()).min().unwrap_or(1);
             options.prune = prune.clone();

@@ -36,6 +36,12 @@ pub struct ImportArgs {
     /// Only files whose name or relative path matches, such as '*__logs__*'
     #[arg(long, value_name = "GLOB")]
     only: Option<String>,
+    /// Columns of little-endian integers, as ClickHouse stores those of 128 and 256 bits
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    little_endian: Vec<String>,
+    /// Binary columns that are neither such integers nor hex text
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    raw_bytes: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -81,13 +87,14 @@ impl Progress for Bar {
 }
 
 pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
-    let ImportArgs { name, location, more_locations, block_column, only } = args;
+    let ImportArgs { name, location, more_locations, block_column, only, little_endian, raw_bytes } =
+        args;
     if !more_locations.is_empty() {
         let message = format!("an import takes one path, not {}", more_locations.len() + 1);
         let hint = "name the folder, and give a pattern in quotes as `--only`";
         return Err(Problem::invalid(message).hint(hint).into());
     }
-    let options = ImportOptions { location, block_column, only };
+    let options = ImportOptions { location, block_column, only, little_endian, raw_bytes };
     let imported = rebundle_tables::import(&global.client()?, &name, &options, &Bar::new()).await?;
     if let Some(first) = imported.unplaced.first() {
         let files = counted(imported.unplaced.len() as u64, "file");

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, Int64Array};
 use arrow::compute::{CastOptions, cast_with_options, max, min};
-use arrow::datatypes::{DataType, SchemaRef};
-use rebundle_columnar::{Footer, Input, Scan, ScanOptions};
+use arrow::datatypes::{DataType, FieldRef, SchemaRef};
+use rebundle_columnar::{Content, Footer, Input, Scan, ScanOptions};
 use rebundle_model::schema::Columns;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, Problem};
@@ -18,6 +18,8 @@ pub struct Inspected {
     pub name: String,
     pub is_local: bool,
     pub schema: SchemaRef,
+    /// For each of its columns.
+    contents: Vec<Content>,
     /// Its blocks run from the lowest in the file to the highest.
     pub input: Input,
     /// What the name says, if the rows agree.
@@ -27,6 +29,10 @@ pub struct Inspected {
 }
 
 impl Inspected {
+    pub fn contents(&self) -> impl Iterator<Item = (&FieldRef, Content)> {
+        self.schema.fields().iter().zip(self.contents.iter().copied())
+    }
+
     pub fn has_column(&self, name: &str) -> bool {
         self.schema.column_with_name(name).is_some()
     }
@@ -77,7 +83,8 @@ pub async fn inspect(found: Found, block_column: String) -> anyhow::Result<Inspe
         (named, held) => held.or(named.map(|named| named.blocks)),
     };
     input.file.blocks = held.unwrap_or(input.file.blocks);
-    Ok(Inspected { name, is_local, schema, input, named, covers })
+    let contents = schema.fields().iter().map(|field| footer.content(field.name())).collect();
+    Ok(Inspected { name, is_local, schema, contents, input, named, covers })
 }
 
 fn check_block_column(schema: &SchemaRef, column: &str) -> Result<(), Problem> {

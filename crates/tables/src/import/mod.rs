@@ -3,6 +3,7 @@
 //! Every file is inspected, and the set as a whole, before the one request that changes the table.
 //! So a bad file leaves the source as it was.
 
+mod clickhouse;
 mod copies;
 mod find;
 mod holes;
@@ -31,6 +32,10 @@ pub struct ImportOptions {
     pub block_column: Option<String>,
     /// Only files whose name or relative path matches this pattern.
     pub only: Option<String>,
+    /// Columns of little-endian integers.
+    pub little_endian: Vec<String>,
+    /// Binary columns to take as they are stored.
+    pub raw_bytes: Vec<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -74,8 +79,11 @@ pub async fn import(
 
     let found = find::find(&client.connection().store, options).await?;
     let inspect = |found| inspect::inspect(found, block_column.clone());
-    let files = for_each_file("inspecting", found, progress, inspect).await?;
-    let columns = rebundle_columnar::unify(files.iter().map(|file| (&*file.name, &*file.schema)))?;
+    let mut files = for_each_file("inspecting", found, progress, inspect).await?;
+    clickhouse::find_text(&mut files, options);
+    let mut columns =
+        rebundle_columnar::unify(files.iter().map(|file| (&*file.name, &*file.schema)))?;
+    clickhouse::mark_integers(&mut columns, &files, options)?;
     let covered = BundleSet::covering(files.iter().filter_map(|file| file.covers));
     let unplaced = files.iter().filter(|file| file.covers.is_none()).map(|file| file.name.clone());
     let unplaced: Vec<_> = unplaced.collect();

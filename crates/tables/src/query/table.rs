@@ -26,6 +26,7 @@ const ROWS_WORTH_A_CUT: u64 = 100_000;
 
 pub struct WholeTable {
     schema: SchemaRef,
+    little_endian: Vec<String>,
     block_column: String,
     inputs: Vec<Input>,
 }
@@ -40,6 +41,7 @@ impl WholeTable {
     pub fn new(access: &StoreAccess, version: TableFiles) -> Result<Self, Problem> {
         Ok(Self {
             schema: rebundle_columnar::scan_schema(&version.pin.columns)?,
+            little_endian: rebundle_columnar::little_endian_columns(&version.pin.columns),
             block_column: version.pin.block_column,
             inputs: inputs(access, version.content.source_files(&access.bucket))?,
         })
@@ -99,7 +101,12 @@ impl TableProvider for WholeTable {
         let wanted = |input: &&Input| filters.iter().all(|f| self.may_match(f, input.file.blocks));
         let inputs: Vec<_> = self.inputs.iter().filter(wanted).cloned().collect();
         let parts = divide(&inputs, session.config().target_partitions())
-            .map(|(inputs, span)| Part { schema: schema.clone(), inputs: inputs.to_vec(), span })
+            .map(|(inputs, span)| Part {
+                schema: schema.clone(),
+                little_endian: self.little_endian.clone(),
+                inputs: inputs.to_vec(),
+                span,
+            })
             .map(|part| Arc::new(part) as Arc<dyn PartitionStream>)
             .collect();
         Ok(Arc::new(StreamingTableExec::try_new(schema, parts, None, [], false, limit)?))
@@ -127,6 +134,7 @@ fn divide(inputs: &[Input], most: usize) -> impl Iterator<Item = (&[Input], Span
 #[derive(Debug)]
 struct Part {
     schema: SchemaRef,
+    little_endian: Vec<String>,
     inputs: Vec<Input>,
     span: Span,
 }
@@ -137,8 +145,11 @@ impl PartitionStream for Part {
     }
 
     fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let options =
-            ScanOptions { span: Some(self.span), ..ScanOptions::new(self.schema.clone()) };
+        let options = ScanOptions {
+            span: Some(self.span),
+            little_endian: self.little_endian.clone(),
+            ..ScanOptions::new(self.schema.clone())
+        };
         let scan = Scan::start(self.inputs.clone(), options);
         let batches = (scan.into_stream().map_ok(|read| read.batch))
             .map_err(|error| DataFusionError::External(Box::new(read_problem(error))));
