@@ -7,6 +7,8 @@ use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
 use rebundle_catalog_core::Result;
+use rebundle_model::Problem;
+use rebundle_s3::ErrorKind;
 use serde::Deserialize;
 
 use crate::bucket::failed;
@@ -54,8 +56,19 @@ pub async fn list(http: &reqwest::Client, store: &AmazonS3, after: Option<Upload
     let options = SignedUrlOptions::default().with_query(query);
     let url = store.signed_url_opts(Method::GET, &Path::default(), URL_LIFE, &options).await;
     let request = http.get(url.map_err(failed)?).timeout(DEADLINE);
-    let body = async { request.send().await?.error_for_status()?.text().await };
+    let reply = async {
+        let reply = request.send().await?;
+        reqwest::Result::Ok((reply.status().as_u16(), reply.text().await?))
+    };
     // The URL is as good as a key for a while, so it stays out of messages.
-    let body = body.await.map_err(|error| failed(error.without_url()))?;
+    let (status, body) = reply.await.map_err(|error| failed(error.without_url()))?;
+    if status != 200 {
+        let cause = rebundle_s3::cause_of_answer(status, &body);
+        let ErrorKind::Refused(refusal) = ErrorKind::of_answer(status, &body) else {
+            return Err(failed(cause));
+        };
+        let message = format!("the store refused to list unfinished multipart uploads: {cause}");
+        return Err(Problem::conflict(message).hint(refusal.hint()));
+    }
     quick_xml::de::from_str(&body).map_err(failed)
 }

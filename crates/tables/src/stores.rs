@@ -14,6 +14,7 @@ use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::job::DataFile;
 use rebundle_model::table::SourceFile;
+use rebundle_s3::{ErrorKind, Missing, Refusal};
 use tokio_util::io::ReaderStream;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -35,20 +36,29 @@ pub fn inputs(
 }
 
 pub fn store_problem(error: impl Borrow<object_store::Error>) -> Problem {
-    use object_store::Error::{
-        InvalidPath, NotFound, PermissionDenied, Precondition, Unauthenticated,
-    };
-    match error.borrow() {
-        NotFound { path, .. } => Problem::conflict(format!("{path} is missing")),
-        Precondition { path, .. } => Problem::conflict(format!("{path} has changed")),
-        PermissionDenied { source, .. } | Unauthenticated { source, .. } => {
-            Problem::invalid(format!("the store refused the connection file's keys: {source}"))
+    use object_store::Error::{InvalidPath, NotFound, Precondition};
+    let error = error.borrow();
+    match (ErrorKind::of(error), error) {
+        (ErrorKind::Missing(Missing::Object), NotFound { path, .. }) => {
+            Problem::conflict(format!("{path} is missing"))
+        }
+        (ErrorKind::Missing(Missing::Bucket), _) => {
+            Problem::not_found(format!("the cluster's store has no such bucket: {error}"))
+        }
+        (ErrorKind::Changed, Precondition { path, .. }) => {
+            Problem::conflict(format!("{path} has changed"))
+        }
+        (ErrorKind::Refused(Refusal::Keys), _) => {
+            Problem::invalid(format!("the store refused the connection file's keys: {error}"))
                 .hint("ask the operator whether they have expired, and may read that bucket")
         }
+        (ErrorKind::Refused(refusal), _) => {
+            Problem::invalid(format!("the store refused a request: {error}")).hint(refusal.hint())
+        }
         // S3 allows keys such as `a//b`, and one of them fails the whole listing.
-        InvalidPath { source } => Problem::invalid(format!("a key cannot be used: {source}"))
+        (_, InvalidPath { source }) => Problem::invalid(format!("a key cannot be used: {source}"))
             .hint("rename that object, or name a prefix that leaves it out"),
-        error => Problem::unavailable(format!("the store failed: {error}"))
+        _ => Problem::unavailable(format!("the store failed: {error}"))
             .hint("check that this machine reaches the connection file's `store`, and try again"),
     }
 }

@@ -41,6 +41,14 @@ fn a_permanent_refusal_fails_its_bundles_with_the_cause_and_the_run_can_be_resum
 }
 
 #[test]
+fn gc_names_a_right_that_it_lacks() {
+    let cluster = start();
+    let refusal = Condition::Refuses(("GET", "uploads="), ("403 Forbidden", "AccessDenied"));
+    cluster.spoil(refusal, |link| link.to == "store");
+    cluster.run("gc").exits(2).says("multipart uploads: 403 AccessDenied");
+}
+
+#[test]
 fn a_stalled_read_upload_or_write_of_the_state_does_not_wait_for_the_timeout() {
     let cluster = start();
     let cluster_id =

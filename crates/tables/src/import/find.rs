@@ -10,6 +10,7 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
+use rebundle_s3::{ErrorKind, Missing};
 use reqwest::Url;
 use walkdir::WalkDir;
 
@@ -138,7 +139,7 @@ async fn in_store(access: &StoreAccess, url: &str, wanted: &Wanted) -> anyhow::R
         meta,
     };
     let unlistable = |error: object_store::Error| {
-        if error.to_string().contains("NoSuchBucket") {
+        if ErrorKind::of(&error) == ErrorKind::Missing(Missing::Bucket) {
             Problem::not_found(format!("the cluster's store has no bucket `{bucket}`"))
         } else {
             store_problem(error)
