@@ -84,8 +84,8 @@ These were read, and the simulator drives them all.
 | Probes | Their content means nothing | Read |
 | SlateDB's log and manifests | Created only if absent. Fences are never deleted, and boundary files guard collected manifests | Read, in our settings only |
 | SlateDB's tables and deletes | Names are never used again | Read, likewise |
-| A worker's file, or multipart completion | The key is one attempt's, so the bytes are the same. If it was collected, a later sweep takes it again | Read |
-| An upload for `import` | The key has the digest, so the bytes are the same | Read |
+| A worker's file, or multipart completion | Created only if absent, or by one upload ID. If it was collected, a later sweep takes it again | Test, of the PUT |
+| An upload for `import` | Created only if absent | Test |
 | A listing | Its content follows from the table's ID and version | Read |
 | Iceberg manifests and lists | A random name, written once | Read |
 | `vN.metadata.json` | Created only if absent. One that returns after its delete is behind the hint | Read |
@@ -96,7 +96,5 @@ These were read, and the simulator drives them all.
 
 ## What is left
 
-- **A store whose ETag is not a function of the content**, such as S3 with KMS keys. A late PUT of the
-  same bytes would change a file's ETag, and runs that read it would fail loudly. Not tried.
 - **A state that is restored from a backup** takes its revisions back with it.
 - The black-box test strands `PUT` and `POST`, but not `DELETE`.

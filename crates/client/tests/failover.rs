@@ -82,6 +82,7 @@ fn client(urls: &[&str]) -> Client {
         access_key: "key".into(),
         secret_key: secret(),
         session_token: None,
+        credentials: None,
         region: "us-east-1".into(),
         bucket: "bucket".into(),
     };

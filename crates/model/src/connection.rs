@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use url::{Host, Url};
 
 /// A token or key. It prints as `***`.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Secret(String);
 
 impl Secret {
@@ -27,16 +27,28 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// A bucket behind an S3 API. The keys are required, so no client goes looking for credentials.
+/// Where keys come from, if they are not written down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Credentials {
+    /// The AWS credential chain of the machine that makes the request.
+    Aws,
+}
+
+/// A bucket behind an S3 API. It needs keys or `credentials`: no client looks for any unasked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StoreAccess {
     pub endpoint: String,
+    #[serde(default)]
     pub access_key: String,
+    #[serde(default)]
     pub secret_key: Secret,
     /// Comes with temporary keys.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub session_token: Option<Secret>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<Credentials>,
     pub region: String,
     pub bucket: String,
 }

@@ -221,6 +221,7 @@ impl<'a> Bucket<'a> {
             };
             match ErrorKind::of(&error) {
                 ErrorKind::Refused(refusal) => {
+                    tracing::error!(cause = rebundle_s3::cause(&error), "cannot use {name}");
                     let message = match refusal {
                         Refusal::Keys => format!("{name} refused this node's keys"),
                         Refusal::Region => format!("{name} is in another region"),

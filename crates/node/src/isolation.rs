@@ -29,18 +29,20 @@ pub(crate) struct Isolation {
 impl Isolation {
     pub fn of(settings: &Settings) -> Result<Self, Problem> {
         let state = settings.state_access();
-        let with = |keys: Option<KeyPair>| {
-            let keys = keys.filter(|_| !settings.allow_shared_state);
-            let client = keys.map(|KeyPair { access_key, secret_key, session_token }| {
-                let access = StoreAccess { access_key, secret_key, session_token, ..state.clone() };
-                rebundle_s3::connect(&access)
-            });
-            client.transpose()
+        let workers = match settings.store.credentials {
+            None => Some(KeyPair::from(settings.store.clone()).to(state)),
+            Some(_) if settings.state_store.is_none() => Some(settings.store.clone()),
+            // Workers' machines have a role of their own, which cannot be tried from this one.
+            Some(_) => None,
+        };
+        let with = |access: Option<StoreAccess>| {
+            let access = access.filter(|_| !settings.allow_shared_state);
+            access.as_ref().map(rebundle_s3::connect).transpose()
         };
         Ok(Self {
             owner: rebundle_s3::connect(state)?,
-            workers: with(Some(settings.store.clone().into()))?,
-            analysts: with(settings.read_only_store.clone())?,
+            workers: with(workers)?,
+            analysts: with(settings.read_only_store.as_ref().map(|keys| keys.to(state)))?,
             bucket: state.bucket.clone(),
         })
     }

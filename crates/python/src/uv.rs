@@ -78,6 +78,12 @@ impl<'a> Uv<'a> {
         command.current_dir(self.cache).args(["--no-python-downloads", "--color=never"]);
         // It counts towards the slot's memory, and would start an interpreter for every core.
         command.env("UV_CONCURRENT_INSTALLS", "2").env("UV_CONCURRENT_DOWNLOADS", "4");
+        // A slot may have these for the store. They are not for the addresses that a function names.
+        for (name, _) in std::env::vars_os() {
+            if name.as_encoded_bytes().starts_with(b"AWS_") {
+                command.env_remove(name);
+            }
+        }
         command.args(arguments);
         command
     }

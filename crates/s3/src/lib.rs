@@ -1,23 +1,23 @@
 //! The one way that rebundle reaches an S3 store.
 //!
-//! A client uses exactly the endpoint, region and keys that it is given: it never reads `AWS_*`
-//! variables or asks a metadata address. Every request ends, in an answer or an error, and
-//! [`ErrorKind`] says what to do about that. Every upload carries a checksum.
+//! A client uses exactly the endpoint, region and keys that it is given. It reads `AWS_*` variables
+//! or asks a metadata address only if its settings say `credentials = "aws"`. Every upload carries
+//! a checksum. Every request ends, in an answer or an error, and [`ErrorKind`] says what to do then.
 
 mod checksum;
 mod create;
+mod credentials;
 mod error;
 mod stall;
 mod throttle;
 mod transport;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, Checksum, S3ConditionalPut};
-use object_store::{BackoffConfig, ClientOptions, RetryConfig, StaticCredentialProvider};
+use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum, S3ConditionalPut};
+use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 use rebundle_model::Problem;
-use rebundle_model::connection::{Secret, StoreAccess, is_loopback};
+use rebundle_model::connection::{StoreAccess, is_loopback};
 use url::Url;
 
 pub use self::checksum::{Crc64, create_headers, verifies_checksums};
@@ -59,23 +59,6 @@ pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Pr
                 .hint("use letters, digits, `-`, `.` and `_`"));
         }
     }
-    let token = access.session_token.as_ref().map(Secret::expose);
-    for (field, text) in
-        [("access key", &*access.access_key), ("session token", token.unwrap_or(""))]
-    {
-        if !text.bytes().all(|byte| byte.is_ascii_graphic()) {
-            return Err(Problem::invalid(format!(
-                "the store's {field} has a space or a line break in it"
-            ))
-            .hint("copy it again, with nothing around it"));
-        }
-    }
-    let keys = AwsCredential {
-        key_id: access.access_key.clone(),
-        secret_key: access.secret_key.expose().into(),
-        token: token.map(str::to_owned),
-    };
-
     let plaintext = endpoint.scheme() == "http";
     let mut options = ClientOptions::new()
         .with_allow_http(plaintext)
@@ -94,7 +77,7 @@ pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Pr
         .with_virtual_hosted_style_request(false)
         .with_bucket_name(bucket)
         .with_region(&access.region)
-        .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
+        .with_credentials(credentials::provider(access)?)
         // The store verifies this CRC, which costs a small part of the SHA-256 of a signed payload.
         .with_checksum_algorithm(Checksum::CRC64NVME)
         .with_unsigned_payload(true)

@@ -191,6 +191,7 @@ mod tests {
             access_key: "key".into(),
             secret_key: String::from("secret").into(),
             session_token: None,
+            credentials: None,
             region: "us-east-1".into(),
             bucket: "bucket".into(),
         });

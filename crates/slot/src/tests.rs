@@ -22,6 +22,7 @@ fn launcher(root: &TempDir) -> Launcher {
         access_key: "access".into(),
         secret_key: "secret".to_owned().into(),
         session_token: None,
+        credentials: None,
         region: "local".into(),
         bucket: "rebundle".into(),
     };

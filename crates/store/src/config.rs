@@ -67,6 +67,7 @@ impl Config {
             access_key: self.access_key.clone(),
             secret_key: self.secret_key.clone(),
             session_token: None,
+            credentials: None,
             region: "us-east-1".into(),
             bucket: self.buckets.first().cloned().unwrap_or_default(),
         }

@@ -56,6 +56,7 @@ impl Minio {
             access_key: USER.into(),
             secret_key: PASSWORD.to_owned().into(),
             session_token: None,
+            credentials: None,
             region: "us-east-1".into(),
             bucket: BUCKET.into(),
         }

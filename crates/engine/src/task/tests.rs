@@ -64,6 +64,7 @@ async fn a_member_that_panics_or_never_answers_leaves_the_others_to_finish() {
         access_key: "unused".into(),
         secret_key: String::from("unused").into(),
         session_token: None,
+        credentials: None,
         region: "unused".into(),
         bucket: "unused".into(),
     };

@@ -77,6 +77,14 @@ pub struct KeyPair {
     pub session_token: Option<Secret>,
 }
 
+impl KeyPair {
+    /// That bucket, with these keys and no other credentials.
+    pub(crate) fn to(&self, bucket: &StoreAccess) -> StoreAccess {
+        let Self { access_key, secret_key, session_token } = self.clone();
+        StoreAccess { access_key, secret_key, session_token, credentials: None, ..bucket.clone() }
+    }
+}
+
 impl From<StoreAccess> for KeyPair {
     fn from(StoreAccess { access_key, secret_key, session_token, .. }: StoreAccess) -> Self {
         Self { access_key, secret_key, session_token }

@@ -5,12 +5,11 @@ use axum::extract::State;
 use axum::routing::{delete, get};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::users::{NewUser, User};
-use rebundle_model::connection::{Connection, StoreAccess};
+use rebundle_model::connection::Connection;
 use rebundle_model::{Problem, UserName};
 
 use crate::http::{Json, Path, Revision};
 use crate::isolation::Isolation;
-use crate::settings::KeyPair;
 use crate::{ApiResult, Caller, Node};
 
 /// The OpenAPI description of [`routes`].
@@ -57,12 +56,11 @@ async fn add(
     caller.require_operator()?;
     let seen = revision.require(&Collection::Users.source())?;
     let settings = node.settings();
-    let KeyPair { access_key, secret_key, session_token } =
-        settings.read_only_store.clone().ok_or_else(|| {
-            Problem::conflict("the catalog has no read-only store keys to give to analysts")
-                .hint("put a pair under `[read_only_store]` in its settings, and restart it")
-        })?;
-    let store = StoreAccess { access_key, secret_key, session_token, ..settings.store.clone() };
+    let keys = settings.read_only_store.clone().ok_or_else(|| {
+        Problem::conflict("the catalog has no read-only store keys to give to analysts")
+            .hint("put a pair under `[read_only_store]` in its settings, and restart it")
+    })?;
+    let store = keys.to(&settings.store);
     let breach = Isolation::of(settings)?.breach_by_analysts().await.map_err(|error| {
         Problem::unavailable(format!("cannot try analysts' keys on the state store: {error}"))
     })?;

@@ -28,6 +28,7 @@ fn in_memory(fault: Fault) -> (Arc<Faulty>, StoreAccess) {
         access_key: String::new(),
         secret_key: String::new().into(),
         session_token: None,
+        credentials: None,
         region: String::new(),
         bucket: "b".into(),
     };
