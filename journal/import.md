@@ -12,7 +12,24 @@ Taking the last two numbers of any name would read `part-00001-00128` or `2024-0
 
 Two of the forms were at first too generous. Any folder that ended in `000` passed for Xatu's size of a file, so `1700000000000/0.parquet` covered every block there is. And an empty `20240101-20240131.parquet` covered a bundle of Ethereum's. Both were found by reading the patterns, not by the survey.
 
-Coverage counts whole bundles, so a lost file of 100 blocks is no gap. Making it one would refuse every extraction that starts or ends inside a bundle, as SQD's chunks and the 51 blocks of the mainnet sample do, with no way to run it but to rename files. So `import` names those blocks and goes on.
+### In blocks
+
+Coverage first counted whole bundles, since refusing partial ones would have refused every extraction that starts or ends inside a bundle. That lost rows with exit 0 in three ways: a missing file of 250 blocks took a table from 3,000 rows to 2,750, a patch of blocks 900:2100 erased the 1,800 rows around it, and a join with a source that ended at 1,500 gave 1,500 of 2,000 rows.
+
+Names give exact ends. The hard case is a file whose name gives none, since a block without rows may be missing or just quiet.
+
+| Option | Finding |
+|---|---|
+| A file covers its lowest row to its highest, no more | Every seam of a sparse export is a hole, and two sparse sources never end together |
+| It covers whole bundles | Misses the faults above for `part-N` files |
+| Gaps in part numbers | Spark skips the numbers of empty parts |
+| **Judge a quiet stretch by the rows nearby** | Chosen. With 32 steps seen, and rows at random, the longest is about 4 means, so four times that comes by chance about once in e^16 |
+
+It is a guess, so coverage has two bounds: blocks that are known, and blocks that are not known to be missing. Only a move from the first to outside the second counts as a loss. With one bound, a tip of ten rows passed for a whole bundle, and then "shrank" when it grew dense enough to judge. The same two bounds serve format 1, whose imports and runs are known only where they have rows, so nothing is migrated and an unchanged folder imports again with no flag.
+
+A first import still cannot see a missing shard of an unsorted export, or a missing file of a few blocks or of a sparse source.
+
+A target keeps no record for each bundle. Holes are gaps, so only a run's first and last bundles can be partial, and the run has one record. The commit checks it as well as the submit, which cannot see what an earlier run has yet to commit.
 
 ## Copies
 
@@ -20,10 +37,15 @@ Coverage counts whole bundles, so a lost file of 100 blocks is no gap. Making it
 |---|---|
 | Refuse every overlap | Refuses BigQuery exports, whose shards each span the whole range, and any sorted files cut inside a block. |
 | Refuse equal content | Misses a copy with another codec, and a longer range that contains a shorter one. |
-| Look for duplicate rows everywhere | Reads all of a source that can be terabytes. |
-| **Compare first blocks, in overlapping files only** | If two files are copies where they overlap, the later first block has the same rows in both. Sorted files that do not overlap cost nothing. |
+| Look for duplicate rows everywhere | Reads, and has to remember, all of a source that can be terabytes. |
+| Compare the sums of each file's first block | Built first (120b988). Missed a second extraction with another `extracted_at`, a compacted file beside its shards, and an export restarted inside a block. |
+| **Compare rows one by one, in sampled blocks of overlapping files** | Chosen. Sorted files that do not overlap cost nothing. |
 
-Only the last was built (120b988). Rows cannot show a stale copy beside a corrected one, so names that claim the same range are refused too. Two unnamed extractions that disagree on their first common block still pass as shards.
+Logs are compared by their key, so that a second extraction is found even if no other column agrees. Without a key, one equal row proves nothing, since a narrow table has them by chance; half of a file's rows must have twins. Rows cannot show a stale copy beside a corrected one there, so names that claim the same range are refused too.
+
+## Where the checks run
+
+In the catalog, which reads each new file's footer with the caller's store keys. A list of allowed buckets would have been a second copy of the store's policy. Files that the previous version lists just so are not read again, so an append reads only what it adds and what that overlaps. It still writes the whole listing.
 
 ## Which files count
 

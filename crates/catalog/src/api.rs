@@ -9,12 +9,12 @@ use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, Sighting, co
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::tables::{
-    Collected, Import, JobStatus, Publish, TableContent, TableDetail, TableFiles, TableSummary,
-    Upload, UploadRequest, Written,
+    Collected, Import, ImportFlags, JobStatus, Publish, TableContent, TableDetail, TableFiles,
+    TableSummary, Upload, UploadRequest, Written,
 };
 use rebundle_model::schema::Columns;
-use rebundle_model::{Coverage, JobId, Problem, ProblemKind, RunId, TableId, TableName, layout};
-use rebundle_node::http::{Json, Path, Revision};
+use rebundle_model::{Coverage, JobId, Problem, ProblemKind, RunId, TableId, TableName};
+use rebundle_node::http::{Json, Path, Query, Revision};
 use rebundle_node::{ApiResult, Caller};
 use uuid::Uuid;
 
@@ -177,25 +177,22 @@ async fn tables_revision(State(shared): State<Shared>, caller: Caller) -> ApiRes
 }
 
 /// Register Parquet files as a source, in a body of at most 128 MiB
+///
+/// The catalog reads each new file's footer with the caller's store keys, and refuses a listing that
+/// is untrue of its files, or that loses or doubles rows.
 #[utoipa::path(put, path = "/api/v1/tables/{table}/import", request_body = Import,
-    params(("table" = String, Path), RevisionQuery),
+    params(("table" = String, Path), RevisionQuery, ImportFlags),
     responses((status = OK, body = TableSummary), (status = "default", body = Problem)))]
 async fn import(
     State(shared): State<Shared>,
     caller: Caller,
     Path(name): Path<TableName>,
     revision: Revision,
+    Query(flags): Query<ImportFlags>,
     Json(import): Json<Import>,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&name)?;
-    // Files imported in place are never deleted, and a target's are.
-    let mut files = import.listing.files.iter();
-    if let Some(file) =
-        files.find(|file| file.bucket == shared.bucket.name && layout::is_managed(&file.key))
-    {
-        let problem = Problem::invalid(format!("{} belongs to a table that runs write", file.key));
-        return Err(problem.hint("a run can read that table by its name, with no import").into());
-    }
+    let import = crate::import::check(&shared, &caller, &name, import, flags).await?;
     let (new_table, data_bucket) = (TableId(Uuid::new_v4()), shared.bucket.name.clone());
     let edit = Edit::Import { name, import, new_table, data_bucket };
     let table = change(&shared, edit, revision).await?;

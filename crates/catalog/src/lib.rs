@@ -7,6 +7,7 @@ mod api;
 mod bucket;
 mod collector;
 mod driver;
+mod import;
 mod link;
 mod metrics;
 mod multipart;
@@ -62,6 +63,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     let recovered = Driver::recover(&node, &state, &recent, &bucket, &metrics, &warehouse).await;
     let (driver, inbox) = recovered.map_err(|error| state.explain(error))?;
     let shared = Shared {
+        node: node.clone(),
         state: state.clone(),
         recent,
         inbox,
@@ -94,6 +96,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
 /// What every handler needs of the active catalog.
 #[derive(Clone)]
 struct Shared {
+    node: Node,
     state: State,
     recent: Arc<Recent>,
     inbox: Inbox,

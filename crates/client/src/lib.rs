@@ -20,8 +20,8 @@ use rebundle_model::api::runs::{
     Submit,
 };
 use rebundle_model::api::tables::{
-    Collected, Import, JobStatus, Publish, TableDetail, TableFiles, TableSummary, Upload,
-    UploadRequest,
+    Collected, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles, TableSummary,
+    Upload, UploadRequest,
 };
 use rebundle_model::api::undo::{Restored, Undone};
 use rebundle_model::api::users::{NewUser, User, WebSession};
@@ -197,10 +197,17 @@ impl Client {
         &self,
         table: &TableName,
         import: &Import,
+        flags: ImportFlags,
         revision: u64,
     ) -> Result<TableSummary> {
-        let path = format!("tables/{table}/import?revision={revision}");
-        self.catalog(Request::new(Method::PUT, path, Effect::Idempotent).json(import)).await
+        let ImportFlags { append, replace, allow_duplicates, allow_missing_columns } = flags;
+        let path = format!(
+            "tables/{table}/import?revision={revision}&append={append}&replace={replace}\
+             &allow_duplicates={allow_duplicates}&allow_missing_columns={allow_missing_columns}"
+        );
+        // The catalog reads every new file's footer, and compares files that overlap.
+        let request = Request::new(Method::PUT, path, Effect::Idempotent).json(import);
+        self.catalog(request.taking(Duration::from_hours(2))).await
     }
 
     pub async fn publish(&self, table: &TableName, publish: &Publish) -> Result<TableSummary> {

@@ -10,7 +10,7 @@ use rebundle_columnar::Input;
 use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::job::DataFile;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BundleSet, Problem, ProblemKind, TableName};
+use rebundle_model::{BlockRange, BlockSet, Problem, ProblemKind, TableName};
 use serde::Serialize;
 
 use crate::steps::{Progress, for_each_file};
@@ -99,10 +99,11 @@ async fn copy_version(
     .flat_map(|partition| partition.files.clone());
     let files = inputs.into_iter().map(|input| (input, records.next())).enumerate().collect();
 
+    let detail = client.table(&version.pin.name).await?;
+    let missing = BlockSet::from(&detail.covered).difference(&detail.blocks);
     let staging = tempfile::Builder::new().prefix(".partial").tempdir_in(dir)?;
     let names = for_each_file("copying", files, progress, |(place, (input, record))| {
-        // Whole bundles, since an import takes the blocks that a name leaves out to be missing.
-        let BlockRange { start, end } = BundleSet::covering([input.file.blocks]).ranges()[0];
+        let BlockRange { start, end } = stands_for(input.file.blocks, &missing);
         let name = format!("{start:010}_to_{:010}_part{place:06}.parquet", end - 1);
         let path = staging.path().join(&name);
         async move { copy(input, record, path).await.map(|()| name) }
@@ -111,6 +112,14 @@ async fn copy_version(
         fs::rename(staging.path().join(&name), dir.join(name))?;
     }
     Ok(exported)
+}
+
+/// All that the table has of a file's bundles around its `rows`, since an import takes the blocks
+/// that a name leaves out to be missing.
+fn stands_for(rows: BlockRange, missing: &BlockSet) -> BlockRange {
+    let rows_alone = BlockSet::from(rows);
+    let around = rows_alone.widened().difference(missing).union(&rows_alone);
+    around.ranges().iter().copied().find(|range| range.overlaps(rows)).unwrap_or(rows)
 }
 
 async fn copy(input: Input, record: Option<DataFile>, path: PathBuf) -> anyhow::Result<()> {

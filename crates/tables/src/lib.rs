@@ -3,9 +3,9 @@
 mod export;
 mod import;
 mod query;
-mod steps;
-mod stores;
 mod verify;
+
+use rebundle_sources::{steps, stores};
 
 pub use export::{Exported, export};
 pub use import::{ImportOptions, Imported, import};

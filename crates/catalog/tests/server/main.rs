@@ -2,16 +2,20 @@
 
 mod cluster;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use rebundle_client::{Client, Error};
 use rebundle_model::api::nodes::{Faults, Role};
 use rebundle_model::api::revisions::Collection;
-use rebundle_model::api::tables::{Collected, Import, JobState, Publish, UploadRequest};
+use rebundle_model::api::tables::{
+    Collected, Import, ImportFlags, JobState, Publish, UploadRequest,
+};
 use rebundle_model::api::users::NewUser;
 use rebundle_model::catalog_link::{Call, CallAnswer, Commit, JobAnswer, RequestBody};
 use rebundle_model::connection::{Connection, StoreAccess};
@@ -23,7 +27,7 @@ use rebundle_model::{BundleId, ProblemKind, TableId, layout};
 use rebundle_node::settings::Settings;
 use rebundle_node::{Halt, Node, init};
 use rebundle_store::{Config, Server};
-use rebundle_testkit::Minio;
+use rebundle_testkit::{Minio, write_parquet};
 use tempfile::TempDir;
 
 use cluster::{Cluster, id};
@@ -102,6 +106,23 @@ impl Cluster {
         kinds.sort();
         kinds
     }
+}
+
+/// Stores the same ten rows under each key, and lists them.
+async fn stored(cluster: &Cluster, keys: impl IntoIterator<Item = String>) -> Import {
+    let blocks: ArrayRef = Arc::new(UInt32Array::from_iter_values(0..10));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    write_parquet(file.path(), &RecordBatch::try_from_iter([("block_number", blocks)]).unwrap());
+    let content = PutPayload::from(std::fs::read(file.path()).unwrap());
+    let mut import = import_of(&cluster.identity.store.bucket, keys);
+    let store = rebundle_s3::connect(&cluster.identity.store).unwrap();
+    let put = async |file: &mut SourceFile| {
+        let put = store.put(&Path::from(&*file.key), content.clone()).await.unwrap();
+        (file.bytes, file.etag) = (content.content_length() as u64, put.e_tag.unwrap());
+        file.blocks.start = 0;
+    };
+    stream::iter(&mut import.listing.files).for_each_concurrent(128, put).await;
+    import
 }
 
 fn import_of(bucket: &str, keys: impl IntoIterator<Item = String>) -> Import {
@@ -183,10 +204,11 @@ async fn describing_stores_the_listing_of_a_large_import_and_of_a_target() {
     let (store, _running) = stand_in().await;
     let mut cluster = Cluster::start(store).await;
     let keys = (0..42_000).map(|n| format!("ethereum/logs/ethereum__logs__{n:08}.parquet"));
-    let import = import_of("chain", keys);
+    let import = stored(&cluster, keys).await;
+    let flags = ImportFlags { allow_duplicates: true, ..ImportFlags::default() };
     for _ in 0..2 {
         let revision = cluster.client.revision(Collection::Tables).await.unwrap();
-        let summary = cluster.client.import(&id("logs"), &import, revision).await.unwrap();
+        let summary = cluster.client.import(&id("logs"), &import, flags, revision).await.unwrap();
         assert_eq!((summary.pin.version.0, summary.rows), (1, 420_000));
     }
     assert!(cluster.listing("logs").await == import.listing);
@@ -197,7 +219,10 @@ async fn describing_stores_the_listing_of_a_large_import_and_of_a_target() {
     assert_eq!((cluster.listing("swaps").await.files, 1), (expected.clone(), expected.len()));
 
     let stolen = import_of(&expected[0].bucket, [expected[0].key.clone()]);
-    assert_eq!(refusal(cluster.client.import(&id("copy"), &stolen, 0).await), ProblemKind::Invalid);
+    assert_eq!(
+        refusal(cluster.client.import(&id("copy"), &stolen, flags, 0).await),
+        ProblemKind::Invalid
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -205,9 +230,13 @@ async fn one_gc_expires_every_replaced_version_of_a_source() {
     let (store, _running) = stand_in().await;
     let cluster = Cluster::start(store).await;
     for edition in 0..5 {
-        let import = import_of("chain", [format!("{edition}.parquet")]);
+        let import = stored(&cluster, [format!("{edition}.parquet")]).await;
         let revision = cluster.client.revision(Collection::Tables).await.unwrap();
-        cluster.client.import(&id("logs"), &import, revision).await.unwrap();
+        cluster
+            .client
+            .import(&id("logs"), &import, ImportFlags::default(), revision)
+            .await
+            .unwrap();
     }
     assert!(cluster.client.gc().await.unwrap().versions >= 4);
     assert_eq!(cluster.client.gc().await.unwrap().versions, 0);
@@ -270,7 +299,10 @@ async fn an_analyst_reads_everything_and_changes_only_their_own_tables() {
 
     assert_eq!(ada.tables().await.unwrap().len(), 2);
     let refusals = [
-        refusal(ada.import(&id("logs"), &import_of("chain", ["a".into()]), 0).await),
+        refusal(
+            ada.import(&id("logs"), &import_of("chain", ["a".into()]), ImportFlags::default(), 0)
+                .await,
+        ),
         refusal(ada.uploads(&UploadRequest { table: id("logs"), digests: vec![] }).await),
         refusal(
             ada.publish(&id("ada.swaps"), &Publish { name: id("swaps"), allow_shrink: false })

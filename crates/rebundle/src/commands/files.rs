@@ -5,10 +5,13 @@ use std::path::PathBuf;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rebundle_client::Client;
+use rebundle_model::api::runs::BlockBounds;
+use rebundle_model::api::tables::ImportFlags;
 use rebundle_model::schema::Columns;
-use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableName, list_ranges};
+use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, RunId, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
 
+use crate::blocks::parse_bounds;
 use crate::exit::{Code, Exit, unless_interrupted};
 use crate::global::Global;
 use crate::output::{self, counted, note, printable, size};
@@ -18,8 +21,10 @@ use crate::output::{self, counted, note, printable, size};
 Examples:
   rebundle import logs ./cryo --only '*__logs__*'
   rebundle import logs s3://chains/ethereum/logs --block-column block_num
+  rebundle import logs ./today --append
 
-Importing again makes a new version, of exactly the files that are there now.")]
+Importing again makes a new version, of exactly the files that are there now. It is refused if that
+loses blocks or rows.")]
 pub struct ImportArgs {
     /// The source's name: [NAMESPACE.]NAME
     #[arg(value_parser = source_name)]
@@ -36,6 +41,21 @@ pub struct ImportArgs {
     /// Only files whose name or relative path matches, such as '*__logs__*'
     #[arg(long, value_name = "GLOB")]
     only: Option<String>,
+    /// Add these files to the source, but for those that it has already
+    #[arg(long, conflicts_with = "replace")]
+    append: bool,
+    /// Make these files the source, even if it then has fewer blocks or rows
+    #[arg(long)]
+    replace: bool,
+    /// Blocks that the files hold every row of, if their names do not say; repeat for several
+    #[arg(long, value_name = "A:B", value_parser = closed_range)]
+    blocks: Vec<BlockRange>,
+    /// Accept files that hold the same rows
+    #[arg(long)]
+    allow_duplicates: bool,
+    /// Accept columns that look like one column under two names, and are null in each other's files
+    #[arg(long)]
+    allow_missing_columns: bool,
     /// Columns of little-endian integers, as ClickHouse stores those of 128 and 256 bits
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     little_endian: Vec<String>,
@@ -63,6 +83,15 @@ fn source_name(text: &str) -> Result<TableName, Problem> {
     })
 }
 
+fn closed_range(text: &str) -> Result<BlockRange, Problem> {
+    match parse_bounds(text)? {
+        BlockBounds { start, end: Some(end) } if i64::try_from(end).is_ok() => {
+            Ok(BlockRange { start: start.unwrap_or(0), end })
+        }
+        _ => Err(Problem::invalid(format!("{text:?} does not say at which block the files end"))),
+    }
+}
+
 /// Drawn only on a terminal.
 pub struct Bar(ProgressBar);
 
@@ -87,14 +116,25 @@ impl Progress for Bar {
 }
 
 pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
-    let ImportArgs { name, location, more_locations, block_column, only, little_endian, raw_bytes } =
-        args;
+    let ImportArgs {
+        name,
+        location,
+        more_locations,
+        block_column,
+        only,
+        little_endian,
+        raw_bytes,
+        ..
+    } = args;
+    let ImportArgs { blocks, append, replace, allow_duplicates, allow_missing_columns, .. } = args;
     if !more_locations.is_empty() {
         let message = format!("an import takes one path, not {}", more_locations.len() + 1);
         let hint = "name the folder, and give a pattern in quotes as `--only`";
         return Err(Problem::invalid(message).hint(hint).into());
     }
-    let options = ImportOptions { location, block_column, only, little_endian, raw_bytes };
+    let flags = ImportFlags { append, replace, allow_duplicates, allow_missing_columns };
+    let options =
+        ImportOptions { location, block_column, only, blocks, flags, little_endian, raw_bytes };
     let imported = rebundle_tables::import(&global.client()?, &name, &options, &Bar::new()).await?;
     if let Some(first) = imported.unplaced.first() {
         let files = counted(imported.unplaced.len() as u64, "file");
@@ -102,14 +142,11 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         note(format_args!("Left out {files} with no rows and no blocks in the name: {first}"));
     }
     if !imported.gaps.is_empty() {
-        note(format_args!("No file covers blocks {}", list_ranges(&imported.gaps)));
+        note(format_args!("No file covers blocks {}", list_ranges(imported.gaps.ranges())));
     }
-    if !imported.holes.is_empty() {
-        note(format_args!(
-            "warning: the files' names leave out blocks {}. Files cover the rest of their bundles, \
-             so these are no gaps: a run writes those bundles without them",
-            list_ranges(&imported.holes)
-        ));
+    if !imported.partial.is_empty() {
+        let partial = list_ranges(imported.partial.ranges());
+        note(format_args!("Some bundles are partial, with only blocks {partial}"));
     }
     if !imported.partial_columns.is_empty() {
         note(format_args!(

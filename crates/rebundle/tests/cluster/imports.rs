@@ -20,7 +20,7 @@ fn write_layout(cluster: &Cluster, layout: &str) {
 }
 
 /// Copies a folder's files to the store, as an extractor would have written them there.
-fn upload_folder(cluster: &Cluster, folder: &str) {
+pub fn upload_folder(cluster: &Cluster, folder: &str) {
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
     for entry in walkdir::WalkDir::new(cluster.path(folder)) {
         let path = entry.unwrap().into_path();
@@ -128,7 +128,7 @@ fn importing_again_picks_up_changes_and_never_doubles_rows() {
 
     write_parquet(&cluster.path("numbers/1000_to_1999.parquet"), &blocks([Some(1001)]));
     write_parquet(&cluster.path("numbers/2000_to_2999.parquet"), &blocks([Some(2002)]));
-    cluster.ok("import numbers numbers");
+    cluster.ok("import numbers numbers --replace");
     let expected = [numbers([0], |n| n), vec![(1001, 1001), (2002, 2002)]].concat();
     assert_eq!(cluster.numbers("numbers"), expected);
 }
@@ -144,7 +144,7 @@ fn an_empty_file_empties_its_bundle_and_an_absent_one_is_a_gap() {
         fs::remove_file(cluster.path(format!("numbers/{name}.parquet"))).unwrap();
     }
     write_parquet(&cluster.path("numbers/0000001000-0000002000.parquet"), &blocks([]));
-    cluster.ok("import numbers numbers").says("No file covers blocks 2000:3000");
+    cluster.ok("import numbers numbers --replace").says("No file covers blocks 2000:3000");
     cluster.run("run f.sql --into t").exits(2).says("2000:3000");
     cluster.ok("run f.sql --into t --skip-gaps");
     assert_eq!(cluster.numbers("t"), numbers([0, 2, 3], |n| n));
@@ -193,7 +193,7 @@ fn gc_takes_the_uploads_of_replaced_and_dropped_sources_but_none_imported_in_pla
     };
     cluster.import_numbers("numbers", 0..3);
     write_parquet(&cluster.path("numbers/1000_to_1999.parquet"), &blocks([Some(1001)]));
-    cluster.ok("import numbers numbers");
+    cluster.ok("import numbers numbers --replace");
     assert_eq!(uploads("numbers"), 3);
     let rows = [numbers([0], |n| n), vec![(1001, 1001)], numbers([2], |n| n)].concat();
     assert_eq!(cluster.numbers("numbers"), rows);
@@ -227,7 +227,7 @@ fn a_parquet_file_counts_whatever_its_name_and_nothing_else_does() {
         cluster.ok(&format!("import logs '{location}'"));
         assert_eq!(cluster.numbers("logs"), (0..5).map(|n| (n, n)).collect::<Vec<_>>());
     }
-    cluster.ok("import logs 'my logs/e.parquet.tmp'");
+    cluster.ok("import logs 'my logs/e.parquet.tmp' --replace");
     assert_eq!(cluster.numbers("logs"), [(7, 7)]);
 
     fs::create_dir(cluster.path("my logs/_delta_log")).unwrap();
@@ -252,9 +252,9 @@ fn a_key_that_cannot_be_listed_is_named_and_is_no_outage() {
 fn a_source_with_an_absurd_block_number_can_be_replaced() {
     let cluster = Cluster::start("");
     write_parquet(&cluster.path("wrong.parquet"), &blocks([Some(0), Some(i64::MAX)]));
-    cluster.ok("import numbers wrong.parquet");
+    assert_eq!(cluster.json::<TableSummary>("import numbers wrong.parquet").bundles, 2);
     write_parquet(&cluster.path("right.parquet"), &blocks([Some(0)]));
-    cluster.ok("import numbers right.parquet").says("leaves out 9,223,372,036,854,775 bundles");
+    cluster.ok("import numbers right.parquet --replace").says("leaves out 1 bundle");
 }
 
 #[test]
@@ -273,13 +273,13 @@ fn a_missing_file_that_is_smaller_than_a_bundle_is_reported() {
         let name = format!("logs/logs__{first}_to_{last}_example.parquet");
         write_parquet(&cluster.path(name), &blocks([Some(first)]));
     }
-    let imported = cluster.ok("import logs logs --json").says("blocks 500:600, 5250:6000");
+    let imported = cluster.ok("import logs logs --json").says("blocks 500:600, 2000:5000");
     let holes = json!([{ "start": 500, "end": 600 }, { "start": 5250, "end": 6000 }]);
     assert_eq!(imported.json::<Value>()["holes"], holes);
 
-    // An export's names must not make holes of the blocks that have no rows.
+    // An export's names keep the holes, and make none of blocks that just have no rows.
     cluster.ok("export logs copy");
-    assert_eq!(cluster.json::<Value>("import copy copy")["holes"], json!([]));
+    assert_eq!(cluster.json::<Value>("import copy copy")["holes"], holes);
 
     // Rows alone do not say which blocks a file stands for, so this one may fill its bundle.
     write_parquet(&cluster.path("logs/more.parquet"), &blocks([Some(550)]));
@@ -303,6 +303,9 @@ fn two_datasets_in_one_folder_are_pointed_out() {
 
     write("aws/logs/part-0.parquet", "topic0");
     write("aws/blocks/part-0.parquet", "author");
-    cluster.ok("import logs aws").says("some files lack `author`, `topic0`");
+    cluster.run("import logs aws").exits(2).says("different datasets");
+    cluster
+        .ok("import both aws --allow-missing-columns")
+        .says("some files lack `author`, `topic0`");
     assert!(!cluster.ok("import logs aws/logs").stderr.contains("lack"));
 }

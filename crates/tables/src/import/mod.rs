@@ -3,10 +3,12 @@
 //! Every file is inspected, and the set as a whole, before the one request that changes the table.
 //! So a bad file leaves the source as it was.
 
+mod append;
+mod census;
 mod clickhouse;
 mod copies;
+mod coverage;
 mod find;
-mod holes;
 mod inspect;
 mod names;
 mod upload;
@@ -14,15 +16,19 @@ mod wanted;
 
 use rebundle_client::Client;
 use rebundle_model::api::revisions::Collection;
-use rebundle_model::api::tables::{Import, TableSummary};
-use rebundle_model::schema::Columns;
+use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
+use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::Listing;
 use rebundle_model::{
-    BlockRange, BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableName,
+    BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableName,
 };
+use rebundle_sources::{File, Version, columns};
 use serde::Serialize;
 
+use self::coverage::Claim;
+use self::inspect::Inspected;
 use crate::steps::{Progress, for_each_file};
+use crate::stores::inputs;
 
 #[derive(Clone, Debug)]
 pub struct ImportOptions {
@@ -32,20 +38,25 @@ pub struct ImportOptions {
     pub block_column: Option<String>,
     /// Only files whose name or relative path matches this pattern.
     pub only: Option<String>,
+    /// Blocks that the files hold every row of, whatever their names and rows suggest.
+    pub blocks: Vec<BlockRange>,
     /// Columns of little-endian integers.
     pub little_endian: Vec<String>,
     /// Binary columns to take as they are stored.
     pub raw_bytes: Vec<String>,
+    pub flags: ImportFlags,
 }
 
 #[derive(Debug, Serialize)]
 pub struct Imported {
     #[serde(flatten)]
     pub table: TableSummary,
-    /// Between the first and the last covered bundle.
-    pub gaps: Vec<BlockRange>,
-    /// Blocks of covered bundles that the files' names leave out.
-    pub holes: Vec<BlockRange>,
+    /// Between the first and the last covered block.
+    pub gaps: BlockSet,
+    /// What the covered bundles lack.
+    pub holes: BlockSet,
+    /// What the source has of those bundles.
+    pub partial: BlockSet,
     /// Columns that some files lack.
     pub partial_columns: Vec<String>,
     /// Bundles of the previous version that this one has no file for.
@@ -60,55 +71,86 @@ pub async fn import(
     options: &ImportOptions,
     progress: &dyn Progress,
 ) -> anyhow::Result<Imported> {
+    let (access, flags) = (&client.connection().store, options.flags);
     let revision = client.revision(Collection::Tables).await?;
-    let previous = match client.table(table).await {
-        Ok(detail) => Some(detail),
-        Err(rebundle_client::Error::Refused(problem)) if problem.kind == ProblemKind::NotFound => {
-            None
-        }
-        Err(error) => return Err(error.into()),
-    };
-    let previous_pin = previous.as_ref().map(|detail| &detail.summary.pin);
-    if previous_pin.is_some_and(|pin| matches!(pin.columns, Columns::Target(_))) {
-        let problem = Problem::conflict(format!("`{table}` is the target of runs, not a source"));
-        return Err(problem.hint("import under another name").into());
-    }
+    let previous = previous(client, table).await?;
+    let kept = previous.as_ref().filter(|_| flags.append);
     let block_column = (options.block_column.clone())
-        .or_else(|| previous_pin.map(|pin| pin.block_column.clone()))
+        .or_else(|| previous.as_ref().map(|previous| previous.block_column.clone()))
         .unwrap_or_else(|| DEFAULT_BLOCK_COLUMN.into());
 
-    let found = find::find(&client.connection().store, options).await?;
+    let mut found = find::find(access, options).await?;
+    if let Some(kept) = kept {
+        found = append::only_new(found, &kept.listing.files, progress).await?;
+    }
     let inspect = |found| inspect::inspect(found, block_column.clone());
     let mut files = for_each_file("inspecting", found, progress, inspect).await?;
-    clickhouse::find_text(&mut files, options);
-    let mut columns =
-        rebundle_columnar::unify(files.iter().map(|file| (&*file.name, &*file.schema)))?;
-    clickhouse::mark_integers(&mut columns, &files, options)?;
-    let covered = BundleSet::covering(files.iter().filter_map(|file| file.covers));
-    let unplaced = files.iter().filter(|file| file.covers.is_none()).map(|file| file.name.clone());
+    let unplaced = files.iter().filter(|file| file.claims.is_empty()).map(|file| file.name.clone());
     let unplaced: Vec<_> = unplaced.collect();
-    if covered.is_empty() {
-        let problem = Problem::invalid(format!("{} has no rows and names no blocks", unplaced[0]));
+    let claims = files.iter().flat_map(|file| file.claims.iter().copied());
+    let claims: Vec<_> = claims.chain(options.blocks.iter().copied().map(Claim::exactly)).collect();
+    let coverage =
+        coverage::infer(&claims, &kept.map(|kept| kept.listing.coverage()).unwrap_or_default());
+    if let Some(first) = unplaced.first().filter(|_| coverage.blocks.is_empty()) {
+        let problem = Problem::invalid(format!("{first} has no rows and names no blocks"));
         return Err(problem.hint("name an empty file like `logs__1000_to_1999.parquet`").into());
     }
-    let holes = holes::find(&files, &covered);
 
-    let files: Vec<_> = files.into_iter().filter(|file| file.input.file.rows > 0).collect();
-    let partial_columns = (columns.iter().map(|column| column.name.clone()))
-        .filter(|name| !files.iter().all(|file| file.has_column(name)))
-        .collect();
-    copies::refuse(&files, &columns, &block_column, progress).await?;
-    let is_new = previous.is_none();
-    let mut files = upload::place_in_store(client, table, is_new, files, progress).await?;
-    files.sort_by(|a, b| (a.blocks.start, &a.key).cmp(&(b.blocks.start, &b.key)));
+    // An empty file's columns count only if there is no other, since it gives them no values.
+    if kept.is_some() || files.iter().any(|file| file.input.file.rows > 0) {
+        files.retain(|file| file.input.file.rows > 0);
+    }
+    let columns = columns_of(&mut files, kept, options)?;
+    files.retain(|file| file.input.file.rows > 0);
+    let is_everywhere = |name: &String| {
+        kept.is_none_or(|kept| kept.columns.iter().any(|column| column.name == *name))
+            && files.iter().all(|file| file.schema.column_with_name(name).is_some())
+    };
+    let names = columns.iter().map(|column| column.name.clone());
+    let partial_columns = names.filter(|name| !is_everywhere(name)).collect();
+    if !flags.allow_duplicates {
+        copies::refuse_by_name(&files)?;
+    }
+    // The catalog checks files that are in the store already just as well.
+    if files.iter().any(|file| file.is_local) {
+        let kept = inputs(access, kept.iter().flat_map(|kept| kept.listing.files.clone()))?;
+        let all = kept.into_iter().map(File::kept).chain(files.iter().map(Inspected::file));
+        let (files, block_column) = (&all.collect::<Vec<_>>(), &block_column);
+        let version = Version { files, columns: &columns, block_column, coverage: &coverage };
+        version.check(previous.as_ref(), flags, progress).await?;
+    }
+    let files = upload::place_in_store(client, table, previous.is_none(), files, progress).await?;
 
-    let bundles_dropped = previous.map_or(0, |previous| {
-        // By ranges, since one wrong block number can make a source cover 10^15 bundles.
-        let either = previous.covered.ranges().iter().chain(covered.ranges()).copied();
-        BundleSet::covering(either).len() - covered.len()
-    });
-    let gaps = covered.gaps();
-    let import = Import { columns, block_column, listing: Listing::whole(covered, files) };
-    let table = client.import(table, &import, revision).await?;
-    Ok(Imported { table, gaps, holes, partial_columns, bundles_dropped, unplaced })
+    let bundles_dropped = previous.map_or(0, |previous| dropped(&previous.listing, &coverage));
+    let import = Import { columns, block_column, listing: Listing::new(&coverage, files) };
+    let table = client.import(table, &import, flags, revision).await?;
+    let (gaps, holes, partial) = (coverage.blocks.gaps(), coverage.missing(), coverage.partial());
+    Ok(Imported { table, gaps, holes, partial, partial_columns, bundles_dropped, unplaced })
+}
+
+fn columns_of(
+    files: &mut [Inspected],
+    kept: Option<&Import>,
+    options: &ImportOptions,
+) -> Result<Vec<SourceColumn>, Problem> {
+    clickhouse::find_text(files, options);
+    let mut added = rebundle_columnar::unify(files.iter().map(|it| (&*it.name, &*it.schema)))?;
+    if !files.is_empty() {
+        clickhouse::mark_integers(&mut added, files, options)?;
+    }
+    columns::merge(kept.map_or(&[], |kept| &kept.columns), &added)
+}
+
+async fn previous(client: &Client, table: &TableName) -> anyhow::Result<Option<Import>> {
+    match client.table_files(table).await {
+        Ok(files) => Ok(Some(files.try_into()?)),
+        Err(rebundle_client::Error::Refused(problem)) if problem.kind == ProblemKind::NotFound => {
+            Ok(None)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn dropped(previous: &Listing, next: &Coverage) -> u64 {
+    BlockSet::from(&previous.covered).difference(&next.blocks.widened()).bundles().len()
 }

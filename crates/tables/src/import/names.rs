@@ -8,6 +8,9 @@ use std::sync::LazyLock;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange};
 use regex::Regex;
 
+/// Two numbers that are further apart are no range of blocks, but timestamps or a mistake.
+pub const MAX_BLOCKS: u64 = 100_000_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Named {
     pub blocks: BlockRange,
@@ -54,8 +57,6 @@ pub fn parse(path: &str) -> Option<Named> {
 }
 
 fn between(first: &str, last: &str) -> Option<BlockRange> {
-    /// Wider than this, two numbers are something else, such as timestamps.
-    const MAX_BLOCKS: u64 = 100_000_000;
     if DATE.is_match(first) && DATE.is_match(last) {
         return None;
     }

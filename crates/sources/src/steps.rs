@@ -1,13 +1,43 @@
 //! Going through many files, several at a time.
 
+use tokio::sync::Semaphore;
+
 /// Enough to hide a remote store's latency.
 const FILES_AT_ONCE: usize = 32;
+
+/// Each scan takes tens of megabytes and a core, and the catalog has commits to serve meanwhile.
+static SCANS: Semaphore = Semaphore::const_new(8);
 
 /// Hears how far a long command has come.
 pub trait Progress: Sync {
     /// A step begins, such as "uploading", with this many files to go through.
     fn begin(&self, step: &'static str, files: usize);
     fn file_done(&self);
+}
+
+impl Progress for () {
+    fn begin(&self, _: &'static str, _: usize) {}
+    fn file_done(&self) {}
+}
+
+/// [`concurrently`], for work that decodes files, of which the whole process does few at once.
+pub(crate) async fn scanning<T, U, F>(
+    items: Vec<T>,
+    after_each: impl Fn(),
+    work: impl Fn(T) -> F,
+) -> anyhow::Result<Vec<U>>
+where
+    F: Future<Output = anyhow::Result<U>> + Send + 'static,
+    U: Send + 'static,
+{
+    let in_turn = |item| {
+        let work = work(item);
+        async {
+            let _turn = SCANS.acquire().await?;
+            work.await
+        }
+    };
+    concurrently(items, after_each, in_turn).await
 }
 
 /// [`concurrently`], as one step of a command.

@@ -1,0 +1,62 @@
+//! What the catalog makes sure of before it records an import, whoever sent it.
+//!
+//! The checks are against the version of one snapshot. If the source changes after that, the
+//! import's revision is out of date, and the core refuses it.
+
+use rebundle_catalog_core::{Result, read};
+use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::connection::StoreAccess;
+use rebundle_model::{Problem, ProblemKind, TableName, layout};
+use rebundle_node::settings::KeyPair;
+use rebundle_node::{Caller, Settings};
+
+use crate::Shared;
+
+/// The whole of the source's next version.
+pub async fn check(
+    shared: &Shared,
+    caller: &Caller,
+    name: &TableName,
+    mut import: Import,
+    flags: ImportFlags,
+) -> Result<Import> {
+    if flags.append && flags.replace {
+        return Err(Problem::invalid("an import either appends or replaces").hint("choose one"));
+    }
+    // Files imported in place are never deleted, and a target's are.
+    let mut files = import.listing.files.iter();
+    if let Some(file) =
+        files.find(|file| file.bucket == shared.bucket.name && layout::is_managed(&file.key))
+    {
+        let problem = Problem::invalid(format!("{} belongs to a table that runs write", file.key));
+        return Err(problem.hint("a run can read that table by its name, with no import"));
+    }
+    let name = name.clone();
+    let previous = shared.read(move |records| {
+        let found = read::find_table(records, &name)?;
+        found.map(|_| Import::try_from(read::files(records, &name)?)).transpose()
+    });
+    let previous = previous.await?;
+    if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
+        import = rebundle_sources::with_previous(import, previous)?;
+    }
+    let keys = keys_of(caller, shared.node.settings())?;
+    let checked = rebundle_sources::check_listing(&keys, &import, previous.as_ref(), flags).await;
+    checked.map_err(|error| {
+        error.downcast().unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
+    })?;
+    Ok(import)
+}
+
+/// Workers will read the files for the caller, so the caller's own keys must be able to.
+fn keys_of(caller: &Caller, settings: &Settings) -> Result<StoreAccess> {
+    if *caller == Caller::Operator {
+        return Ok(settings.store.clone());
+    }
+    let keys = settings.read_only_store.clone().ok_or_else(|| {
+        Problem::new(ProblemKind::Forbidden, "the catalog does not know what analysts may read")
+            .hint("the operator puts their keys under `[read_only_store]` in its settings")
+    })?;
+    let KeyPair { access_key, secret_key, session_token } = keys;
+    Ok(StoreAccess { access_key, secret_key, session_token, ..settings.store.clone() })
+}

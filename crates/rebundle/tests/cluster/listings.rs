@@ -1,0 +1,113 @@
+//! The catalog believes nothing that an HTTP import says of its files.
+
+use std::fs;
+
+use object_store::ObjectStoreExt;
+use rebundle_client::{Client, Error};
+use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::{BundleId, Problem, ProblemKind};
+use rebundle_testkit::{Cluster, numbers};
+
+use crate::imports::upload_folder;
+
+/// With what a sound import of three bundles said.
+fn cluster() -> (Cluster, Import) {
+    let cluster = Cluster::start("--workers 0");
+    cluster.import_numbers("numbers", 0..3);
+    let files = cluster.block_on(cluster.client().table_files(&"numbers".parse().unwrap()));
+    (cluster, files.unwrap().try_into().unwrap())
+}
+
+fn put(
+    (cluster, client): (&Cluster, &Client),
+    table: &str,
+    import: &Import,
+    flags: ImportFlags,
+) -> Result<TableSummary, Problem> {
+    let revision = cluster.block_on(client.revision(Collection::Tables)).unwrap();
+    match cluster.block_on(client.import(&table.parse().unwrap(), import, flags, revision)) {
+        Ok(table) => Ok(table),
+        Err(Error::Refused(problem)) => Err(problem),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[test]
+fn a_listing_that_is_untrue_of_its_files_is_refused_even_with_replace() {
+    let (cluster, sound) = cluster();
+    let operator = (&cluster, cluster.client());
+    let lies: [(&str, fn(&mut Import)); 12] = [
+        ("is gone", |it| it.listing.files[1].key = "nowhere.parquet".into()),
+        ("has changed", |it| it.listing.files[1].etag = "\"other\"".into()),
+        ("ETag", |it| it.listing.files[1].etag = "*".into()),
+        ("size differs", |it| it.listing.files[1].bytes -= 1),
+        ("not 11", |it| it.listing.files[1].rows += 1),
+        ("not 0", |it| it.listing.files[1].rows = 0),
+        ("not only of 1000:1999", |it| it.listing.files[1].blocks.end -= 1),
+        ("twice", |it| it.listing.files.push(it.listing.files[0].clone())),
+        ("not listed", |it| it.columns.truncate(1)),
+        ("not with its type", |it| it.columns[1].ty = "Int8".into()),
+        ("no file has the column `N`", |it| {
+            it.listing.files[..].iter_mut().for_each(|file| file.blocks.end += 1);
+            it.columns.push(SourceColumn { name: "N".into(), ty: "Int64".into() });
+        }),
+        ("not covered", |it| it.listing.covered = [BundleId(0)].into_iter().collect()),
+    ];
+    let replace = ImportFlags { replace: true, ..ImportFlags::default() };
+    for (cause, lie) in lies {
+        let mut import = sound.clone();
+        lie(&mut import);
+        for table in ["numbers", "new"] {
+            let refusal = put(operator, table, &import, replace).expect_err(cause);
+            assert!(refusal.message.contains(cause), "{cause}: {refusal}");
+        }
+    }
+    assert_eq!(cluster.json::<Vec<TableSummary>>("tables").len(), 1);
+    assert_eq!(cluster.numbers("numbers"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn an_http_import_loses_and_doubles_rows_only_if_it_says_so() {
+    let (cluster, sound) = cluster();
+    let put = |import: &Import, flags| put((&cluster, cluster.client()), "numbers", import, flags);
+    let plain = ImportFlags::default();
+    let (mut first, mut rest) = (sound.clone(), sound.clone());
+    rest.listing.files = first.listing.files.split_off(1);
+    assert!(put(&first, plain).unwrap_err().message.contains("lacks 20 of the rows"));
+    assert_eq!(put(&first, ImportFlags { replace: true, ..plain }).unwrap().rows, 10);
+    for _ in 0..2 {
+        assert_eq!(put(&rest, ImportFlags { append: true, ..plain }).unwrap().rows, 30);
+    }
+
+    upload_folder(&cluster, "numbers");
+    cluster.ok("import copy s3://rebundle/numbers");
+    let copy = cluster.block_on(cluster.client().table_files(&"copy".parse().unwrap())).unwrap();
+    let refusal = put(&copy.try_into().unwrap(), ImportFlags { append: true, ..plain });
+    assert!(refusal.unwrap_err().message.contains("two copies"));
+}
+
+#[test]
+fn an_analyst_imports_no_file_that_their_own_keys_cannot_read() {
+    let (cluster, sound) = cluster();
+    cluster.ok("user add ann --write 'ann_*'");
+    let connection = serde_json::from_slice(&fs::read(cluster.path("ann.json")).unwrap()).unwrap();
+    let ann = Client::new(connection).unwrap();
+    put((&cluster, &ann), "ann_open", &sound, ImportFlags::default()).unwrap();
+
+    let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/catalog-1.toml"));
+    let closed = settings.unwrap().state_access().clone();
+    let bytes = fs::read(cluster.path("numbers/1000_to_1999.parquet")).unwrap();
+    let store = rebundle_s3::connect(&closed).unwrap();
+    let stored = cluster.block_on(store.put(&"there.parquet".into(), bytes.into())).unwrap();
+    let refusals = ["there.parquet", "absent.parquet"].map(|key| {
+        let mut import = sound.clone();
+        let file = &mut import.listing.files[1];
+        (file.bucket, file.key) = (closed.bucket.clone(), key.into());
+        file.etag = stored.e_tag.clone().unwrap();
+        put((&cluster, &ann), "ann_open", &import, ImportFlags::default()).unwrap_err()
+    });
+    assert_eq!(refusals[0].kind, ProblemKind::Forbidden);
+    assert_eq!(refusals[0], refusals[1], "the answer tells which files exist");
+}
