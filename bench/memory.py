@@ -158,7 +158,8 @@ class Bench:
                 text = text.replace(f"{word} {source}", f"{word} {space}.{source}")
         file = self.scratch / function.name
         file.write_text(text)
-        self.nodes.command("run", file, "--into", run, "--id", run, "--detach", *sources)
+        options = ["--id", run, "--detach", "--per-bundle"]
+        self.nodes.command("run", file, "--into", run, *options, *sources)
         return run
 
     def measure(self, function: Path, given: Input, space: str, slowed: bool) -> Outcome:

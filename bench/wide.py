@@ -148,6 +148,7 @@ class Bench:
         ours, theirs = self.chain / "ours", self.chain / "theirs"
         targets: dict[Path, list[str]] = {self.near.connection: [], self.far.connection: []}
         source = ["--from", "logs"] if job.is_python else []
+        source += ["--per-bundle"] if job.is_per_bundle else []
 
         def run(nodes: Cluster) -> Timing:
             targets[nodes.connection].append(target := next(TARGETS))

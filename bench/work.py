@@ -27,6 +27,10 @@ class Job:
     def is_python(self) -> bool:
         return self.file.suffix == ".py"
 
+    @property
+    def is_per_bundle(self) -> bool:
+        return self.name.endswith("_by_address")
+
 
 A = Job(EXAMPLES / "erc20_transfers.sql")
 B = Job(EXAMPLES / "uniswap_v3_swaps.sql")

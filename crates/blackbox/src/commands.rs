@@ -41,7 +41,7 @@ pub fn command_line(shell: &Shell, request: &Request, folder: &str) -> String {
                 Work::Function(function) => run_file(function.file(run), function.arguments()),
                 Work::Question(it) => run_file(
                     (format!("{run}.{}", it.extension), it.text.replace("$RUN", run.as_str())),
-                    format!("--from {LOGS} --into {}", it.into),
+                    format!("--from {LOGS} --into {} --per-bundle", it.into),
                 ),
                 Work::Rollback(earlier) => format!("rollback {earlier}"),
                 Work::Redo { earlier, options } => format!("redo {earlier} {options}"),

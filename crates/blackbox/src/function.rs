@@ -117,9 +117,10 @@ impl Function {
     pub fn arguments(&self) -> String {
         let (start, end) = (self.bundles.start * BUNDLE_BLOCKS, self.bundles.end * BUNDLE_BLOCKS);
         let gaps = if self.from == SPARSE { " --skip-gaps" } else { "" };
+        let total = if matches!(self.shape, Shape::SqlBundleSum) { " --per-bundle" } else { "" };
         let schema = if self.widens { " --evolve-schema" } else { "" };
         format!(
-            "--from {} --into {} --blocks {start}:{end}{gaps}{schema} --allow-shrink",
+            "--from {} --into {} --blocks {start}:{end}{gaps}{schema}{total} --allow-shrink",
             self.from, self.into
         )
     }

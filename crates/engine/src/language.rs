@@ -41,11 +41,16 @@ impl Languages {
     }
 
     pub async fn check(&self, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
-        let Check { function, sources, submitted_at, .. } = check;
+        let Check { function, sources, submitted_at, per_bundle, .. } = check;
         match function.language {
             Language::Sql => {
-                let sql =
-                    SqlFunction::plan(function, sources, *submitted_at, true, &self.operators);
+                let sql = SqlFunction::plan(
+                    function,
+                    sources,
+                    *submitted_at,
+                    *per_bundle,
+                    &self.operators,
+                );
                 check::sql(sql.await?, check, stores).await
             }
             Language::Python => python::check(&self.python, check, stores).await,

@@ -84,6 +84,8 @@ pub struct Check {
     /// The output's block column.
     pub block_column: String,
     pub submitted_at: UnixMillis,
+    /// Accept SQL whose rows depend on where bundles end.
+    pub per_bundle: bool,
     /// A few bundles to sample, each with its files for every source.
     pub samples: Vec<(BundleId, Vec<Vec<SourceFile>>)>,
     /// The output rows to return.

@@ -140,7 +140,7 @@ impl World {
                 let _ = sender.send(serde_json::from_str(&line.unwrap()).unwrap());
             }
         });
-        Slot { input: Box::new(input), messages, thread: None, serial: 0 }
+        Slot { input: Box::new(input), messages, thread: None, per_bundle: true, serial: 0 }
     }
 
     /// Every row of the results as text, in the order of their spans and files.
@@ -175,6 +175,8 @@ pub struct Slot {
     input: Box<dyn Write>,
     messages: mpsc::Receiver<FromSlot>,
     pub thread: Option<JoinHandle<()>>,
+    /// What its checks say. Most tests are of one bundle by itself.
+    pub per_bundle: bool,
     serial: u64,
 }
 
@@ -243,6 +245,7 @@ impl Slot {
             target,
             block_column: "block_number".into(),
             submitted_at: SUBMITTED_AT,
+            per_bundle: self.per_bundle,
             samples: vec![(BUNDLE, used.iter().map(|table| table.files.clone()).collect())],
             preview_rows,
         })));

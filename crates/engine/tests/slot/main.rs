@@ -2,6 +2,7 @@
 
 mod check;
 mod control;
+mod cross_bundle;
 mod data;
 mod exactness;
 mod failures;

@@ -51,7 +51,7 @@ pub fn run(&Args { workers, effort }: &Args, seed: u64) {
         for (index, (run, decoder)) in runs.iter().zip(&DOZEN).enumerate() {
             let sql = costly(decoder, &effort.to_string());
             let sql = if splittable { sql } else { unsplittable(&sql) };
-            rig.submit(run, &sql, &analysts[index % users]);
+            rig.submit(run, &sql, &format!("{} --per-bundle", analysts[index % users]));
         }
         let mut seconds = time_small_runs();
         let kind = if splittable { "row-wise" } else { "unsplittable" };

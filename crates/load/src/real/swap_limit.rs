@@ -40,7 +40,7 @@ pub fn run(&Args { jobs_per_minute, bundles }: &Args, seed: u64) {
     let analysts: Vec<_> = decoders.iter().map(|decoder| rig.add_analyst(decoder.name)).collect();
     for (run, decoder) in decoders.iter().enumerate() {
         let sql = if run % 2 == 0 { decoder.sql.to_owned() } else { unsplittable(decoder.sql) };
-        let options = format!("{} {}", analysts[run], first_bundles(lengths[run]));
+        let options = format!("{} {} --per-bundle", analysts[run], first_bundles(lengths[run]));
         rig.submit(decoder.name, &sql, &options);
     }
 

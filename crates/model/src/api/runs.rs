@@ -63,6 +63,9 @@ pub struct FunctionRun {
     /// Lets the run lose nine tenths of the rows in its range, or more.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_shrink: bool,
+    /// Accepts SQL whose rows depend on where bundles end, such as a total by address.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub per_bundle: bool,
     #[serde(default)]
     pub evolve_schema: bool,
     /// Columns of the target that the function need not return. They are then null in its bundles.

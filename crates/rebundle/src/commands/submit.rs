@@ -48,6 +48,9 @@ pub struct RunArgs {
     /// Let the run lose nine tenths of the rows in its blocks, or more
     #[arg(long)]
     allow_shrink: bool,
+    /// Accept SQL that joins, groups or limits across blocks, and apply it to each bundle by itself
+    #[arg(long)]
+    per_bundle: bool,
     /// Add the function's new columns to the table
     #[arg(long)]
     evolve_schema: bool,
@@ -112,6 +115,9 @@ pub struct RedoArgs {
     /// Let the run lose nine tenths of the rows in its blocks, or more
     #[arg(long)]
     allow_shrink: bool,
+    /// Accept SQL that joins, groups or limits across blocks, and apply it to each bundle by itself
+    #[arg(long)]
+    per_bundle: bool,
     /// Add the function's new columns to the table
     #[arg(long)]
     evolve_schema: bool,
@@ -141,6 +147,7 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         from: args.from,
         blocks: args.blocks,
         skip_gaps: args.skip_gaps,
+        per_bundle: args.per_bundle,
         evolve_schema: args.evolve_schema,
         allow_shrink: args.allow_shrink,
         null_if_missing: Vec::new(),
@@ -160,6 +167,7 @@ pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
         into: args.into.unwrap_or(earlier.into),
         blocks: if args.blocks.is_empty() { earlier.blocks } else { args.blocks },
         skip_gaps: args.skip_gaps,
+        per_bundle: args.per_bundle || earlier.per_bundle,
         evolve_schema: args.evolve_schema,
         allow_shrink: args.allow_shrink,
         null_if_missing: args.null_if_missing,

@@ -18,6 +18,7 @@ mod late_requests;
 mod lineage;
 mod lost_files;
 mod on_minio;
+mod per_bundle;
 mod permissions;
 mod python;
 mod python_cuts;

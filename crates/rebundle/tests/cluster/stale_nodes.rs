@@ -46,7 +46,7 @@ fn a_paused_worker_that_finishes_last_does_not_overwrite_a_newer_run() {
     // The first worker takes the hot bundle, and cannot finish it before it is paused.
     second.kill();
     cluster.spoil(Condition::Cut, |link| link.from == first.name && link.to == "store");
-    cluster.ok("run hot.sql --into t --blocks 0:1000 --id old --detach");
+    cluster.ok("run hot.sql --into t --blocks 0:1000 --id old --detach --per-bundle");
     eventually("the first worker has the bundle", || {
         (first_is_on() == Some(1)).then_some(()).ok_or_else(workers)
     });

@@ -134,6 +134,7 @@ impl Scheduler {
             columns: checked.columns,
             left_null,
             block_column,
+            per_bundle: request.per_bundle,
             evolve_schema: request.evolve_schema,
             new_table,
             task_timeout: request.task_timeout.unwrap_or(self.config.task_timeout),

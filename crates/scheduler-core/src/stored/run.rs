@@ -150,6 +150,9 @@ pub(crate) struct FunctionSpec {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub left_null: Vec<Column>,
     pub block_column: String,
+    /// Whether the submit said so. Only a later run of the same function asks.
+    #[serde(default)]
+    pub per_bundle: bool,
     pub evolve_schema: bool,
     pub new_table: TableId,
     #[schema(value_type = Object)]

@@ -214,6 +214,7 @@ impl Submitter {
             target: target_columns,
             block_column: block_column.clone(),
             submitted_at,
+            per_bundle: request.per_bundle,
             samples: sample::pick(&chosen.bundles, &listings),
             preview_rows,
         };

@@ -223,6 +223,7 @@ fn as_sent(request: &Request) -> FunctionRun {
             end: bound(request.bundles.end),
         }],
         skip_gaps: true,
+        per_bundle: false,
         allow_shrink: request.function.allows_shrink(),
         evolve_schema: request.function.salt.is_multiple_of(2),
         null_if_missing: Vec::new(),

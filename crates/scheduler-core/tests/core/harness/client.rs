@@ -175,6 +175,7 @@ impl World {
                 end: Some(bundles.end * 1000),
             }],
             skip_gaps: false,
+            per_bundle: false,
             allow_shrink: ask.allow_shrink,
             evolve_schema: false,
             null_if_missing: Vec::new(),

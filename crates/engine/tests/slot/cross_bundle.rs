@@ -1,0 +1,147 @@
+//! A function whose rows would depend on where bundles end is refused, unless that is meant.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BinaryArray, RecordBatch};
+use rebundle_model::worker_link::Ending;
+
+use crate::data::{Shape, logs};
+use crate::harness::{Table, World};
+
+/// `logs` and `txs`, each with a `transaction_hash` that is null where `id` is 0.
+fn tables(world: &World) -> [Table; 2] {
+    let rows = logs(&Shape { rows: 20, ..Shape::default() });
+    let hashes: BinaryArray = (0..20_u8).map(|id| (id > 0).then_some([id; 32])).collect();
+    let hashes = Arc::new(hashes) as ArrayRef;
+    let schema = rows.schema();
+    let names = schema.fields().iter().map(|field| field.name().as_str());
+    let columns = (names.zip(rows.columns().iter().cloned()))
+        .chain(["transaction_hash", "parent_hash"].map(|name| (name, Arc::clone(&hashes))));
+    let rows = [RecordBatch::try_from_iter(columns).unwrap()];
+    ["logs", "txs"].map(|name| world.table(name, &rows, 500))
+}
+
+const ON_BLOCK: &str = "l.block_number = t.block_number";
+const ON_HASH: &str = "l.transaction_hash = t.transaction_hash";
+
+#[test]
+fn what_is_tied_to_the_block_or_a_hash_is_accepted() {
+    let world = World::new();
+    let [logs, txs] = tables(&world);
+    let mut slot = world.slot();
+    slot.per_bundle = false;
+    let refused: Vec<_> = [
+        "SELECT block_number, id FROM logs ORDER BY kind".into(),
+        "SELECT block_number, kind, count(*) AS n FROM logs GROUP BY 1, 2".into(),
+        "SELECT min(block_number) AS block_number, count(DISTINCT kind) AS n FROM logs GROUP BY transaction_hash".into(),
+        "SELECT min(block_number) AS block_number FROM logs GROUP BY '0x' || hex(transaction_hash)".into(),
+        "SELECT block_number / 100 * 100 AS block_number, count(*) AS n FROM logs GROUP BY 1".into(),
+        "SELECT min(block_number) AS block_number FROM logs GROUP BY block_number::BIGINT UNSIGNED / 1000".into(),
+        "SELECT block_number, count(*) AS n FROM logs GROUP BY block_number, ROLLUP (kind)".into(),
+        "SELECT DISTINCT block_number, kind FROM logs".into(),
+        "SELECT DISTINCT ON (transaction_hash) block_number FROM logs".into(),
+        "SELECT block_number FROM logs EXCEPT SELECT block_number FROM txs".into(),
+        "SELECT block_number, id FROM logs UNION SELECT block_number, id FROM txs".into(),
+        "SELECT block_number, sum(id) OVER (PARTITION BY transaction_hash ORDER BY id) AS n FROM logs".into(),
+        "SELECT block_number FROM (SELECT block_number, unnest([1, 2]) AS k FROM logs) GROUP BY block_number, k".into(),
+        "SELECT block_number FROM logs LEFT JOIN (VALUES ('swap')) v(k) ON k = kind, range(3)".into(),
+        "SELECT block_number FROM logs WHERE id NOT IN (SELECT * FROM range(3)) AND id > (SELECT max(value) FROM range(3))".into(),
+        format!("SELECT l.block_number FROM logs l JOIN txs t ON {ON_BLOCK} AND l.id < t.id"),
+        format!("SELECT l.block_number FROM logs l, txs t WHERE {ON_HASH}"),
+        format!("SELECT l.block_number FROM logs l LEFT JOIN txs t ON {ON_HASH} LEFT JOIN logs m ON m.block_number = t.block_number"),
+        format!("SELECT coalesce(l.block_number, t.block_number) AS block_number, count(*) AS n FROM logs l FULL JOIN txs t ON {ON_BLOCK} GROUP BY 1"),
+        format!("SELECT l.block_number FROM logs l ASOF JOIN txs t MATCH_CONDITION (l.id >= t.id) ON {ON_BLOCK}"),
+        format!("SELECT block_number, (SELECT t.id FROM txs t WHERE {ON_HASH}) AS n FROM logs l"),
+        format!("SELECT block_number FROM logs l WHERE NOT EXISTS (SELECT 1 FROM txs t WHERE {ON_BLOCK}) OR id = 1"),
+        "SELECT block_number, transaction_hash IN (SELECT transaction_hash FROM txs) AS known FROM logs".into(),
+        format!("WITH t AS MATERIALIZED (SELECT * FROM txs) SELECT l.block_number FROM t l JOIN t ON {ON_BLOCK}"),
+        format!("WITH RECURSIVE l AS (SELECT block_number, id FROM logs UNION ALL SELECT t.block_number, t.id FROM l JOIN txs t ON {ON_BLOCK} AND t.id = l.id + 1) SELECT * FROM l"),
+        "WITH t AS (SELECT min(block_number) AS block_number FROM txs GROUP BY transaction_hash) SELECT block_number, count(*) AS n FROM t GROUP BY 1".into(),
+    ]
+    .into_iter()
+    .filter_map(|sql: String| Some((slot.check(&sql, &[&logs, &txs], None, 0).err()?, sql)))
+    .collect();
+    assert!(refused.is_empty(), "{refused:#?}");
+}
+
+#[test]
+fn what_reaches_across_bundles_is_refused_unless_it_is_meant() {
+    let world = World::new();
+    let [logs, txs] = tables(&world);
+    let mut slot = world.slot();
+    let first = "SELECT min(l.block_number) AS block_number FROM logs l";
+    let each = "SELECT l.block_number FROM logs l";
+    for (sql, cause) in [
+        (first.into(), "an aggregate or a DISTINCT is tied neither"),
+        (format!("{first} GROUP BY kind"), "grouped by `kind`"),
+        (format!("{first} GROUP BY parent_hash"), "grouped by"),
+        (format!("{first} GROUP BY block_number / 7200"), "grouped by"),
+        (format!("{first} GROUP BY block_number % 10"), "grouped by"),
+        (format!("{first} GROUP BY (block_number + 5) / 10"), "grouped by"),
+        (format!("{first} GROUP BY (block_number / 100.0)::INT UNSIGNED"), "grouped by"),
+        (format!("{first} GROUP BY ROLLUP (block_number)"), "an aggregate"),
+        (format!("{first} GROUP BY GROUPING SETS ((block_number), (kind))"), "grouped by"),
+        (format!("{first} LEFT JOIN txs t ON {ON_BLOCK} GROUP BY t.block_number"), "grouped by"),
+        (format!("{first} FULL JOIN txs t ON {ON_BLOCK} GROUP BY l.block_number"), "grouped by"),
+        ("SELECT DISTINCT ON (kind) block_number FROM logs".into(), "a DISTINCT"),
+        (
+            "SELECT block_number, sum(id) OVER (ORDER BY block_number) AS n FROM logs".into(),
+            "start again",
+        ),
+        (
+            "SELECT block_number, lag(id) OVER (PARTITION BY kind ORDER BY id) AS n FROM logs"
+                .into(),
+            "partitioned by",
+        ),
+        (format!("{each} JOIN txs t ON l.id = t.id"), "miss its matches"),
+        (format!("{each} JOIN txs t ON l.block_number = t.block_number + 1"), "a join"),
+        (format!("{each} JOIN txs t ON l.block_number = t.block_number / 10"), "a join"),
+        (format!("{each} JOIN txs t ON l.block_number = t.id"), "a join"),
+        (format!("{each} JOIN txs t ON l.transaction_hash = t.parent_hash"), "a join"),
+        (format!("{each} JOIN txs t ON {ON_BLOCK} OR l.id = t.id"), "a join"),
+        (format!("{each}, txs t"), "a join"),
+        (
+            format!("{each} ASOF JOIN txs t MATCH_CONDITION (l.block_number >= t.block_number)"),
+            "a join",
+        ),
+        (format!("{each} RIGHT JOIN (VALUES ('swap')) v(k) ON k = kind"), "constant rows"),
+        (format!("{each} UNION ALL SELECT 1000"), "constant rows"),
+        (format!("{each} WHERE id IN (SELECT n FROM txs)"), "a join or a subquery"),
+        (format!("{each} WHERE EXISTS (SELECT 1 FROM txs WHERE n = 1)"), "a join or a subquery"),
+        (format!("{each} WHERE id > (SELECT avg(id) FROM txs)"), "a subquery is tied neither"),
+        (format!("{each} ORDER BY id LIMIT 5"), "a LIMIT"),
+        (format!("{each} LIMIT 5"), "a LIMIT"),
+        (format!("{each} OFFSET 5"), "a LIMIT"),
+    ] {
+        slot.per_bundle = false;
+        let Err(problem) = slot.check(&sql, &[&logs, &txs], None, 0) else { panic!("{sql}") };
+        assert!(problem.message.contains(cause), "{sql}: {problem:?}");
+        assert!(problem.hint.unwrap().contains("`--per-bundle`"), "{sql}");
+        slot.per_bundle = true;
+        slot.submit(&sql, &[&logs, &txs]);
+    }
+}
+
+#[test]
+fn a_null_hash_that_is_a_groups_only_tie_fails_its_bundle() {
+    let world = World::new();
+    let [logs, txs] = tables(&world);
+    let mut slot = world.slot();
+    for sql in [
+        "SELECT min(block_number) AS block_number FROM logs KEPT GROUP BY transaction_hash",
+        "SELECT block_number, count(*) OVER (PARTITION BY transaction_hash) AS n FROM logs KEPT",
+        "SELECT block_number FROM (SELECT * FROM logs WHERE id > 0) WHERE transaction_hash NOT IN (SELECT transaction_hash FROM txs KEPT)",
+        "SELECT l.block_number FROM (SELECT * FROM logs KEPT) l JOIN (SELECT * FROM txs KEPT) t ON l.transaction_hash IS NOT DISTINCT FROM t.transaction_hash",
+    ] {
+        let (all, some) = (sql.replace("KEPT", ""), sql.replace("KEPT", "WHERE id > 0"));
+        slot.per_bundle = false;
+        let run = slot.submit(&all, &[&logs, &txs]);
+        let Ending::Failed(failure) = slot.attempt(&run, run.all()).ending else { panic!("{all}") };
+        assert!(failure.cause.starts_with("a null hash"), "{all}: {failure:?}");
+        for (sql, per_bundle) in [(some, false), (all, true)] {
+            slot.per_bundle = per_bundle;
+            let run = slot.submit(&sql, &[&logs, &txs]);
+            slot.complete(&run, run.all());
+        }
+    }
+}
