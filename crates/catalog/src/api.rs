@@ -277,17 +277,21 @@ async fn drop_table(
 async fn uploads(
     State(shared): State<Shared>,
     caller: Caller,
-    Json(UploadRequest { table, digests }): Json<UploadRequest>,
+    Json(UploadRequest { table, digests, checksums }): Json<UploadRequest>,
 ) -> ApiResult<Vec<Upload>> {
     caller.require_write(&table)?;
+    if !checksums.is_empty() && checksums.len() != digests.len() {
+        return Err(Problem::invalid("give one checksum for each digest").into());
+    }
     let digests = digests.iter().map(|digest| digest.parse()).collect::<Result<_>>()?;
     let places = match shared.inbox.command(Command::OfferUploads(table, digests)).await? {
         Answer::Uploads(places) => places,
         other => unreachable!("a request for places was answered with {other:?}"),
     };
     let mut uploads = Vec::with_capacity(places.len());
-    for key in places.iter().map(ToString::to_string) {
-        uploads.push(Upload { url: shared.bucket.upload_url(&key).await?, key });
+    for (index, place) in places.iter().enumerate() {
+        let checksum = checksums.get(index).map(String::as_str);
+        uploads.push(shared.bucket.offer_upload(place.to_string(), checksum).await?);
         tokio::task::consume_budget().await;
     }
     Ok(Json(uploads))

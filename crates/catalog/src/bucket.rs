@@ -7,15 +7,17 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use http::Method;
+use http::{HeaderValue, Method};
 use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::signer::Signer;
+use object_store::signer::{SignedUrlOptions, Signer};
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_catalog_core::{Result, Sighting};
 use rebundle_model::Problem;
+use rebundle_model::api::tables::Upload;
 use rebundle_node::Node;
+use rebundle_s3::ErrorKind;
 use tokio::sync::Semaphore;
 
 /// At 25 ms each, this allows 20,000 a second.
@@ -52,11 +54,19 @@ impl Bucket {
             Ok(Ok(found)) => {
                 Sighting::Found { bytes: found.size, etag: found.e_tag.unwrap_or_default() }
             }
-            Ok(Err(Error::NotFound { .. })) => Sighting::NotFound,
-            Ok(Err(error)) => {
-                tracing::debug!(key, %error, "cannot check a file");
-                Sighting::StoreError
-            }
+            Ok(Err(error)) => match ErrorKind::of(&error) {
+                ErrorKind::Missing(_) => Sighting::NotFound,
+                // That says nothing of the file, and its job has to get a true outcome.
+                ErrorKind::Refused(refusal) => {
+                    let (cause, hint) = (rebundle_s3::cause(&error), refusal.hint());
+                    tracing::warn!(key, cause, hint, "the store refuses to show a staged file");
+                    Sighting::StoreError
+                }
+                ErrorKind::Changed | ErrorKind::Throttled | ErrorKind::Transient => {
+                    tracing::debug!(key, %error, "cannot check a file");
+                    Sighting::StoreError
+                }
+            },
             Err(_elapsed) => Sighting::StoreError,
         }
     }
@@ -73,9 +83,18 @@ impl Bucket {
         self.store.put(&Path::from(key), body.into()).await.map(drop).map_err(failed)
     }
 
-    pub async fn upload_url(&self, key: &str) -> Result<String> {
-        let url = self.store.signed_url(Method::PUT, &Path::from(key), UPLOAD_URL_LIFE).await;
-        url.map(String::from).map_err(failed)
+    /// An address that can create the object, with a body of that checksum. It outlives its user's
+    /// token, so it must never be able to replace a file.
+    pub async fn offer_upload(&self, key: String, checksum: Option<&str>) -> Result<Upload> {
+        let signed = rebundle_s3::create_headers(checksum).ok_or_else(|| {
+            Problem::invalid("each checksum must be a CRC-64/NVME: 8 bytes, in Base64")
+        })?;
+        let text = |value: &HeaderValue| value.to_str().expect("it is ASCII").to_owned();
+        let headers = signed.iter().map(|(name, value)| (name.to_string(), text(value))).collect();
+        let (path, mut options) = (Path::from(&*key), SignedUrlOptions::new());
+        options.signed_headers = signed;
+        let url = self.store.signed_url_opts(Method::PUT, &path, UPLOAD_URL_LIFE, &options).await;
+        Ok(Upload { key, url: url.map_err(failed)?.into(), headers })
     }
 
     /// The objects whose keys start with `prefix`, which need not end at a `/`.

@@ -271,9 +271,19 @@ async fn gc_does_not_wait_for_a_write_for_each_table() {
 async fn an_upload_needs_no_key_and_a_digest_cannot_choose_its_place() {
     let (store, _running) = stand_in().await;
     let cluster = Cluster::start(store).await;
-    let request = |digest: &str| UploadRequest { table: id("logs"), digests: vec![digest.into()] };
+    let request = |digest: &str| UploadRequest {
+        table: id("logs"),
+        digests: vec![digest.into()],
+        checksums: vec![],
+    };
     let upload = cluster.client.uploads(&request(&"ab".repeat(16))).await.unwrap().remove(0);
-    let put = reqwest::Client::new().put(upload.url).body("rows").send().await.unwrap();
+    let put = reqwest::Client::new()
+        .put(upload.url)
+        .headers(rebundle_s3::create_headers(None).unwrap())
+        .body("rows")
+        .send()
+        .await
+        .unwrap();
     assert!(put.status().is_success());
     assert_eq!(cluster.bucket.head(&upload.key.into()).await.unwrap().size, 4);
     let outside = cluster.client.uploads(&request(&format!("{:a<32}", "../"))).await;
@@ -303,7 +313,10 @@ async fn an_analyst_reads_everything_and_changes_only_their_own_tables() {
             ada.import(&id("logs"), &import_of("chain", ["a".into()]), ImportFlags::default(), 0)
                 .await,
         ),
-        refusal(ada.uploads(&UploadRequest { table: id("logs"), digests: vec![] }).await),
+        refusal(
+            ada.uploads(&UploadRequest { table: id("logs"), digests: vec![], checksums: vec![] })
+                .await,
+        ),
         refusal(
             ada.publish(&id("ada.swaps"), &Publish { name: id("swaps"), allow_shrink: false })
                 .await,

@@ -16,6 +16,8 @@
 //!
 //! An import, a publish and a drop each need a [revision](super::revisions).
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use strum::Display;
 use utoipa::{IntoParams, ToSchema};
@@ -167,14 +169,19 @@ pub struct UploadRequest {
     pub table: TableName,
     /// Each file's XXH3-128, as 32 hex digits.
     pub digests: Vec<String>,
+    /// Each file's CRC-64/NVME, in Base64. The store then refuses any other content.
+    #[serde(default)]
+    pub checksums: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Upload {
     /// `uploads/<namespace>/<table>/<digest>.<serial>.parquet`, in the data bucket.
     pub key: String,
-    /// Signed for a `PUT` of that key.
+    /// Signed for a `PUT` that creates that key. It gets 412 if the key exists.
     pub url: String,
+    /// The `PUT` must have these.
+    pub headers: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

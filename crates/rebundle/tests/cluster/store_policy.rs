@@ -1,5 +1,8 @@
 //! A store that refuses for good fails bundles with its cause, and one that stalls costs seconds.
 
+mod aws_roles;
+mod integrity;
+
 use std::time::{Duration, Instant};
 
 use rebundle_model::api::runs::RunStatus;

@@ -8,11 +8,9 @@ use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::table::SourceFile;
 
 use super::find::Found;
+use super::upload::PLACES;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::Content;
-
-/// An upload's key has one of this many digests, from its content's up.
-const PLACES: u128 = 8;
 
 pub async fn only_new(
     mut found: Vec<Found>,

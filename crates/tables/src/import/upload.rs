@@ -1,6 +1,9 @@
 //! Puts local files in the store, named by their content so that an unchanged one is sent once.
+//!
+//! An upload never replaces an object. If a file's key holds other bytes, the file goes under the
+//! next digest up.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,9 +14,10 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_client::Client;
 use rebundle_columnar::Input;
 use rebundle_model::api::tables::{Upload, UploadRequest};
-use rebundle_model::layout::Digest;
+use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind, TableName};
+use rebundle_s3::{Crc64, ErrorKind};
 use reqwest::header::{CONTENT_LENGTH, ETAG};
 
 use super::inspect::Inspected;
@@ -28,6 +32,37 @@ const FILES_PER_REQUEST: usize = 500;
 /// little, since many share the line.
 const ANSWER_TIME: Duration = Duration::from_secs(60);
 const SLOWEST_UPLOAD: u64 = 4 << 10;
+/// How many keys a file is tried under.
+pub const PLACES: u128 = 8;
+
+/// A local file, and what is known of its content.
+struct Hashed {
+    local: Input,
+    digest: Digest,
+    checksum: String,
+    /// How far above its digest the one in its key is.
+    place: u128,
+}
+
+impl Hashed {
+    /// It starts at the place where the source has it, if it does.
+    async fn read(local: Input, registered: Arc<BTreeSet<Digest>>) -> anyhow::Result<Self> {
+        let mut crc = Crc64::default();
+        let content =
+            Content::read(&local.store, &local.file.key, Some(&local.file.etag), |piece| {
+                crc.update(piece);
+                Ok(())
+            });
+        let digest = Digest(content.await?.hash.digest128());
+        let file = Self { local, digest, checksum: crc.finish(), place: 0 };
+        let place = (0..PLACES).find(|&place| registered.contains(&file.digest_at(place)));
+        Ok(Self { place: place.unwrap_or(0), ..file })
+    }
+
+    fn digest_at(&self, place: u128) -> Digest {
+        Digest(self.digest.0.wrapping_add(place))
+    }
+}
 
 /// Where each file is in the store, after uploading those that were not.
 pub async fn place_in_store(
@@ -54,6 +89,8 @@ pub async fn place_in_store(
     } else {
         client.table_files(table).await?.content.source_files(&access.bucket)
     };
+    let known = registered.iter().filter_map(|file| Some(UploadKey::parse(&file.key)?.digest));
+    let known = Arc::new(known.collect::<BTreeSet<_>>());
     let uploader = Arc::new(Uploader {
         http: rebundle_client::http_client(&access.endpoint, connection.ca_certificate.as_deref())?,
         store: Box::new(rebundle_s3::connect(access)?),
@@ -64,23 +101,31 @@ pub async fn place_in_store(
     let groups = local.into_iter().map(|file| file.input).chunks(FILES_PER_REQUEST);
     let groups: Vec<Vec<Input>> = groups.into_iter().map(Iterator::collect).collect();
     for group in groups {
-        let hashed = concurrently(
-            group,
-            || (),
-            |input| async move {
-                let SourceFile { key, etag, .. } = &input.file;
-                let content = Content::read(&input.store, key, Some(etag), |_| Ok(())).await?;
-                Ok((input, Digest(content.hash.digest128())))
-            },
-        );
-        let hashed = hashed.await?;
-        let digests = hashed.iter().map(|(_, digest)| digest.to_string()).collect();
-        let uploads = client.uploads(&UploadRequest { table: table.clone(), digests }).await?;
-        let pairs = hashed.into_iter().zip_eq(uploads).collect();
-        let upload = |((input, digest), upload)| uploader.clone().upload(input, digest, upload);
-        placed.extend(concurrently(pairs, || progress.file_done(), upload).await?);
+        let mut unplaced =
+            concurrently(group, || (), |input| Hashed::read(input, known.clone())).await?;
+        while !unplaced.is_empty() {
+            let request = UploadRequest {
+                table: table.clone(),
+                digests: unplaced.iter().map(|it| it.digest_at(it.place).to_string()).collect(),
+                checksums: unplaced.iter().map(|it| it.checksum.clone()).collect(),
+            };
+            let pairs = unplaced.drain(..).zip_eq(client.uploads(&request).await?).collect();
+            let upload = |(file, to)| uploader.clone().upload(file, to);
+            for outcome in concurrently(pairs, || progress.file_done(), upload).await? {
+                match outcome {
+                    Placing::Placed(file) => placed.push(file),
+                    Placing::Taken(file) => unplaced.push(file),
+                }
+            }
+        }
     }
     Ok(placed)
+}
+
+enum Placing {
+    Placed(SourceFile),
+    /// The key holds other bytes, so the file has moved on to its next place.
+    Taken(Hashed),
 }
 
 struct Uploader {
@@ -92,31 +137,37 @@ struct Uploader {
 }
 
 impl Uploader {
-    async fn upload(
-        self: Arc<Self>,
-        local: Input,
-        digest: Digest,
-        to: Upload,
-    ) -> anyhow::Result<SourceFile> {
-        // The store's client retries by itself, so only the signed PUT is repeated here.
-        let etag = match self.store.head(&Path::from(&*to.key)).await {
-            Ok(stored)
-                if stored.size == local.file.bytes && self.holds(&stored, digest).await? =>
-            {
-                stored.e_tag.unwrap_or_default()
-            }
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => {
-                (|| self.put(&local, &to))
-                    .retry(ExponentialBuilder::new().with_jitter().with_max_times(5))
-                    .when(|problem| problem.kind == ProblemKind::Unavailable)
-                    .await?
-            }
-            Err(error) => return Err(store_problem(error).into()),
+    async fn upload(self: Arc<Self>, file: Hashed, to: Upload) -> anyhow::Result<Placing> {
+        let path = Path::from(&*to.key);
+        let placed = |etag| {
+            let (bucket, key) = (self.bucket.clone(), to.key.clone());
+            Placing::Placed(SourceFile { bucket, key, etag, ..file.local.file.clone() })
         };
-        Ok(SourceFile { bucket: self.bucket.clone(), key: to.key, etag, ..local.file })
+        // The store's client retries by itself, so only the signed PUT is repeated here.
+        let stored = match self.store.head(&path).await {
+            Err(object_store::Error::NotFound { .. }) => {
+                let put = (|| self.put(&file.local, &to))
+                    .retry(ExponentialBuilder::new().with_jitter().with_max_times(5))
+                    .when(|problem| problem.kind == ProblemKind::Unavailable);
+                match put.await? {
+                    Some(etag) => return Ok(placed(etag)),
+                    None => self.store.head(&path).await,
+                }
+            }
+            found => found,
+        };
+        let stored = stored.map_err(store_problem)?;
+        if stored.size == file.local.file.bytes && self.holds(&stored, file.digest).await? {
+            Ok(placed(stored.e_tag.unwrap_or_default()))
+        } else if file.place + 1 < PLACES {
+            Ok(Placing::Taken(Hashed { place: file.place + 1, ..file }))
+        } else {
+            let message = format!("{path} and the keys before it hold damaged copies of a file");
+            Err(Problem::conflict(message).hint("ask the operator to check the store").into())
+        }
     }
 
-    /// A key promises nothing: the object may be damaged, or of a file that changed as it was sent.
+    /// A key promises nothing: the object may be damaged, or someone else's.
     /// So it is read, unless it has stayed as the source has it.
     async fn holds(&self, stored: &ObjectMeta, digest: Digest) -> anyhow::Result<bool> {
         let (key, etag) = (stored.location.as_ref(), stored.e_tag.as_deref());
@@ -127,26 +178,37 @@ impl Uploader {
         Ok(Digest(content.hash.digest128()) == digest)
     }
 
-    /// Returns the stored object's ETag.
-    async fn put(&self, local: &Input, to: &Upload) -> Result<String, Problem> {
+    /// Returns the stored object's ETag, or None if there was an object already.
+    async fn put(&self, local: &Input, to: &Upload) -> Result<Option<String>, Problem> {
         let path = Path::parse(&local.file.key).expect("the key came from a path");
         let unchanged = || GetOptions::new().with_if_match(Some(&local.file.etag));
         let body = local.store.get_opts(&path, unchanged()).await.map_err(store_problem)?;
-        let sent = (self.http.put(&to.url).header(CONTENT_LENGTH, local.file.bytes))
+        let request = self.http.put(&to.url).header(CONTENT_LENGTH, local.file.bytes);
+        let sent = (to.headers.iter().fold(request, |it, (name, value)| it.header(name, value)))
             .body(reqwest::Body::wrap_stream(pieces(body)))
             .timeout(ANSWER_TIME + Duration::from_secs(local.file.bytes / SLOWEST_UPLOAD))
             .send()
             .await;
-        let reply = sent.and_then(reqwest::Response::error_for_status).map_err(|error| {
+        let reply = sent.map_err(|error| {
             // The address holds a signature.
             let cause = anyhow::Error::from(error.without_url());
             Problem::unavailable(format!("cannot upload /{path}: {cause:#}"))
         })?;
         // An extractor may still be writing into the folder.
         local.store.get_opts(&path, unchanged().with_head(true)).await.map_err(store_problem)?;
+        if !reply.status().is_success() {
+            let (status, body) = (reply.status().as_u16(), reply.text().await.unwrap_or_default());
+            let cause = rebundle_s3::cause_of_answer(status, &body);
+            let message = format!("cannot upload /{path}: the store answered {cause}");
+            return match ErrorKind::of_answer(status, &body) {
+                ErrorKind::Changed => Ok(None),
+                ErrorKind::Refused(refusal) => Err(Problem::invalid(message).hint(refusal.hint())),
+                _ => Err(Problem::unavailable(message)),
+            };
+        }
         let etag = reply.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
         let no_etag = || Problem::unavailable(format!("the store gave no ETag for /{path}"));
-        etag.map(str::to_owned).ok_or_else(no_etag)
+        etag.map(|etag| Some(etag.to_owned())).ok_or_else(no_etag)
     }
 }
 
@@ -174,7 +236,9 @@ mod tests {
         let local = Input { store: Arc::new(InMemory::new()), file };
 
         let began = Instant::now();
-        let error = uploader.upload(local, Digest(0), Upload { url, key }).await.unwrap_err();
+        let file = Hashed { local, digest: Digest(0), checksum: String::new(), place: 0 };
+        let to = Upload { url, key, headers: Default::default() };
+        let error = uploader.upload(file, to).await.err().unwrap();
         assert_eq!(error.downcast::<Problem>().unwrap().kind, ProblemKind::Unavailable);
         assert_eq!(began.elapsed(), Duration::ZERO, "it backed off");
     }
@@ -193,7 +257,8 @@ mod tests {
             bucket: String::new(),
             registered: HashMap::new(),
         };
-        let (local, to) = (Input { store: disk, file }, Upload { url, key: "a".into() });
+        let local = Input { store: disk, file };
+        let to = Upload { url, key: "a".into(), headers: Default::default() };
 
         let silent_store = async {
             let (mut socket, _) = listener.accept().await.unwrap();

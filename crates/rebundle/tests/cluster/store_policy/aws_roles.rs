@@ -1,0 +1,91 @@
+//! Nodes take their keys from a role when the settings ask for it. Loopback mocks play the roles.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::Router;
+use axum::routing::{get, put};
+use parking_lot::Mutex;
+use rebundle_model::connection::{Credentials, StoreAccess};
+use rebundle_testkit::{Deployment, Layout, Minio, Shell, numbers};
+use tokio::runtime::Runtime;
+
+/// Gives out `keys`, as an instance's metadata service and as a container's. They are always about
+/// to expire, so clients keep asking.
+fn serve_role(runtime: &Runtime, keys: Arc<Mutex<StoreAccess>>) -> String {
+    let answer = async move || {
+        let keys = keys.lock().clone();
+        let expiry = humantime::format_rfc3339(SystemTime::now() + Duration::from_mins(4));
+        let answer = serde_json::json!({
+            "AccessKeyId": keys.access_key,
+            "SecretAccessKey": keys.secret_key,
+            "Token": keys.session_token,
+            "Expiration": expiry.to_string(),
+        });
+        answer.to_string()
+    };
+    let routes = Router::new()
+        .route("/latest/api/token", put("token"))
+        .route("/latest/meta-data/iam/security-credentials/", get("role"))
+        .route("/latest/meta-data/iam/security-credentials/role", get(answer));
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    runtime.spawn(axum::serve(listener, routes).into_future());
+    url
+}
+
+/// Whatever this machine has, the chain can find only the mock.
+fn shell_with_instance_role(url: &str) -> Shell {
+    let inherited = std::env::vars().map(|(name, _)| name).filter(|name| name.starts_with("AWS_"));
+    (inherited.fold(Shell::default(), |shell, name| shell.env(&name, "")))
+        .env("AWS_EC2_METADATA_SERVICE_ENDPOINT", url)
+        .env("NO_PROXY", "127.0.0.1")
+}
+
+fn by_role(access: StoreAccess) -> StoreAccess {
+    let (access_key, secret_key) = Default::default();
+    StoreAccess { access_key, secret_key, credentials: Some(Credentials::Aws), ..access }
+}
+
+#[test]
+fn a_roles_keys_serve_nodes_slots_and_commands_and_are_renewed_with_no_restart() {
+    let (minio, runtime) = (Minio::start(1), Runtime::new().unwrap());
+    let keys = Arc::new(Mutex::new(minio.temporary_access(0)));
+    let shell = shell_with_instance_role(&serve_role(&runtime, keys.clone()));
+    let store = Some(by_role(minio.access(0)));
+    let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, slots: 1, store };
+    let cluster = Deployment::start(shell, layout, |_| {});
+    cluster.import_numbers("numbers", 0..2);
+    cluster.write("f.sql", "select block_number, n * 2 as n from numbers");
+    cluster.ok("run f.sql --into t");
+
+    // Nodes that kept the first keys would not notice these.
+    keys.lock().secret_key = String::from("wrong").into();
+    for name in ["catalog-1", "scheduler-1"] {
+        let log = || cluster.node(name).log();
+        rebundle_testkit::eventually("the new keys are used", || {
+            log().contains("SignatureDoesNotMatch").then_some(()).ok_or_else(log)
+        });
+    }
+    let renewed = minio.temporary_access(0);
+    *keys.lock() = renewed;
+    cluster.ok("run f.sql --into again");
+    assert_eq!(cluster.numbers("again"), numbers(0..2, |n| n * 2));
+    assert!(cluster.nodes.iter().all(|node| node.exits().is_empty()));
+}
+
+#[test]
+fn a_role_is_used_only_on_request_and_its_absence_is_named() {
+    let (minio, runtime) = (Minio::start(1), Runtime::new().unwrap());
+    let url = serve_role(&runtime, Arc::new(Mutex::new(minio.temporary_access(0))));
+    let init = |shell: Shell, access: StoreAccess| {
+        shell.write("stores.toml", format!("[store]\n{}", toml::to_string(&access).unwrap()));
+        shell.run("init --config stores.toml --dir cluster --allow-shared-state").exits(2)
+    };
+    let (shell, role) = (|| shell_with_instance_role(&url), by_role(minio.access(0)));
+    init(shell(), StoreAccess { credentials: None, ..role.clone() })
+        .says("`secret_key` is missing");
+    init(shell(), StoreAccess { access_key: "key".into(), ..role.clone() }).says("both keys and");
+    init(shell().env("AWS_EC2_METADATA_DISABLED", "true"), role.clone()).says("finds no source");
+    init(shell_with_instance_role(&format!("{url}none")), role).says("cannot get AWS credentials");
+}
