@@ -184,8 +184,22 @@ fn a_subquerys_column_may_have_the_name_of_the_value_that_is_looked_for() {
 }
 
 #[test]
-fn a_subquery_inside_an_aggregate_is_refused_in_plain_words() {
-    let query = "SELECT 1 FROM logs HAVING bool_or(id IN (SELECT n FROM logs))";
+fn subqueries_that_differ_only_below_their_aggregate_have_their_own_values() {
+    let total = |value: &str, test: &str| format!("(SELECT sum({value}) FROM logs WHERE {test})");
+    let (few, more) = (total("id", "id < 3"), total("id", "id < 5"));
+    let of = |value| format!("(SELECT max(v) FROM (SELECT {value} AS v FROM logs))");
+    assert_columns(&[
+        (&format!("SELECT {few} * 100 + {more}"), "310"),
+        (&format!("SELECT {few} * 100 + {few}"), "303"),
+        (&format!("SELECT {few} AS x UNION ALL SELECT {more} ORDER BY x"), "3 10"),
+        (&format!("SELECT id FROM logs WHERE id IN ({few}, {more}) ORDER BY id"), "3 10"),
+        (&format!("SELECT {} - {}", of("id * 2"), of("id * 3")), "-1999"),
+    ]);
+}
+
+#[test]
+fn a_subquery_inside_a_window_is_refused_in_plain_words() {
+    let query = "SELECT 1 FROM logs QUALIFY bool_or(id IN (SELECT n FROM logs)) OVER ()";
     assert_refused(&[(query, "`IN (SELECT ...)` or `EXISTS` in this place")]);
 }
 

@@ -26,6 +26,13 @@ fn lists_know_one_nan() {
         &select(&format!("array_positions({nans}, 'NaN'::DOUBLE)")),
         "[1, 2] [1, 2]",
     )]);
+    let with =
+        |function: &str, rest: &str| select(&format!("{function}({nans}, 'NaN'::DOUBLE{rest})"));
+    assert_columns(&[
+        (&with("array_remove_n", ", 2"), "[] []"),
+        (&with("array_replace", ", 1.0"), "[1.0, NaN] [1.0, NaN]"),
+        (&with("array_replace_all", ", 1.0"), "[1.0, 1.0] [1.0, 1.0]"),
+    ]);
 }
 
 #[test]

@@ -6,7 +6,8 @@
 use datafusion::execution::SessionStateBuilder;
 
 const ANY_TYPE: &str = "\
-    arrow_typeof cast_to_type coalesce greatest least nullif nvl nvl2 try_cast_to_type";
+    arrow_cast arrow_try_cast arrow_typeof cast_to_type coalesce greatest least nullif nvl nvl2
+    try_cast_to_type";
 const NUMBERS: &str = "\
     abs acos acosh asin asinh atan atan2 atanh cbrt ceil cos cosh cot degrees exp factorial
     floor gcd isnan iszero lcm ln log log10 log2 nanvl pi power radians random round signum sin

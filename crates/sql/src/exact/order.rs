@@ -37,7 +37,7 @@ const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const DAYS_IN_MONTH: i128 = 30;
 
 /// The functions, scalar or aggregate, that compare their arguments.
-const COMPARING: [&str; 20] = [
+const COMPARING: [&str; 25] = [
     "array_distinct",
     "array_except",
     "array_has",
@@ -48,7 +48,12 @@ const COMPARING: [&str; 20] = [
     "array_min",
     "array_position",
     "array_positions",
+    "array_remove",
     "array_remove_all",
+    "array_remove_n",
+    "array_replace",
+    "array_replace_all",
+    "array_replace_n",
     "array_sort",
     "array_union",
     "greatest",

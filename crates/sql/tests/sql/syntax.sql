@@ -77,7 +77,7 @@ SELECT count(DISTINCT pool), sum(DISTINCT pool), avg(DISTINCT pool), median(DIST
 SELECT max(1)(gas) FROM blocks;
 SELECT array_agg(gas LIMIT 1) FROM blocks;
 SELECT ARRAY(SELECT gas FROM blocks);
-SELECT arrow_cast(gas, 'Date32') FROM blocks;
+SELECT input_file_name() FROM blocks;
 SELECT coalesec(gas, 0) FROM blocks;
 SELECT array_transform([1], x -> x + 1);
 SELECT array_transform([1], lambda x: x + 1);
