@@ -180,7 +180,11 @@ impl Arithmetic {
             let value = calculate(row);
             value.and_then(|value| value.to_word(self.signed)).ok_or_else(|| {
                 let advice = match value {
-                    Some(value) if value.is_negative() && !self.signed => {
+                    Some(value)
+                        if value.is_negative()
+                            && !self.signed
+                            && self.operation != Operation::Read =>
+                    {
                         "; `to_int256(x)` gives an operand a sign"
                     }
                     _ => "",

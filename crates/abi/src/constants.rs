@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use crate::integer::type_name;
+use crate::planner::word_cast;
 use crate::refusal;
 
 const MAX_DECIMAL_DIGITS: usize = 76;
@@ -67,6 +68,11 @@ pub fn keep_wide_numbers(expr: &mut Expr) -> ControlFlow<()> {
     let operands: Vec<&mut Expr> = match expr {
         Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right } => vec![left, right],
         Expr::Between { low, high, .. } => vec![low, high],
+        Expr::Cast { expr: number, kind, data_type, .. }
+            if word_cast(kind, data_type).is_some() =>
+        {
+            vec![number]
+        }
         Expr::InList { list, .. } => list.iter_mut().collect(),
         Expr::Function(ast::Function {
             name, args: ast::FunctionArguments::List(list), ..

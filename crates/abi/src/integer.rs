@@ -13,7 +13,7 @@ pub fn is_whole(ty: &DataType) -> bool {
     ty.is_integer() || matches!(ty, DataType::Decimal128(_, ..=0) | DataType::Decimal256(_, ..=0))
 }
 
-pub fn type_name(signed: bool) -> &'static str {
+pub const fn type_name(signed: bool) -> &'static str {
     if signed { "int256" } else { "uint256" }
 }
 

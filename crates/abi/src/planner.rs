@@ -19,9 +19,10 @@ use datafusion::logical_expr::{
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 
-use crate::arithmetic::Operation;
+use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{describe, is_bytes, list_item};
 use crate::decode::any_arguments;
+use crate::integer::type_name;
 use crate::numbers::{Convert, DEFAULT_DIGITS, Target};
 use crate::refusal;
 use crate::slices::Slice;
@@ -30,6 +31,7 @@ use crate::slices::Slice;
 const INSPECT: &str = "inspect";
 const NEGATE: &str = "negate";
 const ODD_HEX: &str = "odd hex";
+const MARKERS: [&str; 5] = [INSPECT, NEGATE, ODD_HEX, type_name(false), type_name(true)];
 
 /// The functions that give their arguments one type.
 pub const UNIFYING: [&str; 6] = ["coalesce", "greatest", "least", "make_array", "nullif", "nvl"];
@@ -50,13 +52,22 @@ pub fn mark(statement: &mut Statement) {
                 *expr = take(operand);
                 NEGATE
             }
+            ast::Expr::Cast { expr: value, kind, data_type, .. }
+                if let Some(signed) = word_cast(kind, data_type) =>
+            {
+                *expr = take(value);
+                type_name(signed)
+            }
             ast::Expr::Value(value) => match &value.value {
                 ast::Value::HexStringLiteral(digits) if digits.len() % 2 == 1 => ODD_HEX,
                 ast::Value::HexStringLiteral(_) => INSPECT,
                 _ => return ControlFlow::<()>::Continue(()),
             },
             ast::Expr::Function(call)
-                if matches!(call.name.to_string().to_lowercase().as_str(), "sum" | "avg") =>
+                if matches!(
+                    call.name.to_string().to_lowercase().as_str(),
+                    "sum" | "avg" | "mean"
+                ) =>
             {
                 INSPECT
             }
@@ -67,6 +78,13 @@ pub fn mark(statement: &mut Statement) {
         *expr = marked(marker, take(expr));
         ControlFlow::Continue(())
     });
+}
+
+/// Whether a cast is to `INT256`, if it is to that or `UINT256`.
+pub fn word_cast(kind: &ast::CastKind, to: &ast::DataType) -> Option<bool> {
+    let is_strict = matches!(kind, ast::CastKind::Cast | ast::CastKind::DoubleColon);
+    (is_strict && matches!(to, ast::DataType::UInt256 | ast::DataType::Int256))
+        .then(|| *to == ast::DataType::Int256)
 }
 
 fn take(expr: &mut ast::Expr) -> ast::Expr {
@@ -90,7 +108,7 @@ impl ExprPlanner for WordPlanner {
         use BinaryOperator::*;
         let types = Types(schema);
         let operator = match &raw.op {
-            Custom(marker) => {
+            Custom(marker) if MARKERS.contains(&marker.as_str()) => {
                 return Ok(PlannerResult::Planned(match marker.as_str() {
                     INSPECT => types.inspect(raw.right)?,
                     NEGATE if types.is_bytes(&raw.right) => {
@@ -98,7 +116,7 @@ impl ExprPlanner for WordPlanner {
                     }
                     NEGATE => types.negate(raw.right)?,
                     ODD_HEX => Pending::OddHex.call(vec![types.inspect(raw.right)?]),
-                    _ => return Ok(PlannerResult::Original(raw)),
+                    cast => Arithmetic::read(cast == type_name(true)).call(vec![raw.right]),
                 }));
             }
             Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship => {

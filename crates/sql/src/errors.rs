@@ -53,6 +53,13 @@ pub fn problem(error: DataFusionError) -> Problem {
             "`IN (SELECT ...)` or `EXISTS` in this place",
             "make it a column of an inner SELECT, and use that column here",
         ),
+        // It would advise a cast to text, which fails for most bytes.
+        root if root.message().contains("Binary types are not automatically coerced") => {
+            let name = root.message().split('\'').nth(1).unwrap_or_default().to_owned();
+            Problem::invalid(format!("`{name:.80}` does not take binary")).hint(
+                "`hex(x)` gives its text, and a cast such as `x::DOUBLE` a decoded number's value",
+            )
+        }
         // It would speak of the planner's insides, and ask for a report to DataFusion.
         root if matches!(root, DataFusionError::Internal(_))
             && !root.message().contains("coerce") =>

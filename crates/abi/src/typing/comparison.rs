@@ -141,7 +141,7 @@ fn fit(value: &Operand, other: &mut Operand, test: Test) -> Result<()> {
         return Ok(());
     }
     let is_short = bytes.len() < WORD && bytes.len() != ADDRESS;
-    if matches!(value.kind, Kind::Untyped | Kind::Mixed)
+    if matches!(value.kind, Kind::Untyped | Kind::Mixed | Kind::Fixed(WORD))
         && is_short
         && (test == Test::Order || bytes.iter().all(|byte| *byte == 0))
     {

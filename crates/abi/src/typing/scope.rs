@@ -6,13 +6,12 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
 
 use super::hex_text;
-use super::kind::Kind;
+use super::kind::{Convention, Kind};
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{is_bytes, is_text};
 use crate::decode::Decode;
 use crate::rewrite::call_of;
 use crate::slices::{Slice, Slicer};
-use crate::types::WORD;
 
 /// Functions that give one of their arguments, or items of them. So do those named `array_...`.
 const PASSING: [&str; 16] = [
@@ -137,6 +136,7 @@ impl Scope<'_> {
                     Slice::Substring,
                     [_, _, Expr::Literal(ScalarValue::Int64(Some(len @ 1..=32)), _)],
                 ) => Kind::Fixed(*len as usize),
+                (Slice::Substring, _) => Kind::Untyped,
                 _ => Kind::Unknown,
             };
         }
@@ -168,7 +168,8 @@ impl Scope<'_> {
             }
             ("hex", _) => Kind::HexText,
             ("lower" | "btrim" | "ltrim" | "rtrim", [text]) => self.kind(text),
-            ("keccak256" | "event_topic", _) => Kind::Fixed(WORD),
+            ("keccak256" | "event_topic", _) => Kind::Named(Convention::Hash),
+            ("unhex", _) => Kind::Untyped,
             ("call_selector", _) => Kind::Fixed(4),
             (name, arguments) => self.passed(name, arguments),
         }

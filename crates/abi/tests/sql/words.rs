@@ -128,6 +128,10 @@ async fn a_type_is_kept_through_whatever_carries_a_word() {
             "-1",
         ),
         ("SELECT to_int256(substr(data, 33, 32)) AS x FROM logs", "-200"),
+        (
+            "SELECT CAST(u AS INT256) - 100000000000000000000::UINT256 / 1e18::UINT256 AS x FROM s",
+            "-100",
+        ),
         ("SELECT to_int256(substr(data, 63, 2)) AS x FROM logs", "-200"),
         ("SELECT to_int256(t) AS x FROM (VALUES ('-3'), ('0xff')) v(t)", "-3"),
     ] {
@@ -236,6 +240,8 @@ async fn what_has_no_known_type_is_refused() {
         ("SELECT data > 0 FROM logs", "write `to_uint256(data)`"),
         ("SELECT data > 0x01 FROM logs", "as bytes, and not as a number"),
         ("SELECT nullif(data, 0x00) FROM logs", "as bytes, and not as a number"),
+        ("SELECT substr(data, 1, 32) > 0x00 FROM logs", "as bytes, and not as a number"),
+        ("SELECT unhex(hex(data)) > 0x00 FROM logs", "as bytes, and not as a number"),
         ("SELECT sum(data) FROM logs", "write `to_uint256(data)`"),
         ("SELECT -data FROM logs", "write `to_uint256(data)`"),
         ("SELECT data::BIGINT FROM logs", "write `to_uint256(data)`"),

@@ -211,7 +211,7 @@ fn row_groups_that_statistics_rule_out_are_not_read() {
     let conditions = [
         "id BETWEEN 5999 AND 6000",
         "block_number = 1500 AND n IS NULL",
-        "id = 39999 OR kind > 'swap' OR data > X'ffffffffffff'",
+        &format!("id = 39999 OR kind > 'swap' OR data > X'ffffffffffff{}'", "00".repeat(26)),
     ];
     for (condition, order) in conditions.iter().flat_map(|c| [(c, ""), (c, "ORDER BY 1, 2")]) {
         let text = format!("SELECT block_number, id, data FROM logs WHERE {condition} {order}");
@@ -220,6 +220,29 @@ fn row_groups_that_statistics_rule_out_are_not_read() {
         let tables = [("logs", &rows), ("chain.txs", &rows)];
         assert!(world.rows(&results) == world.runtime.block_on(expected(&text, &tables)), "{text}");
         assert!(results[0].bytes_read < logs.files[0].bytes / 3, "{text}: {results:?}");
+    }
+}
+
+#[test]
+fn words_give_what_narrow_integers_do() {
+    let world = World::new();
+    let rows = logs(&Shape { rows: 40_000, ..Shape::default() });
+    let logs = world.table("logs", std::slice::from_ref(&rows), 2000);
+    let mut slot = world.slot();
+    let window = "OVER (PARTITION BY block_number ORDER BY x, id ROWS 3 PRECEDING)";
+    for select in [
+        "sum(x)::BIGINT AS a, min(x)::BIGINT AS b, max(-x)::BIGINT AS c FROM t GROUP BY 1",
+        &format!("id, (sum(x) {window})::BIGINT AS a, (min(x) {window})::BIGINT AS b FROM t"),
+        "id, (sum(x) OVER (PARTITION BY block_number))::BIGINT AS a FROM t WHERE abs(x) > 9",
+    ] {
+        let text = |ty: &str| {
+            let x = format!("(id::BIGINT * 7919 % 1001)::{ty} - 500 AS x");
+            format!("WITH t AS (SELECT *, {x} FROM logs) SELECT block_number, {select}")
+        };
+        let run = slot.submit(&text("INT256"), &[&logs]);
+        let results = slot.complete(&run, run.all()).results;
+        let narrow = world.runtime.block_on(expected(&text("BIGINT"), &[("logs", &rows)]));
+        assert!(world.rows(&results) == narrow, "{select}");
     }
 }
 
