@@ -41,6 +41,10 @@ export async function tableView(name) {
       "Block column": detail.block_column,
     }),
     detail.columns.target && [h("h2", {}, "Written by"), table(detail.written, writers, "Nothing yet.")],
+    detail.stale.length > 0 && [
+      h("h2", {}, "Stale"),
+      table(detail.stale, { Blocks: (stale) => blocks(stale.blocks), Because: ({ reason }) => reason }),
+    ],
     h("h2", {}, "Gaps"),
     table(detail.gaps, { Blocks: blocks, Bundles: (gap) => number(bundlesIn(gap)) }, "None."),
     h("h2", {}, "Columns"),
