@@ -1,55 +1,65 @@
-# Telling whether a `transform` minds its cuts
+# Making a `transform` independent of its splits
 
-A `transform` is split anywhere, so one that groups or numbers its rows commits rows that depend on
-timing. Nothing proves that Python code is row-wise, so the check at submit tests it. The code is
-`crates/engine/src/python/{trials,cuts,recut,digest}.rs`, and [python.md](../docs/python.md#the-check-at-submit)
-lists what it cannot see.
+A `transform` was cut anywhere, by a pace that followed the clock, and one process kept its variables
+from bundle to bundle. Only a trial at submit stood between that and wrong rows. Four ordinary
+functions passed the trial and committed wrong rows: two groupings behind a filter that no sampled row
+passed, a `HAVING` that only one airdrop met, and a dict that a rare event filled. The code is
+`crates/engine/src/task/batches.rs`, `crates/python/src/rebundle_state.py` and
+`crates/engine/src/python/cuts.rs`.
 
-## How the first check was found wanting
+## Where batches end
 
-Twenty dependent functions and twenty honest ones, in pyarrow, Polars and pandas, were each given to
-a dry run six ways. The sources were 400,000 generated logs and 17,096 from mainnet. The filters
-passed all transfers, a contract with a log in 500, or one with 3 or 13 logs in all.
+| Option | |
+|---|---|
+| One block a call | Not built: 1,000 calls a bundle, at 0.2 to 0.7 ms each, is more than an ordinary bundle costs. `BATCH_ROWS = 1` asks for it |
+| Whole blocks, as many as the pace allows | Not built: right for groups, but any other function's rows would still follow the clock |
+| A size that the trial measures | Not built: it would go into the lock, so one function would have several digests |
+| **Sections fixed by the rows of each block** | A bundle has about eight, of 128 to 16,384 rows. A span owns those that begin in it, so the scheduler needed no change |
 
-| Check | Dependent, accepted, of 120 | Honest, refused, of 120 |
-|---|---|---|
-| The sample whole, and in 17 consecutive pieces (e3131cf) | 59 | 16 |
-| **With all that follows** | 2 | 0 |
+A section's first call gets one block, and the bytes that it gives size the next. That keeps a function
+that multiplies its rows within its memory, and depends on nothing outside the section. The price: a
+bundle of few but costly rows splits eight ways at most, and one block never does.
 
-Leaving out the generated transfers, the first check let 18 of 100 real runs of the dependent ones
-commit other rows than one call on the whole bundle gives. Now one does. It numbers transactions in a
-dict, and no sampled batch has two of them.
+CPU seconds of a filter and a slice in pyarrow, with the interpreter's start. Development builds, once
+each, on a loaded machine:
 
-| What was missed | Why | Now |
-|---|---|---|
-| Groups by transaction or block, behind a filter | 16 cuts seldom fall inside one of a few short groups | Rows are dealt out in turn, which parts neighbours |
-| Anything behind a filter that passes one row or none | Nothing to compare | The check reads on, and gives many copies of one wanted row |
-| The top 100 or 1,000 | The sample had fewer | The same copies |
-| `first.setdefault(key, value)` | The pieces came after the whole, and got its answers | Once, they go to a newly loaded function, last piece first |
+| Bundles | Before | After |
+|---|--:|--:|
+| 12 of 100,000 rows | 0.97 | 1.09 |
+| 100 of 3,000 rows | 0.83 | 1.42 |
+| 200 of 10 rows | 1.04 | 1.26 |
 
-The honest ones were refused for how a library typed a batch (the scale of decimals, integers that
-become floats beside a null), or for the last bit of a matrix product. So values are compared as they
-would be stored, and 32-bit floats by a sum with a tolerance. Rounding those as doubles are rounded
-would not do: with so few bits to spare, some of 8,192 values always cross a boundary.
+The middle row is 16 calls in place of one or two: 6 ms a bundle. Larger sections would spare that, but
+a costly bundle of that size could then hardly be split. In a 512 MiB slot, one block of 300,000 rows of 256
+bytes fits, and one of 3 million rows of 32 bytes does not.
 
-The price is in the search. These are medians of 17 honest functions' dry runs on the generated logs,
-in development builds, taken in turn on a machine with a load average of about 100 on 32 cores:
+## State
 
-| The filter passes | Before, s | After, s |
-|---|---|---|
-| All transfers | 0.29 | 0.35 |
-| A log in 500 | 0.23 | 0.78 |
-| 13 logs | 0.24 | 0.57 |
+| Option | |
+|---|---|
+| Run the file again for every bundle, and never split | Not built: hot bundles would not spread, and every function would pay for its tables each time |
+| Read the text alone | It misses state behind an argument or an object. It is kept to foretell, since it sees branches that no sample takes |
+| Fork for each task | The sandbox forbids it, and it would not say whether a split is safe |
+| **Compare a checksum of all that the file can reach** | The C pickler walks it. What cannot be pickled counts as state |
 
-Wrong guess: that loading the file again is harmless. The old module lived until the new one was
-made, so a function with a table of 160 MiB was ended for its memory, and accepted untried.
+A task starts from the loaded state, so a result may end inside a bundle only where the checksum is
+back at that. A task that sees a change claims the rest of its bundle. If that has been given away it
+fails, so a tail that another slot computed without the state is never sealed. Having the scheduler
+start such a bundle again in one piece would spare the failure, and was not built.
 
-## Options left
+Wrong guess: that reading an object leaves its pickle alone. A pandas frame's changed, so frames are
+hashed by their values.
 
-- **Exact copies of the row.** They would refuse a function that explodes its rows and groups them
-  back by `(block_number, log_index)`, which is right on any real source. So the copies differ in
-  whatever columns are keys in the sample.
-- **Comparing during the run**, where all rows are seen. Not built: some bundles would have been
-  committed by the time that another showed the fault.
-- **Looking for `group_by` and the like in the text.** Not built: the same names serve for lists
-  within a row, and for tables that are made at import.
+## What is left of the trial
+
+A function that numbers or deduplicates a whole batch is now repeatable, but means nothing. So the
+sample is still given whole and in pieces of whole blocks. Dealing rows out to part neighbours is gone,
+and so are the passes that looked for memory. One wanted row is still copied into every block, for
+functions behind a rare filter; columns whose values each lie in one block are left alone.
+
+Values are compared as they would be stored, and 32-bit floats by a sum with a tolerance. Before that,
+16 of 120 checks of honest functions were refused, for how a library typed a batch or for a last bit.
+
+## Runs of stored format 1
+
+Their accepted results are spans of rows, so they resume by rows, as they began.

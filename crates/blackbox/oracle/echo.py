@@ -14,7 +14,9 @@ class Echo:
         self.kept: list[tuple[pa.RecordBatch, bytes]] = []
 
     def transform(self, batch: pa.RecordBatch) -> pa.RecordBatch:
-        assert 1 <= batch.num_rows <= 16_384, f"a batch has {batch.num_rows} rows"
+        blocks = batch["block_number"].to_pylist()
+        assert blocks and blocks == sorted(blocks), "a batch is empty or out of order"
+        assert len(blocks) <= 16_384 or blocks[0] == blocks[-1], f"a batch has {len(blocks)} rows"
         for earlier, copy in self.kept:
             assert earlier.serialize().to_pybytes() == copy, "a batch changed while it was kept"
         self.kept = [(batch, batch.serialize().to_pybytes()), *self.kept][: self.held]

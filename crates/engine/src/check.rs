@@ -4,7 +4,7 @@
 //! the fault may lie in one bundle, and then only that bundle should fail.
 
 use std::iter;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
@@ -16,6 +16,7 @@ use rebundle_model::schema::Column;
 use rebundle_model::slot_link::{Check, Checked, SAMPLE_TIME};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind};
+use regex::{Captures, Regex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -215,6 +216,19 @@ pub async fn read_share(check: &Check, reads: &[SchemaRef], stores: &Stores) -> 
     let sizes = try_join_all(first_files.map(measure)).await?;
     let (read, all) = sizes.iter().fold((0, 0), |sum, size| (sum.0 + size.0, sum.1 + size.1));
     Ok(if all == 0 { 1.0 } else { read as f64 / all as f64 })
+}
+
+/// A plan's text with its bytes as SQL writes them. DataFusion lists them in decimal.
+pub fn with_hex(plan: &str) -> String {
+    static BYTES: LazyLock<Regex> = LazyLock::new(|| {
+        let pattern = r#"\b(?:Large|FixedSize)?Binary(?:View)?\((?:\d+, )?"([\d,]*)"\)"#;
+        Regex::new(pattern).expect("a valid pattern")
+    });
+    let hex = |found: &Captures| {
+        let bytes = found[1].split(',').filter_map(|byte| byte.parse::<u8>().ok());
+        bytes.fold("0x".to_owned(), |hex, byte| hex + &format!("{byte:02x}"))
+    };
+    BYTES.replace_all(plan, hex).into_owned()
 }
 
 pub fn shorten(text: &str, chars: usize) -> String {

@@ -98,7 +98,7 @@ impl SqlFunction {
 
     pub fn explain(&self) -> String {
         // A constant such as `range(1000000)` is written out in full.
-        let plan = self.plan.display_indent().to_string();
+        let plan = crate::check::with_hex(&self.plan.display_indent().to_string());
         plan.lines().map(|line| crate::check::shorten(line, MAX_EXPLAIN_LINE_CHARS)).join("\n")
     }
 }

@@ -9,6 +9,7 @@ use rebundle_model::Span;
 use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{Ending, Report, SpanResult};
+use uuid::Uuid;
 
 use crate::data::{Shape, logs};
 use crate::harness::{Run, Slot, Table, World, sql};
@@ -83,10 +84,12 @@ fn batches_are_whole_blocks_in_order_and_the_same_wherever_the_bundle_is_split()
     let mut slot = world.slot();
     let mut restless = world.slot_with(world.access(), 512 << 20, Duration::ZERO);
     for files in layouts {
-        let run = unchecked(&mut slot, &code, &world.table("logs", &files, 7000));
+        let mut run = unchecked(&mut slot, &code, &world.table("logs", &files, 7000));
         let whole = numbers(&world, &in_spans(&mut slot, &run, &[0, 1000]));
         assert!(whole.iter().map(|row| (row[0], row[1])).eq(in_order(&files)));
         assert!(whole.iter().map(|row| (row[0], row[2])).dedup().map(|it| it.0).all_unique());
+        // The two slots number their attempts alike.
+        run.plan.run = Uuid::new_v4().to_string().parse().unwrap();
         let cuts = [0, 1, 2, 137, 500, 501, 999, 1000];
         assert!(numbers(&world, &in_spans(&mut restless, &run, &cuts)) == whole);
     }

@@ -61,7 +61,7 @@ fn every_kind_of_result_gives_the_same_rows_inside_the_sandbox() {
     }
     run(&cluster, "batch", "def transform(batch): pass", "--id other").exits(2);
     cluster.write("nothing.py", "\u{feff}def transform(batch):\r\n    pass\r\n");
-    cluster.ok("run nothing.py --from numbers --into batch");
+    cluster.ok("run nothing.py --from numbers --into batch --allow-shrink");
     assert_eq!(cluster.numbers("batch"), []);
 }
 
