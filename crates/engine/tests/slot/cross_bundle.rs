@@ -34,7 +34,7 @@ fn what_is_tied_to_the_block_or_a_hash_is_accepted() {
         "SELECT block_number, id FROM logs ORDER BY kind".into(),
         "SELECT block_number, kind, count(*) AS n FROM logs GROUP BY 1, 2".into(),
         "SELECT min(block_number) AS block_number, count(DISTINCT kind) AS n FROM logs GROUP BY transaction_hash".into(),
-        "SELECT min(block_number) AS block_number FROM logs GROUP BY '0x' || hex(transaction_hash)".into(),
+        "SELECT min(block_number) AS block_number FROM logs GROUP BY 'tx ' || hex(transaction_hash)".into(),
         "SELECT block_number / 100 * 100 AS block_number, count(*) AS n FROM logs GROUP BY 1".into(),
         "SELECT min(block_number) AS block_number FROM logs GROUP BY block_number::BIGINT UNSIGNED / 1000".into(),
         "SELECT block_number, count(*) AS n FROM logs GROUP BY block_number, ROLLUP (kind)".into(),

@@ -468,7 +468,7 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
         ("SELECT block_number, n FROM (VALUES (1)) a(n) RIGHT JOIN logs USING (n)".into(), "USING"),
         ("SELECT block_number, n FROM (VALUES (1)) a(n) FULL JOIN logs USING (n)".into(), "USING"),
         (format!("{blocks} WHERE id + 100000000000000000001 > 0"), "100000000000000000001"),
-        (format!("{blocks} WHERE id > -9223372036854775809"), "9223372036854775809"),
+        (format!("{blocks} WHERE id > 1 * -9223372036854775809"), "9223372036854775809"),
         (format!("{blocks} WHERE id / 10^18 > 1"), "`^`"),
         (format!("{blocks} WHERE length(data) = 32"), "takes text"),
         (format!("{blocks} WHERE lpad(data, 32) = ''"), "takes text"),

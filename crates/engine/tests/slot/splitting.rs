@@ -241,8 +241,11 @@ fn words_give_what_narrow_integers_do() {
         };
         let run = slot.submit(&text("INT256"), &[&logs]);
         let results = slot.complete(&run, run.all()).results;
-        let narrow = world.runtime.block_on(expected(&text("BIGINT"), &[("logs", &rows)]));
-        assert!(world.rows(&results) == narrow, "{select}");
+        let mut narrow = world.runtime.block_on(expected(&text("BIGINT"), &[("logs", &rows)]));
+        let mut wide = world.rows(&results);
+        wide.sort();
+        narrow.sort();
+        assert!(wide == narrow && !wide.is_empty(), "{select}");
     }
 }
 
