@@ -7,6 +7,7 @@ use rebundle_model::Problem;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumIter, strum::EnumString)]
 #[strum(serialize_all = "snake_case")]
 pub enum Patch {
+    CastNames,
     CheckedOperators,
     DecimalLiterals,
     ExactFrames,

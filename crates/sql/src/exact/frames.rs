@@ -27,7 +27,8 @@ use super::refuse;
 /// The aggregates whose value lists their rows.
 pub const LISTING: [&str; 2] = ["array_agg", "string_agg"];
 /// How the names begin of those whose state is a few numbers, and can be read without using it up.
-const TOTALLING: [&str; 8] = ["avg", "bool_", "corr", "covar", "regr_", "stddev", "sum", "var"];
+const TOTALLING: [&str; 9] =
+    ["avg", "bit_", "bool_", "corr", "covar", "regr_", "stddev", "sum", "var"];
 /// Those that DataFusion takes to move one way only.
 const MONOTONIC: [&str; 3] = ["count", "max", "min"];
 /// States are packed into arrays in groups of this many.

@@ -4,6 +4,7 @@
 //! or on its first [`plan`]. Each has a [`Patch`], and a test that DataFusion still needs it.
 
 mod calls;
+mod cast_names;
 mod casts;
 mod comparisons;
 mod correlated;
@@ -75,6 +76,9 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     }
     if patches.has(Patch::LongNumbers) {
         let _ = ast::visit_expressions_mut(query, keep_long_numbers);
+    }
+    if patches.has(Patch::CastNames) {
+        cast_names::name_casts(query);
     }
     if patches.has(Patch::SpelledComparisons) {
         ast::visit_expressions_mut(query, spell_out).break_value().map_or(Ok(()), Err)?;

@@ -9,6 +9,11 @@ use crate::harness::{agrees, answer};
 fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
     const REFUSED: &str = "error: not supported";
     match patch {
+        Patch::CastNames => (
+            "SELECT sum(gas) AS a, sum(gas::DOUBLE) AS b FROM blocks",
+            "600|600.0",
+            "error: there are two columns",
+        ),
         Patch::CheckedOperators => (
             "SELECT gas * 92233720368547758 FROM blocks WHERE gas = 200",
             "error: a multiplication overflows",
