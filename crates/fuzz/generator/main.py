@@ -1,0 +1,72 @@
+"""Compares generated queries with DuckDB. Exits with 1 if any answer is wrong."""
+
+import argparse
+import secrets
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from judge import Judge, Tally
+from product import started
+
+QUERIES_PER_SEED = 500
+HEADINGS = ["ran", "refused at submit", "failed a bundle", "compared", "DuckDB cannot answer"]
+HEADINGS += ["DuckDB's optimiser is wrong"]
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="scripts/fuzz", description=__doc__)
+    add = parser.add_argument
+    add("--queries", type=int, default=2000, help=f"each seed makes tables and {QUERIES_PER_SEED}")
+    add("--seed", type=int, default=secrets.randbelow(10**9), help="the first; new by default")
+    add("--only", type=int, metavar="N", help="only this query of the seed")
+    add("--jobs", type=int, default=4, help="each keeps about one core busy")
+    add("--by-commands", type=int, default=2, metavar="N", help="of each seed, through the cluster")
+    add("--without", metavar="PATCH", help="switch off this patch over DataFusion")
+    add("--error", metavar="REGEX", help="count such a refusal or failure as wrong, to shrink it")
+    add("--examples", action="store_true", help="show the shortest query of each cause")
+    add("--binaries", type=Path, required=True, help="the folder of rebundle and rebundle-fuzz")
+    return parser.parse_args()
+
+
+def work(options: argparse.Namespace, start: int) -> Tally:
+    seed = options.seed + start // QUERIES_PER_SEED
+    numbers = range(min(QUERIES_PER_SEED, options.queries - start))
+    if options.only is not None:
+        numbers = range(options.only, options.only + 1)
+    with started(options.binaries) as product:
+        judge = Judge(product, seed, options.without, options.error)
+        judge.judge(numbers, options.by_commands)
+    return judge.tally
+
+
+def show(tally: Tally, examples: bool) -> None:
+    queries = tally.total("queries")
+    for heading in HEADINGS:
+        total = tally.total(heading)
+        print(heading if heading == "compared" else f"{heading}: {total} ({total / queries:.2%})")
+        for key, count in tally.counts.most_common():
+            if key[0] == heading:
+                print(f"{count:9} {key[1]}")
+                if examples and tally.examples[key]:
+                    print(f"{'':12}{tally.examples[key]}")
+    print(f"{tally.total('wrong')} wrong of {queries} queries")
+
+
+def main() -> int:
+    options = arguments()
+    if options.only is not None:
+        options.queries = 1
+    starts = range(0, options.queries, QUERIES_PER_SEED)
+    print(f"seeds {options.seed} to {options.seed + len(starts) - 1}", flush=True)
+    tally = Tally()
+    with ProcessPoolExecutor(options.jobs) as pool:
+        for part in pool.map(partial(work, options), starts):
+            tally.merge(part)
+    show(tally, options.examples)
+    return 1 if tally.total("wrong") else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

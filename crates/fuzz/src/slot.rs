@@ -1,0 +1,172 @@
+//! A slot on a thread, driven as a scheduler and a worker drive one.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rebundle_engine::CHECKPOINT_INTERVAL;
+use rebundle_model::api::tables::TableFiles;
+use rebundle_model::connection::StoreAccess;
+use rebundle_model::plan::{Function, Language, RunPlan};
+use rebundle_model::slot_link::{Check, FromSlot, PythonSetup, SlotSetup, ToSlot};
+use rebundle_model::table::SourceFile;
+use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
+use rebundle_model::{
+    BundleId, Epoch, JobId, Problem, Span, TableId, TableName, TaskId, UnixMillis,
+};
+use uuid::Uuid;
+
+use crate::STACK_BYTES;
+
+pub const NOW: UnixMillis = UnixMillis(1_700_000_000_000);
+const MEMORY_BYTES: u64 = 512 << 20;
+const BLOCK_COLUMN: &str = "block_number";
+
+pub struct Slot {
+    input: PipeWriter,
+    output: Lines<BufReader<PipeReader>>,
+    bucket: String,
+    serial: u64,
+}
+
+/// A query that passed the check.
+pub struct Run {
+    pub plan: Arc<RunPlan>,
+    /// Whether a submit needs `--per-bundle`.
+    pub per_bundle: bool,
+    /// All files of each source.
+    pub files: Vec<Vec<SourceFile>>,
+}
+
+impl Run {
+    pub fn inputs(&self, bundle: BundleId) -> Vec<Vec<SourceFile>> {
+        let inside = |file: &&SourceFile| file.blocks.overlaps(bundle.blocks());
+        self.files.iter().map(|files| files.iter().filter(inside).cloned().collect()).collect()
+    }
+
+    pub fn whole(&self, bundle: BundleId) -> Span {
+        Span { start: 0, end: self.plan.splitting.extent(&self.inputs(bundle)[0]) }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Attempt {
+    pub results: Vec<SpanResult>,
+    pub ending: Option<Ending>,
+}
+
+impl Slot {
+    pub fn start(store: StoreAccess, scratch: PathBuf) -> Result<Self> {
+        let ((slot_input, mut input), (output, slot_output)) = (pipe()?, pipe()?);
+        thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {
+            rebundle_engine::serve(BufReader::new(slot_input), slot_output, CHECKPOINT_INTERVAL)
+        })?;
+        let bucket = store.bucket.clone();
+        let setup =
+            SlotSetup { store, memory: MEMORY_BYTES, scratch, python: PythonSetup::default() };
+        writeln!(input, "{}", serde_json::to_string(&setup)?)?;
+        Ok(Self { input, output: BufReader::new(output).lines(), bucket, serial: 0 })
+    }
+
+    /// Checks `text` over those of `tables` that it names, and tells the slot of the run.
+    pub fn submit(&mut self, text: &str, tables: &[TableFiles]) -> Result<Result<Run, Problem>> {
+        let function =
+            Function { language: Language::Sql, text: text.into(), abis: BTreeMap::new() };
+        self.send(&ToSlot::Sources(function.clone()))?;
+        let names = match self.next()? {
+            FromSlot::Sources(Ok(names)) => names,
+            FromSlot::Sources(Err(problem)) => return Ok(Err(problem)),
+            other => bail!("the slot said {other:?}"),
+        };
+        let table = |name: &TableName| tables.iter().find(|table| table.pin.name == *name);
+        let Some(used) = names.iter().map(table).collect::<Option<Vec<_>>>() else {
+            return Ok(Err(Problem::not_found("there is no such table")));
+        };
+        let sources: Vec<_> = used.iter().map(|table| table.pin.clone()).collect();
+        let mut check = Check {
+            function: function.clone(),
+            sources: sources.clone(),
+            target: None,
+            block_column: BLOCK_COLUMN.into(),
+            submitted_at: NOW,
+            samples: Vec::new(),
+            preview_rows: 0,
+            per_bundle: false,
+        };
+        let mut checked = loop {
+            self.send(&ToSlot::Check(Box::new(check.clone())))?;
+            match self.next()? {
+                FromSlot::Checked(Ok(checked)) => break checked,
+                FromSlot::Checked(Err(Problem { hint: Some(hint), .. }))
+                    if !check.per_bundle && hint.contains("--per-bundle") =>
+                {
+                    check.per_bundle = true;
+                }
+                FromSlot::Checked(Err(problem)) => return Ok(Err(problem)),
+                other => bail!("the slot said {other:?}"),
+            }
+        };
+        (1..).zip(&mut checked.columns).for_each(|(id, column)| column.id = id);
+        let plan = Arc::new(RunPlan {
+            run: Uuid::new_v4().to_string().parse()?,
+            function,
+            lock: checked.lock,
+            splitting: checked.splitting,
+            sources,
+            target: TableId(Uuid::nil()),
+            columns: checked.columns,
+            block_column: BLOCK_COLUMN.into(),
+            submitted_at: NOW,
+            task_timeout: Duration::from_secs(600),
+        });
+        self.send(&ToSlot::Plan(Arc::clone(&plan)))?;
+        let files = used.iter().map(|table| table.content.source_files(&self.bucket)).collect();
+        Ok(Ok(Run { plan, per_bundle: check.per_bundle, files }))
+    }
+
+    /// One task, in which these runs share a scan. Gives each one's attempt.
+    pub fn run(&mut self, runs: &[&Run], bundle: BundleId, span: Span) -> Result<Vec<Attempt>> {
+        self.serial += 1;
+        let job = |run: &&Run| JobId { run: run.plan.run.clone(), bundle, generation: 0 };
+        let jobs: Vec<_> = runs.iter().map(job).collect();
+        let id = TaskId { epoch: Epoch(1), serial: self.serial };
+        let inputs = runs[0].inputs(bundle);
+        self.send(&ToSlot::Run(Task { id, bundle, span, jobs: jobs.clone(), inputs }))?;
+
+        let mut attempts = vec![Attempt::default(); jobs.len()];
+        let place = |job: &JobId| jobs.iter().position(|it| it == job).context("an unknown job");
+        while attempts.iter().any(|attempt| attempt.ending.is_none()) {
+            match self.next()? {
+                FromSlot::Report(Report::Result(result)) => {
+                    attempts[place(&result.attempt.job)?].results.push(result);
+                }
+                FromSlot::Report(Report::Ended { attempt, ending }) => {
+                    attempts[place(&attempt.job)?].ending = Some(ending);
+                }
+                other => bail!("the slot said {other:?}"),
+            }
+        }
+        Ok(attempts)
+    }
+
+    pub fn forget(&mut self, run: &Run) -> Result<()> {
+        self.send(&ToSlot::Forget(run.plan.run.clone()))
+    }
+
+    fn send(&mut self, message: &ToSlot) -> Result<()> {
+        Ok(self.input.write_all((serde_json::to_string(message)? + "\n").as_bytes())?)
+    }
+
+    fn next(&mut self) -> Result<FromSlot> {
+        loop {
+            match serde_json::from_str(&self.output.next().context("the slot has ended")??)? {
+                FromSlot::Progress { .. } => {}
+                message => return Ok(message),
+            }
+        }
+    }
+}

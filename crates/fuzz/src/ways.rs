@@ -1,0 +1,192 @@
+//! The ways in which one query is answered: by `query`, and by `run` alone, split and shared.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use object_store::ObjectStoreExt;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use rebundle_client::Client;
+use rebundle_columnar::to_text;
+use rebundle_model::api::tables::TableFiles;
+use rebundle_model::connection::Connection;
+use rebundle_model::plan::Splitting;
+use rebundle_model::worker_link::Ending;
+use rebundle_model::{BundleId, Problem, Span};
+use serde::Serialize;
+use tokio::runtime::Runtime;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::STACK_BYTES;
+use crate::memory_store::{self, Objects};
+use crate::slot::{Attempt, NOW, Run, Slot};
+
+/// The bundle that is also run in pieces and in a shared scan. Most generated rows are in it.
+const BUSY: BundleId = BundleId(1);
+/// Its rows are in its first few blocks and its last.
+const BUSY_BLOCKS: u64 = 6;
+
+/// Rows as text, or the cause of a failure.
+type Answer = Result<Vec<Vec<Option<String>>>, String>;
+
+#[derive(Default, Serialize)]
+pub struct Outcome {
+    /// Why a run is refused at submit, even with `--per-bundle`.
+    refused: Option<Problem>,
+    per_bundle: bool,
+    /// Those that a run covers.
+    bundles: Vec<BundleId>,
+    answers: BTreeMap<&'static str, Answer>,
+}
+
+pub struct Driver {
+    client: Client,
+    tables: Vec<TableFiles>,
+    objects: Objects,
+    slot: Slot,
+    runtime: Runtime,
+}
+
+impl Driver {
+    /// Copies the files of the cluster's tables to memory.
+    pub fn start(cluster: &Path) -> Result<Self> {
+        let mut connection: Connection =
+            serde_json::from_slice(&fs::read(cluster.join("cluster.json"))?)?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .thread_stack_size(STACK_BYTES)
+            .enable_all()
+            .build()?;
+        let (store, objects) = (rebundle_s3::connect(&connection.store)?, Objects::default());
+        connection.store.endpoint = memory_store::serve(Arc::clone(&objects))?;
+        let slot = Slot::start(connection.store.clone(), cluster.join("fuzz-scratch"))?;
+        let client = Client::new(connection)?;
+        let mut tables = Vec::new();
+        runtime.block_on(async {
+            for table in client.tables().await? {
+                let table = client.table_files(&table.pin.name).await?;
+                for file in table.content.source_files(&client.connection().store.bucket) {
+                    let bytes = store.get(&file.key.as_str().into()).await?.bytes().await?;
+                    objects.lock().insert(file.key, bytes);
+                }
+                tables.push(table);
+            }
+            anyhow::Ok(())
+        })?;
+        Ok(Self { client, tables, objects, slot, runtime })
+    }
+
+    pub fn answer(&mut self, queries: &[String]) -> Result<Vec<Outcome>> {
+        let (mut outcomes, mut runs) = (Vec::new(), Vec::new());
+        for (at, text) in queries.iter().enumerate() {
+            let mut outcome = Outcome::default();
+            outcome.answers.insert("query", self.query(text));
+            match self.slot.submit(text, &self.tables)? {
+                Ok(run) => runs.push((at, self.alone_and_split(&run, &mut outcome)?, run)),
+                Err(problem) => outcome.refused = Some(problem),
+            }
+            outcomes.push(outcome);
+        }
+        // A scheduler would let these share.
+        let kind = |run: &Run| {
+            let sources: Vec<_> = run.plan.sources.iter().map(|pin| pin.name.clone()).collect();
+            (sources, run.plan.splitting as u8)
+        };
+        runs.sort_by_key(|(.., run)| kind(run));
+        for crew in runs.chunk_by(|a, b| kind(&a.2) == kind(&b.2)).filter(|crew| crew.len() > 1) {
+            let members: Vec<_> = crew.iter().map(|(.., run)| run).collect();
+            let attempts = self.slot.run(&members, BUSY, members[0].whole(BUSY))?;
+            for ((at, alone, _), attempt) in crew.iter().zip(attempts) {
+                if attempt.ending != Some(Ending::Unshared) {
+                    let shared = with_busy(alone, self.rows(attempt)?);
+                    outcomes[*at].answers.insert("shared", shared);
+                }
+            }
+        }
+        runs.iter().try_for_each(|(.., run)| self.slot.forget(run))?;
+        Ok(outcomes)
+    }
+
+    fn query(&self, text: &str) -> Answer {
+        let answer = async {
+            let answer = rebundle_tables::query(&self.client, text, NOW).await?;
+            anyhow::Ok(answer.preview(usize::MAX - 1).await?.rows)
+        };
+        let answer = catch_unwind(AssertUnwindSafe(|| self.runtime.block_on(answer)));
+        answer.map_err(|_| "it panicked")?.map_err(|error| error.to_string())
+    }
+
+    /// Gives each bundle's answer.
+    fn alone_and_split(
+        &mut self,
+        run: &Run,
+        outcome: &mut Outcome,
+    ) -> Result<BTreeMap<BundleId, Answer>> {
+        let files = run.files.iter().flatten();
+        let bundles: BTreeSet<_> = files.flat_map(|file| file.blocks.bundles()).collect();
+        let mut alone = BTreeMap::new();
+        for &bundle in &bundles {
+            alone.insert(bundle, self.span(run, bundle, run.whole(bundle))?);
+        }
+        outcome.per_bundle = run.per_bundle;
+        outcome.bundles.extend(bundles);
+        outcome.answers.insert("alone", concat(alone.values().cloned()));
+
+        let end = run.whole(BUSY).end;
+        let last_cut = match run.plan.splitting {
+            Splitting::Rows => end - 1,
+            Splitting::Blocks => BUSY_BLOCKS,
+            Splitting::Never => 0,
+        };
+        if last_cut > 0 {
+            let cut = 1 + xxh3_64(run.plan.function.text.as_bytes()) % last_cut;
+            let pieces = [
+                self.span(run, BUSY, Span { start: 0, end: cut })?,
+                self.span(run, BUSY, Span { start: cut, end })?,
+            ];
+            outcome.answers.insert("split", with_busy(&alone, concat(pieces)));
+        }
+        Ok(alone)
+    }
+
+    fn span(&mut self, run: &Run, bundle: BundleId, span: Span) -> Result<Answer> {
+        let attempt = self.slot.run(&[run], bundle, span)?.remove(0);
+        self.rows(attempt)
+    }
+
+    /// Reads an attempt's files, and deletes them.
+    fn rows(&self, attempt: Attempt) -> Result<Answer> {
+        let mut rows = Vec::new();
+        for file in attempt.results.iter().flat_map(|result| &result.files) {
+            let bytes = self.objects.lock().remove(&file.key).context("a file is missing")?;
+            for batch in ParquetRecordBatchReaderBuilder::try_new(bytes)?.build()? {
+                let batch = batch?;
+                let start = rows.len();
+                rows.resize(start + batch.num_rows(), Vec::new());
+                for column in batch.columns() {
+                    for (row, cell) in rows[start..].iter_mut().zip(&to_text(column)?) {
+                        row.push(cell.map(Into::into));
+                    }
+                }
+            }
+        }
+        Ok(match attempt.ending {
+            Some(Ending::Finished) => Ok(rows),
+            Some(Ending::Failed(failure)) => Err(failure.cause),
+            other => Err(format!("it ended as {other:?}")),
+        })
+    }
+}
+
+fn concat(answers: impl IntoIterator<Item = Answer>) -> Answer {
+    Ok(answers.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+}
+
+/// The whole table, with another answer for the busy bundle.
+fn with_busy(alone: &BTreeMap<BundleId, Answer>, busy: Answer) -> Answer {
+    let mut answers = alone.clone();
+    answers.insert(BUSY, busy);
+    concat(answers.into_values())
+}
