@@ -10,7 +10,7 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BundleId, Problem, ProblemKind};
 use rebundle_testkit::{Cluster, numbers};
 
-use crate::imports::upload_folder;
+use super::upload_folder;
 
 /// With what a sound import of three bundles said.
 fn cluster() -> (Cluster, Import) {

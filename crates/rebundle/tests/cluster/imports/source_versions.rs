@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StructArray};
 use rebundle_model::api::tables::TableSummary;
-use rebundle_testkit::{Cluster, write_parquet};
+use rebundle_testkit::{Cluster, numbers, write_parquet};
 
-use crate::coverage::{rows, write};
-use crate::imports::upload_folder;
+use super::coverage::{rows, write};
+use super::upload_folder;
 
 /// A column's name, and its value for a row's block and its index in that block.
 type Column<'a> = (&'a str, fn(i64, i64) -> i64);
@@ -59,7 +59,9 @@ fn a_version_with_fewer_blocks_or_rows_needs_replace_even_if_it_gains_others() {
     write_logs(&cluster, "compacted/all", &longer, &[INDEX]);
     let before: TableSummary = cluster.json("import logs old");
     let lacks_rows = "lacks 2000 of the rows";
-    for (folder, cause) in [("shard", lacks_rows), ("longer", lacks_rows), ("today", "blocks 0:1990")] {
+    for (folder, cause) in
+        [("shard", lacks_rows), ("longer", lacks_rows), ("today", "blocks 0:1990")]
+    {
         for location in both_ways(&cluster, folder) {
             cluster.run(&format!("import logs {location}")).exits(2).says(cause).says("--replace");
         }
@@ -81,7 +83,10 @@ fn appending_adds_only_what_is_new() {
     upload_folder(&cluster, "stored");
     for location in ["local", "s3://rebundle/stored"] {
         let appended: TableSummary = cluster.json(&format!("import logs {location} --append"));
-        assert_eq!(cluster.json::<TableSummary>(&format!("import logs {location} --append")), appended);
+        assert_eq!(
+            cluster.json::<TableSummary>(&format!("import logs {location} --append")),
+            appended
+        );
     }
     fs::rename(cluster.path("local/part-0.parquet"), cluster.path("renamed.parquet")).unwrap();
     assert_eq!(cluster.json::<TableSummary>("import logs renamed.parquet --append").bundles, 4);
@@ -98,14 +103,18 @@ fn appending_adds_only_what_is_new() {
     upload_folder(&cluster, "stored");
     cluster.run("import logs s3://rebundle/stored --append").exits(2).says("lacks 500 of the rows");
     cluster.run("import logs local --append --replace").exits(2);
-    cluster.run("import logs again --append --block-column n --allow-duplicates").exits(2).says("block column");
+    cluster
+        .run("import logs again --append --block-column n --allow-duplicates")
+        .exits(2)
+        .says("block column");
 }
 
 #[test]
 fn the_same_rows_in_two_files_are_refused_and_shards_are_not() {
     let cluster = Cluster::start("--workers 0");
     let (all, busy) = (logs(0..1000, 3), logs(0..20, 500));
-    let file = |name: &str, rows: &[_], columns: &[Column]| write_logs(&cluster, name, rows, columns);
+    let file =
+        |name: &str, rows: &[_], columns: &[Column]| write_logs(&cluster, name, rows, columns);
     // Extracted again after a reorg, so that no other column agrees.
     file("again/a", &all, &[INDEX, N]);
     file("again/b", &all, &[INDEX, ("n", |_, _| -1)]);
@@ -164,9 +173,29 @@ fn a_column_that_some_files_spell_differently_is_refused_and_an_added_one_is_not
 
     for (file, rows, field) in [("a", &first, "value"), ("b", &second, "Value")] {
         let inner = batch(rows, &[(field, N.1)]);
-        let columns = [("block_number", inner.column(0).clone()), ("args", Arc::new(StructArray::from(inner)))];
+        let columns = [
+            ("block_number", inner.column(0).clone()),
+            ("args", Arc::new(StructArray::from(inner))),
+        ];
         let batch = RecordBatch::try_from_iter(columns).unwrap();
         write_parquet(&cluster.path(format!("nested/{file}.parquet")), &batch);
     }
     cluster.run("import nested nested").exits(2).says("`args.Value`");
+}
+
+#[test]
+fn a_source_and_a_target_of_format_1_take_the_same_files_and_new_ones() {
+    let cluster = crate::upgrades::format_1();
+    cluster.ok("faults --clear");
+    write(&cluster, "today/part", 4000..4500);
+    cluster.run("import numbers today").exits(2).says("0:4000");
+    cluster.import_numbers("numbers", 0..4);
+    cluster.ok("import numbers today --append");
+    cluster.ok("run double.sql --into retained");
+    let expected = [numbers(0..4, |n| n * 2), rows(4000..4500, 2)].concat();
+    assert_eq!(cluster.numbers("retained"), expected);
+
+    write(&cluster, "patch/part", 3000..3500);
+    cluster.ok("import numbers patch --replace");
+    cluster.run("run double.sql --into undone --blocks 3000:4000").exits(2).says("3500:4000");
 }

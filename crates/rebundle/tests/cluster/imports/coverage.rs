@@ -35,8 +35,10 @@ fn blocks(cluster: &Cluster, table: &str) -> [String; 2] {
 #[test]
 fn a_missing_file_inside_a_bundle_is_a_gap_whatever_the_files_are_named() {
     let cluster = cluster();
-    let names: [fn(i64) -> String; 2] =
-        [|first| format!("a/{first}_to_{}", first + 249), |first| format!("b/part-{}", first / 250)];
+    let names: [fn(i64) -> String; 2] = [
+        |first| format!("a/{first}_to_{}", first + 249),
+        |first| format!("b/part-{}", first / 250),
+    ];
     for (name, folder) in names.into_iter().zip(["a", "b"]) {
         (0..3000).step_by(250).for_each(|first| write(&cluster, &name(first), first..first + 250));
         cluster.ok(&format!("import logs {folder}"));
@@ -90,7 +92,8 @@ fn a_table_made_from_a_tip_ends_there_too() {
     cluster.ok("run second.sql --into second");
     assert_eq!(blocks(&cluster, "second"), ["0:1500", "1000:1500"]);
 
-    let join = |with| format!("select block_number, a.n from second a join {with} using (block_number)");
+    let join =
+        |with| format!("select block_number, a.n from second a join {with} using (block_number)");
     cluster.write("apart.sql", join("whole"));
     cluster.run("run apart.sql --into t").exits(2).says("`second` has a gap").says("1500:2000");
     cluster.write("together.sql", join("logs"));
@@ -148,7 +151,11 @@ fn sparse_unsorted_and_unaligned_exports_run_and_join_with_no_flags() {
         write(&cluster, &format!("logs/part-{part}"), blocks.iter().rev().copied());
     }
     for shard in 0..3 {
-        write(&cluster, &format!("shards/{shard}"), all[1..398].iter().copied().skip(shard).step_by(3));
+        write(
+            &cluster,
+            &format!("shards/{shard}"),
+            all[1..398].iter().copied().skip(shard).step_by(3),
+        );
     }
     cluster.ok("import logs logs");
     cluster.ok("import shards shards");
