@@ -57,7 +57,7 @@ pub fn command_line(shell: &Shell, request: &Request, folder: &str) -> String {
         Request::Resume(run) => format!("resume {run}"),
         Request::Close(run) => format!("close {run}"),
         Request::Job(job) => format!("job {job}"),
-        Request::Import { source, label } => format!("import {source} {label}"),
+        Request::Import { source, label } => format!("import {source} {label} --replace"),
         Request::ExportChurn => format!("export {CHURN} {folder}"),
         Request::Publish { table, name } => {
             format!("publish {} --as {name} --allow-shrink", name_of(table))

@@ -56,7 +56,9 @@ pub async fn check_listing(
         let before = columns::schema(&previous.columns);
         previous.block_column == *block_column && before.is_ok_and(|before| holds(&before))
     });
-    let earlier = checked.iter().flat_map(|previous| &previous.listing.files);
+    let coverage = listing.coverage();
+    let earlier = (checked.iter().flat_map(|previous| &previous.listing.files))
+        .filter(|file| uncovered_end(file.blocks, &coverage.blocks).is_none());
     let earlier: HashMap<_, _> = earlier.map(|file| (place(file), file)).collect();
     let (kept, new): (Vec<_>, Vec<_>) = (inputs(access, listing.files.clone())?.into_iter())
         .partition(|input| earlier.get(&place(&input.file)) == Some(&&input.file));
@@ -88,7 +90,6 @@ pub async fn check_listing(
         },
     );
 
-    let coverage = listing.coverage();
     let mut files = Vec::new();
     for (file, bounds) in bounded.await? {
         bounds.map_or(Ok(()), |bounds| check_bounds(&file, bounds, &coverage.blocks))?;
@@ -163,13 +164,18 @@ async fn read_footer(
     Ok((file, footer.block_bounds(&block_column)))
 }
 
+fn uncovered_end(blocks: BlockRange, covered: &BlockSet) -> Option<u64> {
+    let is_left_out =
+        |&start: &u64| !covered.overlaps(BlockRange { start, end: start.saturating_add(1) });
+    [blocks.start, blocks.end.saturating_sub(1)].into_iter().find(is_left_out)
+}
+
 fn check_bounds(file: &File, rows: BlockRange, covered: &BlockSet) -> Result<(), Problem> {
     let listed = file.input.file.blocks;
     if rows.start < listed.start || listed.end < rows.end {
         return Err(untrue(file, &format!("has rows of blocks {rows}, not only of {listed}")));
     }
-    let is_left_out = |&start: &u64| !covered.overlaps(BlockRange { start, end: start + 1 });
-    match [rows.start, rows.end - 1].into_iter().find(is_left_out) {
+    match uncovered_end(rows, covered) {
         Some(block) => {
             Err(untrue(file, &format!("has rows of block {block}, which is not covered")))
         }

@@ -1,5 +1,9 @@
 //! Sources as users really have them.
 
+mod coverage;
+mod listings;
+mod source_versions;
+
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Command;

@@ -38,7 +38,8 @@ fn put(
 fn a_listing_that_is_untrue_of_its_files_is_refused_even_with_replace() {
     let (cluster, sound) = cluster();
     let operator = (&cluster, cluster.client());
-    let lies: [(&str, fn(&mut Import)); 12] = [
+    type Lie = fn(&mut Import);
+    let lies: [(&str, Lie); 12] = [
         ("is gone", |it| it.listing.files[1].key = "nowhere.parquet".into()),
         ("has changed", |it| it.listing.files[1].etag = "\"other\"".into()),
         ("ETag", |it| it.listing.files[1].etag = "*".into()),
