@@ -153,7 +153,8 @@ fn a_rerun_with_no_rows_empties_its_bundle_and_leaves_the_neighbours() {
     let cluster = with_numbers("", 3);
     cluster.ok("run double.sql --into t");
     cluster.write("none.sql", "select block_number, n from numbers where n < 0");
-    let status: RunStatus = cluster.json("run none.sql --into t --blocks 1k:2k --id none");
+    let status: RunStatus =
+        cluster.json("run none.sql --into t --blocks 1k:2k --id none --allow-shrink");
     assert_eq!((status.counts.committed, status.rows), (1, 0));
     assert_eq!(job(&cluster, "none.1000.0").files, []);
     assert_eq!(cluster.numbers("t"), numbers([0, 2], |n| n * 2));

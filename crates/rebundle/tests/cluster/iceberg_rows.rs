@@ -109,7 +109,7 @@ fn a_table_without_rows_keeps_its_columns() {
     cluster.ok("wait first");
     assert_eq!(readers.numbers(table("t")), numbers(0..2, |n| n * 2));
     cluster.write("none.sql", "select block_number, n from numbers where n < 0");
-    cluster.ok("run none.sql --into t");
+    cluster.ok("run none.sql --into t --allow-shrink");
     assert_eq!(readers.numbers(table("t")), []);
     assert_eq!(load(&cluster, "t")["schemas"][0]["fields"][1]["name"], "n");
 }
