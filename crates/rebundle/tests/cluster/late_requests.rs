@@ -93,7 +93,7 @@ fn a_submit_that_exited_4_and_was_cancelled_never_runs() {
     let link = link_to(&cluster, Role::Scheduler);
     link.set(Condition::Strands("PUT ", u64::MAX));
     cluster.run("run f.sql --into u --id second").exits(4).says("rebundle cancel second");
-    cluster.ok("cancel second").says("withdrawn");
+    assert!(cluster.ok("cancel second").stdout.contains("withdrawn"));
     cluster.node("worker-1").wake();
     cluster.ok("wait first");
     deliver_the_first_try(link);

@@ -59,7 +59,7 @@ fn a_paused_worker_that_finishes_last_does_not_overwrite_a_newer_run() {
     second.start();
     cluster.ok("wait old");
     assert_eq!(cluster.numbers("t").len(), 400);
-    cluster.ok("run new.sql --into t --blocks 0:1000 --id new");
+    cluster.ok("run new.sql --into t --blocks 0:1000 --id new --allow-shrink");
     let newer: JobStatus = cluster.json("job new.0.0");
 
     // It hears nothing from the scheduler until it has uploaded its result.
