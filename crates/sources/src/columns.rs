@@ -50,9 +50,19 @@ pub(crate) fn hold(declared: &Schema, file: &Schema) -> bool {
         let Ok(known) = declared.field_with_name(field.name()) else { return false };
         let [known_alone, alone] = [known, field].map(|field| Schema::new([field.clone().into()]));
         let unified = |other| rebundle_columnar::unify([("", &known_alone), ("", other)]);
-        known.data_type().is_string() && field.data_type().is_binary()
+        is_text_of(known.data_type(), field.data_type())
             || unified(&alone).is_ok_and(|wider| Ok(wider) == unified(&known_alone))
     })
+}
+
+fn is_text_of(declared: &DataType, stored: &DataType) -> bool {
+    let is_text = |text: &DataType, bytes: &DataType| text.is_string() && bytes.is_binary();
+    match (declared, stored) {
+        (DataType::List(text), DataType::List(bytes)) => {
+            is_text(text.data_type(), bytes.data_type())
+        }
+        _ => is_text(declared, stored),
+    }
 }
 
 pub(crate) fn schema(columns: &[SourceColumn]) -> Result<SchemaRef, Problem> {

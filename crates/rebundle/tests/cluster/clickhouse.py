@@ -33,6 +33,7 @@ write(
     },
 )
 write("text/b.parquet", {"hash": pa.array([None], pa.binary(66))}, first=5)
+write("later/c.parquet", {"hash": pa.array([None], pa.binary(66))}, first=6)
 # Before it had a writer of its own, and with one file whose few bytes only look like text.
 write("old/a.parquet", {"hash": hashes[:2], "input": [b"0x12", b"0x34"]}, b"parquet-cpp")
 write("old/b.parquet", {"hash": hashes[:1], "input": [b"\xff\0"]}, b"parquet-cpp", first=5)

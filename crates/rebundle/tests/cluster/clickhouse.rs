@@ -51,6 +51,9 @@ fn hex_text_in_binary_columns_is_text() {
         json!([bytes])
     );
 
+    cluster.ok("import logs later --append");
+    assert_eq!(values(&cluster, "hash", "logs"), json!([a, b, "", null, null, null]));
+
     cluster.ok("import old old");
     assert_eq!(
         values(&cluster, "input", &format!("old WHERE hash = '{a}'")),

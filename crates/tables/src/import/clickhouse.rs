@@ -12,21 +12,26 @@ use super::ImportOptions;
 use super::inspect::Inspected;
 
 /// Makes text of each binary column whose bounds are hex text in all files that have any.
-pub fn find_text(files: &mut [Inspected], options: &ImportOptions) {
+/// Where none has, it is as in the `kept` files.
+pub fn find_text(files: &mut [Inspected], kept: &[SourceColumn], options: &ImportOptions) {
     let contents = files.iter().flat_map(Inspected::contents);
     let contents = contents.map(|(field, content)| (field.name().clone(), content));
     let contents = contents.into_grouping_map().max();
     let retype = |field: &FieldRef| {
         let text = match field.data_type() {
-            ty if ty.is_binary() => Some(DataType::Utf8),
+            ty if ty.is_binary() => Some(DataType::Utf8View),
             DataType::List(item) if item.data_type().is_binary() => {
-                Some(DataType::new_list(DataType::Utf8, true))
+                Some(DataType::new_list(DataType::Utf8View, true))
             }
             _ => None,
         };
-        let is_text =
-            contents[field.name()] == Content::HexText && !options.raw_bytes.contains(field.name());
-        match text.filter(|_| is_text) {
+        let name = field.name();
+        let is_text = |text: &DataType| match contents[name] {
+            Content::HexText => !options.raw_bytes.contains(name),
+            Content::Unknown => kept.iter().any(|it| it.name == *name && it.ty == text.to_string()),
+            Content::Bytes | Content::Ambiguous => false,
+        };
+        match text.filter(is_text) {
             Some(text) => Arc::new(field.as_ref().clone().with_data_type(text)),
             None => Arc::clone(field),
         }

@@ -133,12 +133,13 @@ fn columns_of(
     kept: Option<&Import>,
     options: &ImportOptions,
 ) -> Result<Vec<SourceColumn>, Problem> {
-    clickhouse::find_text(files, options);
+    let kept = kept.map_or(&[][..], |kept| &kept.columns);
+    clickhouse::find_text(files, kept, options);
     let mut added = rebundle_columnar::unify(files.iter().map(|it| (&*it.name, &*it.schema)))?;
     if !files.is_empty() {
         clickhouse::mark_integers(&mut added, files, options)?;
     }
-    columns::merge(kept.map_or(&[], |kept| &kept.columns), &added)
+    columns::merge(kept, &added)
 }
 
 async fn previous(client: &Client, table: &TableName) -> anyhow::Result<Option<Import>> {
