@@ -153,6 +153,13 @@ impl Link {
     }
 }
 
+fn lacks_body(request: &[u8]) -> bool {
+    let Some(end) = request.windows(4).position(|bytes| bytes == b"\r\n\r\n") else { return true };
+    let head = String::from_utf8_lossy(&request[..end]).to_lowercase();
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    request.len() - end - 4 < length.unwrap_or(0)
+}
+
 fn first_line(request: &[u8]) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(request.split(|&byte| byte == b'\r').next().unwrap_or_default())
 }
@@ -222,8 +229,10 @@ impl Connection<'_> {
                 stranding @ Condition::Strands(method, one_in)
                     if request.starts_with(method.as_bytes()) && self.link.strikes(one_in) =>
                 {
-                    let _first_wins = self.hang_up.set(b"");
+                    // A client that sees the break first would never send the rest of its body.
                     let mut request = request.to_vec();
+                    while lacks_body(&request) && client.read_buf(&mut request).await? > 0 {}
+                    let _first_wins = self.hang_up.set(b"");
                     let _closed_or_reset = client.read_to_end(&mut request).await;
                     self.link.until(|now| now != stranding).await;
                     server.write_all(&request).await?;

@@ -138,13 +138,17 @@ fn importing_again_replaces_an_upload_that_has_other_bytes_of_the_same_length() 
     cluster.import_numbers("numbers", 0..1);
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
     let upload = cluster.objects("uploads/default/numbers").remove(0).into();
-    let read = || cluster.block_on(async { store.get(&upload).await?.bytes().await }).unwrap();
-    let sound = read();
+    let read = |key: &object_store::path::Path| {
+        cluster.block_on(async { store.get(key).await?.bytes().await }).unwrap()
+    };
+    let sound = read(&upload);
     let mut damaged = sound.to_vec();
     damaged[40] ^= 1;
     cluster.block_on(store.put(&upload, damaged.into())).unwrap();
 
     cluster.ok("import numbers numbers");
-    assert!(read() == sound, "the damaged file was registered");
+    let files = cluster.block_on(cluster.client().table_files(&"numbers".parse().unwrap()));
+    let registered = files.unwrap().content.source_files("").remove(0).key.into();
+    assert!(read(&registered) == sound, "the damaged file was registered");
     assert_eq!(cluster.numbers("numbers"), numbers(0..1, |n| n));
 }
