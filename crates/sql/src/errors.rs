@@ -60,8 +60,15 @@ pub fn problem(error: DataFusionError) -> Problem {
                 "`hex(x)` gives its text, and a cast such as `x::DOUBLE` a decoded number's value",
             )
         }
+        DataFusionError::Plan(cause) if cause.contains("subquery can only be used in") => {
+            unsupported(
+                "a subquery in this place",
+                "make it a column of an inner SELECT, and use that column here",
+            )
+        }
         // It would speak of the planner's insides, and ask for a report to DataFusion.
-        root if matches!(root, DataFusionError::Internal(_))
+        root if (matches!(root, DataFusionError::Internal(_))
+            || root.message().starts_with("Plan: ["))
             && !root.message().contains("coerce") =>
         {
             unsupported(
@@ -166,6 +173,11 @@ fn column(error: &SchemaError) -> Problem {
             Problem::invalid(format!("more than one column is named `{}`", field.name))
                 .hint(format!("say which, as in `<table>.{}`, or rename one with AS", field.name))
         }
+        // A call is named after its text, in which one subquery looks like another.
+        SchemaError::DuplicateUnqualifiedField { name } if name.contains('(') => unsupported(
+            "two aggregates or windows that differ only inside a subquery or a cast",
+            "make their arguments columns of an inner SELECT, and use those columns here",
+        ),
         SchemaError::DuplicateQualifiedField { name, .. }
         | SchemaError::DuplicateUnqualifiedField { name } => duplicate(name),
     }

@@ -54,7 +54,7 @@ fn what_is_tied_to_the_block_or_a_hash_is_accepted() {
         format!("SELECT block_number, (SELECT t.id FROM txs t WHERE {ON_HASH}) AS n FROM logs l"),
         format!("SELECT block_number FROM logs l WHERE NOT EXISTS (SELECT 1 FROM txs t WHERE {ON_BLOCK}) OR id = 1"),
         "SELECT block_number, transaction_hash IN (SELECT transaction_hash FROM txs) AS known FROM logs".into(),
-        format!("WITH t AS MATERIALIZED (SELECT * FROM txs) SELECT l.block_number FROM t l JOIN t ON {ON_BLOCK}"),
+        format!("WITH t AS (SELECT * FROM txs) SELECT l.block_number FROM t l JOIN t ON {ON_BLOCK}"),
         format!("WITH RECURSIVE l AS (SELECT block_number, id FROM logs UNION ALL SELECT t.block_number, t.id FROM l JOIN txs t ON {ON_BLOCK} AND t.id = l.id + 1) SELECT * FROM l"),
         "WITH t AS (SELECT min(block_number) AS block_number FROM txs GROUP BY transaction_hash) SELECT block_number, count(*) AS n FROM t GROUP BY 1".into(),
     ]
@@ -73,7 +73,7 @@ fn what_reaches_across_bundles_is_refused_unless_it_is_meant() {
     let each = "SELECT l.block_number FROM logs l";
     for (sql, cause) in [
         (first.into(), "an aggregate or a DISTINCT is tied neither"),
-        (format!("{first} GROUP BY kind"), "grouped by `kind`"),
+        (format!("{first} GROUP BY kind"), "grouped by `l.kind`"),
         (format!("{first} GROUP BY parent_hash"), "grouped by"),
         (format!("{first} GROUP BY block_number / 7200"), "grouped by"),
         (format!("{first} GROUP BY block_number % 10"), "grouped by"),

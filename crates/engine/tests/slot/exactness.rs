@@ -192,7 +192,7 @@ fn subqueries_that_differ_only_below_their_aggregate_have_their_own_values() {
         (&format!("SELECT {few} * 100 + {more}"), "310"),
         (&format!("SELECT {few} * 100 + {few}"), "303"),
         (&format!("SELECT {few} AS x UNION ALL SELECT {more} ORDER BY x"), "3 10"),
-        (&format!("SELECT id FROM logs WHERE id IN ({few}, {more}) ORDER BY id"), "3 10"),
+        (&format!("SELECT id FROM logs WHERE id = {few} OR id = {more} ORDER BY id"), "3 10"),
         (&format!("SELECT {} - {}", of("id * 2"), of("id * 3")), "-1999"),
     ]);
 }

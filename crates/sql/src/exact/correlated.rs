@@ -6,7 +6,7 @@ use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::utils::{merge_schema, split_conjunction};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
 use datafusion::optimizer::AnalyzerRule;
 
 use super::refuse;
@@ -46,6 +46,15 @@ fn check(node: &LogicalPlan) -> Result<TreeNodeRecursion> {
         {
             return refuse("DISTINCT in a LATERAL subquery", "write GROUP BY, or a plain join");
         }
+        // So would its groups, and a loose tie matches several values of those columns.
+        if let LogicalPlan::Subquery(lateral) = input
+            && has(&lateral.subquery, &|it| {
+                matches!(it, LogicalPlan::Aggregate(_)) && has(it, &is_loosely_tied)
+            })
+        {
+            let what = "GROUP BY in a LATERAL subquery that is not tied by `column = ...`";
+            return refuse(what, "write a plain join, and group after it");
+        }
     }
     node.apply_expressions(|expr| {
         expr.apply(|expr| {
@@ -69,6 +78,20 @@ fn check_total(tested: &LogicalPlan) -> Result<()> {
         return refuse(what, "compare its value, as in `(SELECT count(*) ...) > 2`");
     }
     Ok(())
+}
+
+fn is_loosely_tied(node: &LogicalPlan) -> bool {
+    let fixes = |column: &Expr, value: &Expr| {
+        let column = if let Expr::Cast(cast) = column { &cast.expr } else { column };
+        column.try_as_col().is_some() && !value.any_column_refs()
+    };
+    let is_tight = |tie: &Expr| {
+        matches!(tie, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
+            if fixes(left, right) || fixes(right, left))
+    };
+    let conditions = node.expressions();
+    let mut ties = conditions.iter().flat_map(split_conjunction).filter(|it| it.contains_outer());
+    ties.any(|tie| tie.any_column_refs() && !is_tight(tie))
 }
 
 fn is_tied_by_lossy_cast(node: &LogicalPlan) -> bool {

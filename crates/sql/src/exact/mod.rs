@@ -83,6 +83,9 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     if patches.has(Patch::SpelledComparisons) {
         ast::visit_expressions_mut(query, spell_out).break_value().map_or(Ok(()), Err)?;
     }
+    if patches.has(Patch::TwinSubqueries) {
+        twins::name_series(query);
+    }
     if patches.has(Patch::Survey) {
         survey::survey(query)?;
     }
@@ -186,7 +189,6 @@ pub fn plan(
         (Patch::SubquerySorts, drop_unused_sorts as _),
         (Patch::Lookups, lookups::restate as _),
         (Patch::ListNames, name_lists as _),
-        (Patch::TwinSubqueries, twins::name_series as _),
     ]);
     rewrites.into_iter().try_fold(plan, |plan, rewrite| rewrite(plan)).map_err(problem)
 }

@@ -3,30 +3,50 @@
 //! DataFusion computes equal subqueries once, and compares two scans by name, not by what they read.
 //! All calls of one table function have the same name.
 
-use std::sync::Arc;
+use std::mem;
+use std::ops::ControlFlow;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::error::Result;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, TableScan};
+use datafusion::sql::sqlparser::ast::{
+    Ident, SetExpr, Statement, TableAlias, TableFactor, VisitMut, VisitorMut,
+};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 
-use crate::allowed::is_table_function;
+/// Makes `range(3) t` into `(SELECT * FROM range(3) AS "range(3)") t`.
+pub fn name_series(query: &mut Statement) {
+    let _ = query.visit(&mut Series);
+}
 
-/// Takes a plan that has not been analysed.
-pub fn name_series(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mut seen = Vec::new();
-    plan.transform_up_with_subqueries(|node| match node {
-        LogicalPlan::TableScan(TableScan { table_name, source, .. })
-            if is_table_function(table_name.table().trim_end_matches("()")) =>
-        {
-            // A subquery that the planner copied must stay equal to its copy.
-            let number = seen.iter().position(|it| Arc::ptr_eq(it, &source)).unwrap_or_else(|| {
-                seen.push(Arc::clone(&source));
-                seen.len() - 1
-            });
-            let scan = LogicalPlanBuilder::scan(format!("__series_{number}"), source, None)?;
-            scan.alias(table_name)?.build().map(Transformed::yes)
+struct Series;
+
+impl VisitorMut for Series {
+    type Break = ();
+
+    fn post_visit_table_factor(&mut self, call: &mut TableFactor) -> ControlFlow<()> {
+        let Some(written) = alias_of(call).map(Option::take) else {
+            return ControlFlow::Continue(());
+        };
+        let name = Ident::with_quote('"', call.to_string());
+        *alias_of(call).expect("it is a call") =
+            Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+        if written.is_some() {
+            let parser = Parser::new(&GenericDialect).try_with_sql("SELECT * FROM t");
+            let mut subquery = parser.and_then(|mut it| it.parse_query()).expect("it is valid");
+            if let SetExpr::Select(select) = &mut *subquery.body {
+                mem::swap(&mut select.from[0].relation, call);
+            }
+            *call = TableFactor::Derived { lateral: false, subquery, alias: written, sample: None };
         }
-        other => Ok(Transformed::no(other)),
-    })
-    .data()
+        ControlFlow::Continue(())
+    }
+}
+
+/// `None` unless it calls a table function.
+fn alias_of(factor: &mut TableFactor) -> Option<&mut Option<TableAlias>> {
+    match factor {
+        TableFactor::Table { args: Some(_), alias, .. } | TableFactor::Function { alias, .. } => {
+            Some(alias)
+        }
+        _ => None,
+    }
 }

@@ -12,7 +12,7 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
         Patch::CastNames => (
             "SELECT sum(gas) AS a, sum(gas::DOUBLE) AS b FROM blocks",
             "600|600.0",
-            "error: there are two columns",
+            "error: not supported: two aggregates",
         ),
         Patch::CheckedOperators => (
             "SELECT gas * 92233720368547758 FROM blocks WHERE gas = 200",

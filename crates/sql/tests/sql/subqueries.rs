@@ -129,3 +129,37 @@ async fn a_subquery_may_stand_in_an_aggregate_or_in_a_joins_condition() {
     ];
     expect(&cases.each_ref().map(|(sql, rows)| (sql.as_str(), *rows))).await;
 }
+
+#[tokio::test]
+async fn two_series_are_never_taken_for_one() {
+    let sum = |from: &str| format!("(SELECT sum(value) FROM {from})");
+    let (three, five) = (sum("range(3) r"), sum("range(5) r"));
+    let cases = [
+        (format!("SELECT {three} AS a, {five} AS b, {three} AS c"), "3|10|3"),
+        (
+            format!("SELECT sum({three} + 0) AS a, sum({five} + 0) AS b FROM blocks"),
+            "error: not supported: two aggregates",
+        ),
+        (
+            "SELECT r.n, s.value FROM range(2) r(n), LATERAL generate_series(5, 5) s".into(),
+            "0|5 1|5",
+        ),
+    ];
+    expect(&cases.each_ref().map(|(sql, rows)| (sql.as_str(), *rows))).await;
+}
+
+#[tokio::test]
+async fn a_lateral_group_is_not_repeated_for_each_value_that_ties_it() {
+    let groups = |tie: &str| {
+        format!(
+            "SELECT gas, address FROM blocks b, LATERAL (SELECT address FROM events e WHERE {tie} GROUP BY address) x"
+        )
+    };
+    let refused = "error: not supported: GROUP BY in a LATERAL";
+    expect(&[
+        (&groups("e.block_number = b.block_number + 1"), "100|1 100|3"),
+        (&groups("e.block_number < b.block_number"), refused),
+        (&groups("e.pool / 2 = b.block_number - 2"), refused),
+    ])
+    .await;
+}

@@ -11,8 +11,7 @@ mod words;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, JoinType, NullEquality};
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, MaterializedCteId,
-    MaterializedCtePlan, RecursiveQuery, TableScan,
+    Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, RecursiveQuery, TableScan,
 };
 use itertools::Itertools;
 use rebundle_model::Problem;
@@ -39,7 +38,6 @@ type Rows = Option<Keys>;
 struct Proof {
     needs: Vec<NeedsHash>,
     work_tables: Vec<(String, Rows)>,
-    materialized: Vec<(MaterializedCteId, Rows)>,
 }
 
 impl Proof {
@@ -70,15 +68,6 @@ impl Proof {
                 arms[1..].iter().try_fold(arms[0].clone(), |all, arm| united(&all, arm))
             }
             LogicalPlan::RecursiveQuery(query) => self.recursion(query),
-            LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(with)) => {
-                let rows = self.rows(&with.cte)?;
-                self.materialized.push((with.id, rows));
-                self.rows(&with.continuation)
-            }
-            LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) => {
-                let known = self.materialized.iter().rfind(|(id, _)| *id == scan.id);
-                Ok(known.expect("a WITH comes before its uses").1.clone())
-            }
             _ => match plan.inputs().first().map(|input| self.rows(input)).transpose()? {
                 Some(Some(input)) => self.over_one_input(plan, input).map(Some),
                 _ => Ok(None),
