@@ -41,7 +41,8 @@ processes, and would leak between tests in one process.
 The fault was ours. A run folds filters into its scans, DataFusion compares scans by name, and it
 computes equal subqueries once. Folded scans are now numbered. Looking for the rest of the kind found
 it in DataFusion too: every `range(...)` has one name, so the sums of `range(3)` and `range(5)` were
-both 3, in `query` as well.
+both 3, in `query` as well. Naming them in the plan was too late, since the planner has by then merged
+equal aggregates, so they are named in the text.
 
 ## Ties by name
 
