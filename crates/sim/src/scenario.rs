@@ -154,9 +154,34 @@ impl Scenario {
             scenario.add_hopeless_run(dice);
         }
         if !scenario.is_crowd() {
-            scenario.add_undoing(&mut Dice::new(seed, UNDOING_STREAM));
+            let dice = &mut Dice::new(seed, UNDOING_STREAM);
+            if dice.chance(0.15) {
+                scenario.add_crossing(dice);
+            }
+            scenario.add_undoing(dice);
         }
         scenario
+    }
+
+    /// A fix is cancelled at once, and resumed while a slow update of its table is at work.
+    fn add_crossing(&mut self, dice: &mut Dice) {
+        let (table, bundles) = (name::<TableName>("crossed"), self.bundles.min(4));
+        let mut submit = |run: &str, from: TableName, ms_per_bundle| {
+            let function = Behaviour::choose(dice, bundles, ms_per_bundle);
+            let function =
+                Behaviour { flaw: None, columns: Shape::Usual, row_every: Some(1), ..function };
+            let request =
+                Request { function, from, into: table.clone(), bundles: 0..bundles, priority: 0 };
+            Deed::Submit { run: name(run), user: name("dee"), body: Body::Function(request) }
+        };
+        let at = self.storm_ms / 3;
+        self.deeds.extend([
+            (FIRST_SUBMIT_MS, submit("seed", name(SOURCE), 20)),
+            (at, submit("fix", name(SOURCE), 2000)),
+            (at + 600, Deed::Cancel(name("fix"))),
+            (at + 1500, submit("update", table.clone(), 3000)),
+            (at + 2300, Deed::Resume(name("fix"))),
+        ]);
     }
 
     /// Late in the storm, rolls several runs back in any order, and restores tables.

@@ -130,3 +130,21 @@ fn a_repeated_id_fails_exactly_while_its_work_is_undone() {
     cluster.ok("drop t");
     cluster.run(run).exits(1).says("`t` has been dropped");
 }
+
+#[test]
+fn the_runs_and_rollbacks_of_format_1_stack_with_new_ones() {
+    let cluster = crate::upgrades::format_1();
+    cluster.ok("faults --clear");
+    let table: TableDetail = cluster.json("table undone");
+    assert_eq!((table.written[0].run.as_str(), table.stale.len()), ("undone-1", 0));
+    cluster.run("run triple.sql --into undone --id undone-2").exits(1).says("has rolled it back");
+    cluster.ok("restore undone --to undone-2");
+    assert_eq!(cluster.numbers("undone"), numbers(0..4, |n| n * 3));
+
+    cluster.ok("rollback retained-1");
+    cluster.ok("rollback retained-2");
+    assert_eq!(cluster.numbers("retained"), []);
+
+    cluster.write("next.sql", "select block_number, n from broken");
+    cluster.run("run next.sql --into down").exits(2).says("half rewritten in blocks 2000:3000");
+}
