@@ -12,7 +12,7 @@ use rebundle_model::{JobId, RunId, TableId, UnixMillis};
 
 use crate::probes::Sabotage;
 use crate::records::{
-    Content, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, files_of,
+    Content, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
 };
 use crate::staged::{self, Checked, Verdict};
 use crate::store::Typed;
@@ -80,7 +80,11 @@ impl<'t, 'a> Ledger<'t, 'a> {
         }
         let opened =
             || commits.iter().filter_map(|it| Some((&it.job, &self.runs.get(&it.job.run)?.0)));
-        for (job, run) in opened() {
+        let is_newest = |job: &JobId, run: &Run| {
+            let kind = self.tables.get(&run.opened.table).map(|table| &table.kind);
+            matches!(kind, Some(TableKind::Target(target)) if target.newest_run == job.run)
+        };
+        for (job, run) in opened().filter(|(job, run)| !is_newest(job, run)) {
             let held = self.txn.find(&keys::partition(run.opened.table, job.bundle))?;
             newer.extend(held.filter(|held| held.seq > run.opened.seq).map(|held| held.job.run));
         }

@@ -54,6 +54,8 @@ impl Layout {
         T::schemas(&mut schemas);
         for (name, schema) in schemas {
             let shape = shape(&serde_json::to_value(schema).expect("a schema is JSON"));
+            // A list's name leaves out what it holds.
+            let name = if name == "Vec" { format!("Vec{shape}") } else { name };
             let other = self.0.insert(name.clone(), shape.clone());
             assert!(other.is_none_or(|other| other == shape), "two stored types are named {name}");
         }
