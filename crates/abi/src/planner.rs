@@ -14,7 +14,7 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, lit,
+    Signature, cast, lit,
 };
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
@@ -38,6 +38,8 @@ pub const UNIFYING: [&str; 6] = ["coalesce", "greatest", "least", "make_array", 
 /// Those that look in a list for their second argument.
 pub const SEARCHING: [&str; 5] =
     ["array_has", "array_position", "array_positions", "array_remove", "array_remove_all"];
+/// Those whose result is not of the binary type that columns have.
+const GIVE_BINARY: [&str; 6] = ["decode", "digest", "sha224", "sha256", "sha384", "sha512"];
 /// Those that take any number as a double.
 const REAL: [&str; 7] = ["cbrt", "ln", "log", "log10", "log2", "power", "sqrt"];
 
@@ -58,6 +60,7 @@ pub fn mark(statement: &mut Statement) {
                 *expr = take(value);
                 type_name(signed)
             }
+            ast::Expr::Cast { data_type: ast::DataType::Bytea, .. } => INSPECT,
             ast::Expr::Value(value) => match &value.value {
                 ast::Value::HexStringLiteral(digits) if digits.len() % 2 == 1 => ODD_HEX,
                 ast::Value::HexStringLiteral(_) => INSPECT,
@@ -148,6 +151,12 @@ impl ExprPlanner for WordPlanner {
         let function = match (raw.func.name(), &raw.args[..]) {
             ("abs", [_]) if has_bytes() => Pending::Operation(Operation::Abs).function(),
             ("signum", [_]) if has_bytes() => Pending::Operation(Operation::Sign).function(),
+            (name, _) if GIVE_BINARY.contains(&name) => {
+                return Ok(PlannerResult::Planned(cast(
+                    raw.func.call(raw.args),
+                    DataType::BinaryView,
+                )));
+            }
             ("starts_with", _) if has_bytes() => Slice::StartsWith.function(),
             ("ends_with", _) if has_bytes() => Slice::EndsWith.function(),
             (name, _) => {
@@ -200,10 +209,11 @@ impl Types<'_> {
 
     fn inspect(&self, mut expr: Expr) -> Result<Expr> {
         match &mut expr {
-            // As binary columns are, so that a list of them can be searched for one.
+            // All binary is of the columns' one type, since no list takes two.
             Expr::Literal(ScalarValue::Binary(bytes), _) => {
                 return Ok(lit(ScalarValue::BinaryView(bytes.take())));
             }
+            Expr::Cast(_) | Expr::TryCast(_) => return Ok(cast(expr, DataType::BinaryView)),
             Expr::BinaryExpr(test) => self.numbers_as_words(vec![&mut test.left, &mut test.right]),
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter_mut().map(|(_, result)| result);

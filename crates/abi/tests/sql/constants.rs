@@ -46,6 +46,7 @@ async fn bytes_match_in_either_width() {
         format!("array_has([topic1, topic2], {address})"),
         format!("address = 0x{}{}", "00".repeat(12), "22".repeat(20)),
         "data = 0x03 AND data <> 0x00 AND data IN (0x0003, 0x09)".into(),
+        "array_has([0xaa, NULL::BYTEA, sha256(data), decode('bb', 'hex'), data], 0xbb)".into(),
         "e.from = 0x0 AND e.from = 0x00 AND topic2 = 0x2".into(),
         "to_address(topic2) = e.to AND to_address(hex(topic2)) = e.to".into(),
         "to_address(topic3) IS NULL AND to_address(substr(data, 2)) IS NULL".into(),
