@@ -33,8 +33,8 @@ fn a_source_that_is_replaced_and_collected_during_the_check_is_checked_again() {
     for code in [&whole, &format!("{SCHEMA}{COPY}"), COPY] {
         let cluster = with_python("--retention 0s", 1);
         copy_across(&cluster, "numbers", code, || {
-            std::fs::remove_dir_all(cluster.path("numbers")).unwrap();
-            cluster.import_numbers("numbers", 1..3);
+            cluster.import_numbers("later", 1..3);
+            cluster.ok("import numbers later --replace");
             cluster.ok("gc");
         });
         assert_eq!(cluster.numbers("t"), numbers(1..3, |n| n));
