@@ -40,7 +40,10 @@ def unresolved(run):
 Path("numbers").mkdir()
 for bundle in range(4):
     first = bundle * 1000
-    rows = {"block_number": range(first, first + 1000, 111), "n": range(bundle * 10, bundle * 10 + 10)}
+    rows = {
+        "block_number": range(first, first + 1000, 111),
+        "n": range(bundle * 10, bundle * 10 + 10),
+    }
     pq.write_table(pa.table(rows), f"numbers/{first}_to_{first + 999}.parquet")
 for name, columns in {
     "double": "block_number, n * 2 as n",
@@ -50,7 +53,9 @@ for name, columns in {
 }.items():
     Path(f"{name}.sql").write_text(f"select {columns} from numbers\n")
 
-up = subprocess.Popen([binary, *"up --dir cluster --workers 1 --slots 2 --retention 36500d".split()])
+up = subprocess.Popen(
+    [binary, *["up", "--dir", "cluster", "--workers", "1", "--slots", "2", "--retention", "36500d"]]
+)
 until(Path("cluster/cluster.json").exists)
 rebundle("import numbers numbers")
 rebundle("user add ann --write anns")
@@ -61,7 +66,9 @@ rebundle("rollback undone-2")
 rebundle("run double.sql --into broken --id broken-1")
 rebundle("run failing.sql --into broken --id broken-2", exits=1)
 
-(worker,) = (node["pid"] for node in json.loads(rebundle("nodes --json")) if node["role"] == "worker")
+(worker,) = (
+    node["pid"] for node in json.loads(rebundle("nodes --json")) if node["role"] == "worker"
+)
 os.kill(worker, signal.SIGSTOP)
 for function, run in [("triple", "cancelled"), ("totals", "totals")]:
     rebundle(f"run {function}.sql --into {run} --id {run} --detach")
