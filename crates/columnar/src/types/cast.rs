@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, ListArray, MapArray, RecordBatch, StructArray, new_null_array,
+    Array, ArrayRef, AsArray, Int64Array, ListArray, MapArray, RecordBatch, StructArray,
+    new_null_array,
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{cast, is_null, nullif};
-use arrow::datatypes::{DataType, Decimal128Type, Fields, SchemaRef};
+use arrow::datatypes::{
+    DataType, Decimal128Type, FieldRef, Fields, Int64Type, SchemaRef, UInt32Type, UInt64Type,
+};
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
 use rebundle_model::Problem;
@@ -33,31 +36,37 @@ pub(crate) enum Loss {
 
 /// Casts a batch to a target's schema, matching columns by name.
 pub fn conform(batch: &RecordBatch, target: &SchemaRef) -> Result<RecordBatch, Problem> {
-    let differs = |what: String| {
-        Problem::invalid(what).hint("every batch must have exactly the declared columns")
+    let (fields, wanted) = (batch.schema_ref().fields(), target.fields());
+    // Columns mostly come in order, and a search for each would be quadratic in a wide table.
+    let position = |among: &Fields, index: usize, name: &str| match among.get(index) {
+        Some(field) if field.name() == name => Some(index),
+        _ => among.find(name).map(|(index, _)| index),
     };
-    let fields = batch.schema_ref().fields();
-    if let Some(extra) = fields.iter().find(|field| target.fields().find(field.name()).is_none()) {
-        return Err(differs(format!("the output has an undeclared column `{}`", extra.name())));
+    for (index, name) in fields.iter().map(|field| field.name()).enumerate() {
+        position(wanted, index, name)
+            .ok_or_else(|| differs(format!("the output has an undeclared column `{name}`")))?;
     }
-    if fields.len() > target.fields().len() {
+    if fields.len() > wanted.len() {
         return Err(differs("the output has two columns of one name".to_owned()));
     }
-    let mut columns = Vec::with_capacity(fields.len());
-    for field in target.fields() {
+    let column = |(index, field): (usize, &FieldRef)| {
         let name = field.name();
-        let column = batch
-            .column_by_name(name)
+        let index = position(fields, index, name)
             .ok_or_else(|| differs(format!("the output lacks column `{name}`")))?;
-        columns.push(cast_exact(column, field.data_type()).map_err(|loss| {
+        cast_exact(batch.column(index), field.data_type()).map_err(|loss| {
             let message = format!("column `{name}` {loss}");
             match loss {
                 Loss::Value { hint, .. } => Problem::invalid(message).hint(hint),
                 Loss::Type { .. } | Loss::Field(_) | Loss::Arrow(_) => differs(message),
             }
-        })?);
-    }
+        })
+    };
+    let columns = wanted.iter().enumerate().map(column).collect::<Result<_, _>>()?;
     RecordBatch::try_new(target.clone(), columns).map_err(|error| differs(error.to_string()))
+}
+
+fn differs(what: String) -> Problem {
+    Problem::invalid(what).hint("every batch must have exactly the declared columns")
 }
 
 pub(crate) fn cast_exact(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Loss> {
@@ -93,11 +102,26 @@ pub(crate) fn cast_exact(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Lo
         (Struct(_), Struct(fields)) => cast_struct(array.as_struct(), fields),
         // Arrow lets a decimal hold more digits than its type says, and Parquet would cut them.
         (Decimal128(..), Decimal128(precision, _)) if from == to => {
-            let kept =
-                array.as_primitive::<Decimal128Type>().null_if_overflow_precision(*precision);
-            no_new_nulls(array, Arc::new(kept))
+            let decimals = array.as_primitive::<Decimal128Type>();
+            let limit = 10_u128.saturating_pow((*precision).into());
+            if decimals.values().iter().all(|value| value.unsigned_abs() < limit) {
+                return Ok(array.clone());
+            }
+            no_new_nulls(array, Arc::new(decimals.null_if_overflow_precision(*precision)))
         }
         _ if from == to => Ok(array.clone()),
+        // Arrow checks these a value at a time, and every source's positions have such a type.
+        (UInt32, Int64) => {
+            Ok(Arc::new(array.as_primitive::<UInt32Type>().unary::<_, Int64Type>(i64::from)))
+        }
+        (UInt64, Int64) if is_below_sign_bit(array.as_primitive::<UInt64Type>().values()) => {
+            let values = array.as_primitive::<UInt64Type>().values().inner().clone();
+            Ok(Arc::new(Int64Array::new(values.into(), array.nulls().cloned())))
+        }
+        (UInt64, Decimal128(20.., 0)) => {
+            let wide = array.as_primitive::<UInt64Type>().unary::<_, Decimal128Type>(i128::from);
+            Ok(Arc::new(wide.with_data_type(to.clone())))
+        }
         (Float16 | Float32, Float32 | Float64) => Ok(cast(array, to)?),
         _ if from.is_integer() && (to.is_integer() || matches!(to, Decimal128(..))) => {
             no_new_nulls(array, cast(array, to)?)
@@ -117,6 +141,10 @@ pub(crate) fn cast_exact(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Lo
             _ => Err(mismatch(from, to)),
         },
     }
+}
+
+fn is_below_sign_bit(values: &[u64]) -> bool {
+    values.iter().fold(0, |all, value| all | value).cast_signed() >= 0
 }
 
 /// Matches fields by name. One that is missing is null.

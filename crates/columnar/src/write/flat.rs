@@ -70,7 +70,15 @@ impl FlatColumn {
     }
 
     fn values(&self, data: &ArrayData, rows: Range<usize>) -> Values {
+        let plain = |width: usize| {
+            let bytes = &data.buffers()[0][(data.offset() + rows.start) * width..];
+            Values::of_width(width, bytes[..rows.len() * width].to_vec())
+        };
         match (self.physical.width(), data.data_type()) {
+            (None, DataType::Binary | DataType::Utf8) => {
+                Values::from_offsets(&data.buffer(0)[rows.start..=rows.end], &data.buffers()[1])
+            }
+            (_, DataType::FixedSizeBinary(width)) => plain(*width as usize),
             (None, _) => Values::from_views(&data.buffer(0)[rows], &data.buffers()[1..]),
             (Some(width), DataType::Decimal128(..)) => {
                 let mut bytes = Vec::with_capacity(rows.len() * width);
@@ -79,10 +87,7 @@ impl FlatColumn {
                 }
                 Values::of_width(width, bytes)
             }
-            (Some(width), _) => {
-                let bytes = &data.buffers()[0][(data.offset() + rows.start) * width..];
-                Values::of_width(width, bytes[..rows.len() * width].to_vec())
-            }
+            (Some(width), _) => plain(width),
         }
     }
 

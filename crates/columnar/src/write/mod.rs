@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type, SchemaRef};
+use arrow::datatypes::{DataType, Field, Fields, Int64Type, Schema, SchemaRef};
 use object_store::ObjectStore;
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::file::metadata::{
@@ -109,7 +109,7 @@ impl FileWriter {
         }
         self.check_whole()?;
         self.torn = true;
-        let batch = conform(batch, &self.schema)?;
+        let batch = conform(batch, &self.schema_for(batch))?;
         self.note_blocks(&batch)?;
         self.rows += batch.num_rows() as u64;
         let mut start = 0;
@@ -139,6 +139,22 @@ impl FileWriter {
         }
         self.torn = false;
         Ok(())
+    }
+
+    /// The target's schema, but with the batch's own layouts of text and binary, which need no cast.
+    fn schema_for(&self, batch: &RecordBatch) -> SchemaRef {
+        use DataType::*;
+        let given = batch.schema_ref().fields();
+        let fields = self.schema.fields().iter().enumerate().map(|(index, field)| {
+            let in_order = given.get(index).filter(|given| given.name() == field.name());
+            let given = in_order.or_else(|| Some(given.find(field.name())?.1));
+            match (given.map(|given| given.data_type()), field.data_type()) {
+                (Some(ty @ (Binary | FixedSizeBinary(1..))), BinaryView)
+                | (Some(ty @ Utf8), Utf8View) => Field::new(field.name(), ty.clone(), true).into(),
+                _ => field.clone(),
+            }
+        });
+        Arc::new(Schema::new(fields.collect::<Fields>()))
     }
 
     fn check_whole(&self) -> Result<(), Problem> {

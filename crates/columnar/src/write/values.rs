@@ -70,6 +70,16 @@ impl Values {
         Self { len: bytes.len() / width, bytes, width, offsets: Vec::new() }
     }
 
+    pub fn from_offsets(offsets: &[i32], bytes: &[u8]) -> Self {
+        let (start, len) = (offsets[0], offsets.len() - 1);
+        let width = offsets.get(1).map_or(0, |end| end - start);
+        let differ = offsets.array_windows().fold(0, |all, [from, to]| all | ((to - from) ^ width));
+        let bytes = bytes[start as usize..offsets[len] as usize].to_vec();
+        let offsets = offsets.iter().map(|offset| (offset - start) as u32);
+        let offsets = if differ == 0 { Vec::new() } else { offsets.collect() };
+        Self { bytes, len, width: width as usize, offsets }
+    }
+
     pub fn from_views(views: &[u128], buffers: &[Buffer]) -> Self {
         let length = |view: &u128| *view as u32 as usize;
         let stored = |view: &u128| &buffers[(view >> 64) as u32 as usize][(view >> 96) as usize..];

@@ -21,13 +21,15 @@ pub(super) fn step(batch: &RecordBatch, start: usize, limit: usize) -> (usize, u
     }
 }
 
-/// The bytes of these rows' values, for the types of [`crate::target_schema`].
+/// The bytes of these rows' values, for the types that the writer takes.
 fn weight(array: &dyn Array, rows: Range<usize>) -> usize {
     let viewed = |views: &[u128]| -> usize {
         views[rows.clone()].iter().map(|view| *view as u32 as usize + 4).sum()
     };
     let children = |offsets: &[i32]| offsets[rows.start] as usize..offsets[rows.end] as usize;
     match array.data_type() {
+        DataType::Binary => 4 * rows.len() + children(array.as_binary::<i32>().offsets()).len(),
+        DataType::Utf8 => 4 * rows.len() + children(array.as_string::<i32>().offsets()).len(),
         DataType::BinaryView => viewed(array.as_binary_view().views()),
         DataType::Utf8View => viewed(array.as_string_view().views()),
         DataType::FixedSizeBinary(width) => rows.len() * *width as usize,
