@@ -25,6 +25,10 @@ ended `done` with its bundles superseded by rows older than its own, and so did 
 reads its own target. One rule covers both: superseded means that a newer run replaced the rows whole.
 Letting the older run write was rejected, since that gives up P3.
 
+In 3,000 seeds beyond the fixed share, the simulator found three (2764, 3139, 3184) where the answer to such a
+run depended on whether a rollback's commit shared its request. A holder that replaced the rows whole now always
+supersedes. Random scenarios never crossed an update with an older run's commit, so one in seven now sets that up.
+
 ## Lineage
 
 | Option | Cost for one run of 42,000 bundles |

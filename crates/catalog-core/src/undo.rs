@@ -188,13 +188,18 @@ pub(crate) fn outcome_under(
     held: &Held,
 ) -> Result<Outcome> {
     let (by, bundle) = (held.job.run.clone(), held.job.bundle);
+    let holder = writers.get(held.seq).recipe();
+    // Even if it is being rolled back. That rollback will then find this run due, and say so.
+    if holder.is_some_and(|recipe| !recipe.is_update) {
+        return Ok(Outcome::Superseded { by });
+    }
     for (writer, recipe) in writers.standing_in(bundle).take_while(|(it, _)| it.seq > own) {
         let jobs = || records.find(&keys::jobs(&writer.run, bundle));
         if !recipe.is_update && jobs()?.is_some_and(|jobs| is_settled(&jobs)) {
             return Ok(Outcome::Superseded { by });
         }
     }
-    let deed = if writers.get(held.seq).recipe().is_some() { "updated" } else { "put back" };
+    let deed = if holder.is_some() { "updated" } else { "put back" };
     let reason = format!(
         "the newer run `{by}` has {deed} rows here that lack this run's change; \
          run the function again on these `--blocks`"

@@ -93,12 +93,7 @@ impl Model {
         if *closed {
             assert_eq!(answer, JobAnswer::Recorded(Outcome::Abandoned));
         } else if matches!(answer, JobAnswer::Recorded(Outcome::Conflicted { .. })) {
-            let is_replaced_by_undone =
-                undoes.is_none() && newer.is_some() && due.is_none_or(|it| it.0 < run);
-            assert!(
-                is_conflict || is_replaced_by_undone || (undoes.is_some() && has_expired()),
-                "{answer:?}"
-            );
+            assert!(is_conflict || (undoes.is_some() && has_expired()), "{answer:?}");
         } else if is_conflict {
             panic!("{job} is {answer:?}");
         } else if let Some(holder) = newer.or(holder.filter(|_| current == Some(maker))) {

@@ -300,3 +300,16 @@ fn one_request_has_a_bounded_number_of_files_checked_though_it_lists_none() {
     assert_eq!(catalog.job_answers(), [committed(6000), committed(6000), JobAnswer::Open]);
     assert_eq!(catalog.restore("undo.2000.0"), committed(6000));
 }
+
+#[test]
+fn a_run_is_superseded_by_one_that_is_being_rolled_back_whatever_shares_its_request() {
+    let mut catalog = Harness::new();
+    catalog.open("older", "swaps", 0..1);
+    catalog.write("bad", "swaps", 0..1, 2);
+    catalog.open_rollback("undo", "bad").unwrap();
+    let late = catalog.stage("older.0.0", 3);
+    catalog.send_jobs(&[late, restoring("undo.0.0")], &[]);
+    let answers = catalog.job_answers();
+    assert_eq!(answers[0], superseded("bad"));
+    assert_conflict(&answers[1], "the rows of run `older` are due here");
+}
