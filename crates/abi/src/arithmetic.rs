@@ -208,7 +208,7 @@ fn total(high: i256, low: i256) -> Option<Integer> {
 /// Bytes that are no number, being empty or longer than a word, give null.
 fn integers(column: &dyn Array, signed: bool) -> Result<Vec<Option<Integer>>> {
     if is_bytes(column.data_type()) {
-        let words = bytes::views(column, None)?;
+        let words = bytes::convert(column, Some(bytes::UNFIT))?;
         return Ok(words.iter().map(|word| Integer::from_bytes(word?, signed)).collect());
     }
     let parse = |text: &str| {

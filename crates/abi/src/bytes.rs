@@ -1,17 +1,19 @@
-//! Reads an argument that holds bytes, as binary of any kind or as hex text, into views.
+//! Reads an argument that holds bytes, as binary of any kind or as hex text.
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, BooleanArray, UInt64Array,
+    Array, ArrayRef, AsArray, BinaryArray, BinaryViewArray, BooleanArray, FixedSizeBinaryArray,
+    NullBufferBuilder, StringArray, StringViewArray, UInt64Array,
 };
+use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, nullif, take};
 use arrow::datatypes::DataType;
-use datafusion::error::Result;
+use datafusion::error::{DataFusionError, Result};
 
 use crate::rows::Rows;
 
 /// Stands for text that is not hex. One byte is no topic, selector, word or encoding, so the row
 /// is rejected, whereas null would pass for an absent topic or for empty data.
-const UNFIT: &[u8] = &[0];
+pub const UNFIT: &[u8] = &[0];
 
 pub fn is_text(ty: &DataType) -> bool {
     match ty {
@@ -60,34 +62,126 @@ pub fn list_item(ty: &DataType) -> Option<&DataType> {
     }
 }
 
-/// The bytes to decode. Reading hex is costly, so text outside the `wanted` rows gives null.
-pub fn views(array: &dyn Array, wanted: Option<&Rows>) -> Result<BinaryViewArray> {
-    match wanted.filter(|_| is_text(array.data_type())) {
-        Some(wanted) => {
-            let others = BooleanArray::new(!&wanted.clone().into_mask(), None);
-            convert(&nullif(array, &others)?, Some(UNFIT))
+/// Bytes in whichever layout they came. Kernels read any of them in place.
+#[derive(Clone)]
+pub enum ByteColumn {
+    Views(BinaryViewArray),
+    Dense(BinaryArray),
+    Fixed(FixedSizeBinaryArray),
+}
+
+/// Runs `$body` with `$array` the column's own type of array, so that its loops are compiled for it.
+macro_rules! in_layout {
+    ($column:expr, $array:ident => $body:expr) => {
+        match $column {
+            $crate::bytes::ByteColumn::Views($array) => $body,
+            $crate::bytes::ByteColumn::Dense($array) => $body,
+            $crate::bytes::ByteColumn::Fixed($array) => $body,
         }
-        None => convert(array, Some(UNFIT)),
+    };
+}
+
+impl ByteColumn {
+    /// Text that is not hex gives `invalid`.
+    pub fn of(array: &dyn Array, invalid: Option<&[u8]>) -> Result<Self> {
+        Ok(match array.data_type() {
+            DataType::Binary => Self::Dense(array.as_binary().clone()),
+            DataType::FixedSizeBinary(_) => Self::Fixed(array.as_fixed_size_binary().clone()),
+            ty if is_text(ty) => Self::Dense(parse_hex(array, invalid)?),
+            _ => Self::Views(cast(array, &DataType::BinaryView)?.as_binary_view().clone()),
+        })
+    }
+
+    /// The bytes to decode. Reading hex is costly, so text outside the `wanted` rows gives null.
+    pub fn to_decode(array: &dyn Array, wanted: Option<&Rows>) -> Result<Self> {
+        match wanted.filter(|_| is_text(array.data_type())) {
+            Some(wanted) => {
+                let others = BooleanArray::new(!&wanted.clone().into_mask(), None);
+                Self::of(&nullif(array, &others)?, Some(UNFIT))
+            }
+            None => Self::of(array, Some(UNFIT)),
+        }
+    }
+
+    pub fn array(&self) -> &dyn Array {
+        in_layout!(self, array => array)
+    }
+
+    /// Null counts as empty.
+    #[inline]
+    pub fn value(&self, row: usize) -> &[u8] {
+        in_layout!(self, array => if array.is_valid(row) { array.value(row) } else { &[] })
+    }
+
+    pub fn views(&self) -> BinaryViewArray {
+        let views = cast(self.array(), &DataType::BinaryView).expect("any bytes can be viewed");
+        views.as_binary_view().clone()
+    }
+
+    /// The `N` bytes from `at` of each of `rows`. Other rows, and values that end sooner, give zeros.
+    pub fn gather<const N: usize>(&self, rows: &Rows, at: usize) -> Vec<[u8; N]> {
+        let part = |value: &[u8]| value.get(at..).and_then(<[u8]>::first_chunk).copied();
+        in_layout!(self, array => rows.map([0; N], |row| part(array.value(row))))
     }
 }
 
-/// As [`views`], but text that is not hex gives `invalid`.
+/// Text that is not hex gives `invalid`.
 pub fn convert(array: &dyn Array, invalid: Option<&[u8]>) -> Result<BinaryViewArray> {
-    if !is_text(array.data_type()) {
-        return Ok(cast(array, &DataType::BinaryView)?.as_binary_view().clone());
+    Ok(ByteColumn::of(array, invalid)?.views())
+}
+
+pub fn parse_hex(text: &dyn Array, invalid: Option<&[u8]>) -> Result<BinaryArray> {
+    match text.as_string_opt::<i32>() {
+        Some(dense) => parse_each(dense.iter(), invalid),
+        None => parse_each(cast(text, &DataType::Utf8View)?.as_string_view().iter(), invalid),
     }
-    let text = cast(array, &DataType::Utf8View)?;
-    let text = text.as_string_view();
-    let mut builder = BinaryViewBuilder::with_capacity(text.len());
-    let mut bytes = Vec::new();
-    for value in text {
-        builder.append_option(value.and_then(|hex| {
-            let digits = after_prefix(hex).unwrap_or(hex);
-            bytes.resize(digits.len() / 2, 0);
-            const_hex::decode_to_slice(digits, &mut bytes).map_or(invalid, |()| Some(&bytes))
-        }));
+}
+
+fn parse_each<'a>(
+    texts: impl ExactSizeIterator<Item = Option<&'a str>> + Clone,
+    invalid: Option<&[u8]>,
+) -> Result<BinaryArray> {
+    let size = texts.clone().flatten().map(|text| text.len() / 2 + 1).sum();
+    fits_offsets(size)?;
+    let (mut bytes, mut end) = (vec![0; size], 0);
+    let (mut offsets, mut valid) = (vec![0], NullBufferBuilder::new(texts.len()));
+    offsets.extend(texts.map(|text| {
+        let length = text.and_then(|text| {
+            let digits = after_prefix(text).unwrap_or(text);
+            match const_hex::decode_to_slice(digits, &mut bytes[end..][..digits.len() / 2]) {
+                Ok(()) => Some(digits.len() / 2),
+                Err(_) => invalid
+                    .inspect(|it| bytes[end..][..it.len()].copy_from_slice(it))
+                    .map(<[u8]>::len),
+            }
+        });
+        valid.append(length.is_some());
+        end += length.unwrap_or(0);
+        end as i32
+    }));
+    Ok(BinaryArray::try_new(OffsetBuffer::new(offsets.into()), bytes.into(), valid.finish())?)
+}
+
+/// Text whose rows `write` appends to one buffer.
+pub fn texts(
+    rows: usize,
+    nulls: Option<NullBuffer>,
+    mut write: impl FnMut(usize, &mut Vec<u8>),
+) -> Result<StringViewArray> {
+    let (mut text, mut offsets) = (Vec::with_capacity(48 * rows), Vec::with_capacity(rows + 1));
+    offsets.push(0);
+    for row in 0..rows {
+        if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+            write(row, &mut text);
+        }
+        offsets.push(fits_offsets(text.len())?);
     }
-    Ok(builder.finish())
+    Ok((&StringArray::try_new(OffsetBuffer::new(offsets.into()), text.into(), nulls)?).into())
+}
+
+fn fits_offsets(bytes: usize) -> Result<i32> {
+    let too_large = |_| DataFusionError::ResourcesExhausted("a batch has over 2 GiB of hex".into());
+    i32::try_from(bytes).map_err(too_large)
 }
 
 /// What follows `0x`, if `text` starts so.
@@ -105,10 +199,4 @@ pub fn nth(lists: &ArrayRef, index: usize) -> Result<ArrayRef> {
         (lists.is_valid(row) && position < ends[1] as u64).then_some(position)
     });
     Ok(take(lists.values(), &positions.collect::<UInt64Array>(), None)?)
-}
-
-/// The bytes at `row`. Null counts as empty.
-#[inline]
-pub fn value(array: &BinaryViewArray, row: usize) -> &[u8] {
-    if array.is_valid(row) { array.value(row) } else { &[] }
 }

@@ -1,17 +1,19 @@
-//! Builds Arrow columns from encodings that are known to fit. Bytes are viewed, never copied.
+//! Builds Arrow columns from encodings that are known to fit. Only bytes of a fixed width are
+//! ever copied.
 
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, BinaryViewArray, BooleanArray, ByteView, Int32Array, Int64Array, ListArray,
-    StringViewArray, StructArray, make_view,
+    ArrayRef, BinaryViewArray, BooleanArray, ByteView, FixedSizeBinaryArray, Int32Array,
+    Int64Array, ListArray, StringViewArray, StructArray, make_view,
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field};
 
+use crate::bytes::ByteColumn;
 use crate::fit::{halves, items, locate, word};
 use crate::rows::Rows;
-use crate::types::{Scalar, Type, WORD, fields};
+use crate::types::{ADDRESS, Scalar, Type, WORD, fields};
 
 /// Where a value starts: in which row of the source, and at which byte of that row.
 #[derive(Clone, Copy)]
@@ -45,7 +47,7 @@ fn column(ty: &Type, source: &BinaryViewArray, places: &[Option<Place>]) -> Arra
         Some((Place { row, at }, count))
     };
     match ty {
-        Type::Scalar(scalar) => scalars(*scalar, source, &rows, place),
+        Type::Scalar(scalar) => scalars(*scalar, &ByteColumn::Views(source.clone()), &rows, place),
         Type::Bytes => Arc::new(slices(source, &rows, |index| contents(None, index))),
         Type::String => Arc::new(text(slices(source, &rows, |index| contents(None, index)))),
         Type::Array { item, len } => {
@@ -68,7 +70,7 @@ fn column(ty: &Type, source: &BinaryViewArray, places: &[Option<Place>]) -> Arra
 /// The word at the `place` of each of `rows`. One that is out of bounds gives zero or nothing.
 pub fn scalars(
     scalar: Scalar,
-    source: &BinaryViewArray,
+    source: &ByteColumn,
     rows: &Rows,
     place: impl Fn(usize) -> Option<Place>,
 ) -> ArrayRef {
@@ -79,24 +81,33 @@ pub fn scalars(
     let nulls = rows.nulls();
     match scalar.data_type() {
         DataType::Boolean => {
-            Arc::new(BooleanArray::new(rows.map(|i| Some(low(i)? == 1)).into(), nulls))
+            Arc::new(BooleanArray::new(rows.map(false, |i| Some(low(i)? == 1)).into(), nulls))
         }
         DataType::Int32 => {
-            Arc::new(Int32Array::new(rows.map(|i| Some(low(i)? as i32)).into(), nulls))
+            Arc::new(Int32Array::new(rows.map(0, |i| Some(low(i)? as i32)).into(), nulls))
         }
         DataType::Int64 => {
-            Arc::new(Int64Array::new(rows.map(|i| Some(low(i)? as i64)).into(), nulls))
+            Arc::new(Int64Array::new(rows.map(0, |i| Some(low(i)? as i64)).into(), nulls))
         }
         _ => {
-            let (skip, len) = match scalar {
-                Scalar::Address => (12, 20),
-                Scalar::FixedBytes(len) => (0, len),
-                Scalar::Bool | Scalar::Uint(_) | Scalar::Int(_) => (0, WORD),
-            };
+            let (skip, len) = scalar.bytes_in_word();
             let range = |index| place(index).map(|p| (Place { at: p.at + skip, ..p }, len));
-            Arc::new(slices(source, rows, range))
+            Arc::new(slices(&source.views(), rows, range))
         }
     }
+}
+
+/// As [`scalars`], for a scalar of bytes at the same place in each row, copied end to end.
+pub fn fixed_width(scalar: Scalar, source: &ByteColumn, rows: &Rows, at: usize) -> ArrayRef {
+    let (skip, len) = scalar.bytes_in_word();
+    let bytes = match len {
+        ADDRESS => source.gather::<ADDRESS>(rows, at + skip).into_flattened(),
+        WORD => source.gather::<WORD>(rows, at).into_flattened(),
+        _ => {
+            source.gather::<WORD>(rows, at).iter().flat_map(|word| &word[..len]).copied().collect()
+        }
+    };
+    Arc::new(FixedSizeBinaryArray::new(len as i32, bytes.into(), rows.nulls()))
 }
 
 /// A view of each row's `range`, a place and a length. Equal ranges of equal views are equal.
@@ -106,7 +117,7 @@ fn slices(
     rows: &Rows,
     range: impl Fn(usize) -> Option<(Place, usize)>,
 ) -> BinaryViewArray {
-    let views = rows.map(|index| {
+    let views = rows.map(0, |index| {
         let (Place { row, at }, len) = range(index)?;
         let whole = ByteView::from(source.views()[row]);
         if at == 0 && len == whole.length as usize {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{ScalarValue, internal_err};
 use datafusion::error::Result;
@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
 };
 use rebundle_model::Problem;
 
-use crate::bytes::{self, describe, holds_bytes, is_text, list_item};
+use crate::bytes::{self, ByteColumn, describe, holds_bytes, is_text, list_item};
 use crate::decoder::{Decoder, Framing, Input, Source};
 use crate::refuse;
 use crate::rows::Rows;
@@ -44,11 +44,11 @@ pub enum Output {
     Status,
     /// Whether the struct is not null.
     Matches,
-    /// Whether a log bears the event's signature, as every match does. It takes `topic0` alone.
-    Addressed,
     /// One of the struct's fields. It takes the column that holds the field, and then which rows
     /// match, unless all are known to.
     Field(usize),
+    /// The same for an address or a word, as a fixed-width array.
+    FixedWidth(usize),
 }
 
 /// A function whose first argument is a signature.
@@ -144,8 +144,7 @@ impl Bound {
             Output::Struct => format!("decode[{}]", decoder.name),
             Output::Status => format!("status[{}]", decoder.name),
             Output::Matches => format!("matches[{}]", decoder.name),
-            Output::Addressed => format!("addressed[{}]", decoder.name),
-            Output::Field(index) => {
+            Output::Field(index) | Output::FixedWidth(index) => {
                 format!("read[{}.{}]", decoder.name, decoder.arguments[index].name)
             }
         };
@@ -156,29 +155,25 @@ impl Bound {
         ScalarUDF::from(self).call(columns)
     }
 
-    fn evaluate(&self, columns: &[ArrayRef]) -> Result<ArrayRef> {
+    fn evaluate(&self, arguments: &[ColumnarValue], rows: usize) -> Result<ArrayRef> {
         let decoder = &self.decoder;
+        let input = || input(decoder, arguments, rows);
         Ok(match self.output {
-            Output::Struct => Arc::new(decoder.decode(&input(decoder, columns)?)),
-            Output::Status => Arc::new(decoder.status(&input(decoder, columns)?)),
-            Output::Matches => Arc::new(BooleanArray::new(
-                decoder.matches(&input(decoder, columns)?).into_mask(),
-                None,
-            )),
-            Output::Addressed => {
-                let topic0 = part(&columns[0], Source::Topic(0), None)?;
-                let input = Input { topics: vec![topic0.clone()], data: topic0 };
-                Arc::new(BooleanArray::new(decoder.addressed(&input).into_mask(), None))
+            Output::Struct => Arc::new(decoder.decode(&input()?)),
+            Output::Status => Arc::new(decoder.status(&input()?)),
+            Output::Matches => {
+                Arc::new(BooleanArray::new(decoder.matches(&input()?).into_mask(), None))
             }
-            Output::Field(index) => {
-                let matches =
-                    columns.get(1).map(|mask| Rows::new(mask.as_boolean().values().clone()));
-                let column = part(&columns[0], decoder.arguments[index].source, matches.as_ref())?;
-                decoder.argument(
-                    index,
-                    &column,
-                    &matches.unwrap_or_else(|| Rows::all(column.len())),
-                )
+            Output::Field(index) | Output::FixedWidth(index) => {
+                let mask = arguments.get(1).map(|mask| mask.to_array(rows)).transpose()?;
+                let matches = mask.map(|mask| Rows::new(mask.as_boolean().values().clone()));
+                let source = decoder.arguments[index].source;
+                let column = part(&arguments[0].to_array(rows)?, source, matches.as_ref())?;
+                let rows = matches.unwrap_or_else(|| Rows::all(rows));
+                match self.output {
+                    Output::FixedWidth(_) => decoder.fixed_width(index, &column, &rows),
+                    _ => decoder.argument(index, &column, &rows),
+                }
             }
         })
     }
@@ -197,19 +192,21 @@ impl ScalarUDFImpl for Bound {
         Ok(match self.output {
             Output::Struct => DataType::Struct(self.decoder.fields()),
             Output::Status => DataType::Utf8View,
-            Output::Matches | Output::Addressed => DataType::Boolean,
+            Output::Matches => DataType::Boolean,
+            Output::FixedWidth(index) => {
+                DataType::FixedSizeBinary(self.decoder.scalar(index).bytes_in_word().1 as i32)
+            }
             Output::Field(index) => self.decoder.arguments[index].ty.data_type(),
         })
     }
 
     fn return_field_from_args(&self, _: ReturnFieldArgs) -> Result<FieldRef> {
-        let nullable = !matches!(self.output, Output::Matches | Output::Addressed);
+        let nullable = self.output != Output::Matches;
         Ok(Arc::new(Field::new(&self.name, self.return_type(&[])?, nullable)))
     }
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let columns = args.args.into_iter().map(|column| column.into_array(args.number_rows));
-        self.evaluate(&columns.collect::<Result<Vec<_>>>()?).map(ColumnarValue::Array)
+        self.evaluate(&args.args, args.number_rows).map(ColumnarValue::Array)
     }
 }
 
@@ -223,27 +220,31 @@ pub fn holder<T>(columns: &[T], source: Source) -> &T {
 }
 
 /// The bytes of `source`, given the column that holds it, at least in the `wanted` rows.
-fn part(column: &ArrayRef, source: Source, wanted: Option<&Rows>) -> Result<BinaryViewArray> {
+fn part(column: &ArrayRef, source: Source, wanted: Option<&Rows>) -> Result<ByteColumn> {
     match (source, list_item(column.data_type())) {
-        (Source::Topic(index), Some(_)) => bytes::views(&bytes::nth(column, index)?, wanted),
-        _ => bytes::views(column, wanted),
+        (Source::Topic(index), Some(_)) => {
+            ByteColumn::to_decode(&bytes::nth(column, index)?, wanted)
+        }
+        _ => ByteColumn::to_decode(column, wanted),
     }
 }
 
-fn input(decoder: &Decoder, columns: &[ArrayRef]) -> Result<Input> {
-    let read = |source, wanted| part(holder(columns, source), source, wanted);
-    let (mut topics, mut wanted) = (Vec::new(), None);
+fn input(decoder: &Decoder, arguments: &[ColumnarValue], rows: usize) -> Result<Input> {
+    let read = |source, wanted| part(&holder(arguments, source).to_array(rows)?, source, wanted);
+    let (mut first, mut topics, mut wanted) = (None, Vec::new(), None);
     if let Framing::Log { topic0, .. } = decoder.framing {
-        topics.push(read(Source::Topic(0), None)?);
-        if let Some([a, b, c, d, ..]) = topic0
-            && columns.iter().any(|column| is_text(column.data_type()))
+        let is_own = matches!((&arguments[0], topic0),
+            (ColumnarValue::Scalar(ScalarValue::BinaryView(Some(all))), Some(own)) if *all == own);
+        first = (!is_own).then(|| read(Source::Topic(0), None)).transpose()?;
+        if let (Some(first), Some([a, b, c, d, ..])) = (&first, topic0)
+            && arguments.iter().any(|argument| is_text(&argument.data_type()))
         {
-            wanted = Some(Rows::starting_with(&topics[0], [a, b, c, d]));
+            wanted = Some(Rows::starting_with(first, [a, b, c, d]));
         }
         // A list can hold a fifth topic, which no event has.
-        for index in 1..if let [_list, _data] = columns { 5 } else { 4 } {
+        for index in 1..if let [_list, _data] = arguments { 5 } else { 4 } {
             topics.push(read(Source::Topic(index), wanted.as_ref())?);
         }
     }
-    Ok(Input { topics, data: read(Source::Data, wanted.as_ref())? })
+    Ok(Input { topic0: first, topics, data: read(Source::Data, wanted.as_ref())? })
 }

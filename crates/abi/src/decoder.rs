@@ -1,9 +1,9 @@
 //! One signature, ready to be matched against batches of logs or calls.
 
-use arrow::array::{Array, ArrayRef, BinaryViewArray, StringViewArray, StructArray};
+use arrow::array::{ArrayRef, StringViewArray, StructArray};
 use arrow::datatypes::{Field, Fields};
 
-use crate::bytes::value;
+use crate::bytes::ByteColumn;
 use crate::columns::{self, Place};
 use crate::fit::{Walk, Word, in_range, word};
 use crate::rows::Rows;
@@ -38,14 +38,24 @@ pub struct Argument {
 
 /// A batch to decode. Calls and bare values have no topics.
 pub struct Input {
-    pub topics: Vec<BinaryViewArray>,
-    pub data: BinaryViewArray,
+    /// `None` if every row is known to have the event's own.
+    pub topic0: Option<ByteColumn>,
+    /// The others.
+    pub topics: Vec<ByteColumn>,
+    pub data: ByteColumn,
 }
 
 impl Input {
-    pub fn column(&self, source: Source) -> &BinaryViewArray {
+    fn len(&self) -> usize {
+        self.data.array().len()
+    }
+
+    pub fn column(&self, source: Source) -> &ByteColumn {
         match source {
-            Source::Topic(index) => &self.topics[index],
+            Source::Topic(0) => {
+                self.topic0.as_ref().expect("an anonymous event has none of its own")
+            }
+            Source::Topic(index) => &self.topics[index - 1],
             Source::Data => &self.data,
         }
     }
@@ -123,7 +133,7 @@ impl Decoder {
             (addressed, "wrong_topics"),
         ];
         let status = |row| stages.iter().find(|(rows, _)| rows.contains(row)).map(|stage| stage.1);
-        (0..input.data.len()).map(status).collect()
+        (0..input.len()).map(status).collect()
     }
 
     /// Every argument of the rows that decode, and null for the others.
@@ -136,24 +146,39 @@ impl Decoder {
             self.fields(),
             columns.collect(),
             rows.nulls(),
-            input.data.len(),
+            input.len(),
         )
         .expect("columns have the arguments' types and the input's length")
     }
 
     /// One argument from its `column`, in `rows`, which must match, and null elsewhere.
-    pub fn argument(&self, index: usize, column: &BinaryViewArray, rows: &Rows) -> ArrayRef {
+    pub fn argument(&self, index: usize, column: &ByteColumn, rows: &Rows) -> ArrayRef {
         let (base, offset) = (self.body_start(), self.offsets[index]);
         match &self.arguments[index].ty {
             Type::Scalar(scalar) => columns::scalars(*scalar, column, rows, |row| {
                 Some(Place { row, at: base + offset })
             }),
             ty => {
-                let bodies = (0..column.len())
+                let bodies = (0..column.array().len())
                     .map(|row| rows.contains(row).then_some(Place { row, at: base }));
-                columns::member(ty, offset, column, &bodies.collect::<Vec<_>>())
+                columns::member(ty, offset, &column.views(), &bodies.collect::<Vec<_>>())
             }
         }
+    }
+
+    /// As [`Self::argument`], for an address or a word.
+    pub fn fixed_width(&self, index: usize, column: &ByteColumn, rows: &Rows) -> ArrayRef {
+        columns::fixed_width(
+            self.scalar(index),
+            column,
+            rows,
+            self.body_start() + self.offsets[index],
+        )
+    }
+
+    pub fn scalar(&self, index: usize) -> Scalar {
+        let Type::Scalar(scalar) = self.arguments[index].ty else { panic!("it is no scalar") };
+        scalar
     }
 
     fn body_start(&self) -> usize {
@@ -164,33 +189,26 @@ impl Decoder {
     }
 
     /// The rows that bear this signature, whether or not the rest of them fits.
-    pub fn addressed(&self, input: &Input) -> Rows {
+    fn addressed(&self, input: &Input) -> Rows {
         match self.framing {
             Framing::Log { topic0: Some(topic0 @ [a, b, c, d, ..]), .. } => {
-                let topics = &input.topics[0];
-                let views = &topics.views()[..];
-                // Rows of one dictionary entry share a view, so one comparison serves them all.
-                let mut known = 0;
-                Rows::starting_with(topics, [a, b, c, d]).keep(|row| {
-                    if views[row] != known && topics.value(row) == topic0 {
-                        known = views[row];
-                    }
-                    views[row] == known
-                })
+                let Some(topics) = &input.topic0 else { return Rows::all(input.len()) };
+                let is_it = |row| topics.value(row).as_array() == Some(&topic0);
+                Rows::starting_with(topics, [a, b, c, d]).keep(is_it)
             }
-            Framing::Log { topic0: None, .. } => Rows::all(input.data.len()),
+            Framing::Log { topic0: None, .. } => Rows::all(input.len()),
             Framing::Call { selector } => Rows::starting_with(&input.data, selector),
-            Framing::Bare => Rows::all(input.data.len()).valid_in(&input.data),
+            Framing::Bare => Rows::all(input.len()).valid_in(input.data.array()),
         }
     }
 
     /// Those of `rows` that have this event's topics and no more.
     fn with_topics(&self, input: &Input, rows: Rows) -> Rows {
         let Framing::Log { topic0, topics } = self.framing else { return rows };
-        let unchecked = input.topics.iter().enumerate().skip(topic0.is_some().into());
-        unchecked.rfold(rows, |rows, (index, topic)| {
+        let unchecked = usize::from(topic0.is_some())..=input.topics.len();
+        unchecked.rfold(rows, |rows, index| {
             let wanted = if index < topics { WORD } else { 0 };
-            rows.with_len(topic, |len| len == wanted)
+            rows.with_len(input.column(Source::Topic(index)), |len| len == wanted)
         })
     }
 
@@ -204,18 +222,18 @@ impl Decoder {
             (None, _) => rows,
         };
         for &(source, offset, scalar) in &self.narrow {
-            let word = |row| word(value(input.column(source), row), start + offset);
+            let word = |row| word(input.column(source).value(row), start + offset);
             rows = rows.keep(|row| word(row).is_some_and(|word| in_range(scalar, word)));
         }
         if self.nested {
-            rows = rows.keep(|row| Walk::new(value(data, row)).value(&self.body, start).is_some());
+            rows = rows.keep(|row| Walk::new(data.value(row)).value(&self.body, start).is_some());
         }
         rows
     }
 
     fn is_masked(&self, input: &Input, row: usize) -> bool {
         let masked = |source, ty, at| {
-            let mut walk = Walk::new(value(input.column(source), row));
+            let mut walk = Walk::new(input.column(source).value(row));
             walk.value(ty, at).is_some() && walk.masked
         };
         let mut topics = self.arguments.iter().filter(|argument| argument.source != Source::Data);

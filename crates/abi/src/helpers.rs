@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
 };
 use rebundle_model::Problem;
 
+use crate::bytes::ByteColumn;
 use crate::decode::any_arguments;
 use crate::decoder::Framing;
 use crate::signature::{Abis, Kind};
@@ -30,16 +31,22 @@ pub fn functions(abis: &Arc<Abis>) -> impl Iterator<Item = ScalarUDF> {
     .map(|(name, operation)| Helper { name, operation, signature: any_arguments() }.into())
 }
 
+pub fn parse_hex() -> ScalarUDF {
+    Helper { name: "parse_hex", operation: Operation::ParseHex, signature: any_arguments() }.into()
+}
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 enum Operation {
     Hex,
     Unhex,
+    /// As a decoding reads text, and never written in SQL.
+    ParseHex,
     Keccak,
     Selector(Kind, Arc<Abis>),
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Helper {
+pub struct Helper {
     name: &'static str,
     operation: Operation,
     signature: Signature,
@@ -55,7 +62,11 @@ impl ScalarUDFImpl for Helper {
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(if self.operation == Operation::Hex { DataType::Utf8View } else { DataType::BinaryView })
+        Ok(match self.operation {
+            Operation::Hex => DataType::Utf8View,
+            Operation::ParseHex => crate::dense::PARSED_HEX,
+            Operation::Unhex | Operation::Keccak | Operation::Selector(..) => DataType::BinaryView,
+        })
     }
 
     fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
@@ -74,11 +85,8 @@ impl ScalarUDFImpl for Helper {
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let column = args.args[0].to_array(args.number_rows)?;
         let result: ArrayRef = match &self.operation {
-            Operation::Hex => {
-                let bytes = bytes::convert(&column, None)?;
-                let hex = bytes.iter().map(|value| value.map(const_hex::encode_prefixed));
-                Arc::new(hex.collect::<StringViewArray>())
-            }
+            Operation::Hex => Arc::new(hex(&ByteColumn::of(&column, None)?)?),
+            Operation::ParseHex => Arc::new(bytes::parse_hex(&column, Some(bytes::UNFIT))?),
             Operation::Unhex => Arc::new(bytes::convert(&column, None)?),
             Operation::Keccak => {
                 let bytes = cast(&column, &DataType::BinaryView)?;
@@ -96,6 +104,16 @@ impl ScalarUDFImpl for Helper {
         };
         Ok(ColumnarValue::Array(result))
     }
+}
+
+fn hex(bytes: &ByteColumn) -> Result<StringViewArray> {
+    let write = |row, text: &mut Vec<u8>| {
+        let (value, start) = (bytes.value(row), text.len() + 2);
+        text.extend_from_slice(b"0x");
+        text.resize(start + 2 * value.len(), 0);
+        const_hex::encode_to_slice(value, &mut text[start..]).expect("the room was just made");
+    };
+    bytes::texts(bytes.array().len(), bytes.array().nulls().cloned(), write)
 }
 
 /// What a signature's logs or calls start with. An anonymous event has nothing.

@@ -1,7 +1,7 @@
 //! SQL functions for ABI decoding and 256-bit numbers. `docs/abi.md` is their reference.
 //!
 //! Data that does not fit a signature gives null, and work and memory stay proportional to the
-//! input. A result's type depends on the signature alone. Decoded bytes are views into the input.
+//! input. A result's type depends on the signature alone.
 
 mod abi_file;
 mod arithmetic;
@@ -10,6 +10,7 @@ mod columns;
 mod constants;
 mod decode;
 mod decoder;
+pub mod dense;
 mod fit;
 mod helpers;
 mod integer;
@@ -22,6 +23,7 @@ mod signature;
 mod slices;
 mod types;
 mod typing;
+mod words;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,7 +36,7 @@ use datafusion::sql::parser::Statement;
 use rebundle_model::Problem;
 
 pub use constants::{keep_wide_numbers, tokenize};
-pub use rewrite::topic0_test;
+pub use dense::topic0_test;
 
 /// Adds every function to `context`. `abis` maps a name to the text of an ABI JSON file.
 ///

@@ -3,13 +3,11 @@
 //! Text and decimals are exact, and doubles are correctly rounded. Anything that is not a word,
 //! or does not fit the result, gives null.
 
-use std::hint::select_unpredictable;
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use alloy_primitives::{I256, U256};
-use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, Decimal128Array, Float64Array, StringViewArray,
-};
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Int32Type};
 use datafusion::common::{ScalarValue, internal_err};
@@ -19,11 +17,13 @@ use datafusion::logical_expr::{
 };
 use rebundle_model::Problem;
 
+use crate::bytes::ByteColumn;
 use crate::decode::any_arguments;
-use crate::fit::{Word, halves};
+use crate::fit::Word;
 use crate::integer::{Integer, is_whole};
 use crate::rows::Rows;
 use crate::types::WORD;
+use crate::words::{to_decimal, to_doubles, write_text};
 use crate::{bytes, refuse};
 
 /// The digits after the point where a column gives the scale, unless the call names them.
@@ -93,26 +93,38 @@ impl Convert {
         }
     }
 
-    fn convert(&self, array: &BinaryViewArray, ty: &DataType) -> ArrayRef {
-        let word = |row| <&Word>::try_from(bytes::value(array, row)).ok();
-        let words = (0..array.len()).map(word);
-        match self.target {
+    fn convert(
+        &self,
+        words: &[Word],
+        nulls: Option<NullBuffer>,
+        ty: &DataType,
+    ) -> Result<ArrayRef> {
+        Ok(match self.target {
             Target::Text => {
-                let text = words.map(|word| word.map(|word| to_text(word, self.signed)));
-                Arc::new(text.collect::<StringViewArray>())
+                let write = |row: usize, text: &mut _| write_text(&words[row], self.signed, text);
+                Arc::new(bytes::texts(words.len(), nulls, write)?)
             }
-            Target::Decimal => {
-                let units = words.map(|word| to_decimal(word?, self.signed));
-                Arc::new(units.collect::<Decimal128Array>().with_data_type(ty.clone()))
-            }
+            Target::Decimal => decimals(words, nulls, ty, |_, word| to_decimal(word, self.signed)),
             Target::Double => {
-                let rows = Rows::all(array.len()).with_len(array, |len| len == WORD);
-                let values =
-                    rows.map(|row| Some(to_double(array.value(row).first_chunk()?, self.signed)));
-                Arc::new(Float64Array::new(values.into(), rows.nulls()))
+                Arc::new(Float64Array::new(to_doubles(words, self.signed).into(), nulls))
             }
-        }
+        })
     }
+}
+
+fn decimals(
+    words: &[Word],
+    nulls: Option<NullBuffer>,
+    ty: &DataType,
+    convert: impl Fn(usize, &Word) -> Option<i128>,
+) -> ArrayRef {
+    let mut units = vec![0; words.len()];
+    let fitting = BooleanBuffer::collect_bool(words.len(), |row| {
+        convert(row, &words[row]).map(|value| units[row] = value).is_some()
+    });
+    let nulls = NullBuffer::union(nulls.as_ref(), Some(&fitting.into()));
+    let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+    Arc::new(Decimal128Array::new(units.into(), nulls).with_data_type(ty.clone()))
 }
 
 impl ScalarUDFImpl for Convert {
@@ -133,20 +145,28 @@ impl ScalarUDFImpl for Convert {
     }
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let words = bytes::views(&args.args[0].to_array(args.number_rows)?, None)?;
+        let column = ByteColumn::to_decode(&args.args[0].to_array(args.number_rows)?, None)?;
+        let rows = Rows::all(args.number_rows).with_len(&column, |len| len == WORD);
+        let words = match &column {
+            ByteColumn::Fixed(array) if array.value_length() == WORD as i32 => {
+                Cow::Borrowed(&array.value_data().as_chunks().0[..array.len()])
+            }
+            other => Cow::Owned(other.gather(&rows, 0)),
+        };
         let (ty @ DataType::Decimal128(_, digits), [_, scales, _]) =
             (args.return_type(), &args.args[..])
         else {
-            return Ok(ColumnarValue::Array(self.convert(&words, args.return_type())));
+            return self
+                .convert(&words, rows.nulls(), args.return_type())
+                .map(ColumnarValue::Array);
         };
         let scales = cast(&scales.to_array(args.number_rows)?, &DataType::Int32)?;
-        let rescaled = |(word, scale): (Option<&[u8]>, Option<i32>)| {
-            let shift = i32::from(*digits) - scale.filter(|scale| *scale >= 0)?;
-            rescale(Integer::from_word(word?.try_into().ok()?, self.signed), shift)
+        let scales = scales.as_primitive::<Int32Type>();
+        let rescaled = |row, word: &Word| {
+            let scale = Some(scales.value(row)).filter(|scale| scales.is_valid(row) && *scale >= 0);
+            rescale(Integer::from_word(word, self.signed), i32::from(*digits) - scale?)
         };
-        let units = words.iter().zip(scales.as_primitive::<Int32Type>()).map(rescaled);
-        let units = units.collect::<Decimal128Array>().with_data_type(ty.clone());
-        Ok(ColumnarValue::Array(Arc::new(units)))
+        Ok(ColumnarValue::Array(decimals(&words, rows.nulls(), ty, rescaled)))
     }
 }
 
@@ -160,40 +180,4 @@ fn rescale(value: Integer, shift: i32) -> Option<i128> {
         _ => return None,
     };
     to_decimal(&value.to_word(true)?, true)
-}
-
-fn to_text(word: &Word, signed: bool) -> String {
-    let value = U256::from_be_bytes(*word);
-    if signed { I256::from_raw(value).to_string() } else { value.to_string() }
-}
-
-fn to_decimal(word: &Word, signed: bool) -> Option<i128> {
-    let (negative, high, low) = magnitude(word, signed);
-    let fits = high == 0 && low < 10_u128.pow(DECIMAL128_MAX_PRECISION.into());
-    fits.then(|| if negative { -low.cast_signed() } else { low.cast_signed() })
-}
-
-/// The sign, and the halves of the absolute value. Signs are unpredictable, so nothing branches.
-#[inline]
-fn magnitude(word: &Word, signed: bool) -> (bool, u128, u128) {
-    let (high, low) = halves(word);
-    let negative = signed & (high >> 127 == 1);
-    let flip = u128::from(negative).wrapping_neg();
-    let (low, carry) = (low ^ flip).overflowing_add(negative.into());
-    (negative, (high ^ flip) + u128::from(carry), low)
-}
-
-/// Keeps the leading 63 bits, and folds the rest into the last of them. The processor's one
-/// rounding to 53 bits then sees a tie only where the whole number has one.
-#[inline]
-fn to_double(word: &Word, signed: bool) -> f64 {
-    let (negative, high, low) = magnitude(word, signed);
-    let is_small = high == 0;
-    let (top, bottom) = select_unpredictable(is_small, (low, 0), (high, low));
-    let zeros = (top | 1).leading_zeros();
-    let (leading, rest) = (top << zeros | bottom >> 1 >> (127 - zeros), bottom << zeros);
-    let bits = select_unpredictable(is_small, 128, 256) - zeros;
-    let mantissa = (leading >> 65) as i64 | i64::from(leading << 63 | rest != 0);
-    let scale = u64::from(negative) << 63 | u64::from(1023 + bits - 63) << 52;
-    mantissa as f64 * f64::from_bits(scale)
 }

@@ -18,7 +18,6 @@ use datafusion::optimizer::{AnalyzerRule, OptimizerConfig, OptimizerRule};
 
 use crate::arithmetic::Arithmetic;
 use crate::decode::{Bound, Decode, Output, holder};
-use crate::decoder::Framing;
 use crate::types::Type;
 
 #[derive(Debug)]
@@ -84,14 +83,6 @@ fn whole_struct(expr: &Expr) -> Option<(&Bound, &[Expr])> {
 
 fn rebind(bound: &Bound, output: Output, columns: &[Expr]) -> Expr {
     Bound::new(Arc::clone(&bound.decoder), output).call(columns.to_vec())
-}
-
-/// If `condition` matches an event, a test of its `topic0` alone that every matching row passes.
-pub fn topic0_test(condition: &Expr) -> Option<Expr> {
-    let (bound, [topic0, ..]) = call_of::<Bound>(condition)? else { return None };
-    let is_named = matches!(bound.decoder.framing, Framing::Log { topic0: Some(_), .. });
-    (is_named && bound.output == Output::Matches)
-        .then(|| rebind(bound, Output::Addressed, std::slice::from_ref(topic0)))
 }
 
 fn narrow(expr: Expr) -> Result<Transformed<Expr>> {

@@ -1,8 +1,10 @@
 //! A subset of a batch's rows. Work on it visits only its members, and never branches on
 //! membership, which no processor can predict.
 
-use arrow::array::{Array, BinaryViewArray};
+use arrow::array::Array;
 use arrow::buffer::{BooleanBuffer, NullBuffer};
+
+use crate::bytes::ByteColumn;
 
 #[derive(Clone)]
 pub struct Rows(BooleanBuffer);
@@ -17,14 +19,18 @@ impl Rows {
     }
 
     /// The rows that start with four given bytes. Views hold those, so no value is read.
-    pub fn starting_with(array: &BinaryViewArray, prefix: [u8; 4]) -> Self {
+    pub fn starting_with(column: &ByteColumn, prefix: [u8; 4]) -> Self {
+        let ByteColumn::Views(array) = column else {
+            let starts = |row| column.value(row).starts_with(&prefix);
+            return Self(BooleanBuffer::collect_bool(column.array().len(), starts));
+        };
         let (views, prefix) = (array.views(), u32::from_le_bytes(prefix));
         let chunks = views.chunks(64).map(|views| {
             let starts = |bits, view: &u128| bits << 1 | u64::from((view >> 32) as u32 == prefix);
             views.iter().rev().fold(0, starts)
         });
         // A shorter value is padded with zeros in its view.
-        Self::from_chunks(chunks, views.len()).with_len(array, |len| len >= 4)
+        Self::from_chunks(chunks, views.len()).with_len(column, |len| len >= 4)
     }
 
     pub fn contains(&self, row: usize) -> bool {
@@ -41,15 +47,31 @@ impl Rows {
     }
 
     /// Those where `array` is not null.
-    pub fn valid_in(&self, array: &BinaryViewArray) -> Self {
+    pub fn valid_in(&self, array: &dyn Array) -> Self {
         array.nulls().map_or_else(|| self.clone(), |nulls| Self(nulls.inner() & &self.0))
     }
 
-    /// Those where the length of `array` passes `test`, without reading a value. Null is empty.
-    pub fn with_len(&self, array: &BinaryViewArray, test: impl Fn(usize) -> bool) -> Self {
-        let (views, valid) = (&array.views()[..], self.valid_in(array));
-        let passes = |row: usize| test(views[row] as u32 as usize);
-        if test(0) { Self(&self.0 ^ &valid.keep(|row| !passes(row)).0) } else { valid.keep(passes) }
+    /// Those where the length of `column` passes `test`, without reading a value. Null is empty.
+    pub fn with_len(&self, column: &ByteColumn, test: impl Fn(usize) -> bool) -> Self {
+        let valid = self.valid_in(column.array());
+        let passing = match column {
+            ByteColumn::Views(array) => {
+                let views = &array.views()[..];
+                valid.keep(|row| test(views[row] as u32 as usize)).0
+            }
+            ByteColumn::Dense(array) => {
+                let (starts, ends) = (&array.offsets()[..], &array.offsets()[1..]);
+                let chunks = starts.chunks(64).zip(ends.chunks(64)).map(|(starts, ends)| {
+                    let lengths =
+                        starts.iter().zip(ends).map(|(start, end)| (end - start) as usize);
+                    lengths.zip(0..).fold(0, |bits, (len, bit)| bits | u64::from(test(len)) << bit)
+                });
+                &Self::from_chunks(chunks, array.len()).0 & &valid.0
+            }
+            ByteColumn::Fixed(array) if test(array.value_length() as usize) => valid.0.clone(),
+            ByteColumn::Fixed(array) => BooleanBuffer::new_unset(array.len()),
+        };
+        Self(if test(0) { &passing | &(&self.0 ^ &valid.0) } else { passing })
     }
 
     /// Those that pass `test`.
@@ -68,12 +90,15 @@ impl Rows {
         Self::from_chunks(kept, self.0.len())
     }
 
-    /// One value for every row of the batch: a member's from `value`, and otherwise the default.
+    /// One value for every row of the batch: a member's from `value`, and otherwise `blank`.
     #[inline]
-    pub fn map<T: Clone + Default>(&self, value: impl Fn(usize) -> Option<T>) -> Vec<T> {
-        let mut values = vec![T::default(); self.0.len()];
+    pub fn map<T: Copy>(&self, blank: T, value: impl Fn(usize) -> Option<T>) -> Vec<T> {
+        if self.0.count_set_bits() == self.0.len() {
+            return (0..self.0.len()).map(|row| value(row).unwrap_or(blank)).collect();
+        }
+        let mut values = vec![blank; self.0.len()];
         for row in self.0.set_indices() {
-            values[row] = value(row).unwrap_or_default();
+            values[row] = value(row).unwrap_or(blank);
         }
         values
     }

@@ -42,6 +42,15 @@ impl Scalar {
         }
     }
 
+    /// Where in its word a value that is kept as bytes starts, and its length.
+    pub fn bytes_in_word(self) -> (usize, usize) {
+        match self {
+            Self::Address => (WORD - ADDRESS, ADDRESS),
+            Self::FixedBytes(len) => (0, len),
+            Self::Bool | Self::Uint(_) | Self::Int(_) => (0, WORD),
+        }
+    }
+
     /// Whether every word is a value of this type, so that checking it need not read it.
     pub fn takes_any_word(self) -> bool {
         matches!(self, Self::Address | Self::Uint(WORD) | Self::Int(WORD) | Self::FixedBytes(WORD))

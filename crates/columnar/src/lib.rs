@@ -11,9 +11,11 @@ mod types;
 mod write;
 
 pub use error::Error;
-pub use read::{Footer, Input, Keep, Prune, Scan, ScanBatch, ScanOptions, Sieve, is_true};
+pub use read::{
+    ColumnPredicate, Footer, Input, Keep, Prune, Route, Scan, ScanBatch, ScanOptions, is_true,
+};
 pub use types::{
-    Content, LITTLE_ENDIAN, check_fits, conform, little_endian_columns, output_columns,
+    Content, LITTLE_ENDIAN, check_fits, conform, dense_type, little_endian_columns, output_columns,
     output_columns_with_block, scan_schema, target_schema, to_text, unify,
 };
 pub use write::{FileWriter, WriteOptions};

@@ -9,6 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 
 use crate::Fault;
+use crate::sql::Pushdown;
 
 /// Nothing is computed until it is polled, so a reader that waits suspends the whole chain.
 pub type Batches = BoxStream<'static, Result<RecordBatch, Fault>>;
@@ -21,7 +22,7 @@ pub type Printer = Arc<dyn Fn(String) + Send + Sync>;
 /// It is loaded once for each run and slot, and then called for one piece of input at a time: some
 /// rows, some whole blocks or a whole bundle, as the run's splitting allows.
 pub trait Function: Send + Sync {
-    /// The columns to read, for each of the run's sources.
+    /// The columns to read, for each input. Unless it is [`Self::routed`], those are the run's sources.
     fn reads(&self) -> &[SchemaRef];
 
     /// Dropping the stream abandons the call.
@@ -51,19 +52,20 @@ pub trait Function: Send + Sync {
         8192
     }
 
-    /// Says from its statistics that a row group of the only source cannot give any output.
-    fn skip(&self) -> Option<rebundle_columnar::Prune> {
+    /// What the scan may leave out of one input, if there is only one source.
+    fn pushdown(&self, _input: usize) -> Option<&Pushdown> {
         None
     }
 
-    /// A row of the only source that fails one of these makes no difference to the output.
-    fn sieves(&self) -> &[rebundle_columnar::Sieve] {
-        &[]
+    /// The same function with an input for each of its routes through the only source. Those must
+    /// hold no row that fails their [`Self::pushdown`].
+    fn routed(&self) -> Option<Arc<dyn Function>> {
+        None
     }
 }
 
 pub struct Call {
-    /// One for each source, with exactly the columns of [`Function::reads`].
+    /// One for each input, with exactly the columns of [`Function::reads`].
     pub inputs: Vec<Input>,
     /// How many rows each source's files have. It says only which sources are the larger.
     pub rows: Vec<u64>,

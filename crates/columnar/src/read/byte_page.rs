@@ -1,8 +1,10 @@
-//! One data page of flat binary or text: finds the values of wanted rows, among its nulls.
+//! One data page of flat binary or text: finds each row's value, among its nulls.
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::filter;
+use std::iter::zip;
+use std::ops::Range;
+
+use arrow::array::ArrayRef;
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use parquet::arrow::array_reader::{ArrayReader, make_byte_view_array_reader};
 use parquet::basic::Encoding;
@@ -12,7 +14,7 @@ use parquet::schema::types::ColumnDescPtr;
 use super::leaf::PageQueue;
 use super::page::{Sections, invalid};
 use super::pages::StoredPage;
-use super::plain::{Picks, Plain};
+use super::plain::{NULL, Plain};
 use super::runs::Runs;
 
 pub(super) struct BytePage {
@@ -33,12 +35,13 @@ enum Open {
     Stock(Box<dyn ArrayReader>, usize),
 }
 
-pub(super) enum Taken<'a> {
-    Values(&'a Plain, Picks),
-    /// The picks are entries of the dictionary.
-    Codes(Picks),
-    /// All of the rows, wanted or not.
-    Decoded(ArrayRef),
+/// Some rows. A null's index or code is [`NULL`].
+pub(super) enum Decoded<'a> {
+    Values(&'a Plain, Vec<u32>),
+    /// Entries of the dictionary, which may have no such entry.
+    Codes(Vec<u32>),
+    /// These cannot be decoded again, so all must be passed over next.
+    Array(ArrayRef),
 }
 
 impl BytePage {
@@ -55,30 +58,40 @@ impl BytePage {
         if self.has_views() { rows } else { rows.min(self.batch_rows) }
     }
 
-    /// Takes one row for each bit of `wanted`.
-    pub fn take(&mut self, wanted: &BooleanBuffer) -> Result<Taken<'_>> {
+    /// Decodes the next `count` rows. [`Self::ready`] then passes over those that were used.
+    pub fn decode(&mut self, count: usize) -> Result<Decoded<'_>> {
         if self.open.is_none() {
             self.open = Some(self.decompress()?);
         }
         let start = self.done;
-        self.done += wanted.len();
         Ok(match self.open.as_mut().expect("it was just opened") {
-            Open::Values(cursor, values) => Taken::Values(values, cursor.picks(start, wanted)?),
-            Open::Codes(cursor, codes) => {
-                let mut picks = cursor.picks(start, wanted)?;
-                codes.look_up(&mut picks.indices)?;
-                Taken::Codes(picks)
+            Open::Values(cursor, values) => {
+                let ordinals = cursor.ordinals(start, count);
+                let ordinals = (ordinals.start as u32..ordinals.end as u32).collect();
+                Decoded::Values(values, cursor.spread(ordinals, count))
+            }
+            Open::Codes(cursor, runs) => {
+                let ordinals = cursor.ordinals(start, count);
+                let mut codes = vec![0; ordinals.len()];
+                if !codes.is_empty() {
+                    runs.seek(ordinals.start)?;
+                    runs.clone().read(ordinals.start, &mut codes)?;
+                }
+                if codes.contains(&NULL) {
+                    return Err(invalid("a value is not in its dictionary"));
+                }
+                Decoded::Codes(cursor.spread(codes, count))
             }
             Open::Stock(reader, row) => loop {
                 let skip = (start - *row).min(self.batch_rows);
-                let rows = if skip > 0 { skip } else { wanted.len() };
+                let rows = if skip > 0 { skip } else { count };
                 let array = reader.next_batch(rows)?;
                 if array.len() != rows {
                     return Err(invalid("a page has too few values"));
                 }
                 *row += rows;
                 if skip == 0 {
-                    break Taken::Decoded(array);
+                    break Decoded::Array(array);
                 }
             },
         })
@@ -121,38 +134,30 @@ struct Cursor {
 }
 
 impl Cursor {
-    fn picks(&mut self, start: usize, wanted: &BooleanBuffer) -> Result<Picks> {
-        let Some(valid) = &self.valid else {
-            return Ok(Picks { indices: ordinals(start, wanted), nulls: None });
-        };
+    /// Moves to row `start`, and gives the ordinals of the values in the `count` rows from there.
+    fn ordinals(&mut self, start: usize, count: usize) -> Range<usize> {
+        let Some(valid) = &self.valid else { return start..start + count };
         self.value += valid.slice(self.row, start - self.row).count_set_bits();
         self.row = start;
-        let valid = valid.slice(start, wanted.len());
-        let nulls = NullBuffer::new(squeeze(&valid, wanted)?);
-        let indices = ordinals(self.value, &squeeze(wanted, &valid)?);
-        Ok(Picks { indices, nulls: Some(nulls).filter(|nulls| nulls.null_count() > 0) })
+        self.value..self.value + valid.slice(start, count).count_set_bits()
     }
-}
 
-/// The places of the bits that are set, counted from `first`.
-fn ordinals(first: usize, bits: &BooleanBuffer) -> Vec<u32> {
-    let (first, count) = (first as u32, bits.count_set_bits());
-    if count == bits.len() {
-        return (first..first + count as u32).collect();
+    /// Puts `numbers` at those of the `count` rows that have a value, and [`NULL`] at the others.
+    fn spread(&self, numbers: Vec<u32>, count: usize) -> Vec<u32> {
+        let Some(valid) = self.valid.as_ref().filter(|_| numbers.len() < count) else {
+            return numbers;
+        };
+        let (mut all, mut numbers) = (vec![NULL; count.next_multiple_of(64)], &numbers[..]);
+        let valid = valid.slice(self.row, count);
+        for (rows, mut bits) in zip(all.as_chunks_mut::<64>().0, valid.bit_chunks().iter_padded()) {
+            let (these, rest) = numbers.split_at(bits.count_ones() as usize);
+            for number in these {
+                rows[bits.trailing_zeros() as usize % 64] = *number;
+                bits &= bits - 1;
+            }
+            numbers = rest;
+        }
+        all.truncate(count);
+        all
     }
-    let mut ordinals = Vec::with_capacity(count);
-    for (mut word, start) in bits.bit_chunks().iter_padded().zip((first..).step_by(64)) {
-        ordinals.extend((0..word.count_ones()).map(|_| {
-            let place = start + word.trailing_zeros();
-            word &= word - 1;
-            place
-        }));
-    }
-    ordinals
-}
-
-/// The `bits` at the places that are set in `places`.
-fn squeeze(bits: &BooleanBuffer, places: &BooleanBuffer) -> Result<BooleanBuffer> {
-    let [bits, places] = [bits, places].map(|buffer| BooleanArray::new(buffer.clone(), None));
-    Ok(filter(&bits, &places)?.as_boolean().values().clone())
 }

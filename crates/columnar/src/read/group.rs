@@ -1,20 +1,26 @@
-//! Turns one row group into batches of the scan's schema.
+//! Turns one row group into batches, one for each route at a time.
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::buffer::BooleanBuffer;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field};
 use rebundle_model::Span;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::column::{ColumnReader, Limits};
-use super::plan::{OpenFile, Planned};
-use super::{ScanBatch, ScanOptions, Sieve, extent};
+use super::plan::{OpenFile, Planned, Tests};
+use super::selection::Selection;
+use super::{Route, ScanBatch, ScanOptions};
 use crate::Error;
-use crate::types::cast_stored;
+use crate::types::{cast_stored, scan_type};
 
-/// Rows are sieved this far ahead, so that a page is done with while it is still in the cache.
-const SIEVED_ROWS: usize = 128 << 10;
+/// Rows are tested this far ahead, so that a page is done with while it is still in the cache.
+const TESTED_ROWS: usize = 128 << 10;
+const STEP_ROWS: usize = 8192;
+/// Keeps a dense array's offsets far below 2^31.
+const MAX_LEAF_BYTES: usize = 64 << 20;
 
 pub(super) struct GroupReader {
     /// The positions that have yet to be read.
@@ -22,77 +28,108 @@ pub(super) struct GroupReader {
     /// The position of the row group's first row.
     first_row: u64,
     file: Arc<OpenFile>,
-    sieves: Vec<(Sieve, ColumnReader)>,
-    /// Which of the next rows have passed.
-    wanted: BooleanBuffer,
-    /// The scan's columns that the file has.
+    tests: Vec<(Tests, ColumnReader)>,
+    /// For each route, whether any row could take it.
+    open_routes: Vec<bool>,
+    selection: Selection,
+    /// The scan's columns that the file has. The one that last cut a batch short is first.
     readers: Vec<ColumnReader>,
     _credit: Arc<OwnedSemaphorePermit>,
 }
 
 impl GroupReader {
     pub fn new(Planned { file, group, chunks, credit }: Planned, options: &ScanOptions) -> Self {
-        let leaf_bytes = options.memory / 4 / chunks.len().max(1);
-        let limits = Limits { batch_rows: options.batch_rows.max(1), leaf_bytes };
+        let leaf_bytes = (options.memory / 4 / chunks.len().max(1)).min(MAX_LEAF_BYTES);
+        let limits = Limits { step_rows: options.batch_rows.clamp(1, STEP_ROWS), leaf_bytes };
         let mut chunks = chunks.into_iter();
         let reader = |leaves| {
             let reader = ColumnReader::new(&file, group.index, leaves, &mut chunks, limits);
             reader.reversing(&options.little_endian)
         };
         let mut readers = group.columns.into_iter().map(reader);
-        let sieves = group.sieves.into_iter().zip(&mut readers).collect();
-        let (readers, wanted) = (readers.collect(), BooleanBuffer::new_set(0));
-        let (rows, first_row) = (group.rows, group.first_row);
-        Self { rows, first_row, file, sieves, wanted, readers, _credit: credit }
+        let tests = group.tests.into_iter().zip(&mut readers).collect();
+        let mut readers: Vec<_> = readers.collect();
+        for reader in &mut readers {
+            for (route, Route { schema, .. }) in options.routes.iter().enumerate() {
+                if let Some((_, field)) = schema.column_with_name(reader.name()) {
+                    reader.serve(route, field.data_type());
+                }
+            }
+        }
+        let (rows, first_row, open_routes) = (group.rows, group.first_row, group.open_routes);
+        let selection = Selection::default();
+        Self { rows, first_row, file, tests, open_routes, selection, readers, _credit: credit }
     }
 
     /// Passes at least one position, and none from `end` on.
-    pub async fn next(&mut self, end: u64, options: &ScanOptions) -> Result<ScanBatch, Error> {
+    pub async fn next(&mut self, end: u64, options: &ScanOptions) -> Result<Vec<ScanBatch>, Error> {
         let (start, most) =
             ((self.rows.start - self.first_row) as usize, options.batch_rows.max(1));
-        if self.wanted.is_empty() {
-            self.wanted = self.sift(start, most).await?;
+        if start >= self.selection.rows.end {
+            self.selection = self.select(start, most).await?;
         }
-        let before_end = (self.wanted.len() as u64).min(end - self.rows.start) as usize;
-        let wanted = self.wanted.slice(0, before_end);
-        let first = |rows| wanted.slice(0, extent(&wanted, rows));
-        let mut kept = first(most);
-        let mut rows = kept.count_set_bits();
-        for reader in &mut self.readers {
-            let fitting = reader.pick(start, &wanted, rows).await?;
-            if fitting < rows {
-                (kept, rows) = (first(fitting), fitting);
+        let until = self.selection.end_after(start, most) as u64;
+        let mut until = until.min(end - self.first_row) as usize;
+        for place in 0..self.readers.len() {
+            let reached = self.readers[place].read(&self.selection, until).await?;
+            if reached < until {
+                // It will then set the next batch's length before the others decode too much.
+                self.readers[..=place].rotate_right(1);
+                until = reached;
             }
         }
-        let batch = self.assemble(rows, options)?;
-        self.wanted = self.wanted.slice(kept.len(), self.wanted.len() - kept.len());
-        self.rows.start += kept.len() as u64;
-        Ok(ScanBatch { batch, position: self.rows.start, kept })
+        self.rows.start = self.first_row + until as u64;
+        let routes = options.routes.iter().enumerate();
+        let batch = |(index, route)| {
+            let kept = self.selection.mask(index, start..until);
+            let batch = self.assemble(index, route, kept.count_set_bits())?;
+            Ok(ScanBatch { batch, position: self.rows.start, kept })
+        };
+        routes.map(batch).collect()
     }
 
-    async fn sift(&mut self, start: usize, batch_rows: usize) -> Result<BooleanBuffer, Error> {
-        let count = self.rows.len().min(SIEVED_ROWS.next_multiple_of(batch_rows) as u64) as usize;
-        for (sieve, reader) in &mut self.sieves {
-            reader.sift(start..start + count, sieve).await?;
+    async fn select(&mut self, start: usize, batch_rows: usize) -> Result<Selection, Error> {
+        let count = self.rows.len().min(TESTED_ROWS.next_multiple_of(batch_rows) as u64) as usize;
+        for (tests, reader) in &mut self.tests {
+            reader.test(start..start + count, &tests.predicates).await?;
         }
-        let passed = self.sieves.iter_mut().map(|(_, reader)| reader.passed());
-        Ok(passed.fold(BooleanBuffer::new_set(count), |all, passed| &all & &passed))
+        let every = |is_open: &bool| match is_open {
+            true => BooleanBuffer::new_set(count),
+            false => BooleanBuffer::new_unset(count),
+        };
+        let mut masks: Vec<_> = self.open_routes.iter().map(every).collect();
+        for (tests, reader) in &mut self.tests {
+            for (routes, passed) in tests.routes.iter().zip(reader.passed()) {
+                masks[routes.clone()].iter_mut().for_each(|mask| *mask &= &passed);
+            }
+        }
+        Ok(Selection::new(start..start + count, masks))
     }
 
-    fn assemble(&mut self, rows: usize, options: &ScanOptions) -> Result<RecordBatch, Error> {
+    fn assemble(&mut self, index: usize, route: &Route, rows: usize) -> Result<RecordBatch, Error> {
         let key = &self.file.object.key;
-        let (mut present, mut columns) = (self.readers.iter_mut(), Vec::new());
-        for (field, leaves) in options.schema.fields().iter().zip(&self.file.leaves) {
-            if rows == 0 || leaves.is_empty() {
-                columns.push(new_null_array(field.data_type(), rows));
-                continue;
-            }
-            let stored = present.next().expect("each present column has a reader").take(rows)?;
-            let inexact = |loss| Error::corrupt(key, format!("column `{}` {loss}", field.name()));
-            columns.push(cast_stored(&stored, field.data_type()).map_err(inexact)?);
+        let mut columns = Vec::with_capacity(route.schema.fields().len());
+        for field in route.schema.fields() {
+            let reader = self.readers.iter_mut().find(|reader| reader.name() == field.name());
+            columns.push(match reader.filter(|_| rows > 0) {
+                Some(reader) => deliver(reader.take(index, rows)?, field, key)?,
+                None => new_null_array(field.data_type(), rows),
+            });
         }
         let count = RecordBatchOptions::new().with_row_count(Some(rows));
-        RecordBatch::try_new_with_options(options.schema.clone(), columns, &count)
+        RecordBatch::try_new_with_options(route.schema.clone(), columns, &count)
             .map_err(|error| Error::corrupt(key, error))
+    }
+}
+
+/// From a file's own type to the one that a route wants.
+fn deliver(stored: ArrayRef, field: &Field, key: &str) -> Result<ArrayRef, Error> {
+    let inexact = |loss| Error::corrupt(key, format!("column `{}` {loss}", field.name()));
+    match field.data_type() {
+        dense @ (DataType::Binary | DataType::Utf8) if dense != stored.data_type() => {
+            let views = cast_stored(&stored, &scan_type(dense)).map_err(inexact)?;
+            cast(&views, dense).map_err(|error| Error::corrupt(key, error))
+        }
+        ty => cast_stored(&stored, ty).map_err(inexact),
     }
 }

@@ -1,23 +1,26 @@
 //! Streams the rows of source files, in order and in bounded memory.
 //!
 //! A planner task requests bytes ahead of their use. Each column's pages are decompressed as its
-//! rows are needed, so memory follows the size of pages, not of row groups or files. Rows are
-//! sieved first, and the other columns are decoded only where a row has passed.
+//! rows are needed, so memory follows the size of pages, not of row groups or files. Predicates
+//! are evaluated first, and say which routes each row takes. The other columns are decoded only
+//! where a row takes one, and are copied straight into that route's arrays.
 
+mod byte_array;
 mod byte_page;
 mod chunk;
 mod column;
 mod footer;
+mod gather;
 mod group;
 mod leaf;
 mod object;
 mod page;
 mod pages;
-mod picker;
 mod plain;
 mod plan;
+mod predicate;
 mod runs;
-mod sieve;
+mod selection;
 mod steps;
 
 use std::sync::Arc;
@@ -37,7 +40,8 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::footer::Footer;
 use self::group::GroupReader;
 use self::plan::{Planned, Planner};
-pub use self::sieve::{Keep, Sieve, is_true};
+pub use self::predicate::{ColumnPredicate, Keep, is_true};
+use self::selection::extent;
 use crate::Error;
 
 /// A file, and the store of its bucket.
@@ -50,6 +54,15 @@ pub struct Input {
 /// Says that a row group has no row of interest.
 pub type Prune = Arc<dyn Fn(&RowGroupMetaData) -> bool + Send + Sync>;
 
+/// The rows and columns that one consumer of a scan wants. Routes may overlap.
+#[derive(Clone)]
+pub struct Route {
+    /// Some of the scan's columns, each as the scan has it or as its [`crate::dense_type`].
+    pub schema: SchemaRef,
+    /// A row takes the route if it passes them all.
+    pub predicates: Vec<ColumnPredicate>,
+}
+
 #[derive(Clone)]
 pub struct ScanOptions {
     /// A projection of [`crate::scan_schema`]. A column that a file lacks is null.
@@ -60,10 +73,11 @@ pub struct ScanOptions {
     /// Rows of the files laid end to end, before any is filtered out.
     pub span: Option<Span>,
     pub prune: Option<Prune>,
-    /// A row is delivered only if it passes them all.
-    pub sieves: Vec<Sieve>,
+    /// Whom rows are for. Without any, there is one for all rows and columns.
+    pub routes: Vec<Route>,
     /// Bytes for fetched data and decompressed pages.
     pub memory: usize,
+    /// The most distinct rows that the routes get at a time.
     pub batch_rows: usize,
 }
 
@@ -75,7 +89,7 @@ impl ScanOptions {
             keep: None,
             span: None,
             prune: None,
-            sieves: Vec::new(),
+            routes: Vec::new(),
             memory: 64 << 20,
             batch_rows: 8192,
         }
@@ -105,18 +119,6 @@ impl ScanBatch {
     }
 }
 
-/// The length of the longest start of `bits` that has at most `count` of them set.
-fn extent(bits: &BooleanBuffer, count: usize) -> usize {
-    let mut left = count;
-    for (word, start) in bits.bit_chunks().iter_padded().zip((0..).step_by(64)) {
-        match left.checked_sub(word.count_ones() as usize) {
-            Some(rest) => left = rest,
-            None => return bits.find_nth_set_bit_position(start, left + 1) - 1,
-        }
-    }
-    bits.len()
-}
-
 /// Dropping a scan ends its requests.
 pub struct Scan {
     options: Arc<ScanOptions>,
@@ -131,7 +133,10 @@ pub struct Scan {
 
 impl Scan {
     /// Starts fetching at once. To hide the store's latency, start a scan before it is needed.
-    pub fn start(inputs: Vec<Input>, options: ScanOptions) -> Self {
+    pub fn start(inputs: Vec<Input>, mut options: ScanOptions) -> Self {
+        if options.routes.is_empty() {
+            options.routes.push(Route { schema: options.schema.clone(), predicates: Vec::new() });
+        }
         let rows = inputs.iter().map(|input| input.file.rows).sum();
         let span = options.span.unwrap_or(Span { start: 0, end: rows });
         let span = Span { start: span.start, end: span.end.min(rows) };
@@ -142,10 +147,16 @@ impl Scan {
         Self { options, span, group: None, planned, failed: None, fetched, _planner }
     }
 
-    /// The next rows. The last batch's position is the end of the span, or of the files.
+    /// The next rows of the first route.
+    pub async fn next(&mut self) -> Result<Option<ScanBatch>, Error> {
+        Ok(self.next_routed().await?.map(|mut batches| batches.swap_remove(0)))
+    }
+
+    /// The next rows of each route, up to one position. The last is the end of the span, or of the
+    /// files.
     ///
     /// Dropping the future loses nothing. After an error, every call gives that error again.
-    pub async fn next(&mut self) -> Result<Option<ScanBatch>, Error> {
+    pub async fn next_routed(&mut self) -> Result<Option<Vec<ScanBatch>>, Error> {
         if let Some(error) = &self.failed {
             return Err(error.clone());
         }
@@ -155,11 +166,11 @@ impl Scan {
         // On a runtime of one thread, requests advance only while this task lets them.
         tokio::task::yield_now().await;
         let read = self.read().await.inspect_err(|error| self.failed = Some(error.clone()))?;
-        self.span.start = read.position;
+        self.span.start = read[0].position;
         Ok(Some(read))
     }
 
-    async fn read(&mut self) -> Result<ScanBatch, Error> {
+    async fn read(&mut self) -> Result<Vec<ScanBatch>, Error> {
         if self.group.is_none() {
             let planned =
                 self.planned.recv().await.expect("the planner ends with a last message")?;
@@ -167,12 +178,12 @@ impl Scan {
         }
         let Some(group) = self.group.as_mut().filter(|group| group.rows.start < self.span.end)
         else {
-            let batch = RecordBatch::new_empty(self.options.schema.clone());
-            return Ok(ScanBatch {
-                batch,
+            let nothing = |route: &Route| ScanBatch {
+                batch: RecordBatch::new_empty(route.schema.clone()),
                 position: self.span.end,
                 kept: BooleanBuffer::new_set(0),
-            });
+            };
+            return Ok(self.options.routes.iter().map(nothing).collect());
         };
         let batch = group.next(self.span.end, &self.options).await?;
         self.group.take_if(|group| group.rows.is_empty());

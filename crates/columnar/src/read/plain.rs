@@ -1,12 +1,11 @@
 //! Byte strings as a dictionary or a plain page holds them: each after its length.
 
 use std::cell::OnceCell;
-use std::iter::once;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BinaryViewArray, ByteView, StringViewArray, make_view};
-use arrow::buffer::{Buffer, NullBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use parquet::errors::Result;
@@ -14,9 +13,8 @@ use parquet::errors::Result;
 use super::page::invalid;
 
 const LENGTH_BYTES: usize = 4;
-/// The commonest sizes of a value with its length.
-const ADDRESS: usize = LENGTH_BYTES + 20;
-const WORD: usize = LENGTH_BYTES + 32;
+/// In place of a value's index.
+pub(super) const NULL: u32 = u32::MAX;
 
 pub(super) struct Plain {
     bytes: Buffer,
@@ -30,13 +28,6 @@ enum Layout {
     Even { stride: usize },
     /// Where each value's length is, and then where the last value ends.
     Uneven(Vec<u32>),
-}
-
-/// Which values make up an array.
-pub(super) struct Picks {
-    /// For each row that is not null, the index of its value.
-    pub indices: Vec<u32>,
-    pub nulls: Option<NullBuffer>,
 }
 
 impl Plain {
@@ -69,54 +60,60 @@ impl Plain {
         self.count
     }
 
-    pub fn size(&self) -> usize {
-        self.bytes.len()
+    /// The values with their lengths.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
-    /// Views of the picked values, which keep all of these bytes alive.
-    pub fn view(&self, picks: Picks, ty: &DataType) -> Result<ArrayRef> {
+    /// That of every value, if they have the same.
+    pub fn width(&self) -> Option<usize> {
+        match self.layout {
+            Layout::Even { stride } => Some(stride - LENGTH_BYTES),
+            Layout::Uneven(_) => None,
+        }
+    }
+
+    #[inline(always)]
+    fn place(&self, index: u32) -> Range<usize> {
+        let at = index as usize;
+        match &self.layout {
+            _ if index == NULL => 0..0,
+            Layout::Even { stride } => at * stride + LENGTH_BYTES..(at + 1) * stride,
+            Layout::Uneven(starts) => starts[at] as usize + LENGTH_BYTES..starts[at + 1] as usize,
+        }
+    }
+
+    /// A null has no bytes.
+    #[inline(always)]
+    pub fn get(&self, index: u32) -> &[u8] {
+        &self.bytes[self.place(index)]
+    }
+
+    /// The bytes of the values at `indices` together.
+    pub fn size_of(&self, indices: &[u32]) -> usize {
+        match self.width() {
+            Some(width) => width * indices.iter().filter(|index| **index != NULL).count(),
+            None => indices.iter().map(|index| self.place(*index).len()).sum(),
+        }
+    }
+
+    /// Views of the values at `indices`, which keep all of these bytes alive.
+    pub fn view(&self, indices: &[u32], ty: &DataType) -> Result<ArrayRef> {
         let bytes = &self.bytes[..];
-        let views = match &self.layout {
-            Layout::Even { stride } => picks.views(bytes, |index| even(*stride, index)),
-            Layout::Uneven(starts) => picks.views(bytes, |index| uneven(starts, index)),
-        };
-        self.array(views, picks.nulls, ty)
-    }
-
-    /// A copy of the picked values alone, unless it would take over `most` bytes. The picks are
-    /// renumbered for it.
-    pub fn compact(&self, picks: &mut Picks, most: usize) -> Option<Self> {
-        let (all, count) = (&self.bytes[..], picks.indices.len());
-        let indices = picks.indices.iter().map(|index| *index as usize);
-        let (bytes, layout) = match self.layout {
-            Layout::Even { stride } if count * stride > most => return None,
-            // With a size known to the compiler, a copy is two moves and no call.
-            Layout::Even { stride: ADDRESS } => {
-                (gather::<ADDRESS>(all, indices), Layout::Even { stride: ADDRESS })
-            }
-            Layout::Even { stride: WORD } => {
-                (gather::<WORD>(all, indices), Layout::Even { stride: WORD })
-            }
-            Layout::Even { stride } => {
-                let mut bytes = Vec::with_capacity(count * stride);
-                indices.for_each(|index| bytes.extend_from_slice(&all[index * stride..][..stride]));
-                (bytes, Layout::Even { stride })
-            }
-            Layout::Uneven(ref starts) => {
-                let places =
-                    indices.map(|index| starts[index] as usize..starts[index + 1] as usize);
-                let size = places.clone().map(|place| place.len()).sum();
-                let mut bytes = (size <= most).then(|| Vec::with_capacity(size))?;
-                let ends = places.map(|place| {
-                    bytes.extend_from_slice(&all[place]);
-                    bytes.len() as u32
-                });
-                let starts = once(0).chain(ends).collect();
-                (bytes, Layout::Uneven(starts))
+        let view = |index: &u32| {
+            let place = self.place(*index);
+            let (offset, value) = (place.start as u32, &bytes[place]);
+            match value.first_chunk() {
+                Some(prefix) if value.len() > 12 => {
+                    let (length, prefix) = (value.len() as u32, u32::from_le_bytes(*prefix));
+                    ByteView { length, prefix, buffer_index: 0, offset }.as_u128()
+                }
+                _ => make_view(value, 0, 0),
             }
         };
-        picks.indices.iter_mut().zip(0..).for_each(|(index, new)| *index = new);
-        Some(Self { bytes: Buffer::from_vec(bytes), count, layout, is_ascii: OnceCell::new() })
+        let valid = || BooleanBuffer::collect_bool(indices.len(), |row| indices[row] != NULL);
+        let nulls = indices.contains(&NULL).then(|| NullBuffer::new(valid()));
+        self.array(indices.iter().map(view).collect(), nulls, ty)
     }
 
     #[expect(unsafe_code, reason = "validating the views would read every value a second time")]
@@ -139,52 +136,5 @@ impl Plain {
             array.to_string_view()?
         };
         Ok(Arc::new(text))
-    }
-}
-
-fn gather<const STRIDE: usize>(all: &[u8], indices: impl Iterator<Item = usize>) -> Vec<u8> {
-    let (values, _) = all.as_chunks::<STRIDE>();
-    indices.map(|index| values[index]).collect::<Vec<_>>().into_flattened()
-}
-
-#[inline]
-fn even(stride: usize, index: usize) -> Range<usize> {
-    index * stride + LENGTH_BYTES..(index + 1) * stride
-}
-
-#[inline]
-fn uneven(starts: &[u32], index: usize) -> Range<usize> {
-    starts[index] as usize + LENGTH_BYTES..starts[index + 1] as usize
-}
-
-impl Picks {
-    /// Nulls included.
-    pub fn len(&self) -> usize {
-        self.nulls.as_ref().map_or(self.indices.len(), NullBuffer::len)
-    }
-
-    /// Codes come from the file, so they may name no entry.
-    pub fn check(&self, entries: usize) -> Result<()> {
-        let entries = u32::try_from(entries).unwrap_or(u32::MAX);
-        let outside = self.indices.iter().fold(false, |any, index| any | (*index >= entries));
-        if outside { Err(invalid("a value is not in its dictionary")) } else { Ok(()) }
-    }
-
-    fn views(&self, bytes: &[u8], place: impl Fn(usize) -> Range<usize>) -> Vec<u128> {
-        let view = |index: &u32| {
-            let place = place(*index as usize);
-            let (offset, value) = (place.start as u32, &bytes[place]);
-            match value.first_chunk() {
-                Some(prefix) if value.len() > 12 => {
-                    let (length, prefix) = (value.len() as u32, u32::from_le_bytes(*prefix));
-                    ByteView { length, prefix, buffer_index: 0, offset }.as_u128()
-                }
-                _ => make_view(value, 0, 0),
-            }
-        };
-        let Some(nulls) = &self.nulls else { return self.indices.iter().map(view).collect() };
-        let mut views = vec![0; nulls.len()];
-        nulls.valid_indices().zip(&self.indices).for_each(|(row, index)| views[row] = view(index));
-        views
     }
 }

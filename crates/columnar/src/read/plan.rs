@@ -4,6 +4,7 @@
 //! and the rest for pages. Credit is taken before a request starts, and given back once its row
 //! groups have been decoded.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -18,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::chunk::{ChunkBytes, WINDOWS, fetch};
 use super::footer::{Footer, TAIL_BYTES, chunk_range};
 use super::object::Object;
-use super::{Input, ScanOptions, Sieve};
+use super::{ColumnPredicate, Input, ScanOptions};
 use crate::Error;
 
 const FILES_AHEAD: usize = 4;
@@ -47,12 +48,20 @@ pub(super) struct Selected {
     /// The position of its first row.
     pub first_row: u64,
     pub rows: Span,
-    /// What a row must pass.
-    pub sieves: Vec<Sieve>,
-    /// The leaves of each sieve's column, and then those of the scan's columns that the file has.
+    pub tests: Vec<Tests>,
+    /// For each route, whether any row could take it.
+    pub open_routes: Vec<bool>,
+    /// The leaves of each tested column, and then those of the scan's columns that the file has.
     pub columns: Vec<Range<usize>>,
     /// Where each of those leaves lies in the file.
     chunks: Vec<Range<u64>>,
+}
+
+/// The predicates on one column, each with the routes whose rows must pass it.
+#[derive(Default)]
+pub(super) struct Tests {
+    pub predicates: Vec<ColumnPredicate>,
+    pub routes: Vec<Range<usize>>,
 }
 
 pub(super) struct Planned {
@@ -145,6 +154,14 @@ impl Planner {
 
     fn select(&self, file: &OpenFile) -> Result<Vec<Selected>, Error> {
         let (mut next_row, mut selected) = (file.first_row, Vec::new());
+        let routes = &self.options.routes;
+        // A column that the file lacks is null, which passes no predicate.
+        let is_present = |it: &ColumnPredicate| !file.footer.leaves(&it.column).is_empty();
+        let open_routes: Vec<_> =
+            routes.iter().map(|route| route.predicates.iter().all(is_present)).collect();
+        if !open_routes.contains(&true) {
+            return Ok(selected);
+        }
         for (index, group) in file.footer.metadata().row_groups().iter().enumerate() {
             let first_row = next_row;
             next_row += group.num_rows() as u64;
@@ -155,8 +172,12 @@ impl Planner {
             if rows.is_empty() || prune.is_some_and(|prune| prune(group)) {
                 continue;
             }
-            let leaves = |sieve: &Sieve| file.footer.leaves(&sieve.column);
-            let mut sieves = self.options.sieves.clone();
+            let mut tests = BTreeMap::<String, Tests>::new();
+            let mut add = |predicate: ColumnPredicate, routes| {
+                let column = tests.entry(predicate.column.clone()).or_default();
+                column.predicates.push(predicate);
+                column.routes.push(routes);
+            };
             if let Some(keep) = &self.options.keep {
                 let blocks = file.footer.group_bounds(index, &keep.column).unwrap_or(file.blocks);
                 if !keep.blocks.overlaps(blocks) {
@@ -167,18 +188,19 @@ impl Planner {
                         let reason = format!("it has no block column `{}`", keep.column);
                         return Err(Error::corrupt(&file.object.key, reason));
                     }
-                    sieves.push(keep.sieve());
+                    add(keep.predicate(), 0..routes.len());
                 }
             }
-            // A column that the file lacks is null, which passes no sieve.
-            if sieves.iter().any(|sieve| leaves(sieve).is_empty()) {
-                continue;
+            for (at, route) in routes.iter().enumerate().filter(|(at, _)| open_routes[*at]) {
+                route.predicates.iter().for_each(|predicate| add(predicate.clone(), at..at + 1));
             }
             let present = file.leaves.iter().filter(|leaves| !leaves.is_empty()).cloned();
-            let columns: Vec<_> = sieves.iter().map(leaves).chain(present).collect();
+            let tested = tests.keys().map(|column| file.footer.leaves(column));
+            let columns: Vec<_> = tested.chain(present).collect();
             let leaves = columns.iter().cloned().flatten();
             let chunks = leaves.map(|leaf| chunk_range(group.column(leaf))).collect();
-            selected.push(Selected { index, first_row, rows, sieves, columns, chunks });
+            let (tests, open_routes) = (tests.into_values().collect(), open_routes.clone());
+            selected.push(Selected { index, first_row, rows, tests, open_routes, columns, chunks });
         }
         Ok(selected)
     }

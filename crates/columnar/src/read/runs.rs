@@ -1,6 +1,6 @@
 //! Parquet's runs of repeated and bit-packed numbers, which hold levels and dictionary codes.
 //!
-//! The `parquet` crate's decoder unpacks every number. This one reads only those asked for, and
+//! The `parquet` crate's decoder unpacks every number. This one passes over whole runs, and
 //! copies levels of one bit as they are.
 
 use arrow::array::BooleanBufferBuilder;
@@ -10,6 +10,7 @@ use parquet::errors::Result;
 
 use super::page::invalid;
 
+#[derive(Clone)]
 pub(super) struct Runs {
     bytes: Bytes,
     width: usize,
@@ -35,22 +36,30 @@ impl Runs {
         Ok(Self { bytes, width: width.into(), next: 0, run: Run::Repeated(0), start: 0, end: 0 })
     }
 
-    /// Replaces each ordinal with its number. Ordinals must rise, from one call to the next too.
-    pub fn look_up(&mut self, mut ordinals: &mut [u32]) -> Result<()> {
-        while let Some(first) = ordinals.first() {
-            while *first as usize >= self.end {
-                self.advance()?;
-            }
-            let (bytes, start, end, width) = (&self.bytes[..], self.start, self.end, self.width);
-            let inside = ordinals.iter_mut().take_while(|ordinal| (**ordinal as usize) < end);
-            let count = match self.run {
-                Run::Repeated(number) => inside.map(|ordinal| *ordinal = number).count(),
+    /// Moves on to the run that holds the number at `ordinal`, which must not be in an earlier one.
+    pub fn seek(&mut self, ordinal: usize) -> Result<()> {
+        while ordinal >= self.end {
+            self.advance()?;
+        }
+        Ok(())
+    }
+
+    /// Fills `numbers` with those from `ordinal` on.
+    pub fn read(&mut self, mut ordinal: usize, mut numbers: &mut [u32]) -> Result<()> {
+        while !numbers.is_empty() {
+            self.seek(ordinal)?;
+            let (these, rest) = numbers.split_at_mut(numbers.len().min(self.end - ordinal));
+            match self.run {
+                Run::Repeated(number) => these.fill(number),
                 Run::Packed { first_bit } => {
-                    let bit = |ordinal: u32| first_bit + (ordinal as usize - start) * width;
-                    inside.map(|ordinal| *ordinal = unpack(bytes, bit(*ordinal), width)).count()
+                    let (bytes, width) = (&self.bytes[..], self.width);
+                    let mut bit = first_bit + (ordinal - self.start) * width;
+                    for number in these.iter_mut() {
+                        (*number, bit) = (unpack(bytes, bit, width), bit + width);
+                    }
                 }
-            };
-            ordinals = &mut ordinals[count..];
+            }
+            (ordinal, numbers) = (ordinal + these.len(), rest);
         }
         Ok(())
     }
@@ -77,8 +86,9 @@ impl Runs {
     /// How many of the first `count` numbers are zero.
     pub fn count_zeros(mut self, count: u32) -> Result<usize> {
         let zeros = |start: u32| {
-            let mut numbers: Vec<_> = (start..count).take(1024).collect();
-            self.look_up(&mut numbers).map(|()| numbers.iter().filter(|n| **n == 0).count())
+            let mut numbers = vec![0; (count - start).min(1024) as usize];
+            self.read(start as usize, &mut numbers)?;
+            Ok(numbers.iter().filter(|number| **number == 0).count())
         };
         (0..count).step_by(1024).map(zeros).sum()
     }

@@ -121,7 +121,7 @@ impl Steps {
             (plain as f64).max(width * chunk.num_values() as f64) / group.num_rows() as f64
         });
         let fitting = (self.limits.leaf_bytes * self.leaves.len()) as f64 / row_bytes.sum::<f64>();
-        let mut step = self.limits.batch_rows;
+        let mut step = self.limits.step_rows;
         while step > 1 && step as f64 > fitting {
             step /= 2;
         }

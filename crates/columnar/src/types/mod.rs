@@ -11,7 +11,7 @@ pub use cast::conform;
 pub use clickhouse::{Content, LITTLE_ENDIAN, little_endian_columns};
 pub(crate) use clickhouse::{cast_stored, reversed};
 pub(crate) use source::scan_type;
-pub use source::{scan_schema, unify};
+pub use source::{dense_type, scan_schema, unify};
 pub use target::{check_fits, output_columns, output_columns_with_block, target_schema};
 pub use text::to_text;
 

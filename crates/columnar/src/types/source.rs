@@ -50,6 +50,15 @@ pub(crate) fn scan_type(ty: &DataType) -> DataType {
     }
 }
 
+/// What a route may ask for in place of a scan's type: its values end to end, with no views.
+pub fn dense_type(ty: &DataType) -> DataType {
+    match ty {
+        DataType::BinaryView => DataType::Binary,
+        DataType::Utf8View => DataType::Utf8,
+        other => other.clone(),
+    }
+}
+
 fn scan_fields(fields: &Fields) -> Fields {
     fields
         .iter()

@@ -4,6 +4,7 @@ mod memory;
 mod other_tools;
 mod random;
 mod reader;
+mod routes;
 mod size;
 mod store;
 mod support;

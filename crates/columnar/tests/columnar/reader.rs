@@ -14,7 +14,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterVersion};
 use rebundle_columnar::{
-    Footer, Input, Keep, Scan, ScanOptions, Sieve, conform, scan_schema, unify,
+    ColumnPredicate, Footer, Input, Keep, Route, Scan, ScanOptions, conform, scan_schema, unify,
 };
 use rebundle_model::schema::Columns;
 use rebundle_model::{BlockRange, Span};
@@ -67,7 +67,7 @@ pub fn stock_read(file: bytes::Bytes) -> RecordBatch {
 }
 
 /// Passes about one value in `one_in`, of any type, and no null.
-fn lot(values: &ArrayRef, one_in: u64) -> BooleanBuffer {
+pub fn lot(values: &ArrayRef, one_in: u64) -> BooleanBuffer {
     let (shown, nulls) =
         (ArrayFormatter::try_new(values, &Default::default()).unwrap(), values.logical_nulls());
     let draw =
@@ -103,26 +103,28 @@ async fn scans_equal_the_stock_reader() {
             let start = random.up_to(all.num_rows()) * random.up_to(1);
             let rows = (all.num_rows() - start).min(random.up_to(8000));
             let blocks = random.pick(&[None, Some(BlockRange { start: 1000, end: 2000 })]);
-            let (sieved, one_in) =
+            let (tested, one_in) =
                 (random.up_to(all.num_columns() - 1), random.pick(&[2, 20, 900]));
-            let sieve =
-                Sieve::new(schema.fields()[sieved].clone(), move |values| Ok(lot(&values, one_in)));
-            let sieves = Vec::from_iter(random.pick(&[None, Some(sieve)]));
-            let is_sieved = !sieves.is_empty();
+            let predicate = ColumnPredicate::new(schema.fields()[tested].clone(), move |values| {
+                Ok(lot(&values, one_in))
+            });
+            let predicates = Vec::from_iter(random.pick(&[None, Some(predicate)]));
+            let is_tested = !predicates.is_empty();
+            let projected = Arc::new(schema.project(&projection).unwrap());
             let options = ScanOptions {
-                sieves,
+                routes: vec![Route { schema: projected.clone(), predicates }],
                 keep: blocks.map(|blocks| Keep { column: "block".into(), blocks }),
                 span: Some(Span { start: start as u64, end: (start + rows) as u64 }),
                 memory: random.pick(&[1000, 100_000, 64 << 20]),
                 batch_rows: random.pick(&[13, 1000, 8192]),
-                ..ScanOptions::new(Arc::new(schema.project(&projection).unwrap()))
+                ..ScanOptions::new(projected)
             };
             let expected = all.slice(start, rows);
             let block = cast(&expected["block"], &DataType::Int64).unwrap();
             let kept = |block| blocks.is_none() || (1000..2000).contains(&block);
             let kept = BooleanArray::from_unary(block.as_primitive::<Int64Type>(), kept);
-            let drawn = lot(expected.column(sieved), one_in);
-            let kept = if is_sieved { kept.values() & &drawn } else { kept.values().clone() };
+            let drawn = lot(expected.column(tested), one_in);
+            let kept = if is_tested { kept.values() & &drawn } else { kept.values().clone() };
             let kept = BooleanArray::new(kept, None);
             let expected =
                 filter_record_batch(&expected.project(&projection).unwrap(), &kept).unwrap();
@@ -171,10 +173,12 @@ async fn positions_count_rows_that_were_filtered_out_or_never_read() {
 }
 
 #[tokio::test]
-async fn a_sieved_batch_can_be_cut_at_any_position() {
+async fn a_tested_batch_can_be_cut_at_any_position() {
     let (input, mut options) = import_hashes(&Arc::default(), 100_000, 70_000).await;
-    let sieve = Sieve::new(options.schema.fields()[1].clone(), |hashes| Ok(lot(&hashes, 7)));
-    (options.sieves, options.batch_rows) = (vec![sieve], 1000);
+    let predicate =
+        ColumnPredicate::new(options.schema.fields()[1].clone(), |hashes| Ok(lot(&hashes, 7)));
+    let route = Route { schema: options.schema.clone(), predicates: vec![predicate] };
+    (options.routes, options.batch_rows) = (vec![route], 1000);
     let (mut scan, mut rows) = (Scan::start(vec![input], options), Vec::new());
     while let Some(next) = scan.next().await.unwrap() {
         let positions = next.batch["block"].as_primitive::<UInt32Type>().values();
@@ -204,14 +208,16 @@ async fn large_dictionaries_of_any_width_give_the_rows_that_pass() {
         let all = RecordBatch::try_from_iter([("block", blocks), ("value", values)]).unwrap();
         let file = stock_file(&all, Default::default());
         let (input, options) = import(Arc::new(Watched::default()), "file", file).await;
-        for (sieved, one_in, memory) in
+        for (tested, one_in, memory) in
             [(0, 1, 64 << 20), (0, 3, 1 << 20), (1, 2, 64 << 20), (1, 50, 8 << 20)]
         {
-            let field = options.schema.fields()[sieved].clone();
-            let sieves = vec![Sieve::new(field, move |values| Ok(lot(&values, one_in)))];
+            let field = options.schema.fields()[tested].clone();
+            let predicates =
+                vec![ColumnPredicate::new(field, move |values| Ok(lot(&values, one_in)))];
+            let routes = vec![Route { schema: options.schema.clone(), predicates }];
             let read =
-                read_all(vec![input.clone()], ScanOptions { sieves, memory, ..options.clone() });
-            let passing = BooleanArray::new(lot(all.column(sieved), one_in), None);
+                read_all(vec![input.clone()], ScanOptions { routes, memory, ..options.clone() });
+            let passing = BooleanArray::new(lot(all.column(tested), one_in), None);
             let expected = filter_record_batch(&all, &passing).unwrap();
             assert!(read.await.unwrap().columns() == expected.columns(), "{widths:?}");
         }

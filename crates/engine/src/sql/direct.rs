@@ -1,35 +1,34 @@
-//! Runs a plan of filters and projections as plain calls on each batch.
+//! Runs a pipeline of filters and projections as plain calls on each batch.
 //!
 //! Unlike DataFusion's operators this has nothing to set up for each bundle, and never copies the
 //! bytes behind a view.
 
+use std::iter::zip;
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, RecordBatch, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::take;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::compute::{FilterBuilder, FilterPredicate};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::DFSchema;
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use futures::{StreamExt, TryStreamExt, future};
 use itertools::Itertools;
 use rebundle_columnar::is_true;
-use rebundle_sql::any_node;
 
-use super::table::SourceTable;
+use super::pipeline::{Pipeline, Step, columns_used};
 use crate::batches::assemble;
 use crate::{Batches, Fault};
 
 /// Stages that apply in order to batches with the columns of the plan's scan.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Direct(Vec<Stage>);
 
-/// A filter, and then a projection of the rows that pass.
+/// A [`Step`], bound to the types of its input.
 #[derive(Debug)]
 struct Stage {
     /// Conditions that cannot fail and cost less than picking out rows would.
@@ -43,53 +42,33 @@ struct Stage {
 impl Direct {
     /// `None` if the plan holds anything but filters and projections over one source.
     pub fn compile(plan: &LogicalPlan, session: &SessionState) -> Result<Option<Self>> {
-        let is_other = |node: &LogicalPlan| match node {
-            LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
-                false
-            }
-            LogicalPlan::TableScan(scan) => {
-                SourceTable::of(scan).is_none() || scan.fetch.is_some() || scan.skip.is_some()
-            }
-            _ => true,
+        let Some(Pipeline { steps, .. }) = Pipeline::of(plan)? else { return Ok(None) };
+        let mut direct = Self::default();
+        steps.iter().try_for_each(|step| direct.push(step, &step.input, session))?;
+        Ok(Some(direct.named_as(plan.schema().inner())))
+    }
+
+    /// Adds a step whose input has the types of `input`.
+    pub fn push(&mut self, step: &Step, input: &Schema, session: &SessionState) -> Result<()> {
+        let (cheap, costly): (Vec<_>, Vec<_>) = step.conditions.iter().partition(|e| is_cheap(e));
+        let each = |conditions: Vec<&Expr>| -> Result<Vec<Evaluator>> {
+            let one = |e| Evaluator::new(std::slice::from_ref(e), input, session);
+            conditions.into_iter().map(one).collect()
         };
-        if any_node(plan, is_other) {
-            return Ok(None);
+        let output = Evaluator::new(&step.outputs, input, session)?;
+        let schema = output.schema()?;
+        self.0.push(Stage { cheap: each(cheap)?, costly: each(costly)?, output, schema });
+        Ok(())
+    }
+
+    /// Gives the output's columns the names of these.
+    pub fn named_as(mut self, names: &Schema) -> Self {
+        if let Some(Stage { schema, .. }) = self.0.last_mut() {
+            let fields = zip(schema.fields(), names.fields());
+            let fields = fields.map(|(field, named)| Field::clone(field).with_name(named.name()));
+            *schema = Arc::new(Schema::new(fields.collect_vec()));
         }
-        let mut stages = Vec::new();
-        let mut node = plan;
-        loop {
-            let (exprs, input) = match node {
-                LogicalPlan::Projection(projection) => {
-                    (projection.expr.clone(), &*projection.input)
-                }
-                LogicalPlan::Filter(_) => {
-                    (node.schema().columns().into_iter().map(Expr::Column).collect(), node)
-                }
-                LogicalPlan::SubqueryAlias(alias) => {
-                    node = &alias.input;
-                    continue;
-                }
-                _ => break,
-            };
-            let (conditions, below) = match under_aliases(input) {
-                LogicalPlan::Filter(filter) => {
-                    (split_conjunction(&filter.predicate), &*filter.input)
-                }
-                other => (Vec::new(), other),
-            };
-            let (cheap, costly): (Vec<_>, Vec<_>) =
-                conditions.into_iter().partition(|e| is_cheap(e));
-            let each = |conditions: Vec<&Expr>| -> Result<Vec<Evaluator>> {
-                let one = |e| Evaluator::new(std::slice::from_ref(e), below.schema(), session);
-                conditions.into_iter().map(one).collect()
-            };
-            let output = Evaluator::new(&exprs, input.schema(), session)?;
-            let schema = output.schema(node.schema())?;
-            stages.push(Stage { cheap: each(cheap)?, costly: each(costly)?, output, schema });
-            node = below;
-        }
-        stages.reverse();
-        Ok(Some(Self(stages)))
+        self
     }
 
     /// `None` for a bare scan.
@@ -105,65 +84,53 @@ impl Direct {
     /// `None` when no row passes.
     fn apply(&self, mut batch: RecordBatch) -> Result<Option<RecordBatch>> {
         for stage in &self.0 {
-            let rows = stage.passing(&batch)?;
-            if rows.count(&batch) == 0 {
-                return Ok(None);
-            }
-            let input = stage.output.gather(&batch, &rows)?;
-            let evaluate =
-                |expr: &Arc<dyn PhysicalExpr>| expr.evaluate(&input)?.into_array(input.num_rows());
-            let columns = stage.output.exprs.iter().map(evaluate).try_collect()?;
-            batch = assemble(&stage.schema, columns, input.num_rows())?;
+            let Some(rows) = stage.passing(&batch)? else { return Ok(None) };
+            let columns = stage.output.evaluate(&batch, &rows)?;
+            batch = assemble(&stage.schema, columns, rows.count())?;
         }
         Ok(Some(batch))
     }
 }
 
 impl Stage {
-    fn passing(&self, batch: &RecordBatch) -> Result<Rows> {
+    /// `None` when no row passes.
+    fn passing(&self, batch: &RecordBatch) -> Result<Option<FilterPredicate>> {
         let mut passed = BooleanBuffer::new_set(batch.num_rows());
         for condition in &self.cheap {
-            passed = &passed & &condition.test(batch, &Rows::All)?;
+            passed &= &condition.test(batch, &filter(&BooleanBuffer::new_set(batch.num_rows())))?;
         }
-        let mut rows = Rows::All.narrow(&passed);
+        let mut rows = filter(&passed);
         for condition in &self.costly {
-            if rows.count(batch) == 0 {
+            if rows.count() == 0 {
                 break;
             }
-            let passed = condition.test(batch, &rows)?;
-            rows = rows.narrow(&passed);
+            let still = condition.test(batch, &rows)?;
+            if still.count_set_bits() < still.len() {
+                passed = narrow(&passed, still);
+                rows = filter(&passed);
+            }
         }
-        Ok(rows)
+        Ok(Some(rows).filter(|rows| rows.count() > 0))
     }
 }
 
-/// Some rows of a batch.
-enum Rows {
-    All,
-    At(UInt32Array),
+fn filter(rows: &BooleanBuffer) -> FilterPredicate {
+    FilterBuilder::new(&BooleanArray::new(rows.clone(), None)).optimize().build()
 }
 
-impl Rows {
-    fn count(&self, batch: &RecordBatch) -> usize {
-        match self {
-            Self::All => batch.num_rows(),
-            Self::At(rows) => rows.len(),
-        }
+/// Those of `rows` that are `kept`, which has a bit for each of them.
+fn narrow(rows: &BooleanBuffer, kept: BooleanBuffer) -> BooleanBuffer {
+    if kept.len() == rows.len() {
+        return kept;
     }
-
-    /// `passed` has one bit for each of these rows.
-    fn narrow(self, passed: &BooleanBuffer) -> Self {
-        let count = passed.count_set_bits();
-        if count == passed.len() {
-            return self;
-        }
-        let mut kept = Vec::with_capacity(count);
-        match self {
-            Self::All => kept.extend(passed.set_indices_u32()),
-            Self::At(rows) => kept.extend(passed.set_indices().map(|at| rows.value(at))),
-        }
-        Self::At(kept.into())
+    let (mut all, mut from) = (BooleanBufferBuilder::new(rows.len()), kept.offset());
+    for (start, end) in rows.set_slices() {
+        all.append_n(start - all.len(), false);
+        all.append_packed_range(from..from + end - start, kept.values());
+        from += end - start;
     }
+    all.append_n(rows.len() - all.len(), false);
+    all.finish()
 }
 
 /// Expressions, bound to just the columns that they use.
@@ -175,51 +142,35 @@ struct Evaluator {
 }
 
 impl Evaluator {
-    fn new(exprs: &[Expr], schema: &DFSchema, session: &SessionState) -> Result<Self> {
-        let used = exprs.iter().flat_map(Expr::column_refs).map(|c| schema.index_of_column(c));
-        let columns: Vec<usize> = used.process_results(|at| at.sorted().dedup().collect())?;
-        let fields = columns.iter().map(|at| schema.qualified_field(*at));
-        let fields = fields.map(|(table, field)| (table.cloned(), Arc::clone(field))).collect();
-        let narrow = DFSchema::new_with_metadata(fields, schema.metadata().clone())?;
+    fn new(exprs: &[Expr], schema: &Schema, session: &SessionState) -> Result<Self> {
+        let columns = columns_used(exprs);
+        let fields = columns.iter().map(|at| schema.field(*at).clone().with_name(at.to_string()));
+        let narrow =
+            DFSchema::from_unqualified_fields(fields.collect(), schema.metadata().clone())?;
         let planning = PhysicalPlanningContext::default();
         let bind = |e| create_physical_expr(e, &narrow, session.execution_props(), &planning);
         let exprs = exprs.iter().map(bind).try_collect()?;
         Ok(Self { columns, input: Arc::clone(narrow.inner()), exprs })
     }
 
-    /// The schema of its output, with the names in `named`.
-    fn schema(&self, named: &DFSchema) -> Result<SchemaRef> {
-        let fields = self.exprs.iter().zip(named.fields()).map(|(expr, named)| {
-            let field = Arc::unwrap_or_clone(expr.return_field(&self.input)?);
-            Ok(field.with_name(named.name()))
-        });
+    fn schema(&self) -> Result<SchemaRef> {
+        let fields = self.exprs.iter().map(|expr| expr.return_field(&self.input));
         Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
     }
 
-    fn gather(&self, batch: &RecordBatch, rows: &Rows) -> Result<RecordBatch> {
-        let columns = self.columns.iter().map(|at| match rows {
-            Rows::All => Ok(Arc::clone(batch.column(*at))),
-            Rows::At(rows) => take(batch.column(*at), rows, None),
-        });
-        Ok(assemble(&self.input, columns.try_collect()?, rows.count(batch))?)
+    fn evaluate(&self, batch: &RecordBatch, rows: &FilterPredicate) -> Result<Vec<ArrayRef>> {
+        let columns = self.columns.iter().map(|at| rows.filter(batch.column(*at)));
+        let input = assemble(&self.input, columns.try_collect()?, rows.count())?;
+        self.exprs.iter().map(|expr| expr.evaluate(&input)?.into_array(rows.count())).collect()
     }
 
     /// For which of `rows` its one expression is true.
-    fn test(&self, batch: &RecordBatch, rows: &Rows) -> Result<BooleanBuffer> {
-        let input = self.gather(batch, rows)?;
-        let answers = self.exprs[0].evaluate(&input)?.into_array(input.num_rows())?;
+    fn test(&self, batch: &RecordBatch, rows: &FilterPredicate) -> Result<BooleanBuffer> {
+        let answers = &self.evaluate(batch, rows)?[0];
         // An untyped NULL is no array of booleans.
         Ok(answers
             .as_boolean_opt()
             .map_or_else(|| BooleanBuffer::new_unset(answers.len()), is_true))
-    }
-}
-
-/// An alias renames a table but keeps its columns in place.
-fn under_aliases(plan: &LogicalPlan) -> &LogicalPlan {
-    match plan {
-        LogicalPlan::SubqueryAlias(alias) => under_aliases(&alias.input),
-        other => other,
     }
 }
 

@@ -10,7 +10,6 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rebundle_columnar::{Prune, Sieve};
 use rebundle_model::plan::{self, Splitting};
 use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, UnixMillis};
@@ -19,8 +18,9 @@ use rebundle_sql::{Select, any_node, duplicate, problem};
 use super::class::classify;
 use super::direct::Direct;
 use super::operators::Operators;
+use super::routed::Routed;
 use super::table::SourceTable;
-use super::{cross_bundle, prune, sieve};
+use super::{Pushdown, cross_bundle};
 use crate::{Batches, Call, Function};
 
 /// The lock of a run that is right only while certain hashes are not null.
@@ -34,8 +34,8 @@ pub struct SqlFunction {
     pub lock: Result<Option<String>, Problem>,
     plan: LogicalPlan,
     reads: Vec<SchemaRef>,
-    skip: Option<Prune>,
-    sieves: Vec<Sieve>,
+    pushdown: Option<Pushdown>,
+    routed: Option<Arc<dyn Function>>,
     executor: Executor,
 }
 
@@ -69,14 +69,17 @@ impl SqlFunction {
         let output = Arc::clone(plan.schema().inner());
         check_names(&output, &function.text, &schemas)?;
 
-        let filter = prune::first_filter(&plan).filter(|_| sources.len() == 1);
-        let skip = filter.as_ref().and_then(|filter| prune::row_groups(filter, &session));
-        let sieves = filter.map_or(Vec::new(), |filter| sieve::sieves(&filter, &session));
+        let pushdown = Pushdown::of_plan(&plan, &session).map_err(problem)?;
+        let pushdown = Some(pushdown).filter(|_| sources.len() == 1);
         let splitting = classify(&plan, sources.len());
         let needs = if per_bundle { Ok(Vec::new()) } else { cross_bundle::prove(&plan) };
         let plan = cross_bundle::with_checks(plan, needs.as_deref().unwrap_or_default())
             .map_err(problem)?;
         let lock = needs.map(|needs| (!needs.is_empty()).then(|| CHECKS_HASHES.to_owned()));
+        let routed = match splitting {
+            Splitting::Rows => Routed::compile(&plan, &session).map_err(problem)?,
+            Splitting::Blocks | Splitting::Never => None,
+        };
         let executor = match Direct::compile(&plan, &session).map_err(problem)? {
             Some(direct) if sources.len() == 1 => Executor::Direct(Arc::new(direct)),
             _ => {
@@ -90,8 +93,8 @@ impl SqlFunction {
             lock,
             reads: columns_read(&plan, &schemas),
             plan,
-            skip,
-            sieves,
+            pushdown,
+            routed: routed.map(|routed| Arc::new(routed) as _),
             executor,
         })
     }
@@ -108,12 +111,12 @@ impl Function for SqlFunction {
         &self.reads
     }
 
-    fn skip(&self) -> Option<Prune> {
-        self.skip.clone()
+    fn pushdown(&self, _: usize) -> Option<&Pushdown> {
+        self.pushdown.as_ref()
     }
 
-    fn sieves(&self) -> &[Sieve] {
-        &self.sieves
+    fn routed(&self) -> Option<Arc<dyn Function>> {
+        self.routed.clone()
     }
 
     fn call(self: Arc<Self>, call: Call) -> Batches {

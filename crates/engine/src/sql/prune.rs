@@ -1,4 +1,4 @@
-//! Skips row groups whose statistics show that no row passes the filter on the only scan.
+//! Skips row groups whose statistics show that no row passes the filters on a scan.
 //!
 //! Only bounds of integers, text and bytes are trusted, and only where a file stores the column as
 //! the function sees it. Bounds of floats leave out NaN, and old writers ordered bytes as signed.
@@ -10,44 +10,21 @@ use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Column, ScalarValue};
+use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Cast, Expr, Filter, LogicalPlan, TryCast};
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{Cast, Expr, TryCast};
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use parquet::basic::{ConvertedType, SortOrder};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::statistics::{Statistics, ValueStatistics};
 use rebundle_columnar::Prune;
-use rebundle_sql::any_node;
 
-use super::table::SourceTable;
-
-/// The filter that every row of input meets first. `None` unless the plan has just one scan.
-pub fn first_filter(plan: &LogicalPlan) -> Option<Filter> {
-    let is_source = |node: &LogicalPlan| match node {
-        LogicalPlan::TableScan(scan) => SourceTable::of(scan).is_some(),
-        _ => false,
-    };
-    let (mut scans, mut found) = (0, None);
-    any_node(plan, |node| {
-        scans += usize::from(is_source(node));
-        if let LogicalPlan::Filter(filter) = node
-            && is_source(&filter.input)
-            && matches!(&*filter.input, LogicalPlan::TableScan(scan) if scan.fetch.is_none())
-        {
-            found = Some(filter.clone());
-        }
-        false
-    });
-    found.filter(|_| scans == 1)
-}
-
-/// `None` unless statistics can say something about the [`first_filter`].
-pub fn row_groups(filter: &Filter, session: &SessionState) -> Option<Prune> {
-    let schema = filter.input.schema();
-    let conditions = split_conjunction(&filter.predicate).into_iter().filter(|it| keeps_order(it));
-    let predicate = session.create_physical_expr(conjunction(conditions.cloned())?, schema).ok()?;
+/// `None` unless statistics can say something about these conditions on the columns of `scan`.
+pub fn row_groups(conditions: &[Expr], scan: &SchemaRef, session: &SessionState) -> Option<Prune> {
+    let schema = DFSchema::try_from(Arc::clone(scan)).ok()?;
+    let conditions = conditions.iter().filter(|it| keeps_order(it)).cloned();
+    let predicate = session.create_physical_expr(conjunction(conditions)?, &schema).ok()?;
     let predicate = PruningPredicateBuilder::new()
         .with_file_schema(Arc::clone(schema.inner()))
         .try_build(predicate)

@@ -39,13 +39,11 @@ pub struct Crew<'a> {
 
 /// The size of one piece of input.
 #[derive(Clone, Copy)]
-pub enum Load {
-    Rows(u64),
+pub enum Load<'a> {
+    /// The rows of each input.
+    Rows(&'a [usize]),
     /// `fullness` is its bytes over those that a piece should have.
-    Blocks {
-        rows: u64,
-        fullness: f64,
-    },
+    Blocks { rows: u64, fullness: f64 },
     /// One whose size does not follow the pace.
     Fixed,
 }
@@ -79,10 +77,24 @@ impl<'a> Crew<'a> {
         self.members.iter().map(|member| member.run.pace.lock().rows()).min().unwrap_or(1)
     }
 
-    /// Gives every member the same input, one after the other.
-    pub async fn feed(&mut self, inputs: &[Input], load: Load) -> Result<(), Again> {
+    /// Each input of each member, with the rows of it that the member can take in one call.
+    pub fn paces(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.members.iter().flat_map(|member| {
+            let rows = (member.run.pace.lock().rows() as usize).div_ceil(member.inputs.len());
+            member.inputs.iter().map(move |input| (*input, rows))
+        })
+    }
+
+    /// Gives every member its part of the input, one after the other.
+    pub async fn feed(&mut self, inputs: &[Input], load: Load<'_>) -> Result<(), Again> {
         let sharers = self.members.len() as u32;
         for turn in 0..self.members.len() {
+            let rows_of = |all: &[usize], member: &Member| -> u64 {
+                member.inputs.iter().map(|input| all[*input] as u64).sum()
+            };
+            if matches!(load, Load::Rows(all) if rows_of(all, &self.members[turn]) == 0) {
+                continue;
+            }
             let (at, spent) = (self.members[turn].at, self.members[turn].spent);
             let shared = self.live().any(|other| other.at != at);
             let limits =
@@ -95,7 +107,9 @@ impl<'a> Crew<'a> {
                 Some(Ok(usage)) => {
                     self.output_bytes = usage.output_bytes;
                     let (rows, fullness) = match load {
-                        Load::Rows(rows) => (rows, usage.output_bytes as f64 / OUTPUT_BYTES as f64),
+                        Load::Rows(all) => {
+                            (rows_of(all, member), usage.output_bytes as f64 / OUTPUT_BYTES as f64)
+                        }
                         Load::Blocks { rows, fullness } => (rows, fullness),
                         Load::Fixed => continue,
                     };

@@ -9,7 +9,7 @@ use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rebundle_columnar::{FileWriter, WriteOptions, scan_schema};
-use rebundle_model::plan::RunPlan;
+use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{Ending, Failure};
 use rebundle_model::{Problem, layout};
 
@@ -31,6 +31,8 @@ impl Loaded {
     pub fn new(plan: &Arc<RunPlan>, function: Arc<dyn Function>) -> Result<Self, Problem> {
         let schemas = plan.sources.iter().map(|pin| scan_schema(&pin.columns));
         let schemas = schemas.collect::<Result<_, _>>()?;
+        let routed = function.routed().filter(|_| plan.splitting == Splitting::Rows);
+        let function = routed.unwrap_or(function);
         Ok(Self { plan: Arc::clone(plan), function, schemas, pace: Mutex::default() })
     }
 }
@@ -39,6 +41,8 @@ pub struct Member {
     /// The job's place in the task.
     pub at: usize,
     pub run: Arc<Loaded>,
+    /// For each of its function's inputs, which of the task's inputs that is.
+    pub inputs: Vec<usize>,
     /// The slot's time that it has used, in all and when it last reported.
     pub spent: Duration,
     pub charged: Duration,
@@ -82,7 +86,19 @@ impl Member {
             }
         });
         let (spent, charged) = (Duration::ZERO, Duration::ZERO);
-        Self { at, run, spent, charged, lease: Arc::clone(lease), print, store, memory, file: None }
+        let inputs = (0..run.function.reads().len()).collect();
+        Self {
+            at,
+            run,
+            inputs,
+            spent,
+            charged,
+            lease: Arc::clone(lease),
+            print,
+            store,
+            memory,
+            file: None,
+        }
     }
 
     /// Calls the function and writes its output. After a fault the open file is worthless.
@@ -97,7 +113,8 @@ impl Member {
 
     async fn call(&mut self, inputs: &[Input], terms: Terms) -> Result<usize, Fault> {
         let function = Arc::clone(&self.run.function);
-        let inputs = inputs.iter().zip(function.reads()).map(|(all, read)| all.select(read));
+        let inputs =
+            self.inputs.iter().zip(function.reads()).map(|(at, read)| inputs[*at].select(read));
         let files = self.lease.task.inputs.iter();
         let rows = files.map(|files| files.iter().map(|file| file.rows).sum()).collect();
         let call = Call {

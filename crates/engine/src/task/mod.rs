@@ -10,6 +10,7 @@ mod crew;
 mod lease;
 mod member;
 mod pace;
+mod routes;
 mod rows;
 mod shelves;
 mod source;
@@ -25,7 +26,7 @@ use std::time::Duration;
 
 use arrow::datatypes::{FieldRef, Fields, Schema};
 use futures::FutureExt;
-use rebundle_columnar::{Prune, Scan, ScanOptions, Sieve, little_endian_columns};
+use rebundle_columnar::{Prune, Route, Scan, ScanOptions, little_endian_columns};
 use rebundle_model::Problem;
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::SlotSetup;
@@ -38,6 +39,7 @@ pub use self::lease::Lease;
 use self::member::Member;
 pub use self::member::{Loaded, ending};
 pub use self::pace::Pace;
+use self::routes::Routes;
 pub use self::source::{Source, Stores};
 use crate::Fault;
 use crate::budget::Budget;
@@ -126,7 +128,7 @@ impl Runner {
             lease.end(at, Ending::Unshared);
         }
         let opened = self.sources(&lease, &runs).and_then(|s| Ok((s, self.stores.data()?)));
-        let (sources, store) = match opened {
+        let (mut sources, store) = match opened {
             Ok(opened) => opened,
             Err(problem) => {
                 let ending = ending(problem.into(), false);
@@ -136,7 +138,17 @@ impl Runner {
         };
         let memory = self.budget.writer(row_wise, runs.len());
         let member = |(at, run)| Member::new(&lease, at, run, Arc::clone(&store), memory);
-        let members = runs.into_iter().map(member).collect();
+        let mut members: Vec<_> = runs.into_iter().map(member).collect();
+        if row_wise && run.function.whole_blocks().is_none() {
+            let mut routes = Routes::default();
+            members.iter_mut().for_each(|member| member.inputs = routes.add(&*member.run.function));
+            sources[0].options.routes = routes.finish();
+        } else if let [member] = &members[..]
+            && let Some(pushdown) = member.run.function.pushdown(0)
+        {
+            let (options, predicates) = (&mut sources[0].options, pushdown.predicates.clone());
+            options.routes = vec![Route { schema: Arc::clone(&options.schema), predicates }];
+        }
         let scans = first_scans(&run, &sources, &lease);
         Some(Prepared { lease, members, run, sources, scans, credit })
     }
@@ -149,9 +161,10 @@ impl Runner {
     ) -> Result<Vec<Source>, Problem> {
         let plan = &runs[0].1.plan;
         let functions = || runs.iter().map(|(_, run)| &run.function);
-        let skips: Option<Vec<Prune>> = functions().map(|function| function.skip()).collect();
+        let inputs = || functions().flat_map(|f| (0..f.reads().len()).map(move |input| (f, input)));
+        let skips: Option<Vec<Prune>> =
+            inputs().map(|(function, input)| function.pushdown(input)?.prune.clone()).collect();
         let prune = skips.map(|all| -> Prune { Arc::new(move |g| all.iter().all(|skip| skip(g))) });
-        let sieves = functions().map(|function| function.sieves().to_vec()).reduce(Sieve::either);
         let by_block = plan.splitting == Splitting::Blocks
             || functions().any(|function| function.whole_blocks().is_some());
         let source = |index: usize| {
@@ -159,7 +172,9 @@ impl Runner {
                 (&runs[0].1.schemas[index], &plan.sources[index].block_column);
             let wanted = |field: &&FieldRef| {
                 (by_block && field.name() == block_column)
-                    || functions().any(|f| f.reads()[index].fields().find(field.name()).is_some())
+                    || inputs()
+                        .filter(|(_, input)| *input == index || plan.sources.len() == 1)
+                        .any(|(f, input)| f.reads()[input].fields().find(field.name()).is_some())
             };
             let columns: Fields = all.fields().iter().filter(wanted).cloned().collect();
             let mut options = ScanOptions::new(Arc::new(Schema::new(columns)));
@@ -167,7 +182,6 @@ impl Runner {
             options.memory = self.budget.scan() / plan.sources.len();
             options.batch_rows = functions().map(|f| f.batch_rows()).min().unwrap_or(1);
             options.prune = prune.clone();
-            options.sieves = sieves.clone().unwrap_or_default();
             Source::new(&self.stores, &lease.task.inputs[index], block_column, options)
         };
         (0..plan.sources.len()).map(source).collect()
@@ -183,7 +197,7 @@ impl Runner {
             run.function.forget();
             let feed = async {
                 match scans {
-                    FirstScans::Rows(scan) => rows::feed(&mut crew, scan).await,
+                    FirstScans::Rows(scan) => rows::feed(&mut crew, &sources[0], scan).await,
                     FirstScans::Blocks(scans) => blocks::feed(&mut crew, &sources, scans).await,
                     FirstScans::Whole(scans) => whole::feed(&mut crew, &sources, scans).await,
                     FirstScans::Batches(it) => batches::feed(&mut crew, &sources[0], it).await,

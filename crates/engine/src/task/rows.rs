@@ -6,13 +6,21 @@ use super::crew::{Crew, Load};
 use super::source::{Reader, Source};
 use super::{Halt, Lease};
 use crate::Input;
+use crate::batches::slices;
+
+/// The scan routes this many batches' worth of rows at a time. A page is then mostly used while it
+/// is in the cache, and a route that takes few rows still gets enough to be worth a call.
+const BATCHES_AT_ONCE: usize = 8;
 
 pub fn scan(source: &Source, lease: &Lease) -> Scan {
-    source.scan(lease.task.bundle.blocks(), |options| options.span = Some(lease.unclaimed()))
+    source.scan(lease.task.bundle.blocks(), |options| {
+        options.span = Some(lease.unclaimed());
+        options.batch_rows *= BATCHES_AT_ONCE;
+    })
 }
 
-pub async fn feed(crew: &mut Crew<'_>, first: Scan) -> Result<(), Halt> {
-    let lease = crew.lease;
+pub async fn feed(crew: &mut Crew<'_>, source: &Source, first: Scan) -> Result<(), Halt> {
+    let (lease, batch_rows) = (crew.lease, source.options.batch_rows);
     let mut reader = Reader::new(first, lease);
     loop {
         let unclaimed = lease.unclaimed();
@@ -20,26 +28,31 @@ pub async fn feed(crew: &mut Crew<'_>, first: Scan) -> Result<(), Halt> {
             return Ok(());
         }
         reader.scan.stop_at(unclaimed.end);
-        let Some(read) = lease.stop.run_until_cancelled(reader.next()).await else { return Ok(()) };
-        let Some(read) = read? else {
+        let next = lease.stop.run_until_cancelled(reader.next_routed()).await;
+        let Some(next) = next else { return Ok(()) };
+        let Some(routes) = next? else {
             // Whatever is left holds no rows for the functions.
             if let Some(rest) = lease.claim(unclaimed.end) {
                 crew.reach(rest.end).await;
             }
             return Ok(());
         };
-        // A split may come at any time, and leave the rest of the batch to another task.
-        let mut fed = 0_usize;
-        while let Some(span) =
-            lease.claim(read.position_after(fed.saturating_add(crew.pace() as usize)))
-        {
-            let rows = read.rows_before(span.end) - fed;
-            if rows > 0 {
-                let inputs = [Input::of(vec![read.batch.slice(fed, rows)])];
-                crew.feed(&inputs, Load::Rows(rows as u64)).await?;
+        // A split may come at any time, and leave the rest of the batches to another task.
+        let mut fed = vec![0_usize; routes.len()];
+        loop {
+            let end =
+                |(at, rows): (usize, _)| routes[at].position_after(fed[at].saturating_add(rows));
+            let end = crew.paces().map(end).min().unwrap_or(routes[0].position);
+            let Some(span) = lease.claim(end) else { break };
+            let (mut inputs, mut counts) = (Vec::new(), Vec::new());
+            for (read, fed) in routes.iter().zip(&mut fed) {
+                let rows = read.rows_before(span.end) - *fed;
+                inputs.push(Input::of(slices(read.batch.slice(*fed, rows), batch_rows).collect()));
+                counts.push(rows);
+                *fed += rows;
             }
+            crew.feed(&inputs, Load::Rows(&counts)).await?;
             crew.reach(span.end).await;
-            fed += rows;
         }
     }
 }

@@ -86,6 +86,7 @@ impl Source {
             let column = options.schema.index_of(&self.block_column);
             let narrow = column.and_then(|at| options.schema.project(&[at]));
             options.schema = Arc::new(narrow.expect("a source has its block column"));
+            options.routes.iter_mut().for_each(|route| route.schema = Arc::clone(&options.schema));
         })
     }
 }
@@ -103,7 +104,11 @@ impl Reader {
     }
 
     pub async fn next(&mut self) -> Result<Option<ScanBatch>, Fault> {
-        let next = self.lease.with_store(self.scan.next()).await;
+        Ok(self.next_routed().await?.map(|mut batches| batches.swap_remove(0)))
+    }
+
+    pub async fn next_routed(&mut self) -> Result<Option<Vec<ScanBatch>>, Fault> {
+        let next = self.lease.with_store(self.scan.next_routed()).await;
         let fetched = self.scan.fetched_bytes();
         self.lease.count_read(fetched - std::mem::replace(&mut self.charged, fetched));
         Ok(next?)

@@ -56,7 +56,7 @@ fn a_source_that_changed_since_import_fails_loudly_in_every_class() {
 }
 
 #[test]
-fn a_store_that_refuses_reads_or_writes_releases_the_attempt() {
+fn a_store_that_refuses_reads_or_writes_fails_the_attempt_with_the_cause() {
     let world = World::new();
     let logs = world.table("logs", &[logs(&Shape::default())], 500);
     let runs = ["", "GROUP BY 1", "LIMIT 5"].map(|rest| {
@@ -65,14 +65,13 @@ fn a_store_that_refuses_reads_or_writes_releases_the_attempt() {
     let (mut no_reads, mut no_writes) = (world.access(), world.access());
     no_reads.secret_key = String::from("rotated").into();
     no_writes.bucket = "absent".into();
-    for access in [no_reads, no_writes] {
+    for (access, cause) in [(no_reads, "403 SignatureDoesNotMatch"), (no_writes, "NoSuchBucket")] {
         let mut slot = world.slot_with(access, 512 << 20, rebundle_engine::CHECKPOINT_INTERVAL);
         for run in &runs {
             let attempt = slot.attempt(run, run.all());
-            assert!(
-                attempt.ending == Ending::Released && attempt.results.is_empty(),
-                "{attempt:?}"
-            );
+            let is_named =
+                matches!(&attempt.ending, Ending::Failed(it) if it.cause.contains(cause));
+            assert!(is_named && attempt.results.is_empty(), "{attempt:?}");
         }
     }
 }

@@ -4,6 +4,7 @@ mod check;
 mod control;
 mod cross_bundle;
 mod data;
+mod dense;
 mod exactness;
 mod failures;
 mod harness;

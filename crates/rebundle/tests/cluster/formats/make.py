@@ -23,7 +23,7 @@ os.environ["REBUNDLE_CLUSTER"] = "cluster/cluster.json"
 
 
 def rebundle(line, exits=0):
-    done = subprocess.run([binary, *line.split()], capture_output=True, text=True)
+    done = subprocess.run([binary, *line.split()], capture_output=True, text=True, check=False)
     assert done.returncode == exits, done.stderr
     return done.stdout
 

@@ -16,13 +16,13 @@ type Test = dyn Fn(&ArrayRef) -> Result<BooleanBuffer, String> + Send + Sync;
 /// A test that depends on nothing but one value, so a dictionary's entries can stand for the rows.
 /// Null never passes.
 #[derive(Clone)]
-pub struct Sieve {
+pub struct ColumnPredicate {
     pub column: String,
     /// Takes values in a file's own type.
     test: Arc<Test>,
 }
 
-impl Sieve {
+impl ColumnPredicate {
     /// `test` gets values as a scan delivers `field`.
     pub fn new(
         field: FieldRef,
@@ -35,17 +35,7 @@ impl Sieve {
         Self { column, test: Arc::new(test) }
     }
 
-    /// Sieves that pass every row that passes all of `one`, or all of `other`.
-    pub fn either(one: Vec<Self>, other: Vec<Self>) -> Vec<Self> {
-        let widen = |Self { column, test }| {
-            let also = other.iter().find(|other| other.column == column)?.test.clone();
-            let test = move |values: &ArrayRef| Ok(&test(values)? | &also(values)?);
-            Some(Self { column, test: Arc::new(test) })
-        };
-        one.into_iter().filter_map(widen).collect()
-    }
-
-    pub(super) fn passing(&self, values: &ArrayRef) -> parquet::errors::Result<BooleanBuffer> {
+    pub(super) fn evaluate(&self, values: &ArrayRef) -> parquet::errors::Result<BooleanBuffer> {
         let failed = |why| invalid(&format!("column `{}` {why}", self.column));
         let passing = (self.test)(values).map_err(failed)?;
         Ok(values.logical_nulls().map_or(passing.clone(), |valid| valid.inner() & &passing))
@@ -60,7 +50,7 @@ pub struct Keep {
 }
 
 impl Keep {
-    pub(super) fn sieve(&self) -> Sieve {
+    pub(super) fn predicate(&self) -> ColumnPredicate {
         let blocks = self.blocks.start..self.blocks.end;
         let test = move |column: &ArrayRef| {
             // A negative block casts to null, and so is in no range.
@@ -69,7 +59,7 @@ impl Keep {
             let inside = BooleanArray::from_unary(column.as_primitive::<UInt64Type>(), inside);
             Ok(is_true(&inside))
         };
-        Sieve { column: self.column.clone(), test: Arc::new(test) }
+        ColumnPredicate { column: self.column.clone(), test: Arc::new(test) }
     }
 }
 

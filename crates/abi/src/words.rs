@@ -1,0 +1,89 @@
+//! Kernels that convert dense 256-bit big-endian words.
+
+use std::hint::select_unpredictable as select;
+
+use alloy_primitives::U256;
+use arrow::datatypes::DECIMAL128_MAX_PRECISION;
+use multiversion::multiversion;
+
+use crate::fit::Word;
+
+/// The largest power of ten in a `u64` is 10^19.
+const DIGITS: usize = 19;
+
+/// Correctly rounded.
+#[multiversion(targets(
+    "x86_64+avx512f+avx512bw+avx512cd+avx512dq+avx512vl",
+    "x86_64+avx2+bmi2+lzcnt+movbe"
+))]
+pub fn to_doubles(words: &[Word], signed: bool) -> Vec<f64> {
+    let mut doubles = vec![0.0; words.len()];
+    for (double, word) in doubles.iter_mut().zip(words) {
+        *double = to_double(word, signed);
+    }
+    doubles
+}
+
+/// Keeps the leading 63 bits, and folds the rest into the last of them. The processor's one
+/// rounding to 53 bits then sees a tie only where the whole number has one.
+#[inline(always)]
+fn to_double(word: &Word, signed: bool) -> f64 {
+    let (negative, [a, b, c, d]) = magnitude(word, signed);
+    let is_small = a | b == 0;
+    let (high, low) = (select(is_small, c, a), select(is_small, d, b));
+    let (third, fourth) = (select(is_small, 0, c), select(is_small, 0, d));
+    let (top, next) = (select(high == 0, low, high), select(high == 0, third, low));
+    let rest = select(high == 0, 0, third) | fourth;
+    let zeros = u64::from((top | 1).leading_zeros());
+    let leading = top << zeros | next >> 1 >> (63 - zeros);
+    let mantissa = (leading >> 1 | u64::from(leading & 1 | next << zeros | rest != 0)) as i64;
+    let exponent = select(is_small, 0, 128) + select(high == 0, 0, 64) + 1024 - zeros;
+    mantissa as f64 * f64::from_bits(u64::from(negative) << 63 | exponent << 52)
+}
+
+/// `None` if it has more than 38 digits.
+#[inline]
+pub fn to_decimal(word: &Word, signed: bool) -> Option<i128> {
+    let (negative, [a, b, c, d]) = magnitude(word, signed);
+    let low = u128::from(c) << 64 | u128::from(d);
+    let fits = a | b == 0 && low < 10_u128.pow(DECIMAL128_MAX_PRECISION.into());
+    fits.then(|| if negative { -low.cast_signed() } else { low.cast_signed() })
+}
+
+/// Appends its decimal digits.
+#[inline]
+pub fn write_text(word: &Word, signed: bool, text: &mut Vec<u8>) {
+    let (negative, [a, b, c, d]) = magnitude(word, signed);
+    if negative {
+        text.push(b'-');
+    }
+    let mut digits = itoa::Buffer::new();
+    if a | b | c == 0 {
+        return text.extend_from_slice(digits.format(d).as_bytes());
+    }
+    if a | b == 0 {
+        let low = u128::from(c) << 64 | u128::from(d);
+        return text.extend_from_slice(digits.format(low).as_bytes());
+    }
+    let whole = U256::from_limbs([d, c, b, a]);
+    let groups = whole.to_base_be(10_u64.pow(DIGITS as u32));
+    for (place, group) in groups.enumerate() {
+        let group = digits.format(group);
+        text.resize(text.len() + if place > 0 { DIGITS - group.len() } else { 0 }, b'0');
+        text.extend_from_slice(group.as_bytes());
+    }
+}
+
+/// The sign, and the absolute value's limbs from the highest. Signs are unpredictable, so nothing
+/// branches.
+#[inline(always)]
+fn magnitude(word: &Word, signed: bool) -> (bool, [u64; 4]) {
+    let limb = |at: usize| u64::from_be_bytes(word.as_chunks().0[at]);
+    let (a, b, c, d) = (limb(0), limb(1), limb(2), limb(3));
+    let negative = signed & (a >> 63 == 1);
+    let flip = u64::from(negative).wrapping_neg();
+    // The one that is added after flipping is carried past every limb that was zero.
+    let negate =
+        |limb: u64, lower: u64| (limb ^ flip).wrapping_add((negative & (lower == 0)).into());
+    (negative, [negate(a, b | c | d), negate(b, c | d), negate(c, d), negate(d, 0)])
+}
