@@ -18,6 +18,7 @@ import tempfile
 from pathlib import Path
 
 import cluster
+import distant
 import polars_peer
 import report
 from polars_peer import Run
@@ -46,6 +47,7 @@ def arguments() -> argparse.Namespace:
     add("--cores", type=int, default=8, help="how many are measured; the store gets the rest")
     add("--binary", type=Path, default=RELEASE / "rebundle", help="the rebundle to time")
     add("--baseline", type=Path, help="another rebundle, to alternate with on the SQL works")
+    add("--store", choices=distant.STORES, default="near", help="far ones have a heavy tail")
     add("--tools", type=Path, default=RELEASE, help="holds the generator and checker to use")
     add("--up", type=shlex.split, default=[], help="for `rebundle up`, as in --up='--workers 2'")
     add("--scratch", type=Path, default=Path("/dev/shm"), help="a tmpfs")
@@ -124,7 +126,8 @@ def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> report.Res
     cores = cluster.set_aside(args.cores)
     scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.scratch)))
     python = ["--python", sys.executable] if "C" in args.work else []
-    up = cluster.running(args.binary.resolve(), scratch / "cluster", cores, args.up + python)
+    binary, options = args.binary.resolve(), args.up + python + distant.options(args.store)
+    up = cluster.running(binary, scratch / "cluster", cores, options)
     nodes = stack.enter_context(up)
     timed = functools.partial(alternate, repeats=args.repeats)
     seed, results = ["--seed", str(args.seed)], {}
@@ -143,7 +146,8 @@ def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> report.Res
         peers = {name: stack.enter_context(start_peer(name, logs, cores)) for name in args.peers}
         clusters = [nodes]
         if args.baseline:
-            up = cluster.running(args.baseline.resolve(), scratch / "baseline", cores, args.up)
+            old, folder = args.baseline.resolve(), scratch / "baseline"
+            up = distant.baseline(old, binary, args.store, folder, cores, args.up)
             clusters.append(stack.enter_context(up))
         for each in clusters:
             each.command("import", "logs", logs)

@@ -8,7 +8,9 @@ use rebundle_model::connection::{Secret, StoreAccess};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+use crate::Emulation;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub dir: PathBuf,
@@ -29,6 +31,8 @@ pub struct Config {
     /// Added to each S3 request, to play a distant store.
     #[serde(default, with = "humantime_serde")]
     pub delay: Duration,
+    #[serde(default)]
+    pub emulation: Emulation,
 }
 
 fn key() -> String {
@@ -51,6 +55,7 @@ impl Config {
             read_only_secret_key: key().into(),
             allow_plaintext: false,
             delay: Duration::ZERO,
+            emulation: Emulation::default(),
         }
     }
 

@@ -7,6 +7,7 @@
 mod bucket;
 mod checksum;
 mod config;
+mod emulation;
 mod listing;
 mod multipart;
 mod object;
@@ -14,6 +15,7 @@ mod s3;
 mod server;
 
 pub use config::Config;
+pub use emulation::Emulation;
 pub use server::{Args, Server, run};
 
 /// Runs file operations off the network threads. Once started they finish, even if the client has

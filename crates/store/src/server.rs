@@ -24,6 +24,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
 use crate::bucket::{Bucket, sync_dir};
+use crate::emulation::Emulator;
 use crate::s3::Backend;
 use crate::{Config, blocking};
 
@@ -130,9 +131,12 @@ fn open(config: &Config) -> anyhow::Result<(File, Backend)> {
 }
 
 fn routes(config: &Config, backend: Backend) -> Router {
-    let requests: Counter = Counter::default();
+    let (requests, writes): (Counter, Counter) = Default::default();
+    let emulator = Arc::new(Emulator::new(config.emulation.clone(), config.delay));
     let mut metrics = Registry::with_prefix("rebundle_store");
     metrics.register("requests", "S3 requests received", requests.clone());
+    metrics.register("writes", "PUT and POST requests to the first bucket", writes.clone());
+    metrics.register("throttled", "Requests answered with 503", emulator.throttled.clone());
     metrics.register("sent_bytes", "Object bytes sent", backend.sent_bytes.clone());
     metrics.register("received_bytes", "Object bytes received", backend.received_bytes.clone());
     let metrics = Arc::new(metrics);
@@ -163,16 +167,18 @@ fn routes(config: &Config, backend: Backend) -> Router {
         prometheus_client::encoding::text::encode(&mut text, &metrics).expect("strings grow");
         text
     };
-    let delay = config.delay;
+    let first_bucket = format!("/{}/", config.access().bucket);
     let serve_s3 = move |request: Request| async move {
         requests.inc();
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
-        match s3.call(request.map(s3s::Body::http_body_unsync)).await {
-            Ok(response) => response.into_response(),
-            Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
-        }
+        let is_write = matches!(*request.method(), Method::PUT | Method::POST);
+        writes.inc_by((is_write && request.uri().path().starts_with(&first_bucket)).into());
+        let answer = |request: Request| async move {
+            match s3.call(request.map(s3s::Body::http_body_unsync)).await {
+                Ok(response) => response.into_response(),
+                Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+            }
+        };
+        emulator.serve(request, answer).await
     };
     Router::new()
         .route("/api/v1/node", get(move || async move { Json(status) }))

@@ -45,6 +45,8 @@ pub struct Args {
     store_delay: Option<Duration>,
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    emulation: rebundle_store::Emulation,
 }
 
 pub async fn run(global: &Global, args: Args) -> anyhow::Result<()> {
@@ -53,6 +55,7 @@ pub async fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let folder = Folder::hold(&args.dir).await?;
     let mut saved = folder.load()?;
     saved.store.delay = args.store_delay.unwrap_or_default();
+    saved.store.emulation = args.emulation;
     let options = args.options.or(saved.options.clone());
     let supervisor = Supervisor::default();
     let mut local = LocalCluster { folder, saved, options, supervisor, ports: Vec::new() };

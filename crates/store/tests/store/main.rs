@@ -1,3 +1,4 @@
 mod contract;
+mod emulation;
 mod policy;
 mod stand_in;
