@@ -70,9 +70,13 @@ class Cluster:
         timing = Timing(wall, cpu_seconds(nodes) - cpu, self.bytes_read() - read)
         for job, table in zip(jobs, tables, strict=True):
             self.command("export", table, out / job.name)
+        self.discard(*tables)
+        return timing
+
+    def discard(self, *tables: str) -> None:
+        for table in tables:
             self.command("drop", table)
         self.command("gc")
-        return timing
 
 
 def set_aside(count: int) -> set[int]:

@@ -1,7 +1,7 @@
 """Times rebundle from submit to settled, alternating with its peers on the same cores.
 
-Each engine first does each work once, untimed. The rows of every timed run are checked against the
-generator's own answers. The default size needs about 25 GB in --scratch.
+Each engine first does each work once, untimed. The rows of every timed run are checked against
+answers that share no code with rebundle. The default size needs about 25 GB in --scratch.
 """
 
 import argparse
@@ -15,19 +15,31 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import cluster
+import decoder_sets
 import distant
+import mainnet
+import polars_jobs
 import polars_peer
+import pool
 import report
-from polars_peer import Run
+from polars_peer import Rows, Run
 from report import OURS
 from work import RELEASE, WORKS, A, Job, Timing
 
 PEERS = {"polars": list(WORKS), "polars-fused": ["dozen"], "spark": ["A", "B"]}
 SMALL_CHAIN = ["--bundles", "1", "--mean-rows", "1000"]
 SUBMIT_SHARE = 0.1
+BUNDLES, MEAN_ROWS = 200, 190_000
+SET_WORKS = decoder_sets.works()
+WORK_HELP = f"""what to time: {", ".join(WORKS)} or small; or SET, SET/FORM, SET/FORM/DECODER or
+SET/FORM/each, with a set of {", ".join(decoder_sets.SETS)} and a form of {", ".join(mainnet.FORMS)}"""
+
+Check = Callable[[list[Job], Path, bool], int]
+"""Judges the jobs' files in a folder, with or without exact doubles, and counts the rows."""
 
 
 def arguments() -> argparse.Namespace:
@@ -37,12 +49,27 @@ def arguments() -> argparse.Namespace:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add, works = parser.add_argument, [*WORKS, "small"]
-    add("--work", nargs="+", choices=works, default=works, help="what to time")
+    add(
+        "--work",
+        nargs="+",
+        choices=[*works, *SET_WORKS],
+        default=works,
+        metavar="WORK",
+        help=WORK_HELP,
+    )
     add("--peers", nargs="*", choices=PEERS, default=["polars"], help="name none to run alone")
     add("--repeats", type=int, default=3, help="timed runs of each work by each engine")
     add("--seed", type=int, default=1, help="of the chain and the faults")
-    add("--bundles", type=int, default=200, help="of the chain")
-    add("--mean-rows", type=int, default=190_000, help="logs in a bundle")
+    add(
+        "--bundles",
+        type=int,
+        help=f"of the chain; None is {BUNDLES}, or {mainnet.BUNDLES} for a set",
+    )
+    add(
+        "--mean-rows",
+        type=int,
+        help=f"logs in a bundle; None is {MEAN_ROWS}, or {mainnet.MEAN_ROWS} for a set",
+    )
     add("--hot-share", type=float, default=0.015, help="of bundles that hold 40 times the mean")
     add("--cores", type=int, default=8, help="how many are measured; the store gets the rest")
     add("--binary", type=Path, default=RELEASE / "rebundle", help="the rebundle to time")
@@ -52,6 +79,11 @@ def arguments() -> argparse.Namespace:
     add("--up", type=shlex.split, default=[], help="for `rebundle up`, as in --up='--workers 2'")
     add("--scratch", type=Path, default=Path("/dev/shm"), help="a tmpfs")
     add("--json", type=Path, help="also write every timing to this file")
+    add(
+        "--summary",
+        action="store_true",
+        help=f"end with at most {report.SUMMARY_CHARS} characters of results",
+    )
     args = parser.parse_args()
     if not 0 < args.cores < len(os.sched_getaffinity(0)):
         parser.error("--cores must leave at least one of this machine's cores for the store")
@@ -95,17 +127,16 @@ def staggered(nodes: cluster.Cluster) -> Run:
 
 
 def alternate(
-    work: str, jobs: list[Job], engines: dict[str, Run], chain: Chain, repeats: int
+    work: str, jobs: list[Job], engines: dict[str, Run], check: Check, out: Path, repeats: int
 ) -> dict[str, list[Timing]]:
     timings: dict[str, list[Timing]] = {engine: [] for engine in engines}
-    out = chain.folder / "out"
     for repeat in range(repeats + 1):
         for engine, run in engines.items():
             timing = run(jobs, out)
             if repeat > 0:
                 # Only our SQL functions promise correctly rounded doubles.
                 exact = engine == OURS and not any(job.is_python for job in jobs)
-                timing.rows = chain.check(jobs, out, exact)
+                timing.rows = check(jobs, out, exact)
                 timing.output_bytes = sum(file.stat().st_size for file in out.rglob("*.parquet"))
                 timings[engine].append(timing)
             shutil.rmtree(out)
@@ -114,12 +145,88 @@ def alternate(
     return timings
 
 
-def start_peer(name: str, logs: Path, cores: set[int]) -> contextlib.AbstractContextManager[Run]:
+def start_peer(
+    name: str, logs: Path, cores: set[int], rows: Rows
+) -> contextlib.AbstractContextManager[Run]:
     if name == "spark":
         import spark_peer  # installed only on request
 
         return spark_peer.running(logs, cores)
-    return polars_peer.running(logs, cores, fused=name == "polars-fused")
+    return polars_peer.running(logs, cores, rows, fused=name == "polars-fused")
+
+
+@dataclasses.dataclass
+class Bench:
+    args: argparse.Namespace
+    scratch: Path
+    cores: set[int]
+    clusters: dict[str, cluster.Cluster]
+    results: report.Results = dataclasses.field(default_factory=dict)
+
+    def time(self, work: str, jobs: list[Job], engines: dict[str, Run], check: Check) -> None:
+        out = self.scratch / "out"
+        self.results[work] = alternate(work, jobs, engines, check, out, self.args.repeats)
+
+    def engines(self, peers: dict[str, Run], baseline: bool = True) -> dict[str, Run]:
+        runs = {
+            name: staggered(nodes)
+            for name, nodes in self.clusters.items()
+            if baseline or name == OURS
+        }
+        return {OURS: runs[OURS]} | peers | runs
+
+    @contextlib.contextmanager
+    def source(self, logs: Path, peers: list[str], rows: Rows) -> Iterator[dict[str, Run]]:
+        """Imports `logs`, turns the faults on and starts the peers."""
+        for nodes in self.clusters.values():
+            nodes.command("import", "logs", logs)
+            nodes.command("faults", *cluster.STANDARD_FAULTS.split(), "--seed", str(self.args.seed))
+        with contextlib.ExitStack() as stack:
+            start = functools.partial(start_peer, logs=logs, cores=self.cores, rows=rows)
+            yield {name: stack.enter_context(start(name)) for name in peers}
+        for nodes in self.clusters.values():
+            nodes.discard("logs")
+        shutil.rmtree(logs)
+
+    def chain(self, name: str, options: list[str]) -> Chain:
+        return Chain(
+            self.args.tools, self.scratch / name, ["--seed", str(self.args.seed), *options]
+        )
+
+    def small(self) -> None:
+        chain, nodes = self.chain("small", SMALL_CHAIN), self.clusters[OURS]
+        nodes.command("import", "small_logs", chain.generate())
+        job = Job(chain.folder / A.file.name)
+        job.file.write_text(A.file.read_text().replace("FROM logs", "FROM small_logs"))
+        self.time("small", [job], {OURS: nodes.time}, chain.check)
+
+    def standard(self, works: list[str]) -> None:
+        bundles, rows = self.args.bundles or BUNDLES, self.args.mean_rows or MEAN_ROWS
+        size = f"--bundles {bundles} --mean-rows {rows} --hot-share {self.args.hot_share}"
+        chain = self.chain("chain", size.split())
+        with self.source(chain.generate(), self.args.peers, polars_jobs.rows) as started:
+            for work in works:
+                peers = {name: run for name, run in started.items() if work in PEERS[name]}
+                self.time(work, WORKS[work], self.engines(peers, baseline=work != "C"), chain.check)
+
+    def decoder_sets(self, works: list[decoder_sets.Work]) -> None:
+        bundles, rows = (
+            self.args.bundles or mainnet.BUNDLES,
+            self.args.mean_rows or mainnet.MEAN_ROWS,
+        )
+        forms = list(dict.fromkeys(work.form for work in works))
+        mainnet.generate(self.scratch, forms, self.args.seed, bundles, rows)
+        names = [name for name in self.args.peers if name.startswith("polars")]
+        for form in forms:
+            logs = self.scratch / form
+            source = self.source(logs, names, functools.partial(decoder_sets.rows, form))
+            with pool.helpers(bundles) as helpers, source as started:
+                check = decoder_sets.Judge(logs, form, helpers).check
+                for work in (work for work in works if work.form == form):
+                    peers = {
+                        n: run for n, run in started.items() if n == "polars" or not work.decoder
+                    }
+                    self.time(work.name, work.jobs(self.scratch), self.engines(peers), check)
 
 
 def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> report.Results:
@@ -128,36 +235,18 @@ def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> report.Res
     python = ["--python", sys.executable] if "C" in args.work else []
     binary, options = args.binary.resolve(), args.up + python + distant.options(args.store)
     up = cluster.running(binary, scratch / "cluster", cores, options)
-    nodes = stack.enter_context(up)
-    timed = functools.partial(alternate, repeats=args.repeats)
-    seed, results = ["--seed", str(args.seed)], {}
-
+    bench = Bench(args, scratch, cores, {OURS: stack.enter_context(up)})
     if "small" in args.work:
-        chain = Chain(args.tools, scratch / "small", seed + SMALL_CHAIN)
-        nodes.command("import", "small_logs", chain.generate())
-        job = Job(chain.folder / A.file.name)
-        job.file.write_text(A.file.read_text().replace("FROM logs", "FROM small_logs"))
-        results["small"] = timed("small", [job], {OURS: nodes.time}, chain)
-
-    if works := [work for work in args.work if work in WORKS]:
-        size = f"--bundles {args.bundles} --mean-rows {args.mean_rows} --hot-share {args.hot_share}"
-        chain = Chain(args.tools, scratch / "chain", seed + size.split())
-        logs = chain.generate()
-        peers = {name: stack.enter_context(start_peer(name, logs, cores)) for name in args.peers}
-        clusters = [nodes]
-        if args.baseline:
-            old, folder = args.baseline.resolve(), scratch / "baseline"
-            up = distant.baseline(old, binary, args.store, folder, cores, args.up)
-            clusters.append(stack.enter_context(up))
-        for each in clusters:
-            each.command("import", "logs", logs)
-            each.command("faults", *cluster.STANDARD_FAULTS.split(), *seed)
-        for work in works:
-            engines = {name: run for name, run in peers.items() if work in PEERS[name]}
-            if args.baseline and work != "C":
-                engines["baseline"] = staggered(clusters[1])
-            results[work] = timed(work, WORKS[work], {OURS: staggered(nodes), **engines}, chain)
-    return results
+        bench.small()
+    if args.baseline:
+        old, folder = args.baseline.resolve(), scratch / "baseline"
+        up = distant.baseline(old, binary, args.store, folder, cores, args.up)
+        bench.clusters["baseline"] = stack.enter_context(up)
+    if standard := [work for work in args.work if work in WORKS]:
+        bench.standard(standard)
+    if works := [work for name in args.work for work in SET_WORKS.get(name, [])]:
+        bench.decoder_sets(list(dict.fromkeys(works)))
+    return bench.results
 
 
 def main() -> None:
@@ -167,6 +256,8 @@ def main() -> None:
     report.show(results)
     if args.json:
         args.json.write_text(json.dumps(results, default=dataclasses.asdict, indent=1))
+    if args.summary:
+        print(f"\n{report.summary(results)}")
 
 
 if __name__ == "__main__":

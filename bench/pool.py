@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator
+from multiprocessing.pool import Pool
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
 from typing import Any
@@ -29,14 +30,26 @@ def start_worker(cores: set[int], ready: Barrier) -> None:
 
 
 @contextlib.contextmanager
-def running(cores: set[int]) -> Iterator[Timed]:
+def started(cores: set[int]) -> Iterator[Pool]:
     context = multiprocessing.get_context("spawn")
-    ready, others = context.Barrier(len(cores) + 1), set(multiprocessing.active_children())
+    ready = context.Barrier(len(cores) + 1)
     # Only the pool may inherit these: rebundle obeys Tokio's too.
     with mock.patch.dict(os.environ, ONE_THREAD):
         pool = context.Pool(len(cores), start_worker, (cores, ready))
     with pool:
         ready.wait(120)
+        yield pool
+
+
+def helpers(tasks: int) -> contextlib.AbstractContextManager[Pool]:
+    """For untimed work, on the cores that this process has."""
+    return started(set(sorted(os.sched_getaffinity(0))[:tasks]))
+
+
+@contextlib.contextmanager
+def running(cores: set[int]) -> Iterator[Timed]:
+    others = set(multiprocessing.active_children())
+    with started(cores) as pool:
         pids = [child.pid for child in set(multiprocessing.active_children()) - others if child.pid]
 
         def timed(function: Callable[..., None], tasks: Iterable[tuple[Any, ...]]) -> Timing:

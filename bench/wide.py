@@ -116,12 +116,6 @@ def timing(action: Callable[[], object], pids: list[int]) -> Timing:
     return Timing(time.monotonic() - began, cpu_seconds(pids) - cpu)
 
 
-def discard(nodes: Cluster, *tables: str) -> None:
-    for table in tables:
-        nodes.command("drop", table)
-    nodes.command("gc")
-
-
 @dataclass
 class Bench:
     repeats: int
@@ -165,7 +159,7 @@ class Bench:
         self.near.command("export", targets[self.near.connection][-1], ours)
         with ThreadPoolExecutor() as threads:
             both = self.near, self.far
-            discards = threads.map(lambda nodes: discard(nodes, *targets[nodes.connection]), both)
+            discards = threads.map(lambda nodes: nodes.discard(*targets[nodes.connection]), both)
             if digest(ours) != digest(theirs):
                 raise SystemExit(f"{job.name}: our rows are not the peer's")
             list(discards)
@@ -179,7 +173,7 @@ class Bench:
                 took = timing(lambda: nodes.command(*words), [])
                 shutil.rmtree(out, ignore_errors=True)
                 if words[0] == "import":
-                    discard(nodes, str(words[1]))
+                    nodes.discard(str(words[1]))
                 return took
 
             return run
@@ -199,7 +193,7 @@ class Bench:
         self.row("`table`", ours("table", "transfers"), None)
         self.row("`runs`", ours("runs"), None)
         for nodes in self.near, self.far:
-            discard(nodes, "transfers")
+            nodes.discard("transfers")
 
 
 def main() -> None:
@@ -234,7 +228,7 @@ def main() -> None:
                 else:
                     bench.function((KINDS | HOT)[work])
             for nodes in near, far:
-                discard(nodes, *SOURCES)
+                nodes.discard(*SOURCES)
     for cells in heads, ["---"] * len(heads), *([name, *row] for name, row in table.items()):
         print(f"| {' | '.join(cells)} |")
 
