@@ -100,7 +100,7 @@ fn purge(txn: &mut Txn, mut table: Table) -> Result<Answer> {
     table.oldest = end;
     let more = match txn.first(keys::all_held_uploads(table.id), 1)?.pop() {
         Some(held) => uploads::release_version(txn, &table, held).map(|()| true)?,
-        None => txn.delete_first(keys::contents(table.id), RECORDS_AT_ONCE)? == RECORDS_AT_ONCE,
+        None => delete_contents(txn, table.id)?,
     };
     if more {
         txn.put(keys::table(table.id), &table);
@@ -108,4 +108,16 @@ fn purge(txn: &mut Txn, mut table: Table) -> Result<Answer> {
         txn.delete(keys::table(table.id));
     }
     Ok(Answer::Expired { versions, more })
+}
+
+/// Deletes the next batch, and says whether there may be more.
+fn delete_contents(txn: &mut Txn, table: TableId) -> Result<bool> {
+    let cursor = keys::purge_cursor(table);
+    let rest = keys::contents(table).starting_at(txn.find(&cursor)?);
+    let last = txn.delete_first(rest, RECORDS_AT_ONCE)?;
+    match &last {
+        Some(last) => txn.put(cursor, last),
+        None => txn.delete(cursor),
+    }
+    Ok(last.is_some())
 }

@@ -7,7 +7,9 @@ use std::ops::Range;
 use rebundle_model::catalog_link::RequestId;
 use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TableVersion};
-use rebundle_model::{BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis};
+use rebundle_model::{
+    BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
+};
 
 use crate::coverage::Holes;
 use crate::faults::FaultsRecord;
@@ -16,7 +18,7 @@ use crate::records::{
     Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table,
     Upload, Use,
 };
-use crate::reservations::{Reservation, UnorderedRun};
+use crate::reservations::{Reservation, Reserved, UnorderedRun};
 use crate::restore::LoggedEdit;
 use crate::writers::Writer;
 
@@ -46,6 +48,12 @@ impl<T> From<Key<T>> for String {
 impl<T> From<Keys<T>> for Range<String> {
     fn from(keys: Keys<T>) -> Self {
         keys.0
+    }
+}
+
+impl<T> Keys<T> {
+    pub fn starting_at(self, start: Option<String>) -> Self {
+        Self(start.unwrap_or(self.0.start)..self.0.end, PhantomData)
     }
 }
 
@@ -110,6 +118,11 @@ pub fn tables() -> Keys<Table> {
 /// All that is left of a dropped or replaced table once its retention time is over.
 pub fn purged(table: TableId) -> Key<UnixMillis> {
     key(format!("purged/{table}"))
+}
+
+/// The key from which a purge goes on. A scan from the start would pass all that it has deleted.
+pub fn purge_cursor(table: TableId) -> Key<String> {
+    key(format!("purging/{table}"))
 }
 
 /// Every record below, which goes when its table is purged.
@@ -198,6 +211,16 @@ pub fn unordered_runs_after(table: TableId, seq: RunSeq) -> Keys<UnorderedRun> {
 /// Oldest first, and never empty. They go when the run opens.
 pub fn reservations(run: &RunId) -> Key<Vec<Reservation>> {
     key(format!("reservations/{run}"))
+}
+
+/// How many reservations a user has made.
+pub fn reservations_made(user: &UserName) -> Key<u64> {
+    key(format!("reserved-by/{user}"))
+}
+
+/// One of a ring of a user's latest reservations.
+pub fn recent_reservation(user: &UserName, place: u64) -> Key<Reserved> {
+    key(format!("reserved-by/{user}/{place}"))
 }
 
 pub fn run(run: &RunId) -> Key<Run> {

@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 use crate::coverage::Holes;
 use crate::faults::FaultsRecord;
 use crate::lineage::Marks;
-use crate::reservations::{Reservation, UnorderedRun};
+use crate::reservations::{Reservation, Reserved, UnorderedRun};
 use crate::restore::{self, LoggedEdit};
 use crate::writers::{self, Writer};
 
@@ -39,9 +39,11 @@ stored_records![
     Offer,
     Progress,
     Refusal,
+    Reserved,
     Run,
     RunSeq,
     Step,
+    String,
     Sweep,
     Table,
     TableId,

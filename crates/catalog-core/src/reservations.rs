@@ -19,8 +19,10 @@ use crate::store::Typed;
 use crate::txn::Txn;
 use crate::{Rare, Result, Sabotaged, keys, overwrites, runs};
 
-/// For one run ID. One more takes the place of the oldest.
+/// One user's, for one run ID. One more takes the place of the oldest.
 const MAX_RESERVATIONS: usize = 64;
+/// A reservation lapses when its user has made this many more, so refused submits leave no more.
+const RESERVATIONS_PER_USER: u64 = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Reservation {
@@ -28,6 +30,13 @@ pub struct Reservation {
     user: UserName,
     on_arrival: bool,
     withdrawn: bool,
+}
+
+/// Where to find a reservation when it lapses, if it is still there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Reserved {
+    run: RunId,
+    seq: RunSeq,
 }
 
 /// A run whose number was reserved on its submit's arrival.
@@ -50,11 +59,34 @@ pub fn reserve(txn: &mut Txn, run: &RunId, user: UserName, on_arrival: bool) -> 
         return Ok(run.opened.seq);
     }
     let seq = next_seq(txn)?;
+    lapse_oldest(txn, &user, &Reserved { run: run.clone(), seq })?;
     let mut reserved = txn.find(&keys::reservations(run))?.unwrap_or_default();
+    let own = reserved.iter().filter(|it| it.user == user);
+    if let Some(oldest) = own.rev().nth(MAX_RESERVATIONS - 1).map(|it| it.seq) {
+        reserved.retain(|it| it.seq != oldest);
+    }
     reserved.push(Reservation { seq, user, on_arrival, withdrawn: false });
-    reserved.drain(..reserved.len().saturating_sub(MAX_RESERVATIONS));
     txn.put(keys::reservations(run), &reserved);
     Ok(seq)
+}
+
+/// Puts `new` in the user's ring, in the place of the oldest.
+fn lapse_oldest(txn: &mut Txn, user: &UserName, new: &Reserved) -> Result<()> {
+    let made = txn.find(&keys::reservations_made(user))?.unwrap_or_default();
+    txn.put(keys::reservations_made(user), &(made + 1));
+    let place = keys::recent_reservation(user, made % RESERVATIONS_PER_USER);
+    if made >= RESERVATIONS_PER_USER {
+        let Reserved { run, seq } = txn.require(&place)?;
+        let mut reserved = txn.find(&keys::reservations(&run))?.unwrap_or_default();
+        reserved.retain(|it| it.seq != seq);
+        if reserved.is_empty() {
+            txn.delete(keys::reservations(&run));
+        } else {
+            txn.put(keys::reservations(&run), &reserved);
+        }
+    }
+    txn.put(place, new);
+    Ok(())
 }
 
 /// Voids `owner`'s reservations under this ID, or everybody's. A later one may use the ID.

@@ -54,12 +54,12 @@ impl<'a> Txn<'a> {
         self.writes.insert(key.into(), None);
     }
 
-    /// Returns how many records it deleted.
-    pub fn delete_first<T>(&mut self, keys: Keys<T>, limit: usize) -> Result<usize> {
+    /// Returns the last key that it deleted, if it stopped at `limit`.
+    pub fn delete_first<T>(&mut self, keys: Keys<T>, limit: usize) -> Result<Option<String>> {
         let records = self.scan(keys.into(), limit)?;
-        let deleted = records.len();
+        let last = records.last().filter(|_| records.len() == limit).map(|(key, _)| key.clone());
         self.writes.extend(records.into_iter().map(|(key, _)| (key, None)));
-        Ok(deleted)
+        Ok(last)
     }
 
     /// Raises the table's version and logs how to undo that. The caller stores the table.

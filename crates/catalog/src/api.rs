@@ -1,10 +1,12 @@
 //! The users' API, as `rebundle_model::api::tables` lists it, and the faults.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::State;
 use axum::routing::{get, post, put};
+use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, Sighting, coverage, read};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
@@ -14,17 +16,20 @@ use rebundle_model::api::tables::{
 };
 use rebundle_model::schema::Columns;
 use rebundle_model::{Coverage, JobId, Problem, ProblemKind, RunId, TableId, TableName};
-use rebundle_node::http::{Json, Path, Query, Revision};
+use rebundle_node::http::{EncodedResult, Json, Path, Query, Revision, body_limit};
 use rebundle_node::{ApiResult, Caller};
 use uuid::Uuid;
 
 use crate::collector::{Collector, Reach};
 use crate::link::store_listing;
-use crate::reservations;
-use crate::{Shared, bucket};
+use crate::{Shared, bucket, listings, reservations};
 
 /// About half a million files.
 const MAX_IMPORT_BYTES: usize = 128 << 20;
+/// For the check of one import, once it has its turn.
+const IMPORT_DEADLINE: Duration = Duration::from_hours(1);
+/// An upload's signed address and headers, while the answer is built.
+const BYTES_PER_UPLOAD: u64 = 2 << 10;
 /// Half of what the catalog allows itself, so that commits go on meanwhile.
 const PUBLISH_LOOKUPS_AT_ONCE: usize = 256;
 
@@ -54,7 +59,7 @@ const PUBLISH_LOOKUPS_AT_ONCE: usize = 256;
 pub struct Description;
 
 pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
-    let import = put(import).layer(DefaultBodyLimit::max(MAX_IMPORT_BYTES));
+    let import = put(import).layer(body_limit("an import", MAX_IMPORT_BYTES));
     Router::new()
         .route("/api/v1/tables", get(tables))
         .route("/api/v1/tables/{table}", get(table).delete(drop_table))
@@ -112,7 +117,10 @@ async fn table(
     caller: Caller,
     Path(name): Path<TableName>,
 ) -> ApiResult<TableDetail> {
-    let mut detail = answer(&shared, &caller, move |records| read::detail(records, &name)).await?;
+    caller.require_scheduler().or_else(|_| caller.require_user())?;
+    let credit = listings::credit(&shared, &caller.name(), &name).await?;
+    let detail = shared.read(move |records| Ok((read::detail(records, &name)?, credit)));
+    let mut detail = Json(detail.await?.0);
     let pin = &detail.0.summary.pin;
     if matches!(pin.columns, Columns::Target(_)) {
         detail.0.iceberg = Some(shared.warehouse.locate(pin.id).await?);
@@ -128,8 +136,9 @@ async fn files(
     State(shared): State<Shared>,
     caller: Caller,
     Path(name): Path<TableName>,
-) -> ApiResult<TableFiles> {
-    answer(&shared, &caller, move |records| read::files(records, &name)).await
+) -> EncodedResult {
+    let files = |records: &dyn Records, table: &Table| read::files(records, &table.name);
+    Ok(listings::of_version(&shared, &caller, name, "files", files).await?)
 }
 
 /// Show which blocks a table stands for
@@ -140,8 +149,8 @@ async fn table_coverage(
     State(shared): State<Shared>,
     caller: Caller,
     Path(name): Path<TableName>,
-) -> ApiResult<Coverage> {
-    answer(&shared, &caller, move |it| coverage::of(it, &read::table(it, &name)?)).await
+) -> EncodedResult {
+    Ok(listings::of_version(&shared, &caller, name, "coverage", coverage::of).await?)
 }
 
 /// Ask about one write job
@@ -165,7 +174,12 @@ async fn replaced(
     caller: Caller,
     Path(run): Path<RunId>,
 ) -> ApiResult<Vec<Written>> {
-    answer(&shared, &caller, move |records| read::replaced(records, &run)).await
+    let id = run.clone();
+    let Json(bundles) = answer(&shared, &caller, move |it| Ok(read::run(it, &id)?.bundles)).await?;
+    let cost = bundles.len() * listings::BYTES_PER_FILE;
+    let credit = shared.node.answers().credit(&caller.name(), cost).await?;
+    let replaced = shared.read(move |records| Ok((read::replaced(records, &run)?, credit)));
+    Ok(Json(replaced.await?.0))
 }
 
 /// Read the revision that an import, a publish or a drop needs
@@ -192,7 +206,15 @@ async fn import(
     Json(import): Json<Import>,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&name)?;
-    let import = crate::import::check(&shared, &caller, &name, import, flags).await?;
+    let _turn = shared.imports.acquire(&caller.name(), 1).await?;
+    let check = async {
+        let _previous = listings::credit(&shared, &caller.name(), &name).await?;
+        crate::import::check(&shared, &caller, &name, import, flags).await
+    };
+    let import = tokio::time::timeout(IMPORT_DEADLINE, check).await.map_err(|_| {
+        Problem::invalid("the check of the import's files did not finish in an hour")
+            .hint("nothing was imported; import fewer files, and add the rest with `--append`")
+    })??;
     let (new_table, data_bucket) = (TableId(Uuid::new_v4()), shared.bucket.name.clone());
     let edit = Edit::Import { name, import, new_table, data_bucket };
     let table = change(&shared, edit, revision).await?;
@@ -220,7 +242,9 @@ async fn publish(
     caller.require_write(&table)?;
     caller.require_write(&name)?;
     // A run that changes the table after this look also makes the revision too old.
+    let credit = listings::credit(&shared, &caller.name(), &table).await?;
     refuse_if_damaged(&shared, table.clone()).await?;
+    drop(credit);
     change(&shared, Edit::Publish { table, name, allow_shrink }, revision).await
 }
 
@@ -278,13 +302,15 @@ async fn uploads(
     State(shared): State<Shared>,
     caller: Caller,
     Json(UploadRequest { table, digests, checksums }): Json<UploadRequest>,
-) -> ApiResult<Vec<Upload>> {
+) -> EncodedResult {
     caller.require_write(&table)?;
     if !checksums.is_empty() && checksums.len() != digests.len() {
         return Err(Problem::invalid("give one checksum for each digest").into());
     }
+    let cost = digests.len() as u64 * BYTES_PER_UPLOAD;
+    let credit = shared.node.answers().credit(&caller.name(), cost).await?;
     let digests = digests.iter().map(|digest| digest.parse()).collect::<Result<_>>()?;
-    let places = match shared.inbox.command(Command::OfferUploads(table, digests)).await? {
+    let places = match shared.command_of(&caller, Command::OfferUploads(table, digests)).await? {
         Answer::Uploads(places) => places,
         other => unreachable!("a request for places was answered with {other:?}"),
     };
@@ -294,7 +320,7 @@ async fn uploads(
         uploads.push(shared.bucket.offer_upload(place.to_string(), checksum).await?);
         tokio::task::consume_budget().await;
     }
-    Ok(Json(uploads))
+    Ok(credit.encode(uploads))
 }
 
 /// Show the faults that a test catalog plays

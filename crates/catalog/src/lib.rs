@@ -9,6 +9,7 @@ mod collector;
 mod driver;
 mod import;
 mod link;
+mod listings;
 mod metrics;
 mod multipart;
 mod recent;
@@ -18,11 +19,12 @@ mod undo;
 
 use std::sync::Arc;
 
-use rebundle_catalog_core::{Records, Result, records};
+use rebundle_catalog_core::{Answer, Command, Records, Result, records};
 use rebundle_iceberg::Warehouse;
 use rebundle_model::api::nodes::Role;
+use rebundle_model::{Problem, ProblemKind};
 use rebundle_node::http::Catalogs;
-use rebundle_node::{Node, NodeArgs, State};
+use rebundle_node::{Caller, FairSemaphore, Node, NodeArgs, State};
 
 pub use crate::api::Description;
 use crate::bucket::Bucket;
@@ -31,6 +33,11 @@ use crate::driver::{Driver, Inbox};
 use crate::metrics::Metrics;
 use crate::recent::Recent;
 use crate::stored::Confirmed;
+
+/// Imports whose files are being checked, and one user's share.
+const IMPORTS_AT_ONCE: (u32, u32) = (8, 3);
+/// Users' commands that have gone to the core. Commits queue behind them.
+const COMMANDS_AT_ONCE: (u32, u32) = (256, 64);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -71,12 +78,14 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         bucket,
         metrics,
         warehouse: warehouse.clone(),
+        imports: Arc::new(FairSemaphore::new("imports", IMPORTS_AT_ONCE.0, IMPORTS_AT_ONCE.1)),
+        commands: Arc::new(FairSemaphore::new("changes", COMMANDS_AT_ONCE.0, COMMANDS_AT_ONCE.1)),
     };
     let collector = Arc::new(Collector::new(shared.clone(), node.settings())?);
     node.activate(
         (api::routes(shared.clone(), collector.clone()))
             .merge(link::routes(shared))
-            .merge(rebundle_iceberg::routes(warehouse.clone(), node.settings()))
+            .merge(rebundle_iceberg::routes(warehouse.clone(), &node))
             .merge(rebundle_node::users::routes(&node)),
     );
 
@@ -104,9 +113,19 @@ struct Shared {
     bucket: Arc<Bucket>,
     metrics: Metrics,
     warehouse: Warehouse,
+    imports: Arc<FairSemaphore>,
+    commands: Arc<FairSemaphore>,
 }
 
 impl Shared {
+    /// For commands that any user can send by the thousand.
+    async fn command_of(&self, caller: &Caller, command: Command) -> Result<Answer> {
+        let turn = self.commands.acquire(&caller.name(), 1).await;
+        // It may be a second try of something that has taken effect.
+        let _turn = turn.map_err(|it| Problem { kind: ProblemKind::Unavailable, ..it })?;
+        self.inbox.command(command).await
+    }
+
     /// Answers from one snapshot, which holds every commit that any catalog had reported before.
     async fn read<T: Send + 'static>(
         &self,

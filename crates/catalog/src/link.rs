@@ -8,7 +8,9 @@ use axum::extract::State;
 use axum::response::Response;
 use axum::routing::get;
 use futures::{StreamExt, stream};
+use moka::Entry;
 use moka::future::Cache;
+use moka::ops::compute::Op;
 use rebundle_catalog_core::{Result, read};
 use rebundle_model::catalog_link::{
     CallAnswer, MAX_CALLS_PER_REQUEST, Reply, ReplyBody, Request, RequestBody,
@@ -20,8 +22,7 @@ use rebundle_node::{ApiError, Caller};
 use tokio::sync::mpsc;
 use tokio::task::JoinError;
 
-use crate::Shared;
-use crate::stored;
+use crate::{Shared, listings, stored};
 
 /// Requests whose records are being read before the core sees them.
 const READ_AHEAD: usize = 4;
@@ -109,20 +110,25 @@ async fn with_listings(shared: &Shared, mut reply: Reply) -> Reply {
 pub async fn store_listing(shared: &Shared, source: &TablePin) -> Result<()> {
     let (table, version) = (source.id, source.version);
     let key = layout::listing(table, version);
-    let is_stored = match shared.listed.get(&key).await {
-        Some(seen) if seen.elapsed() < LISTING_TRUSTED_FOR => return Ok(()),
-        Some(_) => shared.bucket.has(&key).await?,
-        // Once the state has been restored, what is there may be of a version that was forgotten.
-        None => false,
+    let is_trusted = |seen: Instant| seen.elapsed() < LISTING_TRUSTED_FOR;
+    let store = async |seen: Option<Entry<String, Instant>>| {
+        let is_stored = match seen.map(Entry::into_value) {
+            Some(seen) if is_trusted(seen) => return Ok(Op::Nop),
+            Some(_) => shared.bucket.has(&key).await?,
+            // Once the state has been restored, what is there may be of a version that was forgotten.
+            None => false,
+        };
+        if !is_stored {
+            let _credit = listings::credit(shared, &Caller::Scheduler.name(), &source.name).await?;
+            let bucket = shared.bucket.name.clone();
+            let json = stored::read(&shared.state, move |records| {
+                let listing = read::listing(records, table, version, &bucket)?;
+                Ok(serde_json::to_vec(&listing).expect("a listing has only string keys"))
+            });
+            shared.bucket.put(&key, json.await?).await?;
+        }
+        Ok(Op::Put(Instant::now()))
     };
-    if !is_stored {
-        let bucket = shared.bucket.name.clone();
-        let json = stored::read(&shared.state, move |records| {
-            let listing = read::listing(records, table, version, &bucket)?;
-            Ok(serde_json::to_vec(&listing).expect("a listing has only string keys"))
-        });
-        shared.bucket.put(&key, json.await?).await?;
-    }
-    shared.listed.insert(key, Instant::now()).await;
-    Ok(())
+    // One at a time for each key, so that submits which come together build it once.
+    shared.listed.entry(key.clone()).and_try_compute_with(store).await.map(drop)
 }

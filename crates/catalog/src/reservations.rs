@@ -23,7 +23,10 @@ pub async fn reserve(
     Query(ReserveQuery { on_arrival }): Query<ReserveQuery>,
 ) -> ApiResult<RunSeq> {
     caller.require_user()?;
-    match shared.inbox.command(Command::Reserve { run, user: caller.name(), on_arrival }).await? {
+    match shared
+        .command_of(&caller, Command::Reserve { run, user: caller.name(), on_arrival })
+        .await?
+    {
         Answer::Reserved(seq) => Ok(Json(seq)),
         other => unreachable!("a reservation was answered with {other:?}"),
     }
@@ -42,7 +45,7 @@ pub async fn withdraw(
 ) -> ApiResult<Withdrawal> {
     caller.require_user()?;
     let owner = (caller != Caller::Operator).then(|| caller.name());
-    match shared.inbox.command(Command::Withdraw { run, owner }).await? {
+    match shared.command_of(&caller, Command::Withdraw { run, owner }).await? {
         Answer::Withdrawal(withdrawal) => Ok(Json(withdrawal)),
         other => unreachable!("a withdrawal was answered with {other:?}"),
     }

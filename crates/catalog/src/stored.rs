@@ -24,6 +24,13 @@ pub enum Stored {
 }
 
 impl Stored {
+    pub async fn read<T: Send + 'static>(
+        self,
+        question: impl FnOnce(&dyn Records) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        tokio::task::spawn_blocking(move || question(&self)).await.map_err(interrupted)?
+    }
+
     async fn get(&self, key: &str) -> Result<Option<Vec<u8>>> {
         Ok(match self {
             Self::Latest(state) => state.get(key).await?,
@@ -84,8 +91,7 @@ pub async fn read<T: Send + 'static>(
     state: &State,
     question: impl FnOnce(&dyn Records) -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let stored = Stored::At(state.snapshot().await?);
-    tokio::task::spawn_blocking(move || question(&stored)).await.map_err(interrupted)?
+    Stored::At(state.snapshot().await?).read(question).await
 }
 
 fn interrupted(error: JoinError) -> Problem {

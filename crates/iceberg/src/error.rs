@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use rebundle_model::{Problem, ProblemKind};
+use rebundle_model::{Problem, ProblemKind, UserName};
 use rebundle_node::{ApiError, Caller};
 use serde_json::json;
 
@@ -59,13 +59,14 @@ impl IntoResponse for RestError {
 }
 
 /// Proof that the request comes from the operator or an analyst, who may read every table.
-pub struct Reader;
+pub struct Reader(pub UserName);
 
 impl<S: Send + Sync> FromRequestParts<S> for Reader {
     type Rejection = RestError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, RestError> {
-        Caller::from_request_parts(parts, state).await?.require_user()?;
-        Ok(Self)
+        let caller = Caller::from_request_parts(parts, state).await?;
+        caller.require_user()?;
+        Ok(Self(caller.name()))
     }
 }

@@ -22,6 +22,7 @@ use crate::{Moment, failed};
 
 /// Snapshots from the middle of a run that stay listed, for a reader who noted one's ID.
 const INTERIM_SNAPSHOTS: usize = 16;
+const BYTES_PER_SNAPSHOT: u64 = 8 << 10;
 const MANIFESTS_AT_ONCE: usize = 16;
 /// The summary's key for the runs whose functions made the rows that its run put there.
 const MADE_BY: &str = "rebundle.made-by";
@@ -46,6 +47,11 @@ impl History {
         let mut finished = read::finished_runs(records, &table)?;
         finished.sort_by_key(|run| (run.version, run.at));
         Ok(Self { table, finished })
+    }
+
+    /// About the memory that a load takes: the document as text, parsed, and in the answer.
+    pub fn cost_of_load(&self) -> u64 {
+        (self.finished.len() + INTERIM_SNAPSHOTS) as u64 * BYTES_PER_SNAPSHOT
     }
 
     /// Whether `document` is new enough, and lists no snapshot whose files may be gone.

@@ -14,8 +14,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use rebundle_catalog_core::read;
 use rebundle_model::{Problem, ProblemKind, TableName};
-use rebundle_node::http::{Path, Query};
-use rebundle_node::{ApiError, Settings};
+use rebundle_node::http::{Answers, Path, Query};
+use rebundle_node::{ApiError, Node, Settings};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -39,10 +39,12 @@ type Parsed<T> = Result<T, ApiError>;
 
 struct App {
     warehouse: Warehouse,
+    answers: Arc<Answers>,
     store_config: BTreeMap<&'static str, String>,
 }
 
-pub fn routes(warehouse: Warehouse, settings: &Settings) -> Router {
+pub fn routes(warehouse: Warehouse, node: &Node) -> Router {
+    let (answers, store_config) = (node.answers().clone(), store_config(node.settings()));
     let api = Router::new()
         .route("/v1/config", get(config))
         .route("/v1/namespaces", get(list_namespaces))
@@ -51,7 +53,7 @@ pub fn routes(warehouse: Warehouse, settings: &Settings) -> Router {
         .route("/v1/namespaces/{namespace}/tables/{table}", get(load_table).head(table_exists))
         .method_not_allowed_fallback(unsupported)
         .fallback(unsupported)
-        .with_state(Arc::new(App { warehouse, store_config: store_config(settings) }));
+        .with_state(Arc::new(App { warehouse, answers, store_config }));
     Router::new().nest("/iceberg", api)
 }
 
@@ -126,18 +128,20 @@ async fn list_tables(_: Reader, State(app): State<Arc<App>>, path: Parsed<Path<S
 }
 
 async fn load_table(
-    _: Reader,
+    Reader(user): Reader,
     State(app): State<Arc<App>>,
     path: Parsed<Path<(String, String)>>,
 ) -> Answer<Response> {
-    let stored = app.warehouse.load(app.history(path?.0).await?).await?;
+    let history = app.history(path?.0).await?;
+    let credit = app.answers.credit(&user, history.cost_of_load()).await?;
+    let stored = app.warehouse.load(history).await?;
     let body = json!({
         "metadata-location": stored.url,
         "metadata": stored.document,
         "config": app.store_config,
     });
     // It holds keys, and a copy would miss later commits.
-    Ok(([(CACHE_CONTROL, "no-store")], Json(body)).into_response())
+    Ok(([(CACHE_CONTROL, "no-store")], credit.encode(body)).into_response())
 }
 
 async fn table_exists(

@@ -11,18 +11,20 @@ use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Result, read};
 use rebundle_model::api::tables::IcebergLocation;
 use rebundle_model::{Problem, TableId};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::folder::{Folder, Stored};
 use crate::history::{History, Need};
 use crate::{Moment, Source, failed};
 
-/// Tables share these locks, which bounds the memory of writers too.
+/// Tables share these locks.
 const WRITERS: usize = 16;
 const TABLES_AT_ONCE: usize = 32;
 /// Writing a table's metadata can hold all its bundles in memory. Unless a load is waiting, tables
 /// with more than this take turns, since runs that began together end together.
 const SMALL_TABLE_BUNDLES: u64 = 2000;
+/// The files of all larger tables whose metadata is being written. One table may have more, alone.
+const FILES_AT_ONCE: u32 = 500_000;
 /// How long a replaced `metadata.json` stays usable, unless its data files go sooner.
 const GRACE: Duration = Duration::from_secs(3600);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -37,6 +39,7 @@ struct Inner {
     grace: Duration,
     writers: [tokio::sync::Mutex<()>; WRITERS],
     large_writer: tokio::sync::Mutex<()>,
+    files: Semaphore,
     /// Tables whose finished runs may not be in their metadata yet.
     due: Mutex<BTreeSet<TableId>>,
     became_due: Notify,
@@ -56,6 +59,7 @@ impl Warehouse {
             grace: retention.min(GRACE),
             writers: Default::default(),
             large_writer: Default::default(),
+            files: Semaphore::new(FILES_AT_ONCE as usize),
             due: Mutex::default(),
             became_due: Notify::new(),
         }))
@@ -142,10 +146,13 @@ impl Warehouse {
     async fn write(&self, wanted: History, need: Need) -> Result<Option<Stored>> {
         let table = wanted.table.id;
         let folder = self.folder(table);
-        let can_wait =
-            need == Need::FinishedRuns && wanted.table.totals.bundles > SMALL_TABLE_BUNDLES;
+        let totals = wanted.table.totals;
+        let is_large = totals.bundles > SMALL_TABLE_BUNDLES;
+        let can_wait = need == Need::FinishedRuns && is_large;
         let _large = if can_wait { Some(self.0.large_writer.lock().await) } else { None };
         let _turn = self.0.writers[(table.0.as_u128() % WRITERS as u128) as usize].lock().await;
+        let files = totals.files.max(totals.bundles).min(FILES_AT_ONCE.into()) as u32;
+        let _room = if is_large { Some(self.0.files.acquire_many(files).await) } else { None };
         // Only a deposed catalog's last write can come between, so this goes round at most twice.
         for _ in 0..3 {
             let (generation, newest) = folder.newest().await?;

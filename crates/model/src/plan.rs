@@ -27,6 +27,14 @@ pub struct Function {
     pub abis: BTreeMap<String, String>,
 }
 
+impl Function {
+    /// Of its text and ABI files.
+    pub fn bytes(&self) -> usize {
+        let abis = self.abis.iter().map(|(name, json)| name.len() + json.len());
+        self.text.len() + abis.sum::<usize>()
+    }
+}
+
 /// Where a bundle's input may be cut without changing the function's output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

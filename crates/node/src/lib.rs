@@ -5,6 +5,7 @@
 //! [`checks`] and a [`link::Dialer`].
 
 pub mod checks;
+mod fair;
 mod halt;
 mod host;
 pub mod http;
@@ -20,6 +21,7 @@ mod tls;
 pub mod users;
 mod witness;
 
+pub use fair::{FairPermit, FairSemaphore};
 pub use halt::Halt;
 pub use host::{allow_many_connections, die_with_parent, host_name, now, write_private};
 pub use http::{ApiError, ApiResult};

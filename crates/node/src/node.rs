@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use axum::extract::{DefaultBodyLimit, Request};
+use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_TYPE, UPGRADE};
 use axum::http::request::Parts;
@@ -26,13 +26,13 @@ use tower::ServiceExt;
 
 use crate::checks::Bucket;
 use crate::http::listener::Listener;
-use crate::http::{Json, MAX_BODY_BYTES};
+use crate::http::{Answers, BodyCredit, Json, body};
 use crate::isolation::Isolation;
 use crate::link::Dialer;
 use crate::state::Home;
 use crate::users::Directory;
 use crate::witness::Witness;
-use crate::{ApiError, Caller, Ended, Halt, Settings, State};
+use crate::{ApiError, Caller, Ended, FairSemaphore, Halt, Settings, State};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A standby keeps a node that dials it waiting this long for a takeover. Refused at once, 10,000
@@ -57,6 +57,8 @@ struct Inner {
     registry: Mutex<Registry>,
     active: Gauge,
     server: Handle<SocketAddr>,
+    bodies: FairSemaphore,
+    answers: Arc<Answers>,
 }
 
 impl Node {
@@ -85,6 +87,8 @@ impl Node {
             registry: Mutex::new(registry),
             active,
             server: Handle::new(),
+            bodies: body::budget(),
+            answers: Arc::default(),
         }));
         let serving = listener.serve(node.router(), node.0.server.clone());
         let served = node.clone();
@@ -163,6 +167,14 @@ impl Node {
         &self.0.store
     }
 
+    pub fn answers(&self) -> &Arc<Answers> {
+        &self.0.answers
+    }
+
+    pub(crate) fn bodies(&self) -> &FairSemaphore {
+        &self.0.bodies
+    }
+
     /// Adds to what `/metrics` shows. Names get the prefix `rebundle_`.
     pub fn metrics<T>(&self, register: impl FnOnce(&mut Registry) -> T) -> T {
         register(&mut self.0.registry.lock())
@@ -203,7 +215,6 @@ impl Node {
             .route("/metrics", get(metrics))
             .route("/api/v1/node", get(status))
             .fallback(role_routes)
-            .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .layer(Extension(self.clone()))
     }
 }
@@ -235,14 +246,17 @@ async fn status(_: Caller, Extension(node): Extension<Node>) -> Json<NodeStatus>
 
 async fn role_routes(
     Extension(node): Extension<Node>,
-    request: Request,
+    mut request: Request,
 ) -> Result<Response, ApiError> {
     let (method, uri) = (request.method().clone(), request.uri().clone());
     if request.headers().contains_key(UPGRADE) {
         let _still_standing_by = timeout(LINK_HELD, node.0.activated.cancelled()).await;
     }
     let routes = node.active_routes().or_else(|error| node.0.standby_routes.get().ok_or(error))?;
+    let credit = BodyCredit::default();
+    request.extensions_mut().insert(credit.clone());
     let Ok(response) = routes.clone().oneshot(request).await;
+    drop(credit);
     let status = response.status();
     // axum's own answers to an unknown path or method have no body.
     if matches!(status, StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED)

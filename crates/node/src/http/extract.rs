@@ -2,23 +2,37 @@
 
 use std::convert::Infallible;
 
-use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{FromRequest, FromRequestParts};
-use axum::http::StatusCode;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request};
+use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use rebundle_model::Problem;
 use rebundle_model::api::revisions::RevisionQuery;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use super::{ApiError, MAX_BODY_BYTES};
+use super::ApiError;
+use super::body::{self, BadBody};
 
 /// A refusal can quote the input, which can be megabytes.
 const MAX_MESSAGE_CHARS: usize = 1000;
 
-#[derive(Clone, Debug, FromRequest)]
-#[from_request(via(axum::Json), rejection(BadBody))]
+#[derive(Clone, Debug)]
 pub struct Json<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
+    type Rejection = BadBody;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, BadBody> {
+        let (mut head, body) = request.into_parts();
+        let mut read = Request::new(body::read(&mut head, body).await?.into());
+        read.headers_mut().extend(head.headers.remove(CONTENT_TYPE).map(|it| (CONTENT_TYPE, it)));
+        DefaultBodyLimit::disable().apply(&mut read);
+        let parsed = axum::Json::from_request(read, &()).await;
+        Ok(Self(parsed.map_err(|rejection| ApiError(invalid(rejection.body_text())))?.0))
+    }
+}
 
 impl<T: Serialize> IntoResponse for Json<T> {
     fn into_response(self) -> Response {
@@ -70,24 +84,5 @@ impl From<PathRejection> for ApiError {
 impl From<QueryRejection> for ApiError {
     fn from(rejection: QueryRejection) -> Self {
         Self(invalid(rejection.body_text()))
-    }
-}
-
-pub struct BadBody(JsonRejection);
-
-impl From<JsonRejection> for BadBody {
-    fn from(rejection: JsonRejection) -> Self {
-        Self(rejection)
-    }
-}
-
-impl IntoResponse for BadBody {
-    fn into_response(self) -> Response {
-        if self.0.status() != StatusCode::PAYLOAD_TOO_LARGE {
-            return ApiError(invalid(self.0.body_text())).into_response();
-        }
-        let problem = Problem::invalid("the request's body is too large")
-            .hint(format!("most requests may have up to {} MiB", MAX_BODY_BYTES >> 20));
-        (StatusCode::PAYLOAD_TOO_LARGE, Json(problem)).into_response()
     }
 }

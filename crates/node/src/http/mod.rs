@@ -1,5 +1,7 @@
 //! HTTP serving. Every failure, a malformed request too, is answered with a [`Problem`].
 
+mod answers;
+pub(crate) mod body;
 mod catalogs;
 mod extract;
 pub(crate) mod listener;
@@ -9,14 +11,14 @@ use axum::http::header::WWW_AUTHENTICATE;
 use axum::response::{IntoResponse, Response};
 use rebundle_model::{Problem, ProblemKind};
 
+pub use self::answers::{Answers, Credit, Encoded};
+pub use self::body::{BodyCredit, MAX_BODY_BYTES, body_limit};
 pub use self::catalogs::Catalogs;
 pub use self::extract::{Json, Path, Query, Revision};
 use crate::Ended;
 
-/// The largest request body, unless a route sets its own `DefaultBodyLimit`.
-pub const MAX_BODY_BYTES: usize = 4 << 20;
-
 pub type ApiResult<T> = Result<Json<T>, ApiError>;
+pub type EncodedResult = Result<Encoded, ApiError>;
 
 #[derive(Debug)]
 pub struct ApiError(pub Problem);

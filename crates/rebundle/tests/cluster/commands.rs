@@ -204,7 +204,7 @@ fn a_newcomers_mistakes_are_named() {
     cluster.run("query double.sql").exits(2).says(r#""$(cat double.sql)""#);
     cluster.run("import ./chain/logs").exits(2).says("the name comes first");
     cluster.run("query 'describe numbers'").exits(2).says("`rebundle table NAME`");
-    let sum = cluster.run("query \"select sum('a')\"").exits(2).says("sum(Int64)");
+    let sum = cluster.run("query \"select sum('a')\"").exits(2).says("sum(BIGINT)");
     assert!(!sum.stderr.contains("Error during planning"), "{sum}");
 
     assert!(!cluster.ok("run double.sql --into t --id r").stderr.contains("already"));

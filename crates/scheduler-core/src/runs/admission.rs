@@ -23,12 +23,18 @@ const PLACES_PER_SMALL_RUN: usize = 8;
 /// Starting a run files each of its bundles, and every lease waits meanwhile. So runs begin to
 /// borrow together only until they have this many, which is also work enough for any cluster.
 const BUNDLES_STARTED_AT_ONCE: u64 = 20_000;
+/// An unfinished run keeps its function and ABI files in memory. This is for one user's.
+const FUNCTION_BYTES_PER_USER: usize = 128 << 20;
+/// For everybody's. Past it, only users who have under [`FEW_FUNCTION_BYTES`] get in.
+const FUNCTION_BYTES: usize = 256 << 20;
+const FEW_FUNCTION_BYTES: usize = 1 << 20;
 
 impl Scheduler {
     /// Whether there is room for one more run of this user's.
     pub fn admits(&self, user: &UserName) -> Result<(), Problem> {
         let config = &self.config;
-        let own = self.runs.values().filter(|run| run.header.user == *user).count();
+        let own = self.runs.values().filter(|run| run.header.user == *user);
+        let (own_bytes, own) = (own.clone().map(function_bytes).sum::<usize>(), own.count());
         let reason = if self.runs.len() >= config.max_active.saturating_add(config.max_queued) {
             format!(
                 "the cluster is full: it takes {} active and {} queued runs",
@@ -36,6 +42,18 @@ impl Scheduler {
             )
         } else if own >= config.max_per_user {
             format!("`{user}` has {own} unfinished runs, the most that one user may")
+        } else if own_bytes >= FUNCTION_BYTES_PER_USER {
+            let limit = FUNCTION_BYTES_PER_USER >> 20;
+            format!(
+                "`{user}` has {limit} MiB of functions in unfinished runs, the most that one user may"
+            )
+        } else if own_bytes >= FEW_FUNCTION_BYTES
+            && self.runs.values().map(function_bytes).sum::<usize>() >= FUNCTION_BYTES
+        {
+            format!(
+                "the cluster is full: its unfinished runs have {} MiB of functions",
+                FUNCTION_BYTES >> 20
+            )
         } else {
             return Ok(());
         };
@@ -148,4 +166,8 @@ impl Scheduler {
             self.admit(small);
         }
     }
+}
+
+fn function_bytes(run: &Run) -> usize {
+    run.function().map_or(0, |spec| spec.function.bytes())
 }

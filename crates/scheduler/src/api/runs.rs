@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::DefaultBodyLimit;
+use axum::Extension;
 use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
 use rebundle_model::api::reservations::SubmitQuery;
 use rebundle_model::api::revisions::RevisionQuery;
 use rebundle_model::api::runs::{
@@ -13,8 +14,10 @@ use rebundle_model::api::runs::{
 };
 use rebundle_model::schema::Column;
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId};
-use rebundle_node::Caller;
-use rebundle_node::http::{ApiResult, Json, Path, Query, Revision};
+use rebundle_node::http::{
+    ApiResult, BodyCredit, Credit, EncodedResult, Json, Path, Query, Revision, body_limit,
+};
+use rebundle_node::{ApiError, Caller, Node};
 use rebundle_scheduler_core::{Command, Order};
 use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
@@ -27,12 +30,14 @@ const MAX_SUBMIT_BYTES: usize = 4 * MAX_FUNCTION_BYTES;
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// A run's status must stay readable while the catalog is down.
 const REPLACED_DEADLINE: Duration = Duration::from_secs(2);
+/// One bundle's record, its decoded form and its JSON, all in memory at once.
+const BYTES_PER_BUNDLE: u64 = 2 << 10;
 
 pub fn routes() -> OpenApiRouter<Arc<App>> {
     OpenApiRouter::new()
         .routes(routes!(submit, status))
         .routes(routes!(dry_run))
-        .layer(DefaultBodyLimit::max(MAX_SUBMIT_BYTES))
+        .layer(body_limit("a submit or dry run", MAX_SUBMIT_BYTES))
         .routes(routes!(list))
         .routes(routes!(bundle))
         .routes(routes!(map))
@@ -61,6 +66,7 @@ async fn submit(
     headers: HeaderMap,
     Path(run): Path<RunId>,
     Query(SubmitQuery { mut seq }): Query<SubmitQuery>,
+    Extension(credit): Extension<BodyCredit>,
     Json(submit): Json<Submit>,
 ) -> ApiResult<RunStatus> {
     let table = match &submit {
@@ -72,7 +78,7 @@ async fn submit(
     if seq.is_none() && is_unknown(&app.runs.status(&run).await)? {
         seq = Some(app.catalogs.reserve(&run, &headers).await?);
     }
-    Ok(Json(app.submitter.clone().submit(run, seq, caller.name(), submit).await?))
+    Ok(Json(app.submitter.clone().submit(run, seq, caller.name(), submit, credit).await?))
 }
 
 /// Check a function and preview its output, writing nothing
@@ -84,7 +90,7 @@ async fn dry_run(
     Json(request): Json<FunctionRun>,
 ) -> ApiResult<DryRun> {
     caller.require_write(&request.into)?;
-    Ok(Json(app.submitter.dry_run(&request).await?))
+    Ok(Json(app.submitter.dry_run(&caller.name(), &request).await?))
 }
 
 /// List runs, newest first
@@ -102,20 +108,33 @@ async fn list(app: Shared, Query(query): Query<ListQuery>) -> ApiResult<Vec<RunS
     responses((status = OK, body = RunStatus), (status = "default", body = Problem)))]
 async fn status(
     app: Shared,
+    node: Extension<Node>,
+    caller: Caller,
     headers: HeaderMap,
     Path(run): Path<RunId>,
     Query(query): Query<StatusQuery>,
-) -> ApiResult<RunStatus> {
+) -> Result<Response, ApiError> {
     if query.wait_ms > 0 {
         app.runs.wait(&run, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT)).await?;
     }
     if !query.bundles {
-        return Ok(Json(app.runs.status(&run).await?));
+        return Ok(Json(app.runs.status(&run).await?).into_response());
     }
+    let credit = credit_for_bundles(&app, &node, &caller, &run).await?;
     let mut status = app.runs.status_with_bundles(&run).await?;
     name_replacements(&app, &run, &headers, status.bundles.as_deref_mut().unwrap_or_default())
         .await;
-    Ok(Json(status))
+    Ok(credit.encode(status).into_response())
+}
+
+async fn credit_for_bundles(
+    app: &App,
+    node: &Node,
+    caller: &Caller,
+    run: &RunId,
+) -> Result<Credit, Problem> {
+    let bundles = app.runs.status(run).await?.counts.total;
+    node.answers().credit(&caller.name(), bundles * BYTES_PER_BUNDLE).await
 }
 
 /// Show one bundle of a run
@@ -140,7 +159,13 @@ async fn bundle(
 /// Show the state of all of a run's bundles, in few bytes
 #[utoipa::path(get, path = "/api/v1/runs/{run}/map", tag = "runs", params(("run" = RunId, Path)),
     responses((status = OK, body = [Stretch]), (status = "default", body = Problem)))]
-async fn map(app: Shared, Path(run): Path<RunId>) -> ApiResult<Vec<Stretch>> {
+async fn map(
+    app: Shared,
+    node: Extension<Node>,
+    caller: Caller,
+    Path(run): Path<RunId>,
+) -> EncodedResult {
+    let credit = credit_for_bundles(&app, &node, &caller, &run).await?;
     let bundles = app.runs.status_with_bundles(&run).await?.bundles.unwrap_or_default();
     let alone =
         |bundle: BundleStatus| Stretch { blocks: bundle.job.bundle.blocks(), state: bundle.state };
@@ -152,15 +177,21 @@ async fn map(app: Shared, Path(run): Path<RunId>) -> ApiResult<Vec<Stretch>> {
         }
         continues
     });
-    Ok(Json(stretches))
+    Ok(credit.encode(stretches))
 }
 
 /// Show a run's function, as a request that would run it again
 #[utoipa::path(get, path = "/api/v1/runs/{run}/function", tag = "runs",
     params(("run" = RunId, Path)),
     responses((status = OK, body = FunctionRun), (status = "default", body = Problem)))]
-async fn function(app: Shared, Path(run): Path<RunId>) -> ApiResult<FunctionRun> {
-    Ok(Json(app.runs.function(&run).await?))
+async fn function(
+    app: Shared,
+    node: Extension<Node>,
+    caller: Caller,
+    Path(run): Path<RunId>,
+) -> EncodedResult {
+    let credit = node.answers().credit(&caller.name(), MAX_SUBMIT_BYTES as u64).await?;
+    Ok(credit.encode(app.runs.function(&run).await?))
 }
 
 /// List the columns that a run's function returns

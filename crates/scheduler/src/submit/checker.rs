@@ -6,16 +6,15 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use rebundle_model::plan::{Function, Language};
 use rebundle_model::slot_link::{Check, Checked, FromSlot, SAMPLE_TIME, ToSlot};
-use rebundle_model::{Problem, TableName};
+use rebundle_model::{Problem, TableName, UserName};
+use rebundle_node::FairSemaphore;
 use rebundle_slot::{Exit, Launcher, Slot};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
-
-use crate::driver::stopping;
 
 /// Checks at once, for each language. Python's may wait minutes for dependencies, and SQL's
 /// should not wait behind them.
-const CHECKS_AT_ONCE: usize = 4;
+const CHECKS_AT_ONCE: u32 = 4;
+const CHECKS_PER_USER: u32 = 3;
 const SQL_DEADLINE: Duration = Duration::from_secs(2 * 60);
 const PYTHON_DEADLINE: Duration = Duration::from_secs(10 * 60);
 
@@ -23,42 +22,52 @@ pub struct Checker {
     launcher: Launcher,
     /// Started children with nothing to do. There are never more than could be busy at once.
     warm: Mutex<Vec<Slot>>,
-    sql: Semaphore,
-    python: Semaphore,
+    sql: FairSemaphore,
+    python: FairSemaphore,
 }
 
 impl Checker {
     pub fn new(launcher: Launcher) -> Self {
         // If it cannot start now, the first check says why.
         let warm = Mutex::new(launcher.start().into_iter().collect());
-        let (sql, python) = (Semaphore::new(CHECKS_AT_ONCE), Semaphore::new(CHECKS_AT_ONCE));
-        Self { launcher, warm, sql, python }
+        let places = || FairSemaphore::new("checks", CHECKS_AT_ONCE, CHECKS_PER_USER);
+        Self { launcher, warm, sql: places(), python: places() }
     }
 
-    pub async fn sources(&self, function: &Function) -> Result<Vec<TableName>, Problem> {
-        match self.ask(function.language, ToSlot::Sources(function.clone())).await? {
+    pub async fn sources(
+        &self,
+        user: &UserName,
+        function: &Function,
+    ) -> Result<Vec<TableName>, Problem> {
+        match self.ask(user, function.language, ToSlot::Sources(function.clone())).await? {
             FromSlot::Sources(sources) => sources,
             other => Err(unexpected(&other)),
         }
     }
 
-    pub async fn check(&self, check: Check) -> Result<Checked, Problem> {
-        match self.ask(check.function.language, ToSlot::Check(Box::new(check))).await? {
+    pub async fn check(&self, user: &UserName, check: Check) -> Result<Checked, Problem> {
+        match self.ask(user, check.function.language, ToSlot::Check(Box::new(check))).await? {
             FromSlot::Checked(checked) => checked,
             other => Err(unexpected(&other)),
         }
     }
 
-    async fn ask(&self, language: Language, question: ToSlot) -> Result<FromSlot, Problem> {
+    async fn ask(
+        &self,
+        user: &UserName,
+        language: Language,
+        question: ToSlot,
+    ) -> Result<FromSlot, Problem> {
         let (turns, deadline) = match language {
             Language::Sql => (&self.sql, SQL_DEADLINE),
             Language::Python => (&self.python, PYTHON_DEADLINE),
         };
-        let _turn = turns.acquire().await.map_err(stopping)?;
+        let _turn = turns.acquire(user, 1).await?;
         let mut slot = self.slot()?;
         let asked = Instant::now();
         slot.control().send(question);
-        let answer = timeout(deadline, slot.next()).await.map_err(|_| too_slow(deadline))?;
+        let answer =
+            timeout(deadline, slot.next()).await.map_err(|_| too_slow(language, deadline))?;
         let answer = answer.map_err(died)?;
         // An abandoned sample must not meet the next function. Python's process ends with its check.
         if asked.elapsed() < SAMPLE_TIME {
@@ -81,10 +90,14 @@ impl Checker {
     }
 }
 
-fn too_slow(deadline: Duration) -> Problem {
+fn too_slow(language: Language, deadline: Duration) -> Problem {
     let deadline = humantime::format_duration(deadline);
-    Problem::invalid(format!("the check of the function did not finish in {deadline}"))
-        .hint("look for slow work at import time, or for a loop that never ends")
+    Problem::invalid(format!("the check of the function did not finish in {deadline}")).hint(
+        match language {
+            Language::Sql => "split the query into runs that each write a table",
+            Language::Python => "look for slow work at import time, or for a loop that never ends",
+        },
+    )
 }
 
 fn died(exit: Exit) -> Problem {

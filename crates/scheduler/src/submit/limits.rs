@@ -16,8 +16,7 @@ const SHORTEST_TASK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub fn check_request(request: &FunctionRun) -> Result<(), Problem> {
     let function = &request.function;
-    let abis: usize = function.abis.iter().map(|(name, json)| name.len() + json.len()).sum();
-    let bytes = function.text.len() + abis;
+    let bytes = function.bytes();
     if bytes > MAX_FUNCTION_BYTES {
         return Err(Problem::invalid(format!(
             "the function and its ABI files are {bytes} bytes, and the limit is {} MiB",

@@ -30,10 +30,11 @@ use rebundle_model::{
     DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UnixMillis,
     UserName,
 };
-use rebundle_node::now;
+use rebundle_node::http::BodyCredit;
+use rebundle_node::{FairSemaphore, now};
 use rebundle_scheduler_core::{CheckedRun, Command, Described, Submission, Submitted};
 use sha2::{Digest, Sha256};
-use tokio::sync::{Mutex as AsyncMutex, Semaphore};
+use tokio::sync::Mutex as AsyncMutex;
 use uuid::Uuid;
 
 use self::bundles::Chosen;
@@ -43,8 +44,9 @@ use crate::driver::{Core, stopping};
 use crate::listings::Listings;
 
 const PREVIEW_ROWS: usize = 10;
-/// Submits and dry runs that are being checked or wait to be. More are refused for load.
-const MAX_UNCHECKED: usize = 1000;
+/// Submits and dry runs that are being checked or wait to be, and one user's share. More are
+/// refused for load.
+const MAX_UNCHECKED: (u32, u32) = (2000, 500);
 /// For one request, however often its sources change.
 const MAX_CHECKS: usize = 8;
 
@@ -53,7 +55,7 @@ pub struct Submitter {
     listings: Listings,
     targets: Targets,
     checker: Checker,
-    unchecked: Semaphore,
+    unchecked: FairSemaphore,
     /// One lock for each run ID that is being submitted.
     turns: Mutex<HashMap<RunId, Weak<AsyncMutex<()>>>>,
 }
@@ -69,7 +71,7 @@ struct Examined {
 
 impl Submitter {
     pub fn new(core: Core, listings: Listings, targets: Targets, checker: Checker) -> Arc<Self> {
-        let unchecked = Semaphore::new(MAX_UNCHECKED);
+        let unchecked = FairSemaphore::new("checks", MAX_UNCHECKED.0, MAX_UNCHECKED.1);
         Arc::new(Self { core, listings, targets, checker, unchecked, turns: Mutex::default() })
     }
 
@@ -80,8 +82,10 @@ impl Submitter {
         seq: Option<RunSeq>,
         user: UserName,
         submit: Submit,
+        credit: BodyCredit,
     ) -> Result<RunStatus, Problem> {
         let task = tokio::spawn(async move {
+            let _credit = credit;
             // Otherwise a retry could be told "refused, nothing left behind" while the first try
             // goes on to be accepted.
             let _turn = self.turn(&run).lock_owned().await;
@@ -101,10 +105,10 @@ impl Submitter {
         task.await.map_err(stopping)?
     }
 
-    pub async fn dry_run(&self, request: &FunctionRun) -> Result<DryRun, Problem> {
+    pub async fn dry_run(&self, user: &UserName, request: &FunctionRun) -> Result<DryRun, Problem> {
         limits::check_request(request)?;
         let Examined { described, listings, chosen, block_column, checked } =
-            until_current(|| self.examine(request, now().wall, PREVIEW_ROWS)).await?;
+            until_current(|| self.examine(user, request, now().wall, PREVIEW_ROWS)).await?;
         // What the catalog would refuse when the run opened.
         columns::check(&checked.columns, &block_column)?;
         if let Some(target) = &described.target {
@@ -160,7 +164,7 @@ impl Submitter {
             Submit::Restore { table, to } => Submitted::Restore { table, to },
             Submit::Function(request) => {
                 let Examined { described, chosen, block_column, checked, .. } =
-                    self.examine(&request, submitted_at, 0).await?;
+                    self.examine(user, &request, submitted_at, 0).await?;
                 Submitted::Function(Box::new(CheckedRun {
                     digest: digest(&request, &checked),
                     request,
@@ -180,16 +184,21 @@ impl Submitter {
 
     async fn examine(
         &self,
+        user: &UserName,
         request: &FunctionRun,
         submitted_at: UnixMillis,
         preview_rows: usize,
     ) -> Result<Examined, Problem> {
-        let _place = self.unchecked.try_acquire().map_err(|_| {
-            let message = format!("{MAX_UNCHECKED} functions are already waiting to be checked");
+        let place = self.unchecked.acquire_within(user, 1, Duration::ZERO).await;
+        let _place = place.map_err(|_| {
+            let (all, own) = MAX_UNCHECKED;
+            let message = format!(
+                "too many functions are waiting to be checked: {own} of one user's, or {all} in all"
+            );
             Problem::new(ProblemKind::Overloaded, message).hint("try again in a minute")
         })?;
         let described =
-            self.core.describe(self.sources(request).await?, request.into.clone()).await?;
+            self.core.describe(self.sources(user, request).await?, request.into.clone()).await?;
         let target = described.target.as_ref();
         let mut target_columns = target.map(target_columns).transpose()?;
         // A Python function that gives no sample rows is taken to return just these.
@@ -219,16 +228,21 @@ impl Submitter {
             preview_rows,
         };
         tracing::info!(table = %request.into, "trying a function");
-        let checked = self.checker.check(check).await?;
+        let checked = self.checker.check(user, check).await?;
         Ok(Examined { described, listings, chosen, block_column, checked })
     }
 
-    async fn sources(&self, request: &FunctionRun) -> Result<Vec<TableName>, Problem> {
+    async fn sources(
+        &self,
+        user: &UserName,
+        request: &FunctionRun,
+    ) -> Result<Vec<TableName>, Problem> {
         match request.function.language {
             Language::Python => Ok(request.from.iter().unique().cloned().collect()),
-            Language::Sql => {
-                limits::sql_sources(self.checker.sources(&request.function).await?, &request.from)
-            }
+            Language::Sql => limits::sql_sources(
+                self.checker.sources(user, &request.function).await?,
+                &request.from,
+            ),
         }
     }
 }

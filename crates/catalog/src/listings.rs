@@ -1,0 +1,45 @@
+//! Reads that go through all of a table's files, within the node's budget for answers.
+
+use rebundle_catalog_core::records::Table;
+use rebundle_catalog_core::{Records, Result, read};
+use rebundle_model::{TableName, UserName};
+use rebundle_node::Caller;
+use rebundle_node::http::{Credit, Encoded};
+use serde::Serialize;
+
+use crate::Shared;
+use crate::stored::Stored;
+
+/// A file's record, its decoded form and its JSON, all in memory at once.
+pub const BYTES_PER_FILE: u64 = 2 << 10;
+
+pub fn cost(table: &Table) -> u64 {
+    table.totals.files.max(table.totals.bundles).saturating_mul(BYTES_PER_FILE)
+}
+
+/// Room to read the table that has this name, if one has.
+pub async fn credit(shared: &Shared, user: &UserName, name: &TableName) -> Result<Credit> {
+    let name = name.clone();
+    let table = crate::stored::read(&shared.state, move |it| read::find_table(it, &name)).await?;
+    shared.node.answers().credit(user, table.as_ref().map_or(0, cost)).await
+}
+
+/// For a `question`, called `what`, whose answer follows from one version of one table.
+pub async fn of_version<T: Serialize>(
+    shared: &Shared,
+    caller: &Caller,
+    name: TableName,
+    what: &str,
+    question: impl FnOnce(&dyn Records, &Table) -> Result<T> + Send + 'static,
+) -> Result<Encoded> {
+    caller.require_scheduler().or_else(|_| caller.require_user())?;
+    shared.state.confirm().await?;
+    let snapshot = shared.state.snapshot().await?;
+    let table = Stored::At(snapshot.clone()).read(move |it| read::table(it, &name)).await?;
+    let (key, cost) =
+        (format!("{what} {} {} {:?}", table.name, table.id, table.version), cost(&table));
+    let build = |credit: Credit| {
+        Stored::At(snapshot).read(move |records| Ok(credit.encode(question(records, &table)?)))
+    };
+    shared.node.answers().share(key, &caller.name(), cost, build).await
+}
