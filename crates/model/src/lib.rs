@@ -7,6 +7,7 @@ pub mod blocks;
 pub mod catalog_link;
 pub mod connection;
 pub mod coverage;
+pub mod digest;
 pub mod error;
 pub mod format;
 pub mod ids;
