@@ -1,169 +1,169 @@
-//! Compresses a page only as far as that pays.
+//! Compresses each part of a page only as far as that pays.
 //!
 //! Hashes and addresses are random, and zstd takes longer to find that out than everything else
-//! takes to encode them. So it is tried on samples of each page's values, and if it gains little
-//! there, and the page does not repeat itself from afar, the values go into the frame as they are.
+//! takes to encode them. So what it would save is estimated from samples, and the part is left as
+//! it is, or only Huffman-coded, if that loses little.
 
-use std::cell::RefCell;
 use std::io;
 
 use bytes::Bytes;
-use zstd::stream::raw::{Encoder, InBuffer, Operation, OutBuffer};
-use zstd::zstd_safe::compress_bound;
 
-use super::blocks::{self, MAX_BLOCK_BYTES};
-use super::ledger::Ledger;
+use super::budget::EncodingBudget;
+use super::frame::{self, Codec, MAX_BLOCK_BYTES};
+use super::huffman;
 use super::values::{ANY, Values};
 
-const LEVEL: i32 = 1;
 const SAMPLES: usize = 4;
 const SAMPLE_BYTES: usize = 1024;
 /// No block that zstd makes of fewer bytes is much smaller.
 const FEW_BYTES: usize = 64;
+/// The shortest match that zstd's first level looks for, and about what it takes to store one.
+const MIN_MATCH: usize = 6;
+const MATCH_BITS: f64 = 18.0;
 /// Suffixes and their lengths already take more than padded words do under zstd, as other writers
 /// store them. So the bytes lost on them count for more.
 const SUFFIX_WEIGHT: f64 = 1.5;
 
-/// One zstd frame, in pieces.
-pub(super) type Frame = Vec<Bytes>;
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Part {
+    Lengths,
+    Suffixes,
+    Other,
+}
 
-/// Compresses `head`, which is levels and lengths, followed by `values`.
-pub(super) fn page(head: &[u8], values: &[u8], ledger: &mut Ledger) -> io::Result<Frame> {
-    with_compressor(|zstd| {
-        let bytes = head.len() + values.len();
-        let has_head = head.len() >= FEW_BYTES;
-        let weight = if has_head { SUFFIX_WEIGHT } else { 1.0 };
-        let compress_values = zstd.is_worth(values, weight, ledger)?;
-        if !compress_values && (!has_head || !zstd.is_worth(head, 1.0, ledger)?) {
-            let blocks = blocks::raw(head, false).chain(blocks::raw(values, true));
-            return Ok([blocks::start(bytes)].into_iter().chain(blocks).collect());
+/// A page's frame, in pieces. It empties `values`, and may keep their buffer.
+pub(super) fn page(
+    levels: &[u8],
+    head: &[u8],
+    values: &mut Vec<u8>,
+    budget: &mut EncodingBudget,
+) -> io::Result<Vec<Bytes>> {
+    let part = if head.len() >= FEW_BYTES { Part::Suffixes } else { Part::Other };
+    let for_levels = choose(levels, Part::Other, budget);
+    let for_values = choose(values, part, budget);
+    let for_head = match (for_levels, for_values) {
+        (Codec::Zstd, Codec::Zstd) => Codec::Zstd,
+        _ => choose(head, Part::Lengths, budget),
+    };
+    frame::build(levels.len() + head.len() + values.len(), |frame| {
+        frame.push(levels, for_levels)?;
+        frame.push(head, for_head)?;
+        let is_full = values.len() >= MAX_BLOCK_BYTES.max(values.capacity() / 8 * 7);
+        if for_values == Codec::Raw && is_full {
+            frame.push_owned(std::mem::take(values).into_boxed_slice().into());
         }
-        zstd.begin(bytes)?;
-        zstd.push(head)?;
-        // The head keeps its own blocks, so that the values get codes that suit them.
-        zstd.flush()?;
-        if !compress_values {
-            return Ok(zstd.take().into_iter().chain(blocks::raw(values, true)).collect());
-        }
-        zstd.push(values)?;
-        zstd.finish()
+        frame.push(values, for_values)?;
+        values.clear();
+        Ok(())
     })
 }
 
-/// Compresses binary values, each after its length.
-pub(super) fn with_lengths(values: &Values, ledger: &mut Ledger) -> io::Result<Frame> {
-    with_compressor(|zstd| {
-        if let Some(width) = values.width().filter(|width| blocks::WIDTHS.contains(width))
-            && !zstd.is_worth(values.bytes(), 1.0, ledger)?
+/// The frame of a dictionary page, which has binary entries each after its length.
+pub(super) fn dictionary(
+    entries: Values,
+    has_lengths: bool,
+    budget: &mut EncodingBudget,
+) -> io::Result<Vec<Bytes>> {
+    let bytes = entries.bytes();
+    if !has_lengths {
+        return frame::build(bytes.len(), |frame| {
+            frame.push(bytes, choose(bytes, Part::Other, budget))
+        });
+    }
+    frame::build(bytes.len() + 4 * entries.len(), |frame| {
+        if let Some(width) = entries.width().filter(|width| frame::WIDTHS.contains(width))
+            && let codec @ (Codec::Raw | Codec::Huffman) = choose(bytes, Part::Other, budget)
         {
-            return Ok(blocks::with_lengths(values.bytes(), width));
+            return frame.push_with_lengths(bytes, width, codec);
         }
-        zstd.begin(values.bytes().len() + 4 * values.len())?;
         let mut plain = Vec::new();
-        for value in values.iter::<ANY>() {
+        for value in entries.iter::<ANY>() {
             plain.extend((value.len() as u32).to_le_bytes());
-            if plain.len() + value.len() < MAX_BLOCK_BYTES {
-                plain.extend_from_slice(value);
-            } else {
-                zstd.push(&plain)?;
-                zstd.push(value)?;
+            let (start, rest) = value.split_at(value.len().min(MAX_BLOCK_BYTES));
+            plain.extend_from_slice(start);
+            if plain.len() >= MAX_BLOCK_BYTES {
+                frame.push(&plain, Codec::Zstd)?;
+                frame.push(rest, Codec::Zstd)?;
                 plain.clear();
             }
         }
-        zstd.push(&plain)?;
-        zstd.finish()
+        frame.push(&plain, Codec::Zstd)
     })
 }
 
-/// The size of `sample` once compressed, over its own.
-pub(super) fn share_left(sample: &[u8]) -> io::Result<f64> {
-    with_compressor(|zstd| zstd.share_left(&[sample], sample.len()))
-}
-
-struct Compressor {
-    zstd: Encoder<'static>,
-    /// What is not yet in `frame`.
-    output: Vec<u8>,
-    frame: Frame,
-}
-
-fn with_compressor<T>(work: impl FnOnce(&mut Compressor) -> io::Result<T>) -> io::Result<T> {
-    thread_local! {
-        /// One for all the writers of a thread, so that it stays in the cache.
-        static COMPRESSOR: RefCell<Option<Compressor>> = const { RefCell::new(None) };
+/// The fastest codec whose loss the budget allows.
+fn choose(bytes: &[u8], part: Part, budget: &mut EncodingBudget) -> Codec {
+    if bytes.len() < FEW_BYTES {
+        return Codec::Raw;
     }
-    COMPRESSOR.with_borrow_mut(|slot| match slot {
-        Some(compressor) => work(compressor),
-        None => {
-            let (zstd, output) = (Encoder::new(LEVEL)?, Vec::new());
-            work(slot.insert(Compressor { zstd, output, frame: Frame::new() }))
+    let Ratios { huffman, mut zstd, commonest } = Ratios::estimate(bytes);
+    // Where most bytes are padding, zstd gains by matches that are too short for the estimate.
+    if part != Part::Lengths {
+        zstd = zstd.min(huffman * (1.5 - commonest));
+    }
+    let size = bytes.len() as f64 * if part == Part::Suffixes { SUFFIX_WEIGHT } else { 1.0 };
+    if budget.allows_loss(size, 1.0 - zstd) {
+        Codec::Raw
+    } else if huffman < 1.0 && budget.allows_loss(size * huffman, 1.0 - zstd / huffman) {
+        Codec::Huffman
+    } else {
+        Codec::Zstd
+    }
+}
+
+/// The size of some bytes under each codec, over their own.
+pub(super) struct Ratios {
+    huffman: f64,
+    pub zstd: f64,
+    /// The share of them that the commonest byte makes up.
+    commonest: f64,
+}
+
+impl Ratios {
+    pub fn estimate(bytes: &[u8]) -> Self {
+        let mut buffer = [0; SAMPLES * SAMPLE_BYTES];
+        let (sample, repeated) = if bytes.len() <= buffer.len() {
+            (bytes, 0.0)
+        } else {
+            let parts = bytes.chunks_exact(bytes.len() / SAMPLES);
+            for (sample, part) in buffer.chunks_mut(SAMPLE_BYTES).zip(parts) {
+                sample.copy_from_slice(&part[(part.len() - SAMPLE_BYTES) / 2..][..SAMPLE_BYTES]);
+            }
+            (&buffer[..], repeated_share(bytes))
+        };
+        let mut counts = huffman::histogram([sample]);
+        let huffman = (huffman::bits_per_byte(&counts) / 8.0).min(1.0);
+        let commonest =
+            f64::from(counts.into_iter().fold(0, u32::max)) / sample.len().max(1) as f64;
+        let matches = remove_matches(sample, &mut counts);
+        if matches == 0 {
+            return Self { huffman, zstd: huffman * (1.0 - repeated), commonest };
         }
-    })
-}
-
-impl Compressor {
-    /// The ledger is charged `weight` times what leaving the values as they are would lose.
-    fn is_worth(&mut self, values: &[u8], weight: f64, ledger: &mut Ledger) -> io::Result<bool> {
-        if values.len() <= SAMPLES * SAMPLE_BYTES {
-            return Ok(true);
-        }
-        let parts = values.chunks_exact(values.len() / SAMPLES);
-        let samples: Vec<_> =
-            parts.map(|part| &part[(part.len() - SAMPLE_BYTES) / 2..][..SAMPLE_BYTES]).collect();
-        let left = self.share_left(&samples, values.len())? * (1.0 - repeated_share(values));
-        Ok(!ledger.passes_up((weight * values.len() as f64) as usize, 1.0 - left))
-    }
-
-    /// zstd takes its settings from the size of the `whole` that the samples are from.
-    fn share_left(&mut self, samples: &[&[u8]], whole: usize) -> io::Result<f64> {
-        self.begin(whole)?;
-        samples.iter().try_for_each(|sample| self.push(sample))?;
-        self.flush()?;
-        let compressed: usize = self.take().iter().map(Bytes::len).sum();
-        let bytes: usize = samples.iter().map(|sample| sample.len()).sum();
-        Ok((compressed as f64 / bytes as f64).min(1.0))
-    }
-
-    fn begin(&mut self, bytes: usize) -> io::Result<()> {
-        self.output.clear();
-        self.frame.clear();
-        self.zstd.reinit()?;
-        self.zstd.set_pledged_src_size(Some(bytes as u64))
-    }
-
-    fn push(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let mut input = InBuffer::around(bytes);
-        while input.pos() < bytes.len() {
-            self.zstd.run(&mut input, &mut room(&mut self.output, &mut self.frame))?;
-        }
-        Ok(())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        while self.zstd.flush(&mut room(&mut self.output, &mut self.frame))? > 0 {}
-        Ok(())
-    }
-
-    fn finish(&mut self) -> io::Result<Frame> {
-        while self.zstd.finish(&mut room(&mut self.output, &mut self.frame), true)? > 0 {}
-        Ok(self.take())
-    }
-
-    fn take(&mut self) -> Frame {
-        self.frame.push(Bytes::copy_from_slice(&self.output));
-        std::mem::take(&mut self.frame)
+        let literals = f64::from(counts.iter().sum::<u32>()) * huffman::bits_per_byte(&counts);
+        let searched = (literals + MATCH_BITS * matches as f64) / (8 * sample.len()) as f64;
+        Self { huffman, zstd: searched.min(huffman) * (1.0 - repeated), commonest }
     }
 }
 
-/// Space for a whole block, which spares zstd a copy.
-fn room<'a>(output: &'a mut Vec<u8>, frame: &mut Frame) -> OutBuffer<'a, Vec<u8>> {
-    if output.len() >= MAX_BLOCK_BYTES {
-        frame.push(Bytes::copy_from_slice(output));
-        output.clear();
+/// Searches as zstd does, and takes what it matches out of `counts`. Returns how many matches.
+fn remove_matches(sample: &[u8], counts: &mut huffman::Histogram) -> usize {
+    let gram =
+        |at: usize| u64::from_le_bytes(sample[at..at + 8].as_chunks().0[0]) << (64 - 8 * MIN_MATCH);
+    let (mut seen, mut matches, mut at) = ([0_u16; 2048], 0, 1);
+    while at + 8 <= sample.len() {
+        let cell = gram(at).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - seen.len().ilog2());
+        let earlier = usize::from(std::mem::replace(&mut seen[cell as usize], at as u16));
+        if gram(earlier) != gram(at) {
+            at += 1;
+            continue;
+        }
+        matches += 1;
+        for (byte, _) in sample[at..].iter().zip(&sample[earlier..]).take_while(|(a, b)| a == b) {
+            counts[usize::from(*byte)] -= 1;
+            at += 1;
+        }
     }
-    let end = output.len();
-    output.reserve_exact(MAX_BLOCK_BYTES + compress_bound(MAX_BLOCK_BYTES) - end);
-    OutBuffer::around_pos(output, end)
+    matches
 }
 
 /// About the share of `bytes` that repeats a long stretch before it, which no sample could show.

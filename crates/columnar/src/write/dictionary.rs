@@ -1,48 +1,68 @@
 //! A column chunk's distinct values, and the indices of its open page.
 //!
-//! The table is rarely in the cache, and nothing can predict whether a value is new. So values are
-//! looked up many at a time, in short passes that take no branch on what they find, and each pass
-//! starts to fetch what a later one will read. A plain loop would wait for each line in turn.
+//! The hash table is rarely in the cache, and nothing can predict whether a value is new. So values
+//! are looked up a vector at a time, in passes that take no branch on what they find, and each pass
+//! starts to fetch what the next will read. Only those that were not found take the plain way.
 
-use std::hint::select_unpredictable;
 use std::iter::zip;
-use std::ops::Range;
 
 use foldhash::fast::RandomState;
+use multiversion::multiversion;
 use prefetch_index::prefetch_index;
 
-use super::values::{ANY, RUN_VALUES, Values, growth, hash, reserve, specialised};
+use super::values::{ANY, VECTOR_LEN, ValueBuffer, Values, growth, hash, reserve, specialised};
 
 /// A slot is zero, or has an entry's index in its low bits and a tag from its hash in the others.
 const INDEX_BITS: u32 = 20;
 const INDEX_MASK: u32 = (1 << INDEX_BITS) - 1;
-/// In place of an index, in a slot that is claimed for a new value.
-const CLAIMED: u32 = INDEX_MASK;
-pub(super) const MAX_ENTRIES: usize = CLAIMED as usize;
-const MIN_SLOTS: usize = 2048;
+pub(super) const MAX_ENTRIES: usize = INDEX_MASK as usize;
+const SLOTS: usize = 8;
+/// Entries for each bucket. With this many, one bucket in fifty overflows into the next.
+const MAX_LOAD: usize = 4;
+const MIN_BUCKETS: usize = 128;
+
+/// Its slots are filled in order, and compared all at once.
+#[derive(Clone, Copy, Default)]
+#[repr(align(32))]
+struct Bucket([u32; SLOTS]);
+
+impl Bucket {
+    /// The index in a slot that has this tag. If none has, a number above [`INDEX_MASK`].
+    #[inline(always)]
+    fn find(&self, tag: u32) -> u32 {
+        self.0.iter().fold(u32::MAX, |least, slot| least.min(slot ^ tag))
+    }
+
+    #[inline(always)]
+    fn len(&self) -> usize {
+        self.0.iter().map(|slot| slot >> 31).sum::<u32>() as usize
+    }
+}
+
+#[inline(always)]
+fn tag(hash: u64) -> u32 {
+    hash as u32 & !INDEX_MASK | 1 << 31
+}
+
+#[inline(always)]
+fn home(hash: u64, buckets: &[Bucket]) -> usize {
+    (hash >> 32) as usize & (buckets.len() - 1)
+}
 
 #[derive(Default)]
 pub(super) struct Dictionary {
     hasher: RandomState,
-    /// Open addressing, at most half full.
-    slots: Vec<u32>,
-    entries: Values,
+    buckets: Vec<Bucket>,
+    entries: ValueBuffer,
     indices: Vec<u32>,
 }
 
-/// Where the search for a value has got to.
-#[derive(Clone, Copy)]
-struct Probe {
-    at: u32,
-    tag: u32,
-}
-
 impl Dictionary {
-    pub fn entries(&self) -> &Values {
-        &self.entries
+    pub fn entries(&self) -> Values<'_> {
+        self.entries.values()
     }
 
-    pub fn into_entries(self) -> Values {
+    pub fn into_entries(self) -> ValueBuffer {
         self.entries
     }
 
@@ -55,142 +75,133 @@ impl Dictionary {
     }
 
     pub fn memory(&self) -> usize {
-        self.entries.memory() + 4 * (self.slots.capacity() + self.indices.capacity())
+        self.entries.memory() + size_of_val(&self.buckets[..]) + 4 * self.indices.capacity()
     }
 
     /// What its buffers may grow by, beyond the values themselves, if it is given so many more.
     pub fn growth(&self, values: usize) -> usize {
-        let most = self.entries.len() + values;
-        let slots = match 2 * most > self.slots.len() {
-            true => slots_for(self.slots.len() / 2 + 1) - self.slots.len(),
+        let room = MAX_LOAD * self.buckets.len();
+        let buckets = match self.entries().len() + values > room {
+            true => buckets_for(room + 1) - self.buckets.len(),
             false => 0,
         };
-        self.entries.growth(values) + 4 * (slots + growth(&self.indices, values))
+        self.entries.growth(values)
+            + size_of::<Bucket>() * buckets
+            + 4 * growth(&self.indices, values)
     }
 
-    pub fn extend(&mut self, values: &Values) {
-        let most = self.entries.len() + values.len();
-        assert!(most <= MAX_ENTRIES, "the row group should have been closed");
-        if 2 * most > self.slots.len() || self.slots.is_empty() {
-            specialised!(self.entries.width(), WIDTH => self.grow::<WIDTH>(most));
+    /// Takes up to [`VECTOR_LEN`] values.
+    pub fn extend(&mut self, values: Values) {
+        let (width, count) = (self.entries().width(), self.entries().len());
+        assert!(count + values.len() <= MAX_ENTRIES, "the row group should have been closed");
+        if count + values.len() >= MAX_LOAD * self.buckets.len() {
+            self.buckets = Vec::new();
+            self.buckets = vec![Bucket::default(); buckets_for(count + values.len() + 1)];
+            specialised!(width, WIDTH => rehash::<WIDTH>(self));
         }
-        let alike = self.entries.len() == 0 || self.entries.width() == values.width();
-        specialised!(values.width().filter(|_| alike), WIDTH => self.look_up::<WIDTH>(values));
-    }
-
-    fn look_up<const WIDTH: usize>(&mut self, values: &Values) {
-        let mut probes = self.probes::<WIDTH>(values, 0..values.len());
-        find_slots(&mut self.slots, &mut probes);
-
-        let start = self.indices.len();
-        reserve(&mut self.indices, values.len());
-        self.indices.resize(start + values.len(), 0);
-        let indices = &mut self.indices[start..];
-        let new = number::<WIDTH>(&mut self.slots, &probes, &self.entries, indices);
-        self.entries.take::<WIDTH>(values, &new);
-
-        // So far only tags have been compared. About one value in 10,000 has met another's.
-        let pairs = values.iter::<WIDTH>().zip(&*indices).enumerate();
-        let mistaken = pairs
-            .filter(|(_, (value, index))| self.entries.get::<WIDTH>(**index as usize) != *value);
-        for row in mistaken.map(|(row, _)| row).collect::<Vec<_>>() {
-            self.indices[start + row] = self.look_further(values.get::<WIDTH>(row), probes[row]);
-        }
-    }
-
-    /// Also starts to fetch their slots.
-    fn probes<const WIDTH: usize>(&self, values: &Values, rows: Range<usize>) -> Vec<Probe> {
-        let (hasher, slots) = (self.hasher.clone(), &self.slots[..]);
-        let probe = move |row| {
-            let hash = hash(&hasher, values.get::<WIDTH>(row));
-            let at = (hash >> 32) as u32 & (slots.len() as u32 - 1);
-            prefetch_index(slots, at as usize);
-            Probe { at, tag: (hash as u32 & !INDEX_MASK).max(1 << INDEX_BITS) }
-        };
-        rows.map(probe).collect()
-    }
-
-    #[cold]
-    fn look_further(&mut self, value: &[u8], Probe { at, tag }: Probe) -> u32 {
-        let mut at = at as usize;
-        loop {
-            at = (at + 1) & (self.slots.len() - 1);
-            if self.slots[at] == 0 {
-                self.slots[at] = tag | self.entries.len() as u32;
-                self.entries.push(value);
-            }
-            let index = self.slots[at] & INDEX_MASK;
-            if self.entries.get::<ANY>(index as usize) == value {
-                return index;
-            }
-        }
-    }
-
-    fn grow<const WIDTH: usize>(&mut self, entries: usize) {
-        let size = slots_for(entries);
-        self.slots = Vec::new();
-        self.slots = vec![0; size];
-        for start in (0..self.entries.len()).step_by(RUN_VALUES) {
-            let rows = start..self.entries.len().min(start + RUN_VALUES);
-            for (Probe { at, tag }, index) in
-                zip(self.probes::<WIDTH>(&self.entries, rows), start..)
-            {
-                let mut at = at as usize;
-                while self.slots[at] != 0 {
-                    at = (at + 1) & (size - 1);
-                }
-                self.slots[at] = tag | index as u32;
-            }
-        }
+        let alike = count == 0 || width == values.width();
+        specialised!(values.width().filter(|_| alike), WIDTH => look_up::<WIDTH>(self, values));
     }
 }
 
 /// Small tables grow faster, since each time all entries are hashed again.
-fn slots_for(entries: usize) -> usize {
-    let factor = if entries < 1 << 15 { 4 } else { 2 };
-    (factor * entries).next_power_of_two().max(MIN_SLOTS)
+fn buckets_for(entries: usize) -> usize {
+    let factor = if entries < 1 << 15 { 2 } else { 1 };
+    (factor * entries.div_ceil(MAX_LOAD)).next_power_of_two().max(MIN_BUCKETS)
 }
 
-/// Moves each probe on to the first slot that has its tag or is empty, and claims the empty ones.
-fn find_slots(slots: &mut [u32], probes: &mut [Probe]) {
-    let mask = slots.len() as u32 - 1;
-    let mut searching: Vec<_> = (0..probes.len() as u32).collect();
-    while !searching.is_empty() {
-        let mut left = 0;
-        for next in 0..searching.len() {
-            let row = searching[next];
-            let Probe { at, tag } = &mut probes[row as usize];
-            let slot = &mut slots[*at as usize];
-            *slot = select_unpredictable(*slot == 0, *tag | CLAIMED, *slot);
-            let is_taken = *slot & !INDEX_MASK != *tag;
-            *at = (*at + u32::from(is_taken)) & mask;
-            searching[left] = row;
-            left += usize::from(is_taken);
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn look_up<const WIDTH: usize>(dictionary: &mut Dictionary, values: Values<'_>) {
+    let Dictionary { hasher, buckets, entries, indices } = dictionary;
+    let (buckets, known) = (&mut buckets[..], entries.values());
+    let mut hashes = [0; VECTOR_LEN];
+    hash_all::<WIDTH>(hasher, buckets, values, &mut hashes);
+
+    let start = indices.len();
+    reserve(indices, values.len());
+    indices.resize(start + values.len(), 0);
+    let indices = &mut indices[start..];
+    // A value whose tag is absent is compared with the last entry, which is as good as any.
+    let last = known.len().saturating_sub(1) as u32;
+    for (index, hash) in zip(&mut *indices, &hashes) {
+        *index = buckets[home(*hash, buckets)].find(tag(*hash)).min(last);
+        known.prefetch::<WIDTH>(*index as usize);
+    }
+
+    let (mut misses, mut count) = ([0_u16; VECTOR_LEN], 0);
+    for (row, (value, index)) in zip(values.iter::<WIDTH>(), &*indices).enumerate() {
+        let is_miss = known.len() == 0 || known.get::<WIDTH>(*index as usize) != value;
+        misses[count % VECTOR_LEN] = row as u16;
+        count += usize::from(is_miss);
+    }
+
+    entries.reserve(count, count * WIDTH);
+    for row in misses[..count].iter().map(|row| usize::from(*row)) {
+        indices[row] = insert::<WIDTH>(buckets, entries, values.get::<WIDTH>(row), hashes[row]);
+    }
+}
+
+/// Also starts to fetch their buckets.
+#[inline(always)]
+fn hash_all<const WIDTH: usize>(
+    hasher: &RandomState,
+    buckets: &[Bucket],
+    values: Values,
+    hashes: &mut [u64; VECTOR_LEN],
+) {
+    let hasher = hasher.clone();
+    for (slot, value) in zip(hashes, values.iter::<WIDTH>()) {
+        *slot = hash(&hasher, value);
+        prefetch_index(buckets, home(*slot, buckets));
+    }
+}
+
+/// The value's index. It gets an entry unless it has one.
+#[inline(always)]
+fn insert<const WIDTH: usize>(
+    buckets: &mut [Bucket],
+    entries: &mut ValueBuffer,
+    value: &[u8],
+    hash: u64,
+) -> u32 {
+    let (mut at, known) = (home(hash, buckets), entries.values());
+    loop {
+        let bucket = &mut buckets[at];
+        if bucket.find(tag(hash)) <= INDEX_MASK {
+            for index in bucket.0.map(|slot| slot ^ tag(hash)) {
+                if index <= INDEX_MASK && known.get::<WIDTH>(index as usize) == value {
+                    return index;
+                }
+            }
         }
-        searching.truncate(left);
+        if let (used @ ..SLOTS, index) = (bucket.len(), known.len() as u32) {
+            bucket.0[used] = tag(hash) | index;
+            if WIDTH == ANY {
+                entries.reserve(1, value.len());
+            }
+            entries.push::<WIDTH>(value);
+            return index;
+        }
+        at = (at + 1) & (buckets.len() - 1);
     }
 }
 
-/// Gives the claimed slots the next indices, reads every row's index, and starts to fetch its entry.
-/// Returns the rows that bring a new one.
-fn number<const WIDTH: usize>(
-    slots: &mut [u32],
-    probes: &[Probe],
-    entries: &Values,
-    indices: &mut [u32],
-) -> Vec<u32> {
-    let (mut new, mut count) = (vec![0; probes.len()], 0);
-    for ((Probe { at, tag }, index), row) in probes.iter().zip(indices).zip(0..) {
-        let slot = &mut slots[*at as usize];
-        let is_new = *slot & INDEX_MASK == CLAIMED;
-        *index = select_unpredictable(is_new, (entries.len() + count) as u32, *slot & INDEX_MASK);
-        *slot = tag | *index;
-        entries.prefetch::<WIDTH>(*index as usize);
-        new[count] = row;
-        count += usize::from(is_new);
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn rehash<const WIDTH: usize>(dictionary: &mut Dictionary) {
+    let Dictionary { hasher, buckets, entries, .. } = dictionary;
+    let (buckets, mut hashes, mut index) = (&mut buckets[..], [0; VECTOR_LEN], 0);
+    for values in entries.values().vectors() {
+        hash_all::<WIDTH>(hasher, buckets, values, &mut hashes);
+        for hash in &hashes[..values.len()] {
+            let mut at = home(*hash, buckets);
+            while buckets[at].len() >= SLOTS {
+                at = (at + 1) & (buckets.len() - 1);
+            }
+            let used = buckets[at].len();
+            buckets[at].0[used] = tag(*hash) | index;
+            index += 1;
+        }
     }
-    new.truncate(count);
-    new
 }
 
 #[cfg(test)]
@@ -203,9 +214,9 @@ mod tests {
         const DISTINCT: u64 = 200_000;
         let numbers: Vec<_> = (0..3 * DISTINCT).map(|row| row / 2 * 7919 % DISTINCT).collect();
         let mut dictionary = Dictionary::default();
-        for run in numbers.chunks(RUN_VALUES) {
-            let bytes = run.iter().flat_map(|number| number.to_le_bytes()).collect();
-            dictionary.extend(&Values::of_width(8, bytes));
+        for run in numbers.chunks(VECTOR_LEN) {
+            let bytes: Vec<_> = run.iter().flat_map(|number| number.to_le_bytes()).collect();
+            dictionary.extend(Values::of_width(8, &bytes));
         }
         assert_eq!(dictionary.entries().len() as u64, DISTINCT);
         for (number, index) in zip(numbers, dictionary.indices()) {

@@ -1,7 +1,7 @@
 //! Turns a flat column's values into pages, in the encoding that the values themselves call for.
 //!
 //! A chunk starts with a dictionary, and drops it if its first values do as well without, or if
-//! later ones are mostly new. From then on a census is kept. Should that show that values do come
+//! later ones are mostly new. From then on its distinct values are counted. Should that show that values do come
 //! back, however far apart, the chunk is written again with a dictionary. So no choice is final.
 
 use arrow::array::NullBufferBuilder;
@@ -9,20 +9,20 @@ use arrow::buffer::NullBuffer;
 use parquet::errors::Result;
 use parquet::schema::types::ColumnDescPtr;
 
-use super::census::Census;
+use super::budget::EncodingBudget;
 use super::dictionary::Dictionary;
-use super::direct::Direct;
-use super::ledger::Ledger;
+use super::fallback::Fallback;
+use super::hyperloglog::HyperLogLog;
 use super::packing::{changes, index_bytes};
 use super::pages::Pages;
-use super::reread::Reread;
-use super::values::{ANY, Physical, RUN_VALUES, Values, specialised};
+use super::read_back::ReadBack;
+use super::values::{ANY, Physical, VECTOR_LEN, ValueBuffer, Values};
 
 /// A dictionary is weighed on its first values, and then after so many more.
 const FIRST_TRIAL: usize = 384;
 const LATER_TRIALS: usize = 8192;
-/// The most of its last values that are encoded directly, to compare.
-const SAMPLE_VALUES: usize = 2 * RUN_VALUES;
+/// The most of its last values that are encoded without it, to compare.
+const SAMPLE_VALUES: usize = 2 * VECTOR_LEN;
 const SAMPLE_BYTES: usize = 128 << 10;
 /// Lookups take time, so a dictionary must save this many bytes a value.
 const MIN_SAVING: f64 = 0.1;
@@ -41,13 +41,13 @@ pub(super) struct Encoder {
     closed_dictionary: usize,
     /// The rows that were last written again. The next time needs twice as many, to bound the work.
     rewritten: usize,
-    /// The bytes that having no dictionary has cost, as far as the ledger knows.
-    forgone: f64,
+    /// The bytes that having no dictionary has cost, as far as the budget knows.
+    lost_bytes: f64,
 }
 
 enum Open {
     Dictionary(Dictionary, Trial),
-    Direct(Direct, Census),
+    Fallback(Fallback, HyperLogLog),
 }
 
 /// What a dictionary has been given since it was last weighed.
@@ -71,23 +71,25 @@ impl Encoder {
             longest_value: 0,
             closed_dictionary: 0,
             rewritten: 0,
-            forgone: 0.0,
+            lost_bytes: 0.0,
         }
     }
 
-    /// Adds rows. Those that are not among the `nulls` have `values`.
+    /// Adds up to [`VECTOR_LEN`] rows. Those that are not among the `nulls` have `values`.
     pub fn add(
         &mut self,
         nulls: Option<&NullBuffer>,
-        values: &Values,
-        ledger: &mut Ledger,
+        values: Values,
+        budget: &mut EncodingBudget,
     ) -> Result<()> {
         let is_full = match &self.open {
             Open::Dictionary(..) => false,
-            Open::Direct(direct, _) => direct.len() + values.bytes().len() > self.page_bytes,
+            Open::Fallback(fallback, _) => {
+                fallback.value_bytes() + values.bytes().len() > self.page_bytes
+            }
         };
         if is_full || self.valid.len() >= self.page_rows() {
-            self.end_page(ledger)?;
+            self.end_page(budget)?;
         }
         match nulls {
             Some(nulls) => self.valid.append_buffer(nulls),
@@ -95,9 +97,10 @@ impl Encoder {
         }
         self.longest_value = self.longest_value.max(values.longest());
         match &mut self.open {
-            Open::Direct(direct, census) => {
-                direct.extend(values);
-                census.extend(values);
+            Open::Fallback(fallback, sketch) => {
+                fallback.reserve(self.page_bytes);
+                fallback.extend(values);
+                sketch.extend(values);
             }
             Open::Dictionary(dictionary, trial) => {
                 dictionary.extend(values);
@@ -105,7 +108,7 @@ impl Encoder {
                 trial.bytes += values.bytes().len();
                 let due = if trial.entries == 0 { FIRST_TRIAL } else { LATER_TRIALS };
                 if trial.values >= due || trial.bytes >= 4 * self.page_bytes {
-                    self.weigh_dictionary(ledger)?;
+                    self.weigh_dictionary(budget)?;
                 }
             }
         }
@@ -115,38 +118,42 @@ impl Encoder {
     fn page_rows(&self) -> usize {
         match self.open {
             Open::Dictionary(..) => PAGE_ROWS.min(self.page_bytes / size_of::<u32>()),
-            Open::Direct(..) => PAGE_ROWS,
+            Open::Fallback(..) => PAGE_ROWS,
         }
     }
 
     /// Closes the page, and reviews the encoding with what it has shown.
-    fn end_page(&mut self, ledger: &mut Ledger) -> Result<()> {
-        self.weigh_dictionary(ledger)?;
+    fn end_page(&mut self, budget: &mut EncodingBudget) -> Result<()> {
+        self.weigh_dictionary(budget)?;
         if self.valid.is_empty() {
             return Ok(());
         }
-        self.close_page(ledger)?;
-        let direct = self.pages.direct;
-        if let Open::Direct(_, census) = &self.open
+        self.close_page(budget)?;
+        let fallback = self.pages.fallback;
+        if let Open::Fallback(_, sketch) = &self.open
             && self.pages.rows >= 2 * self.rewritten
-            && !ledger.still_passes_up(direct.compressed, census.saving(direct), &mut self.forgone)
-            && ledger.lends(self.pages.bytes + 2 * self.closed_dictionary + census.memory())
+            && !budget.still_allows_loss(
+                fallback.compressed as f64,
+                sketch.saving(fallback),
+                &mut self.lost_bytes,
+            )
+            && budget.try_reserve(self.pages.bytes + 2 * self.closed_dictionary + sketch.memory())
         {
-            self.rewrite(ledger)?;
+            self.rewrite(budget)?;
         }
         Ok(())
     }
 
-    fn close_page(&mut self, ledger: &mut Ledger) -> Result<()> {
+    fn close_page(&mut self, budget: &mut EncodingBudget) -> Result<()> {
         let valid = &mut self.valid;
         match &mut self.open {
-            Open::Direct(direct, _) => self.pages.add_direct(direct, valid, ledger),
-            Open::Dictionary(dictionary, _) => self.pages.add_indices(dictionary, valid, ledger),
+            Open::Fallback(fallback, _) => self.pages.add_fallback(fallback, valid, budget),
+            Open::Dictionary(dictionary, _) => self.pages.add_indices(dictionary, valid, budget),
         }
     }
 
     /// Goes on without the dictionary if the values since the last trial would be as small.
-    fn weigh_dictionary(&mut self, ledger: &mut Ledger) -> Result<()> {
+    fn weigh_dictionary(&mut self, budget: &mut EncodingBudget) -> Result<()> {
         let Open::Dictionary(dictionary, trial) = &mut self.open else { return Ok(()) };
         let (entries, indices) = (dictionary.entries(), dictionary.indices());
         let trial = std::mem::replace(trial, Trial { entries: entries.len(), ..Trial::default() });
@@ -154,8 +161,8 @@ impl Encoder {
         let indices = &indices[indices.len() - trial.values..];
         let changes = changes(indices);
         let is_repeating = !is_first && 2 * (entries.len() - trial.entries) <= changes;
-        let patience = ledger.patience.get(self.column.path());
-        if is_repeating || patience.is_some_and(|patience| entries.len() < *patience) {
+        let min_entries = budget.min_entries.get(self.column.path());
+        if is_repeating || min_entries.is_some_and(|min_entries| entries.len() < *min_entries) {
             return Ok(());
         }
         let kept = entries.bytes().len() - entries.start::<ANY>(trial.entries)
@@ -163,51 +170,51 @@ impl Encoder {
 
         let count = (SAMPLE_BYTES / self.longest_value.max(1)).clamp(1, SAMPLE_VALUES);
         let sampled = &indices[indices.len().saturating_sub(count)..];
-        let mut sample = Values::default();
-        specialised!(entries.width(), WIDTH => sample.take::<WIDTH>(entries, sampled));
-        let mut direct = Direct::suited_to(&sample, self.physical)?;
-        let cost = direct.cost(changes as f64 / trial.values.max(1) as f64);
+        let sample = ValueBuffer::take(entries, sampled);
+        let sample = sample.values();
+        let mut fallback = Fallback::suited_to(sample, self.physical);
+        let cost = fallback.cost(changes as f64 / trial.values.max(1) as f64);
         let dropped = cost * trial.bytes as f64 / sample.bytes().len().max(1) as f64;
         if kept as f64 + MIN_SAVING * trial.values as f64 <= dropped && trial.values > 0 {
             return Ok(());
         }
 
-        ledger.patience.remove(self.column.path());
-        let mut census = Census::new();
+        budget.min_entries.remove(self.column.path());
+        let mut sketch = HyperLogLog::new();
         if is_first && sample.len() == trial.values {
-            census.extend(&sample);
+            sample.vectors().for_each(|values| sketch.extend(values));
         } else {
             self.closed_dictionary = dictionary.memory();
-            self.close_page(ledger)?;
-            self.close_dictionary(ledger)?;
-            direct.close(&mut Vec::new()).clear();
+            self.close_page(budget)?;
+            self.close_dictionary(budget)?;
+            fallback.close(&mut Vec::new()).clear();
         }
-        direct.reserve(self.page_bytes);
-        self.open = Open::Direct(direct, census);
+        self.open = Open::Fallback(fallback, sketch);
         Ok(())
     }
 
-    fn close_dictionary(&mut self, ledger: &mut Ledger) -> Result<()> {
+    fn close_dictionary(&mut self, budget: &mut EncodingBudget) -> Result<()> {
         let Open::Dictionary(dictionary, _) = &mut self.open else { return Ok(()) };
-        self.pages.add_dictionary(&std::mem::take(dictionary).into_entries(), self.physical, ledger)
+        let entries = std::mem::take(dictionary).into_entries();
+        self.pages.add_dictionary(entries.values(), self.physical, budget)
     }
 
     /// Replaces every page with indices into a new dictionary.
-    fn rewrite(&mut self, ledger: &mut Ledger) -> Result<()> {
+    fn rewrite(&mut self, budget: &mut EncodingBudget) -> Result<()> {
         (self.rewritten, self.closed_dictionary) = (self.pages.rows, 0);
         self.open = Open::Dictionary(Dictionary::default(), Trial::default());
-        let mut old = Reread::new(&self.column, std::mem::take(&mut self.pages))?;
+        let mut old = ReadBack::new(&self.column, std::mem::take(&mut self.pages))?;
         let (mut dictionary, page_rows) = (Dictionary::default(), self.page_rows());
-        let rows = (self.page_bytes / self.longest_value.max(1)).clamp(1, RUN_VALUES);
+        let rows = (self.page_bytes / self.longest_value.max(1)).clamp(1, VECTOR_LEN);
         while let Some((valid, values)) = old.next(rows)? {
             if self.valid.len() >= page_rows {
-                self.pages.add_indices(&mut dictionary, &mut self.valid, ledger)?;
+                self.pages.add_indices(&mut dictionary, &mut self.valid, budget)?;
             }
             self.valid.append_buffer(&valid);
-            dictionary.extend(&values);
+            dictionary.extend(values.values());
         }
         let entries = dictionary.entries().len();
-        ledger.patience.insert(self.column.path().clone(), 2 * entries);
+        budget.min_entries.insert(self.column.path().clone(), 2 * entries);
         self.open = Open::Dictionary(dictionary, Trial { entries, ..Trial::default() });
         Ok(())
     }
@@ -216,7 +223,7 @@ impl Encoder {
     pub fn memory(&self, rows: usize) -> usize {
         let open = match &self.open {
             Open::Dictionary(dictionary, _) => dictionary.memory() + dictionary.growth(rows),
-            Open::Direct(direct, _) => direct.memory(),
+            Open::Fallback(fallback, _) => fallback.memory(),
         };
         self.pages.bytes + self.valid.allocated_size() + open
     }
@@ -227,7 +234,7 @@ impl Encoder {
             Open::Dictionary(dictionary, _) => {
                 dictionary.entries().bytes().len() + 2 * dictionary.indices().len()
             }
-            Open::Direct(direct, _) => direct.len(),
+            Open::Fallback(fallback, _) => fallback.len(),
         }
     }
 
@@ -236,13 +243,13 @@ impl Encoder {
         self.pages.bytes + self.open_bytes()
     }
 
-    pub fn finish(mut self, ledger: &mut Ledger) -> Result<Pages> {
-        self.end_page(ledger)?;
+    pub fn finish(mut self, budget: &mut EncodingBudget) -> Result<Pages> {
+        self.end_page(budget)?;
         // If the chunk was written again, that has left a page open.
         if !self.valid.is_empty() {
-            self.close_page(ledger)?;
+            self.close_page(budget)?;
         }
-        self.close_dictionary(ledger)?;
+        self.close_dictionary(budget)?;
         Ok(self.pages)
     }
 }

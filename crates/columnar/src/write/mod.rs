@@ -1,17 +1,20 @@
 //! Writes one Parquet file of a target, in bounded memory.
 
-mod blocks;
-mod census;
+mod boolean;
+mod budget;
+mod column;
 mod compress;
+mod delta;
 mod dictionary;
-mod direct;
 mod encoder;
-mod flat;
-mod group;
-mod ledger;
+mod fallback;
+mod frame;
+mod huffman;
+mod hyperloglog;
 mod packing;
 mod pages;
-mod reread;
+mod read_back;
+mod row_group;
 mod upload;
 mod values;
 mod weight;
@@ -31,8 +34,8 @@ use rebundle_model::job::DataFile;
 use rebundle_model::schema::Column;
 use rebundle_model::{BlockRange, Problem};
 
-use self::group::{RowGroup, open_pages_bytes};
-use self::ledger::Ledger;
+use self::budget::EncodingBudget;
+use self::row_group::{RowGroup, open_pages_bytes};
 use self::upload::{Upload, Uploaded};
 use crate::{Error, conform, target_schema};
 
@@ -67,7 +70,7 @@ pub struct FileWriter {
     layout: SchemaDescPtr,
     group: Option<RowGroup>,
     groups: Vec<RowGroupMetaData>,
-    ledger: Ledger,
+    budget: EncodingBudget,
     upload: Upload,
     /// A write failed or was dropped part way, so the file would lack rows or bytes.
     torn: bool,
@@ -95,7 +98,7 @@ impl FileWriter {
             layout: Arc::new(layout),
             group: None,
             groups: Vec::new(),
-            ledger: Ledger::default(),
+            budget: EncodingBudget::default(),
             upload,
             torn: false,
             schema,
@@ -119,7 +122,7 @@ impl FileWriter {
                 let message = format!("a row has {bytes} bytes; the limit is {MAX_ROW_BYTES}");
                 return Err(Problem::invalid(message).hint("split it into several rows").into());
             }
-            self.update_ledger();
+            self.update_budget();
             let group = match &mut self.group {
                 Some(group) => group,
                 closed => closed.insert(
@@ -127,7 +130,7 @@ impl FileWriter {
                         .map_err(unwritable)?,
                 ),
             };
-            group.write(&batch.slice(start, rows), &mut self.ledger).map_err(unwritable)?;
+            group.write(&batch.slice(start, rows), &mut self.budget).map_err(unwritable)?;
             start += rows;
             let room = self.memory.saturating_sub(self.upload.unsent_bytes());
             if group.is_full(room.max(self.memory / 2)) {
@@ -161,17 +164,17 @@ impl FileWriter {
         if self.torn { Err(unwritable("an earlier write did not finish")) } else { Ok(()) }
     }
 
-    fn update_ledger(&mut self) {
+    fn update_budget(&mut self) {
         let held = self.group.as_ref().map_or(0, RowGroup::memory) + self.upload.held_bytes();
-        self.ledger.free_memory = self.memory.saturating_sub(held);
-        self.ledger.file_bytes = self.bytes();
+        self.budget.free_memory = self.memory.saturating_sub(held);
+        self.budget.file_bytes = self.bytes();
     }
 
     fn close_group(&mut self) -> Result<(), Problem> {
-        self.update_ledger();
+        self.update_budget();
         if let Some(group) = self.group.take() {
             let closed = group
-                .finish(self.groups.len(), &mut self.upload, &mut self.ledger)
+                .finish(self.groups.len(), &mut self.upload, &mut self.budget)
                 .map_err(unwritable)?;
             self.groups.push(closed);
         }

@@ -2,15 +2,15 @@
 
 use arrow::array::NullBufferBuilder;
 use bytes::Bytes;
-use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::basic::{Compression, Encoding, PageType, ZstdLevel};
 use parquet::errors::Result;
-use parquet::file::metadata::{ColumnChunkMetaData, ColumnChunkMetaDataBuilder};
+use parquet::file::metadata::{ColumnChunkMetaData, ColumnChunkMetaDataBuilder, PageEncodingStats};
 use parquet::schema::types::ColumnDescPtr;
 
-use super::compress::{self, Frame};
+use super::budget::EncodingBudget;
+use super::compress;
 use super::dictionary::Dictionary;
-use super::direct::Direct;
-use super::ledger::Ledger;
+use super::fallback::Fallback;
 use super::packing::{levels, pack_indices};
 use super::values::{Physical, Values};
 use crate::page_header::{PageHeader, PageKind};
@@ -29,27 +29,26 @@ pub(super) struct Pages {
     pub pieces: Vec<Bytes>,
     pub bytes: usize,
     /// That of the pages that have no indices.
-    pub direct: Size,
+    pub fallback: Size,
     pub rows: usize,
     dictionary_bytes: Option<usize>,
     uncompressed_bytes: usize,
-    encodings: Vec<Encoding>,
+    /// With these, Iceberg's readers skip a row group whose dictionary lacks the value they want.
+    encodings: Vec<PageEncodingStats>,
 }
 
 impl Pages {
-    pub fn add_direct(
+    pub fn add_fallback(
         &mut self,
-        direct: &mut Direct,
+        page: &mut Fallback,
         valid: &mut NullBufferBuilder,
-        ledger: &mut Ledger,
+        budget: &mut EncodingBudget,
     ) -> Result<()> {
-        let (encoding, rows, mut head) = (direct.encoding(), valid.len(), levels(valid));
-        let values = direct.close(&mut head);
-        let frame = compress::page(&head, values, ledger)?;
-        let bytes = head.len() + values.len();
-        self.direct.uncompressed += bytes;
-        self.direct.compressed += self.add(DATA, encoding, rows, bytes, frame);
-        values.clear();
+        let (encoding, mut head) = (page.encoding(), Vec::new());
+        let values = page.close(&mut head);
+        let size = self.add_data(encoding, valid, &head, values, budget)?;
+        self.fallback.uncompressed += size.uncompressed;
+        self.fallback.compressed += size.compressed;
         Ok(())
     }
 
@@ -57,26 +56,38 @@ impl Pages {
         &mut self,
         dictionary: &mut Dictionary,
         valid: &mut NullBufferBuilder,
-        ledger: &mut Ledger,
+        budget: &mut EncodingBudget,
     ) -> Result<()> {
-        let (rows, head, packed) = (valid.len(), levels(valid), pack_indices(dictionary.indices()));
+        let mut packed = pack_indices(dictionary.indices());
         dictionary.clear_indices();
-        let (bytes, frame) = (head.len() + packed.len(), compress::page(&head, &packed, ledger)?);
-        self.add(DATA, Encoding::RLE_DICTIONARY, rows, bytes, frame);
-        Ok(())
+        self.add_data(Encoding::RLE_DICTIONARY, valid, &[], &mut packed, budget).map(drop)
+    }
+
+    /// Empties `valid` and `values`.
+    pub fn add_data(
+        &mut self,
+        encoding: Encoding,
+        valid: &mut NullBufferBuilder,
+        head: &[u8],
+        values: &mut Vec<u8>,
+        budget: &mut EncodingBudget,
+    ) -> Result<Size> {
+        let (rows, levels) = (valid.len(), levels(valid));
+        let uncompressed = levels.len() + head.len() + values.len();
+        let frame = compress::page(&levels, head, values, budget)?;
+        self.rows += rows;
+        Ok(Size { compressed: self.add(DATA, encoding, rows, uncompressed, frame), uncompressed })
     }
 
     /// A dictionary is complete after its pages, and goes before them.
     pub fn add_dictionary(
         &mut self,
-        entries: &Values,
+        entries: Values,
         physical: Physical,
-        ledger: &mut Ledger,
+        budget: &mut EncodingBudget,
     ) -> Result<()> {
-        let (lengths, frame) = match physical {
-            Physical::Bytes => (4 * entries.len(), compress::with_lengths(entries, ledger)?),
-            _ => (0, compress::page(&[], entries.bytes(), ledger)?),
-        };
+        let lengths = if physical == Physical::Bytes { 4 * entries.len() } else { 0 };
+        let frame = compress::dictionary(entries, lengths > 0, budget)?;
         let (bytes, others) = (lengths + entries.bytes().len(), self.pieces.len());
         self.dictionary_bytes =
             Some(self.add(PageKind::Dictionary, Encoding::PLAIN, entries.len(), bytes, frame));
@@ -91,7 +102,7 @@ impl Pages {
         encoding: Encoding,
         count: usize,
         uncompressed_bytes: usize,
-        frame: Frame,
+        frame: Vec<Bytes>,
     ) -> usize {
         let (compressed_bytes, mut header) = (frame.iter().map(Bytes::len).sum::<usize>(), vec![]);
         let mut crc = crc32fast::Hasher::new();
@@ -106,18 +117,26 @@ impl Pages {
         }
         .write(&mut header);
         let bytes = header.len() + compressed_bytes;
-        self.rows += if kind == PageKind::Dictionary { 0 } else { count };
         self.bytes += bytes;
         self.uncompressed_bytes += header.len() + uncompressed_bytes;
-        self.encodings.push(encoding);
+        let page_type = if kind == DATA { PageType::DATA_PAGE } else { PageType::DICTIONARY_PAGE };
+        let is_like = |pages: &&mut PageEncodingStats| {
+            (pages.page_type, pages.encoding) == (page_type, encoding)
+        };
+        match self.encodings.iter_mut().find(is_like) {
+            Some(pages) => pages.count += 1,
+            None => self.encodings.push(PageEncodingStats { page_type, encoding, count: 1 }),
+        }
         self.pieces.push(header.into());
         self.pieces.extend(frame);
         bytes
     }
 
     pub fn metadata(&self, column: ColumnDescPtr) -> ColumnChunkMetaDataBuilder {
+        let encodings = self.encodings.iter().map(|pages| pages.encoding);
         ColumnChunkMetaData::builder(column)
-            .set_encodings([&self.encodings[..], &[Encoding::RLE]].concat())
+            .set_encodings(encodings.chain([Encoding::RLE]).collect())
+            .set_page_encoding_stats(self.encodings.clone())
             .set_dictionary_page_offset(self.dictionary_bytes.map(|_| 0))
             .set_data_page_offset(self.dictionary_bytes.unwrap_or(0) as i64)
             .set_compression(Compression::ZSTD(ZstdLevel::default()))

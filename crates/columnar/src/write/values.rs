@@ -1,12 +1,17 @@
 //! Values laid end to end, which is the one form in which every encoder takes them.
 
 use std::hash::{BuildHasher, Hasher};
+use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use arrow::buffer::Buffer;
+use multiversion::multiversion;
 use prefetch_index::prefetch_index;
 
 /// The most values to take at once. They and the passes over them then stay in the nearest cache.
-pub(super) const RUN_VALUES: usize = 512;
+pub(super) const VECTOR_LEN: usize = 512;
+/// A copy of varying length is a call and a mispredicted branch, so short ones take this much.
+const WORD: usize = 32;
 /// A view holds a value of up to this length itself.
 const INLINE_BYTES: usize = 12;
 /// In place of a width: it is not known when compiling.
@@ -14,9 +19,10 @@ pub(super) const ANY: usize = 0;
 
 /// Runs `$body` with `$WIDTH` a constant: `$width` if that is a common one, or else [`ANY`].
 /// At a known width, copying, hashing and comparing take a few instructions instead of a call.
+/// The common ones are numbers, and addresses and words as bytes and as hex text.
 macro_rules! specialised {
     ($width:expr, $WIDTH:ident => $body:expr) => {
-        specialised!($width, $WIDTH => $body, 4 8 20 32)
+        specialised!($width, $WIDTH => $body, 4 8 16 20 32 42 66)
     };
     ($width:expr, $WIDTH:ident => $body:expr, $($common:literal)*) => {
         match $width {
@@ -38,7 +44,7 @@ pub(super) use specialised;
 pub(super) enum Physical {
     Int32,
     Int64,
-    /// Floats, decimals and fixed-length binary.
+    /// Floats, long decimals and fixed-length binary.
     Fixed(usize),
     Bytes,
 }
@@ -55,85 +61,170 @@ impl Physical {
 }
 
 /// Some values of a column, without its nulls. Each is its PLAIN bytes, with no length before it.
-#[derive(Default)]
-pub(super) struct Values {
-    bytes: Vec<u8>,
+#[derive(Clone, Copy)]
+pub(super) struct Values<'a> {
+    bytes: &'a [u8],
     len: usize,
-    /// That of every value, while there are no `offsets`.
+    /// That of every value, if there are no `offsets`.
     width: usize,
-    /// Where each value starts, and then the end. Empty until two values differ in width.
-    offsets: Vec<u32>,
+    /// Where each value starts, and then the end. The first is that of `bytes`.
+    offsets: &'a [i32],
 }
 
-impl Values {
-    pub fn of_width(width: usize, bytes: Vec<u8>) -> Self {
-        Self { len: bytes.len() / width, bytes, width, offsets: Vec::new() }
+impl<'a> Values<'a> {
+    pub fn of_width(width: usize, bytes: &'a [u8]) -> Self {
+        Self { bytes, len: bytes.len() / width, width, offsets: &[] }
     }
 
-    pub fn from_offsets(offsets: &[i32], bytes: &[u8]) -> Self {
-        let (start, len) = (offsets[0], offsets.len() - 1);
-        let width = offsets.get(1).map_or(0, |end| end - start);
-        let differ = offsets.array_windows().fold(0, |all, [from, to]| all | ((to - from) ^ width));
-        let bytes = bytes[start as usize..offsets[len] as usize].to_vec();
-        let offsets = offsets.iter().map(|offset| (offset - start) as u32);
-        let offsets = if differ == 0 { Vec::new() } else { offsets.collect() };
-        Self { bytes, len, width: width as usize, offsets }
+    pub fn from_offsets(offsets: &'a [i32], bytes: &'a [u8]) -> Self {
+        let len = offsets.len() - 1;
+        let bytes = &bytes[offsets[0] as usize..offsets[len] as usize];
+        match common_width(offsets) {
+            Some(width) => Self { bytes, len, width, offsets: &[] },
+            None => Self { bytes, len, width: 0, offsets },
+        }
     }
 
-    pub fn from_views(views: &[u128], buffers: &[Buffer]) -> Self {
-        let length = |view: &u128| *view as u32 as usize;
-        let stored = |view: &u128| &buffers[(view >> 64) as u32 as usize][(view >> 96) as usize..];
-        let first = views.first().map_or(0, length);
-        // The values may be anywhere in memory, so all are asked for before any is waited for.
-        let mut differ = 0;
-        for view in views {
-            differ |= length(view) ^ first;
-            if let Some(buffer) = buffers.get((view >> 64) as u32 as usize) {
-                prefetch(buffer, (view >> 96) as usize, length(view));
-            }
+    /// Values of one width that lie end to end are borrowed. Others are gathered in `scratch`.
+    pub fn from_views(
+        views: &[[u8; 16]],
+        buffers: &'a [Buffer],
+        scratch: &'a mut ValueBuffer,
+    ) -> Self {
+        if let Some((first, bytes)) = contiguous(views) {
+            return Self::of_width(first.length, &buffers[first.buffer][first.offset..][..bytes]);
         }
-        specialised!((differ == 0 && first > INLINE_BYTES).then_some(first), WIDTH => {
-            if WIDTH != ANY {
-                let value = |view| *stored(view).first_chunk::<WIDTH>().expect("views are valid");
-                let values: Vec<_> = views.iter().map(value).collect();
-                return Self::of_width(WIDTH, values.into_flattened());
-            }
-        });
-        let mut bytes = Vec::with_capacity(views.iter().map(length).sum::<usize>() + INLINE_BYTES);
-        let mut offsets = Vec::with_capacity(views.len() + 1);
-        for view in views {
-            let start = bytes.len();
-            offsets.push(start as u32);
-            if length(view) <= INLINE_BYTES {
-                bytes.extend_from_slice(&view.to_le_bytes()[4..]);
-                bytes.truncate(start + length(view));
-            } else {
-                bytes.extend_from_slice(&stored(view)[..length(view)]);
-            }
-        }
-        offsets.push(bytes.len() as u32);
-        if differ == 0 {
-            offsets.clear();
-        }
-        Self { bytes, len: views.len(), width: first, offsets }
+        scratch.gather(views, buffers);
+        Self::from_offsets(&scratch.offsets, &scratch.bytes)
     }
 
-    pub fn len(&self) -> usize {
+    pub fn len(self) -> usize {
         self.len
     }
 
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
+    pub fn bytes(self) -> &'a [u8] {
+        self.bytes
     }
 
     /// That of every value, if there are some and they have the same.
-    pub fn width(&self) -> Option<usize> {
+    pub fn width(self) -> Option<usize> {
         (self.len > 0 && self.offsets.is_empty()).then_some(self.width)
     }
 
-    pub fn longest(&self) -> usize {
-        let lengths = self.offsets.array_windows().map(|[start, end]| (end - start) as usize);
-        lengths.max().unwrap_or(self.width)
+    pub fn longest(self) -> usize {
+        let lengths = self.offsets.array_windows().map(|[start, end]| end - start);
+        lengths.reduce(i32::max).map_or(self.width, |length| length as usize)
+    }
+
+    /// Here and below, `WIDTH` is [`ANY`] or that of every value.
+    #[inline(always)]
+    pub fn start<const WIDTH: usize>(self, index: usize) -> usize {
+        match (WIDTH, self.offsets) {
+            (ANY, []) => index * self.width,
+            (ANY, offsets) => (offsets[index] - offsets[0]) as usize,
+            _ => index * WIDTH,
+        }
+    }
+
+    #[inline(always)]
+    pub fn get<const WIDTH: usize>(self, index: usize) -> &'a [u8] {
+        match WIDTH {
+            ANY => &self.bytes[self.start::<ANY>(index)..self.start::<ANY>(index + 1)],
+            _ => &self.bytes.as_chunks::<WIDTH>().0[index],
+        }
+    }
+
+    /// Starts to fetch a value, or where it is. Any `index` will do.
+    #[inline(always)]
+    pub fn prefetch<const WIDTH: usize>(self, index: usize) {
+        if WIDTH == ANY && !self.offsets.is_empty() {
+            return prefetch_index(self.offsets, index);
+        }
+        let width = if WIDTH == ANY { self.width } else { WIDTH };
+        prefetch_index(self.bytes, index * width);
+        prefetch_index(self.bytes, (index * width + width).wrapping_sub(1));
+    }
+
+    #[inline(always)]
+    pub fn iter<const WIDTH: usize>(self) -> impl ExactSizeIterator<Item = &'a [u8]> {
+        let len = if WIDTH == ANY { self.len } else { self.bytes.len() / WIDTH };
+        (0..len).map(move |index| self.get::<WIDTH>(index))
+    }
+
+    pub fn slice(self, rows: Range<usize>) -> Self {
+        let bytes = &self.bytes[self.start::<ANY>(rows.start)..self.start::<ANY>(rows.end)];
+        let offsets = self.offsets.get(rows.start..=rows.end).unwrap_or_default();
+        Self { bytes, len: rows.len(), width: self.width, offsets }
+    }
+
+    /// In pieces that encoders take.
+    pub fn vectors(self) -> impl Iterator<Item = Self> {
+        let starts = (0..self.len).step_by(VECTOR_LEN);
+        starts.map(move |start| self.slice(start..self.len.min(start + VECTOR_LEN)))
+    }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn common_width(offsets: &[i32]) -> Option<usize> {
+    let (width, mut differ) = (offsets.get(1).map_or(0, |end| end - offsets[0]), 0);
+    for [start, end] in offsets.array_windows() {
+        differ |= (end - start) ^ width;
+    }
+    (differ == 0).then_some(width as usize)
+}
+
+#[derive(Clone, Copy)]
+struct View {
+    length: usize,
+    buffer: usize,
+    offset: usize,
+}
+
+impl View {
+    #[inline(always)]
+    fn new(view: &[u8; 16]) -> Self {
+        let field = |index: usize| u32::from_le_bytes(view.as_chunks().0[index]) as usize;
+        Self { length: field(0), buffer: field(2), offset: field(3) }
+    }
+}
+
+/// The first view and the size of them all, if they have one width and each follows the last.
+#[multiversion(targets("x86_64+avx2"))]
+fn contiguous(views: &[[u8; 16]]) -> Option<(View, usize)> {
+    let first = View::new(views.first()?);
+    let (mut end, mut differ) = (first.offset, 0);
+    for view in views {
+        let view = View::new(view);
+        differ |= (view.length ^ first.length) | (view.buffer ^ first.buffer) | (view.offset ^ end);
+        end += first.length;
+    }
+    (differ == 0 && first.length > INLINE_BYTES).then_some((first, end - first.offset))
+}
+
+/// Owns [`Values`].
+#[derive(Default)]
+pub(super) struct ValueBuffer {
+    bytes: Vec<u8>,
+    len: usize,
+    width: usize,
+    /// Empty until two values differ in width.
+    offsets: Vec<i32>,
+}
+
+impl ValueBuffer {
+    /// The values that `source` has at `indices`.
+    pub fn take(source: Values, indices: &[u32]) -> Self {
+        let mut taken = Self::default();
+        taken.reserve(indices.len(), indices.len() * source.width().unwrap_or(0));
+        specialised!(source.width(), WIDTH => for index in indices {
+            taken.push::<WIDTH>(source.get::<WIDTH>(*index as usize));
+        });
+        taken
+    }
+
+    #[inline(always)]
+    pub fn values(&self) -> Values<'_> {
+        Values { bytes: &self.bytes, len: self.len, width: self.width, offsets: &self.offsets }
     }
 
     pub fn memory(&self) -> usize {
@@ -146,81 +237,81 @@ impl Values {
         growth(&self.bytes, bytes) + 4 * growth(&self.offsets, values)
     }
 
-    /// Here and below, `WIDTH` is [`ANY`] or that of every value.
-    #[inline(always)]
-    pub fn start<const WIDTH: usize>(&self, index: usize) -> usize {
-        match WIDTH {
-            ANY if self.offsets.is_empty() => index * self.width,
-            ANY => self.offsets[index] as usize,
-            _ => index * WIDTH,
+    pub fn reserve(&mut self, values: usize, bytes: usize) {
+        reserve(&mut self.bytes, bytes);
+        if !self.offsets.is_empty() {
+            reserve(&mut self.offsets, values);
         }
     }
 
+    /// `WIDTH` is [`ANY`], or that of this value and of those before it.
     #[inline(always)]
-    pub fn get<const WIDTH: usize>(&self, index: usize) -> &[u8] {
-        match WIDTH {
-            ANY => &self.bytes[self.start::<ANY>(index)..self.start::<ANY>(index + 1)],
-            _ => &self.bytes.as_chunks::<WIDTH>().0[index],
-        }
-    }
-
-    /// Starts to fetch a value, if there is one at `index` and it is known where.
-    #[inline(always)]
-    pub fn prefetch<const WIDTH: usize>(&self, index: usize) {
-        if self.offsets.is_empty() {
-            let width = if WIDTH == ANY { self.width } else { WIDTH };
-            prefetch(&self.bytes, index * width, width);
-        }
-    }
-
-    pub fn iter<const WIDTH: usize>(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        (0..self.len).map(|index| self.get::<WIDTH>(index))
-    }
-
-    #[inline]
-    pub fn push(&mut self, value: &[u8]) {
-        if self.len == 0 {
+    pub fn push<const WIDTH: usize>(&mut self, value: &[u8]) {
+        if WIDTH != ANY || self.len == 0 {
             self.width = value.len();
-        }
-        if self.offsets.is_empty() && value.len() != self.width {
-            self.offsets = (0..=self.len).map(|index| (index * self.width) as u32).collect();
+        } else if self.offsets.is_empty() && value.len() != self.width {
+            self.offsets = (0..=self.len).map(|index| (index * self.width) as i32).collect();
         }
         self.bytes.extend_from_slice(value);
         self.len += 1;
-        if !self.offsets.is_empty() {
-            self.offsets.push(self.bytes.len() as u32);
+        if WIDTH == ANY && !self.offsets.is_empty() {
+            self.offsets.push(self.bytes.len() as i32);
         }
     }
 
-    /// Adds the values that `source` has at `indices`.
-    pub fn take<const WIDTH: usize>(&mut self, source: &Self, indices: &[u32]) {
-        let values = indices.iter().map(|index| source.get::<WIDTH>(*index as usize));
-        reserve(&mut self.bytes, values.clone().map(<[u8]>::len).sum());
-        if WIDTH == ANY {
-            if !self.offsets.is_empty() {
-                reserve(&mut self.offsets, indices.len());
+    /// Holds only these integers, each as its first `width` bytes.
+    pub fn narrow(&mut self, width: usize, all: impl ExactSizeIterator<Item = u128>) -> Values<'_> {
+        let bytes = all.len() * width;
+        self.bytes.resize(bytes + size_of::<u128>(), 0);
+        for (index, value) in all.enumerate() {
+            self.bytes[index * width..][..size_of::<u128>()].copy_from_slice(&value.to_le_bytes());
+        }
+        Values::of_width(width, &self.bytes[..bytes])
+    }
+
+    fn gather(&mut self, views: &[[u8; 16]], buffers: &[Buffer]) {
+        let mut bytes = 0;
+        // The values may be anywhere in memory, so all are asked for before any is waited for.
+        for view in views.iter().map(View::new) {
+            bytes += view.length;
+            if let Some(buffer) = buffers.get(buffer_of(view)) {
+                prefetch_index(buffer, view.offset);
+                prefetch_index(buffer, (view.offset + view.length).wrapping_sub(1));
             }
-            values.for_each(|value| self.push(value));
-        } else {
-            values.for_each(|value| self.bytes.extend_from_slice(value));
-            (self.len, self.width) = (self.len + indices.len(), WIDTH);
+        }
+        self.bytes.resize(self.bytes.len().max(bytes + WORD), 0);
+        self.offsets.resize(views.len() + 1, 0);
+        let (out, mut end) = (&mut self.bytes[..], 0);
+        for (row, offset) in self.offsets[1..].iter_mut().enumerate() {
+            let view = View::new(&views[row]);
+            let stored = buffers.get(buffer_of(view)).map_or(&[][..], |buffer| buffer);
+            let (source, start) = select_unpredictable(
+                view.length <= INLINE_BYTES,
+                (views.as_flattened(), 16 * row + 4),
+                (stored, view.offset),
+            );
+            match source[start..].first_chunk::<WORD>() {
+                Some(word) if view.length <= WORD => out[end..][..WORD].copy_from_slice(word),
+                _ => out[end..][..view.length].copy_from_slice(&source[start..][..view.length]),
+            }
+            end += view.length;
+            *offset = end as i32;
         }
     }
 }
 
-impl<'a> FromIterator<&'a [u8]> for Values {
+/// An inline view has text where others name their buffer.
+#[inline(always)]
+fn buffer_of(view: View) -> usize {
+    select_unpredictable(view.length <= INLINE_BYTES, 0, view.buffer)
+}
+
+impl<'a> FromIterator<&'a [u8]> for ValueBuffer {
     fn from_iter<I: IntoIterator<Item = &'a [u8]>>(all: I) -> Self {
         let mut values = Self::default();
-        all.into_iter().for_each(|value| values.push(value));
+        all.into_iter().for_each(|value| values.push::<ANY>(value));
         values
     }
-}
-
-/// A short value may lie across two cache lines.
-#[inline(always)]
-fn prefetch(bytes: &[u8], start: usize, length: usize) {
-    prefetch_index(bytes, start);
-    prefetch_index(bytes, (start + length).wrapping_sub(1));
 }
 
 /// Makes room without doubling: what a buffer leaves unused is taken from its row group's rows.
@@ -235,13 +326,16 @@ pub(super) fn growth<T>(buffer: &Vec<T>, more: usize) -> usize {
     if buffer.len() + more > buffer.capacity() { buffer.capacity() / 2 } else { 0 }
 }
 
+/// The same whether or not the value's width is known when compiling.
 #[inline(always)]
 pub(super) fn hash(state: &impl BuildHasher, value: &[u8]) -> u64 {
     let mut hasher = state.build_hasher();
-    match (value.len(), value.first_chunk(), value.last_chunk()) {
-        (16..=32, Some(first), Some(last)) => {
-            hasher.write_u128(u128::from_le_bytes(*first));
-            hasher.write_u128(u128::from_le_bytes(*last));
+    match value.last_chunk() {
+        Some(last) if value.len() <= 80 => {
+            for chunk in value[..value.len() - 1].as_chunks().0 {
+                hasher.write_u128(u128::from_le_bytes(*chunk));
+            }
+            hasher.write_u128(u128::from_le_bytes(*last) ^ value.len() as u128);
         }
         _ => hasher.write(value),
     }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::DataType;
 
-use super::group::STEP_ROWS;
+use super::row_group::STEP_ROWS;
 
 /// How many rows from `start` weigh at most `limit` bytes, or else one row. Also their weight.
 pub(super) fn step(batch: &RecordBatch, start: usize, limit: usize) -> (usize, usize) {

@@ -3,15 +3,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrow::array::*;
-use arrow::compute::take;
+use arrow::compute::{cast, concat_batches, take};
+use arrow::datatypes::DataType;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
-use parquet::basic::Encoding;
+use parquet::basic::{Encoding, PageType};
+use parquet::file::metadata::{ParquetMetaDataOptions, ParquetMetaDataReader};
+use parquet::file::statistics::Statistics;
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
 use rebundle_columnar::{Error, FileWriter, Footer, WriteOptions, conform, target_schema};
 use rebundle_model::BlockRange;
 
 use crate::random::Random;
 use crate::reader::{hashes, stock_read};
+use crate::size::changing_table;
 use crate::support::{Watched, import, own_file, read_all, write_options};
 
 #[tokio::test]
@@ -55,6 +61,116 @@ async fn a_file_has_field_ids_block_statistics_and_encodings_that_suit_its_data(
     let dictionaries = chunks.map(|chunk| chunk.encodings_mask().is_set(Encoding::RLE_DICTIONARY));
     assert!(dictionaries.eq([false, false, true]));
     assert!(file.len() < 49_000 * 35, "{}", file.len());
+}
+
+/// Text that shares prefixes and repeats, of one width or of many, with nulls or without.
+fn text(rng: &mut ChaCha8Rng, rows: usize) -> ArrayRef {
+    let width =
+        *[0, 1, 4, 8, 12, 13, 16, 20, 32, 33, 42, 66, 80, 81, 150, 300].choose(rng).unwrap();
+    let (odd, null) = (*[0.0, 0.0, 0.001, 0.5].choose(rng).unwrap(), rng.random_range(-1.0..0.9));
+    let (known, mut seen) = (*[0.0, 0.3, 0.95].choose(rng).unwrap(), vec![String::new()]);
+    let value = |_| {
+        let mut value = seen[seen.len() - 1].clone();
+        if rng.random_bool(known) && seen.len() > 1 {
+            value = seen[1..].choose(rng).unwrap().clone();
+        } else {
+            let width = if rng.random_bool(odd) { rng.random_range(0..=width) } else { width };
+            value.truncate(rng.random_range(0..=width));
+            value.extend((value.len()..width).map(|_| rng.random_range('a'..='p')));
+            seen.push(value.clone());
+        }
+        (rng.random::<f64>() >= null).then_some(value)
+    };
+    Arc::new((0..rows).map(value).collect::<StringArray>())
+}
+
+#[tokio::test]
+async fn text_and_binary_may_lie_differently_in_each_batch() {
+    use DataType::*;
+    for seed in 0..300 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut batches = Vec::new();
+        for _ in 0..rng.random_range(1..4) {
+            let (rows, mut start) = (rng.random_range(1..4000), 0);
+            let all = text(rng, rows);
+            while start < rows {
+                let length = rng.random_range(1..=rows - start);
+                let lie = |layout| cast(&all, layout).unwrap().slice(start, length);
+                let mut bytes = lie([Binary, BinaryView, LargeBinary].choose(rng).unwrap());
+                let width = all.as_string::<i32>().value(start).len().max(1) as i32;
+                let fixed = cast(&lie(&Binary), &FixedSizeBinary(width)).unwrap();
+                if !batches.is_empty() && fixed.null_count() == bytes.null_count() && rng.random() {
+                    bytes = fixed;
+                }
+                let mut columns = [
+                    ("block", Arc::new(UInt64Array::from(vec![7; length])) as ArrayRef),
+                    ("text", lie([Utf8, Utf8View, LargeUtf8].choose(rng).unwrap())),
+                    ("bytes", bytes),
+                ];
+                columns.shuffle(rng);
+                batches.push(RecordBatch::try_from_iter(columns).unwrap());
+                start += length;
+            }
+        }
+        let options = write_options(&batches[0], *[200_000, 24 << 20].choose(rng).unwrap());
+        let (file, schema) = (own_file(&batches, &options).await, target_schema(&options.columns));
+        let expected: Vec<_> = batches.iter().map(|part| conform(part, &schema).unwrap()).collect();
+        let expected = concat_batches(&schema, &expected).unwrap();
+        assert!(conform(&stock_read(file), &schema).unwrap() == expected, "seed {seed}");
+    }
+}
+
+/// Iceberg's readers skip a row group by its dictionary if these say that no page does without.
+#[tokio::test]
+async fn encoding_stats_tell_which_chunks_fell_back() {
+    let batch = changing_table();
+    let file = own_file(std::slice::from_ref(&batch), &write_options(&batch, 24 << 20)).await;
+    let options = ParquetMetaDataOptions::new().with_encoding_stats_as_mask(false);
+    let reader = ParquetMetaDataReader::new().with_metadata_options(Some(options));
+    let metadata = reader.parse_and_finish(&file).unwrap();
+    let pages = |column| {
+        let stats = metadata.row_group(0).column(column).page_encoding_stats().unwrap();
+        let mut kinds: Vec<_> = stats.iter().map(|kind| (kind.page_type, kind.encoding)).collect();
+        kinds.sort();
+        kinds
+    };
+    let indices = (PageType::DATA_PAGE, Encoding::RLE_DICTIONARY);
+    let entries = (PageType::DICTIONARY_PAGE, Encoding::PLAIN);
+    assert_eq!(pages(1), [(PageType::DATA_PAGE, Encoding::DELTA_BYTE_ARRAY), indices, entries]);
+    assert_eq!(pages(2), [indices, entries]);
+}
+
+#[tokio::test]
+async fn times_dates_short_decimals_and_booleans_have_bounds() {
+    let numbers: ArrayRef = Arc::new(Int32Array::from(vec![Some(5), None, Some(-3), Some(9)]));
+    let of = |ty| cast(&cast(&numbers, &DataType::Int64).unwrap(), &ty).unwrap();
+    let batch = RecordBatch::try_from_iter([
+        ("at", of(DataType::Timestamp(arrow::datatypes::TimeUnit::Microsecond, None))),
+        ("long", of(DataType::Decimal128(18, 0))),
+        ("day", cast(&numbers, &DataType::Date32).unwrap()),
+        ("short", of(DataType::Decimal128(9, 0))),
+        ("flag", of(DataType::Boolean)),
+        ("block", Arc::new(Int32Array::from(vec![1; 4]))),
+    ])
+    .unwrap();
+    let halves = [batch.slice(0, 3), batch.slice(3, 1)];
+    let file = own_file(&halves, &write_options(&batch, 24 << 20)).await;
+    let metadata = ParquetMetaDataReader::new().parse_and_finish(&file).unwrap();
+    let long = Statistics::int64(Some(-3), Some(9), None, Some(1), false);
+    let int = Statistics::int32(Some(-3), Some(9), None, Some(1), false);
+    let flag = Statistics::boolean(Some(true), Some(true), None, Some(1), false);
+    for (chunk, wanted) in
+        metadata.row_group(0).columns().iter().zip([&long, &long, &int, &int, &flag])
+    {
+        let facts = |of: &Statistics| {
+            (
+                of.min_bytes_opt().map(Vec::from),
+                of.max_bytes_opt().map(Vec::from),
+                of.null_count_opt(),
+            )
+        };
+        assert_eq!(facts(chunk.statistics().unwrap()), facts(wanted), "{}", chunk.column_path());
+    }
 }
 
 #[tokio::test]

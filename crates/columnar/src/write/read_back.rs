@@ -11,11 +11,11 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescPtr;
 
 use super::pages::Pages;
-use super::values::Values;
+use super::values::ValueBuffer;
 
-pub(super) struct Reread(ColumnReader);
+pub(super) struct ReadBack(ColumnReader);
 
-impl Reread {
+impl ReadBack {
     pub fn new(column: &ColumnDescPtr, pages: Pages) -> Result<Self> {
         let metadata = pages.metadata(column.clone()).build()?;
         let chunk = Arc::new(Bytes::from(pages.pieces.concat()));
@@ -24,7 +24,7 @@ impl Reread {
     }
 
     /// Which of the next `rows` have a value, and those values. `None` at the end.
-    pub fn next(&mut self, rows: usize) -> Result<Option<(NullBuffer, Values)>> {
+    pub fn next(&mut self, rows: usize) -> Result<Option<(NullBuffer, ValueBuffer)>> {
         match &mut self.0 {
             ColumnReader::Int32ColumnReader(reader) => read(reader, rows),
             ColumnReader::Int64ColumnReader(reader) => read(reader, rows),
@@ -42,7 +42,7 @@ impl Reread {
 fn read<T: DataType>(
     reader: &mut ColumnReaderImpl<T>,
     rows: usize,
-) -> Result<Option<(NullBuffer, Values)>> {
+) -> Result<Option<(NullBuffer, ValueBuffer)>> {
     let (mut levels, mut values) = (Vec::new(), Vec::new());
     let (rows, ..) = reader.read_records(rows, Some(&mut levels), None, &mut values)?;
     let valid = levels.iter().map(|level| *level > 0).collect();

@@ -6,7 +6,7 @@ use prefetch_index::prefetch_index;
 
 use super::packing::{changes, index_bytes};
 use super::pages::Size;
-use super::values::{ANY, Values, hash, specialised};
+use super::values::{ANY, VECTOR_LEN, Values, hash, specialised};
 
 /// The count is then out by about 3%.
 const REGISTERS: usize = 1024;
@@ -16,8 +16,7 @@ const GUESS_MARGIN: f64 = 1.15;
 /// Stands for the headers of pages, and keeps a trifle from being worth it.
 const MARGIN_BYTES: usize = 1024;
 
-/// A HyperLogLog.
-pub(super) struct Census {
+pub(super) struct HyperLogLog {
     /// The least of the hashes that fall to each.
     registers: Box<[u16; REGISTERS]>,
     values: usize,
@@ -27,7 +26,7 @@ pub(super) struct Census {
     last_hash: u32,
 }
 
-impl Census {
+impl HyperLogLog {
     pub fn new() -> Self {
         Self {
             registers: Box::new([u16::MAX; REGISTERS]),
@@ -38,18 +37,25 @@ impl Census {
         }
     }
 
-    pub fn extend(&mut self, values: &Values) {
+    pub fn extend(&mut self, values: Values) {
         self.values += values.len();
         self.bytes += values.bytes().len();
         // The registers have left the cache since the last batch. They return during the hashing.
         (0..REGISTERS).step_by(32).for_each(|at| prefetch_index(&self.registers[..], at));
-        let mut hashes = vec![self.last_hash; 1 + values.len()];
+        let mut hashes = [self.last_hash; 1 + VECTOR_LEN];
+        let mut hashes = &mut hashes[..=values.len()];
         specialised!(values.width(), WIDTH => hash_all::<WIDTH>(values, &mut hashes[1..]));
-        let changes = changes(&hashes) - 1;
+        let changes = changes(hashes) - 1;
         (self.changes, self.last_hash) = (self.changes + changes, hashes[values.len()]);
         // Each repeat would wait for the one before it to leave its register.
         if 4 * changes < values.len() {
-            hashes.dedup();
+            let (mut kept, mut before) = (1, hashes[0]);
+            for row in 1..hashes.len() {
+                let hash = hashes[row];
+                hashes[kept] = hash;
+                (kept, before) = (kept + usize::from(hash != before), hash);
+            }
+            hashes = &mut hashes[..kept];
         }
         let registers = &mut *self.registers;
         for hash in &hashes[1..] {
@@ -93,8 +99,8 @@ impl Census {
     }
 }
 
-#[multiversion(targets("x86_64+avx2"))]
-fn hash_all<const WIDTH: usize>(values: &Values, hashes: &mut [u32]) {
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+avx512dq+bmi2", "x86_64+avx2"))]
+fn hash_all<const WIDTH: usize>(values: Values<'_>, hashes: &mut [u32]) {
     if WIDTH == ANY {
         for (hash, value) in hashes.iter_mut().zip(values.iter::<ANY>()) {
             *hash = quick_hash(value);
@@ -110,7 +116,7 @@ fn hash_all<const WIDTH: usize>(values: &Values, hashes: &mut [u32]) {
 #[inline(always)]
 fn quick_hash(value: &[u8]) -> u32 {
     let folded = match (value.len(), value.as_chunks()) {
-        (4 | 8 | 20 | 32, (words, rest)) => {
+        (4 | 8 | 16 | 20 | 32, (words, rest)) => {
             let rest = rest.first_chunk().map_or(0, |rest| u32::from_le_bytes(*rest).into());
             words
                 .iter()
@@ -126,6 +132,7 @@ fn quick_hash(value: &[u8]) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::write::values::ValueBuffer;
 
     #[test]
     fn regular_values_are_counted_to_within_a_tenth() {
@@ -141,9 +148,10 @@ mod tests {
         for (kind, value) in kinds.iter().enumerate() {
             for distinct in [1, 100, 3000, 20_000, 500_000] {
                 let all: Vec<_> = (0..distinct).map(value).collect();
-                let (mut census, values) = (Census::new(), all.iter().map(Vec::as_slice).collect());
-                (0..2).for_each(|_| census.extend(&values));
-                let ratio = census.distinct() / distinct as f64;
+                let twice: ValueBuffer = all.iter().chain(&all).map(Vec::as_slice).collect();
+                let mut sketch = HyperLogLog::new();
+                twice.values().vectors().for_each(|values| sketch.extend(values));
+                let ratio = sketch.distinct() / distinct as f64;
                 assert!((0.9..1.1).contains(&ratio), "{ratio} for {distinct} of kind {kind}");
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{FieldRef, Schema};
+use arrow::datatypes::{DataType, FieldRef, Schema};
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
@@ -13,10 +13,12 @@ use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::SchemaDescPtr;
 
+use super::boolean::BooleanColumn;
+use super::budget::EncodingBudget;
+use super::column::FlatColumn;
 use super::dictionary::MAX_ENTRIES;
-use super::flat::FlatColumn;
-use super::ledger::Ledger;
 use super::upload::Upload;
+use super::values::ValueBuffer;
 use crate::page_header::{PageHeader, PageKind};
 
 /// The most rows that one call may add.
@@ -48,7 +50,8 @@ pub(super) struct RowGroup {
 
 enum ColumnWriter {
     Flat(Box<FlatColumn>),
-    /// The `parquet` crate writes a file of this column alone, whose chunks are then taken over.
+    Boolean(Box<BooleanColumn>),
+    /// The `parquet` crate writes a file of this nested column alone, whose chunks are then taken over.
     Stock(Box<ArrowWriter<Vec<u8>>>),
 }
 
@@ -62,6 +65,9 @@ impl RowGroup {
         let columns = schema.fields().iter().zip(first_leaves).map(|(field, leaf)| {
             match FlatColumn::new(layout.column(leaf), field.data_type(), page_bytes) {
                 Some(flat) => Ok(ColumnWriter::Flat(Box::new(flat))),
+                None if field.data_type() == &DataType::Boolean => {
+                    Ok(ColumnWriter::Boolean(Box::new(BooleanColumn::new(layout.column(leaf)))))
+                }
                 None => Ok(ColumnWriter::Stock(Box::new(stock_writer(field, page_bytes)?))),
             }
         });
@@ -74,12 +80,14 @@ impl RowGroup {
         })
     }
 
-    pub fn write(&mut self, batch: &RecordBatch, ledger: &mut Ledger) -> Result<()> {
+    pub fn write(&mut self, batch: &RecordBatch, budget: &mut EncodingBudget) -> Result<()> {
         self.rows += batch.num_rows();
         self.step_rows = self.step_rows.max(batch.num_rows());
+        let scratch = &mut ValueBuffer::default();
         for (index, column) in self.columns.iter_mut().enumerate() {
             match column {
-                ColumnWriter::Flat(flat) => flat.write(batch.column(index), ledger)?,
+                ColumnWriter::Flat(flat) => flat.write(batch.column(index), scratch, budget)?,
+                ColumnWriter::Boolean(booleans) => booleans.write(batch.column(index))?,
                 ColumnWriter::Stock(stock) => stock.write(&batch.project(&[index])?)?,
             }
         }
@@ -101,6 +109,7 @@ impl RowGroup {
             ColumnWriter::Flat(flat) => {
                 (flat.encoder.memory(self.step_rows), flat.encoder.open_bytes())
             }
+            ColumnWriter::Boolean(booleans) => (booleans.memory(), booleans.bytes()),
             ColumnWriter::Stock(stock) => (stock.memory_size(), 2 * stock.in_progress_size()),
         });
         // Columns are copied one at a time.
@@ -112,6 +121,7 @@ impl RowGroup {
     pub fn bytes(&self) -> usize {
         let bytes = self.columns.iter().map(|column| match column {
             ColumnWriter::Flat(flat) => flat.encoder.bytes(),
+            ColumnWriter::Boolean(booleans) => booleans.bytes(),
             ColumnWriter::Stock(stock) => stock.in_progress_size(),
         });
         bytes.sum()
@@ -121,7 +131,7 @@ impl RowGroup {
         self,
         ordinal: usize,
         file: &mut Upload,
-        ledger: &mut Ledger,
+        budget: &mut EncodingBudget,
     ) -> Result<RowGroupMetaData> {
         let mut group = RowGroupMetaData::builder(self.layout)
             .set_num_rows(self.rows as i64)
@@ -130,7 +140,8 @@ impl RowGroup {
         let mut uncompressed_bytes = 0;
         for column in self.columns {
             let chunks = match column {
-                ColumnWriter::Flat(flat) => vec![flat.finish(ledger)?],
+                ColumnWriter::Flat(flat) => vec![flat.finish(budget)?],
+                ColumnWriter::Boolean(booleans) => vec![booleans.finish(budget)?],
                 ColumnWriter::Stock(stock) => stock_chunks(*stock)?,
             };
             for Chunk { metadata, pieces } in chunks {
