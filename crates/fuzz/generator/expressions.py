@@ -36,7 +36,9 @@ class Expressions(ABC):
             return column.value
         near = scope.columns if column in scope.columns else scope.columns + scope.outer
         bare = sum(it.name == column.name for it in near) == 1 and self.chance(0.5)
-        return sql(column.name if bare else f"{column.table}.{column.name}")
+        full = f"{column.table}.{column.name}"
+        # DuckDB would take an output's name before a column's, in HAVING or a subquery.
+        return sql(column.name if bare else full, duck=full)
 
     def constant(self, type: Type) -> Sql:
         if type in NAMES and self.chance(0.04):

@@ -66,7 +66,8 @@ FORMS = {
         form("TRY_CAST({} AS BIGINT)", DOUBLE, duck="TRY_CAST(trunc({}) AS BIGINT)"),
         form("CAST({} AS BIGINT)", DECIMAL, duck="CAST(trunc({}) AS BIGINT)"),
         form("CAST({} AS INT)", BOOL),
-        form("TRY_CAST({} AS BIGINT)", TEXT),
+        # Text with a point is no integer, as in PostgreSQL.
+        form("TRY_CAST({} AS BIGINT)", TEXT, duck="TRY_CAST(replace({}, '.', '?') AS BIGINT)"),
         form("length({})", TEXT),
         form("strpos({}, {})", TEXT, TEXT),
         form("octet_length({})", ADDRESS),

@@ -10,7 +10,6 @@ from pathlib import Path
 from judge import Judge, Tally
 from product import started
 
-QUERIES_PER_SEED = 500
 HEADINGS = ["ran", "refused at submit", "failed a bundle", "compared", "DuckDB cannot answer"]
 HEADINGS += ["DuckDB's optimiser is wrong"]
 
@@ -18,7 +17,8 @@ HEADINGS += ["DuckDB's optimiser is wrong"]
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/fuzz", description=__doc__)
     add = parser.add_argument
-    add("--queries", type=int, default=2000, help=f"each seed makes tables and {QUERIES_PER_SEED}")
+    add("--queries", type=int, default=2000, help="in all")
+    add("--per-seed", type=int, default=500, metavar="N", help="queries on one seed's tables")
     add("--seed", type=int, default=secrets.randbelow(10**9), help="the first; new by default")
     add("--only", type=int, metavar="N", help="only this query of the seed")
     add("--jobs", type=int, default=4, help="each keeps about one core busy")
@@ -31,8 +31,8 @@ def arguments() -> argparse.Namespace:
 
 
 def work(options: argparse.Namespace, start: int) -> Tally:
-    seed = options.seed + start // QUERIES_PER_SEED
-    numbers = range(min(QUERIES_PER_SEED, options.queries - start))
+    seed = options.seed + start // options.per_seed
+    numbers = range(min(options.per_seed, options.queries - start))
     if options.only is not None:
         numbers = range(options.only, options.only + 1)
     with started(options.binaries) as product:
@@ -58,7 +58,7 @@ def main() -> int:
     options = arguments()
     if options.only is not None:
         options.queries = 1
-    starts = range(0, options.queries, QUERIES_PER_SEED)
+    starts = range(0, options.queries, options.per_seed)
     print(f"seeds {options.seed} to {options.seed + len(starts) - 1}", flush=True)
     tally = Tally()
     with ProcessPoolExecutor(options.jobs) as pool:

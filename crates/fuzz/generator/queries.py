@@ -57,12 +57,23 @@ class Queries(Expressions):
             rest = [sql(str(at + 1)) for at in range(1, len(query.columns))]
             ordered = sql("{} ORDER BY {}", query.sql, listed([sql("1"), self.order(rest)]))
             query = replace(query, sql=ordered, ordered=True)
+        elif len(query.columns) > 2 and self.chance(0.04):
+            query = self.swap_names(query)
         else:
             query = replace(query, ordered=False)
         if definitions:
             start = sql("WITH {} ", listed(definitions)).optional()
             query = replace(query, sql=sql("{}{}", start, query.sql))
         return query
+
+    def swap_names(self, query: Relation) -> Relation:
+        """Sorts outputs that have one another's names, from a subquery that has none."""
+        block, *names = [it.name for it in query.columns]
+        pairs = zip(names, [*names[1:], names[0]], strict=True)
+        items = ", ".join(f"{old} AS {new}" for old, new in pairs)
+        form = f"SELECT {block}, {items} FROM ({{}}) ORDER BY {block}, {{}}"
+        order = self.order([sql(it) for it in names])
+        return replace(query, sql=sql(form, query.sql, order), ordered=True)
 
     def query(self, types: list[Type] | None = None) -> Relation:
         """`types` are those of the columns after the block."""
@@ -353,7 +364,7 @@ class Queries(Expressions):
         )
 
     def qualified(self, scope: Scope) -> Scope:
-        """In `ROLLUP (t.a, a)` DuckDB sees two keys, and PostgreSQL one. It is given one spelling."""
+        """Gives each column one spelling, so that grouping sets often repeat a key."""
         columns = [
             replace(it, value=sql(self.name(scope, it).ours, duck=f"{it.table}.{it.name}"))
             for it in scope.columns

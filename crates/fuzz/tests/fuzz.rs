@@ -19,6 +19,43 @@ fn fuzz(options: &str) -> (bool, String) {
 
 #[test]
 fn generated_queries_get_duckdbs_answers() {
-    let (right, report) = fuzz("--seed 1 --queries 1000 --jobs 4");
-    assert!(right, "{report}");
+    let (right, report) = fuzz("--seed 1 --queries 800 --per-seed 100 --by-commands 1");
+    assert!(right && report.contains("0 wrong of 800 queries"), "{report}");
+    for way in ["alone", "split", "shared", "query", "cluster"] {
+        assert!(report.contains(&format!(" {way}\n")), "{report}");
+    }
+}
+
+/// `query` names a seed and a number that `scripts/fuzz --without PATCH` has printed. A change to the
+/// generator may call for new ones.
+fn is_found_only_without(patch: &str, query: &str) {
+    let (right, report) = fuzz(&format!("{query} --by-commands 0 --without {patch}"));
+    assert!(!right && report.contains(&format!("WRONG {query}: alone")), "{report}");
+    let (right, report) = fuzz(&format!("{query} --by-commands 0"));
+    assert!(right && report.contains("ran: 1 "), "{report}");
+}
+
+#[test]
+fn twin_subqueries_are_found_without_their_patch() {
+    is_found_only_without("twin_subqueries", "--seed 2 --only 18");
+}
+
+#[test]
+fn ties_to_the_wrong_table_are_found_without_their_patch() {
+    is_found_only_without("same_names", "--seed 1 --only 261");
+}
+
+#[test]
+fn sorts_by_the_wrong_output_are_found_without_their_patch() {
+    is_found_only_without("sort_names", "--seed 1040 --only 27");
+}
+
+#[test]
+fn lost_subtotals_are_found_without_their_patch() {
+    is_found_only_without("implied_keys", "--seed 1085 --only 45");
+}
+
+#[test]
+fn equal_nulls_are_found_without_their_patch() {
+    is_found_only_without("null_keys", "--seed 1117 --only 193");
 }

@@ -62,18 +62,23 @@ fn outline(call: &Expr, with_casts: bool) -> String {
 
 fn wrap_cast(expr: &mut Expr) -> ControlFlow<()> {
     if let Expr::Cast { kind, data_type, .. } = expr {
-        let text = |text: String| Box::new(Expr::value(Value::SingleQuotedString(text)));
         let is_try = matches!(kind, CastKind::TryCast | CastKind::SafeCast);
-        let left = text(format!("{}{data_type}", if is_try { "TRY " } else { "" }));
-        let condition =
-            Expr::BinaryOp { left, op: BinaryOperator::NotEq, right: text(String::new()) };
-        *expr = Expr::Case {
-            case_token: AttachedToken::empty(),
-            end_token: AttachedToken::empty(),
-            operand: None,
-            conditions: vec![CaseWhen { condition, result: expr.clone() }],
-            else_result: None,
-        };
+        let label = format!("{}{data_type}", if is_try { "TRY " } else { "" });
+        disguise(expr, label);
     }
     GO_ON
+}
+
+/// Keeps its value, and gives it a text with `label` in it until the optimiser has run.
+pub fn disguise(expr: &mut Expr, label: String) {
+    let text = |text| Box::new(Expr::value(Value::SingleQuotedString(text)));
+    let condition =
+        Expr::BinaryOp { left: text(label), op: BinaryOperator::NotEq, right: text(String::new()) };
+    *expr = Expr::Case {
+        case_token: AttachedToken::empty(),
+        end_token: AttachedToken::empty(),
+        operand: None,
+        conditions: vec![CaseWhen { condition, result: expr.clone() }],
+        else_result: None,
+    };
 }

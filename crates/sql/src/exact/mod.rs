@@ -14,12 +14,15 @@ mod fields;
 mod filters;
 mod frames;
 mod grouping;
+mod implied_keys;
 mod limits;
 mod lookups;
+mod null_keys;
 mod order;
 mod overflow;
 mod ranges;
 mod shorthands;
+mod sort_names;
 mod subqueries;
 mod survey;
 mod ties;
@@ -55,6 +58,7 @@ use self::frames::ExactFrames;
 pub use self::frames::LISTING;
 use self::grouping::NamedGroupingKeys;
 use self::limits::WatchLimits;
+use self::null_keys::ExtractSafeKeys;
 use self::order::OneOrder;
 use self::overflow::{CheckedOperators, WideSums};
 use self::ranges::WideRanges;
@@ -68,6 +72,10 @@ use crate::errors::{problem, unsupported};
 use crate::patch::{Patch, Patches};
 
 pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem> {
+    // The next one reads positions inside the sets that this one makes.
+    if patches.has(Patch::ImpliedKeys) {
+        implied_keys::keys_as_sets(query);
+    }
     if patches.has(Patch::Shorthands) {
         shorthands::write_out(query)?;
     }
@@ -79,6 +87,9 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     }
     if patches.has(Patch::CastNames) {
         cast_names::name_casts(query);
+    }
+    if patches.has(Patch::SortNames) {
+        sort_names::disguise_shadowed(query);
     }
     if patches.has(Patch::SpelledComparisons) {
         ast::visit_expressions_mut(query, spell_out).break_value().map_or(Ok(()), Err)?;
@@ -104,6 +115,10 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     if patches.has(Patch::SafeFilters) {
         let filters = place(&rules, "push_down_filter");
         rules[filters] = Arc::new(PushSafeFilters::default());
+    }
+    if patches.has(Patch::NullKeys) {
+        let keys = place(&rules, "extract_equijoin_predicate");
+        rules[keys] = Arc::new(ExtractSafeKeys::default());
     }
     if patches.has(Patch::SameNames) {
         rules.insert(place(&rules, "decorrelate_predicate_subquery"), Arc::new(NameTies));

@@ -24,3 +24,48 @@ async fn bitwise_aggregates_take_a_moving_frame() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn a_sort_key_is_the_output_of_its_name() {
+    const PAIRS: &str = "(SELECT gas + 1 AS a, -gas AS b FROM blocks)";
+    expect(&[
+        ("SELECT -max(gas) AS gas, gas::DOUBLE FROM blocks GROUP BY 2 ORDER BY 1 LIMIT 1", "-300|300.0"),
+        ("SELECT -max(gas) AS gas, (b.gas::INT) AS i FROM blocks b GROUP BY b.gas::INT ORDER BY gas LIMIT 1", "-300|300"),
+        ("(SELECT -max(gas) AS gas, gas::INT AS i FROM blocks GROUP BY i) ORDER BY gas LIMIT 1", "-300|300"),
+        (&format!("SELECT a AS b, b AS a FROM {PAIRS} ORDER BY a LIMIT 1"), "301|-300"),
+        (&format!("SELECT a AS b, b AS a FROM {PAIRS} ORDER BY 1 LIMIT 1"), "101|-100"),
+        (&format!("SELECT DISTINCT a AS c, -a AS a FROM {PAIRS} ORDER BY a LIMIT 1"), "301|-301"),
+        (&format!("SELECT a AS c, min(b) AS a FROM {PAIRS} GROUP BY a ORDER BY a LIMIT 1"), "301|-300"),
+        ("SELECT gas AS c, -gas AS gas FROM blocks b ORDER BY b.gas LIMIT 1", "100|-100"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_unique_key_leaves_subtotals_alone() {
+    let by = |list, keys| {
+        format!(
+            "SELECT {list} FROM (SELECT tx AS k, count(*) AS n FROM txs GROUP BY tx) t GROUP BY {keys}"
+        )
+    };
+    expect(&[
+        (&by("k, n", "1, ROLLUP (2)"), "0|3 0|null 1|1 1|null"),
+        (&by("k AS j, grouping(n)", "CUBE (n), j"), "0|0 0|1 1|0 1|1"),
+        (&by("k, n", "t.k, GROUPING SETS ((n), ())"), "0|3 0|null 1|1 1|null"),
+        (&by("k + 1, n", "k + 1, ROLLUP (n)"), "1|3 1|null 2|1 2|null"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn nulls_stay_unequal_above_a_join_in_which_they_match() {
+    let joined = |kind| {
+        format!(
+            "WITH v AS (SELECT nullif(tx, 0) AS x, nullif(sender, 1) AS y FROM txs) \
+             SELECT a.x, a.y FROM v a {kind} JOIN v b ON a.x IS NOT DISTINCT FROM b.x WHERE a.y = b.y"
+        )
+    };
+    for kind in ["INNER", "LEFT", "RIGHT", "FULL"] {
+        expect(&[(&joined(kind), "1|2 null|3")]).await;
+    }
+}

@@ -38,6 +38,11 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "1|3 2|1 null|4",
             "error: Aggregate schema",
         ),
+        Patch::ImpliedKeys => (
+            "SELECT k, n FROM (SELECT tx AS k, count(*) AS n FROM txs GROUP BY tx) GROUP BY k, ROLLUP (n)",
+            "0|3 0|null 1|1 1|null",
+            "0|3 0|3 1|1 1|1",
+        ),
         Patch::ListNames => (
             "SELECT k FROM (SELECT 1 AS k UNION ALL SELECT 2) WHERE k IN (SELECT 1 AS k)",
             "1",
@@ -58,6 +63,11 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             REFUSED,
             "2",
         ),
+        Patch::NullKeys => (
+            "WITH v AS (SELECT nullif(gas, 100) AS x FROM blocks) SELECT a.x FROM v a LEFT JOIN v b ON a.x IS NOT DISTINCT FROM b.x WHERE a.x = b.x",
+            "200 300",
+            "200 300 null",
+        ),
         Patch::OddCalls => ("SELECT regexp_match('b', '(a)?(b)')", REFUSED, "[b]"),
         Patch::OneOrder => ("SELECT INTERVAL '1000 hours' > INTERVAL '1 day'", "true", "false"),
         Patch::OuterColumns => (
@@ -77,6 +87,11 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             ("WITH r AS (SELECT random() AS x) SELECT a.x = b.x FROM r a, r b", REFUSED, "false")
         }
         Patch::Shorthands => ("SELECT DISTINCT ON (1) block_number FROM events", "7 8", "7"),
+        Patch::SortNames => (
+            "SELECT -max(gas) AS gas, gas::DOUBLE AS d FROM blocks GROUP BY 2 ORDER BY gas LIMIT 1",
+            "-300|300.0",
+            "-100|100.0",
+        ),
         Patch::SpelledComparisons => ("SELECT (1, NULL::INT) = (1, NULL::INT)", "null", "true"),
         Patch::SubquerySorts => (
             "SELECT array_agg(gas) FROM (SELECT gas FROM blocks ORDER BY gas DESC)",

@@ -1,0 +1,70 @@
+# A generator of queries that stays
+
+## The problem
+
+Three rounds of [generated queries](odd-queries.md) ended with no wrong row, and each generator was
+thrown away. Then ordinary SQL gave wrong rows: two scalar subqueries that differed only in a filter,
+and a correlated subquery over two tables with a column of one name. Nothing had generated those, and
+nothing could be run again after a change.
+
+## What is compared
+
+`crates/fuzz` answers each query in four ways, and DuckDB judges each:
+
+| Way | Against |
+|---|---|
+| A slot's check, then each bundle alone | The whole tables. Each bundle in turn, only if the check asked for `--per-bundle` |
+| The same, with one bundle cut in two | The same |
+| The same, with one bundle in a scan shared with other generated queries | The same |
+| `query`, on four partitions | The whole tables |
+
+So a query that is accepted without `--per-bundle` must give the answer of one query. Two of each
+seed's 500 also go through `rebundle run` on a cluster, whose verdict must be the driver's.
+
+Every query has one right answer: a window or a `LIMIT` that needs a total order has one, and doubles
+are multiples of 1/8. Names come from short lists, so that they collide. A query is a tree that knows
+what could replace each part, which is how a wrong one is shrunk.
+
+## Options
+
+CPU per query, on a machine with a load of 70 to 130 on 32 threads:
+
+| Driver | ms | |
+|---|--:|---|
+| A run on a cluster for each query | not measured | It cannot choose where a bundle is cut, or who shares a scan. Kept as a sample |
+| Slot and `query` in one process, on the cluster's store; three bundles, cut twice | 117 | The store took a fifth |
+| The same on a store in memory; mostly two bundles, cut once | 80 | Chosen. The profile is flat: planning three times, and DuckDB |
+
+At that cost 100,000 queries take about 21 minutes on eight loaded cores. The aim was ten.
+
+The generator is in Python, beside DuckDB, so a change to it needs no build.
+
+## What it found
+
+| SQL | Gave | Now |
+|---|---|---|
+| `ORDER BY x`, where one output is named `x` and another is the group key `x::DATE`, or the column `x` of a subquery with no name | Sorted by the other, so a `LIMIT` kept wrong rows | Right |
+| `GROUP BY k, ROLLUP (n)` over a subquery that is grouped by `k` | No subtotals: `n` was added to every set | Right |
+| An outer join on `IS NOT DISTINCT FROM`, under `WHERE a.y = b.y` | Rows in which both `y` are null | Right |
+| `sum(x)` beside `sum(x::DOUBLE)` | Refused as two columns of one name | Right |
+| `bit_or` over a moving frame | Passed the check, and failed every bundle | Right |
+
+RESULTS
+
+Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, and equal names 3.
+
+## Wrong guesses
+
+- **That `ROLLUP (t.a, a)` was our fault.** DuckDB sees two keys there, and PostgreSQL one.
+- **That DuckDB could be the only judge.** Its optimiser gave a row for a block that no table has.
+  An answer is wrong only if it differs from DuckDB's both with and without the optimiser. That
+  settled about one query in 10,000.
+- Four reports were differences of dialect, in which we follow PostgreSQL: `'1.00'` is no integer,
+  `array_to_string` of nulls is empty, and in a subquery's `WHERE` or a `HAVING` a name is a column's
+  before it is an output's. DuckDB is given another spelling.
+
+## What it does not reach
+
+The second try's plan, spills and more than a few dozen rows; recursion, structs, maps, time zones and
+decoded words; and whether a refusal was needed. About one query in 100 is valid, and refused in
+DataFusion's words or misleadingly. `--error` shrinks those.
