@@ -49,7 +49,21 @@ The generator is in Python, beside DuckDB, so a change to it needs no build.
 | `sum(x)` beside `sum(x::DOUBLE)` | Refused as two columns of one name | Right |
 | `bit_or` over a moving frame | Passed the check, and failed every bundle | Right |
 
-RESULTS
+The first 100,000 queries (seeds 1000 to 1199) ran before the first three of those were mended. Nine
+answers differed: one for each of those faults, and six by dialect. Of all queries, 60.4% ran as they
+were, 32.1% with `--per-bundle`, 0.9% failed a bundle, nearly all for a null hash, and 6.6% were
+refused:
+
+| Refused | % |
+|---|--:|
+| A correlated subquery that is tied by more than `=`, or the like | 3.3 |
+| `EXISTS`, `IN` or `HAVING` on a correlated total | 0.8 |
+| A block column that is a decimal, from a signed and an unsigned one | 0.6 |
+| An output that has an input's name, as beside `unnest` | 0.5 |
+| A subquery in an outer join's `ON` | 0.3 |
+| All else | 1.1 |
+
+Each wrong kind showed once in 100,000, so others as rare are likely.
 
 Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, and equal names 3.
 
@@ -62,6 +76,7 @@ Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, an
 - Four reports were differences of dialect, in which we follow PostgreSQL: `'1.00'` is no integer,
   `array_to_string` of nulls is empty, and in a subquery's `WHERE` or a `HAVING` a name is a column's
   before it is an output's. DuckDB is given another spelling.
+  So it is for `array_has([], NULL)`, which is null here.
 
 ## What it does not reach
 

@@ -131,7 +131,13 @@ FORMS = {
         form("starts_with({}, {})", TEXT, TEXT),
         form("regexp_like({}, '^(swap|mint)$')", TEXT, duck="regexp_matches({}, '^(swap|mint)$')"),
         form("CAST({} AS BOOLEAN)", INT),
-        form("array_has({}, {})", LIST, INT),
+        # Looking for a null gives null, even in an empty list.
+        form(
+            "array_has({}, {})",
+            LIST,
+            INT,
+            duck="CASE WHEN {1} IS NOT NULL THEN array_has({0}, {1}) END",
+        ),
     ],
     DATE: [
         form("CAST({} AS DATE)", TIME),
