@@ -5,12 +5,14 @@
 //! is exact, or it fails and names the value.
 
 mod error;
+mod io;
 mod page_header;
 mod read;
 mod types;
 mod write;
 
 pub use error::Error;
+pub use io::{Io, Limits};
 pub use read::{
     ColumnPredicate, Footer, Input, Keep, Prune, Route, Scan, ScanBatch, ScanOptions, is_true,
 };

@@ -1,5 +1,7 @@
 //! How a slot's resident memory is shared out. Each stage keeps within its own share.
 
+use rebundle_columnar::Limits;
+
 const MIB: usize = 1 << 20;
 /// The binary's touched pages, plans, connections, and what the allocator keeps.
 const OVERHEAD: usize = 96 * MIB;
@@ -23,9 +25,17 @@ impl Budget {
         self.usable / 8
     }
 
-    /// Files of finished tasks that are still on their way to the store.
-    pub fn uploads(self) -> usize {
-        self.usable / 10
+    /// The pool of fetched input, open row groups and output on its way to the store.
+    ///
+    /// `streams` says that the running task needs no other memory: it is row-wise SQL.
+    /// `writers` is what its writers may hold together.
+    pub fn pool(self, streams: bool, writers: usize) -> Limits {
+        if !streams {
+            return Limits { total: self.scan() + writers + self.usable / 10, read_ahead: 0 };
+        }
+        let total = (self.usable * 2 / 5 + writers).min(self.usable * 2 / 3);
+        // Writers that grow can wait for uploads, but not for input that they have yet to be fed.
+        Limits { total, read_ahead: (total - writers).min(self.usable / 4) }
     }
 
     /// Input that is kept to be read again. The rest of it goes to scratch.

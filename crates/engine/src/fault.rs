@@ -7,7 +7,7 @@ use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 use rebundle_model::Problem;
 use rebundle_model::worker_link::Failure;
-use rebundle_s3::ErrorKind;
+use rebundle_s3::{ErrorKind, Missing};
 use regex::Regex;
 
 const MAX_CAUSE_CHARS: usize = 300;
@@ -75,11 +75,15 @@ impl From<rebundle_columnar::Error> for Fault {
         use rebundle_columnar::Error;
         let cause = match error {
             Error::Store { ref key, ref source } => {
-                let ErrorKind::Refused(refusal) = ErrorKind::of(source) else {
-                    return Self::Store(error.to_string());
+                let hint = match ErrorKind::of(source) {
+                    ErrorKind::Refused(refusal) => refusal.hint(),
+                    ErrorKind::Missing(Missing::Bucket) => {
+                        "check `bucket` in the worker's settings"
+                    }
+                    _ => return Self::Store(error.to_string()),
                 };
                 let cause = format!("the store refused a request: {}", rebundle_s3::cause(source));
-                let detail = format!("{cause}, for {key}\nhint: {}", refusal.hint());
+                let detail = format!("{cause}, for {key}\nhint: {hint}");
                 return Self::with_cause(&cause, &detail);
             }
             Error::Output(problem) => return problem.into(),

@@ -147,6 +147,7 @@ impl Slot {
                 FromSlot::Report(Report::Ended { attempt, ending }) => {
                     attempts[place(&attempt.job)?].ending = Some(ending);
                 }
+                FromSlot::Report(Report::Uploading { .. }) => {}
                 other => bail!("the slot said {other:?}"),
             }
         }

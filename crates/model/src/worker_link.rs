@@ -99,6 +99,14 @@ pub enum Report {
         task: TaskId,
         end: u64,
     },
+    /// All of the task is computed, so its slot is free. Results and endings follow its uploads.
+    Uploading {
+        task: TaskId,
+    },
+    /// The store has just told the task's slot to slow down.
+    Throttled {
+        task: TaskId,
+    },
     /// An attempt's last word. Whatever it did not report is free to lease again.
     Ended {
         attempt: AttemptId,

@@ -8,6 +8,8 @@ mod checksum;
 mod create;
 mod credentials;
 mod error;
+mod hedge;
+mod read;
 mod stall;
 mod throttle;
 mod transport;
@@ -23,6 +25,8 @@ use url::Url;
 pub use self::checksum::{Crc64, create_headers, verifies_checksums};
 pub use self::create::{Creation, create, create_if_absent};
 pub use self::error::{ErrorKind, Missing, Refusal, cause, cause_of_answer};
+pub use self::read::read_range;
+pub use self::throttle::throttled_requests;
 
 const LOOPBACK: &str = "localhost,127.0.0.0/8,::1";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);

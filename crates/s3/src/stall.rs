@@ -2,6 +2,8 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -11,14 +13,17 @@ use object_store::client::{HttpError, HttpErrorKind, HttpResponseBody};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::hedge::{Hedging, Kind};
+
 /// What AWS advises for small requests.
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 /// A request is stalled once it has taken this many times what is usual.
 const TIMES_USUAL: f64 = 3.0;
 /// The weight of the newest request in what is usual.
 const WEIGHT: f64 = 0.25;
-/// The client resumes a read only within its time for retries, so a later stall is waited out.
-const RESUMABLE_FOR: Duration = Duration::from_secs(10);
+/// The client resumes a read only within its time for retries, so a later stall is waited out,
+/// unless the caller resumes it.
+const RESUMABLE_FOR: Duration = Duration::from_secs(20);
 
 /// Moving averages of the time from a request to the head of its reply.
 #[derive(Debug)]
@@ -62,10 +67,11 @@ impl Latency {
     }
 }
 
+const STEPS: u32 = 8;
+
 /// Sleeps in steps, so that time in which this thread was busy or the process paused hardly counts.
 /// A reply that arrived meanwhile has only not been read yet.
 pub async fn listen_for(time: Duration) {
-    const STEPS: u32 = 8;
     for _ in 0..STEPS {
         sleep(time / STEPS).await;
     }
@@ -74,14 +80,39 @@ pub async fn listen_for(time: Duration) {
 /// An object's bytes, which fail if they stall. The client then asks for the rest of them again.
 pub struct WatchedBody {
     body: HttpResponseBody,
-    latency: Arc<Latency>,
-    began: Instant,
-    silence: Option<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>,
+    /// Whether a frame has come since the watch last looked, which spares each one a new timer.
+    has_moved: Arc<AtomicBool>,
+    /// Ends at a stall.
+    watch: Option<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>,
 }
 
 impl WatchedBody {
-    pub fn new(body: HttpResponseBody, latency: Arc<Latency>) -> Self {
-        Self { body, latency, began: Instant::now(), silence: None }
+    pub fn new(
+        body: HttpResponseBody,
+        latency: &Latency,
+        hedging: Arc<Hedging>,
+        caller_resumes: bool,
+    ) -> Self {
+        let (has_moved, began) = (Arc::new(AtomicBool::new(false)), Instant::now());
+        let (moved, patience) = (has_moved.clone(), latency.patience(None));
+        let watch = async move {
+            let late = hedging.late_after(Kind::Read).unwrap_or(patience);
+            let step = (late / 2).min(patience / STEPS);
+            let (mut silence, mut has_begun) = (Duration::ZERO, false);
+            loop {
+                sleep(step).await;
+                let moved = moved.swap(false, Relaxed);
+                (silence, has_begun) =
+                    (if moved { Duration::ZERO } else { silence + step }, has_begun || moved);
+                let is_resumable = began.elapsed() < RESUMABLE_FOR || (caller_resumes && has_begun);
+                // Giving up costs more than a copy does, so it gets twice the time.
+                let is_late = silence >= 2 * late;
+                if is_resumable && (silence >= patience || (is_late && hedging.spend())) {
+                    return;
+                }
+            }
+        };
+        Self { body, has_moved, watch: Some(Box::pin(watch)) }
     }
 }
 
@@ -93,15 +124,14 @@ impl Body for WatchedBody {
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, HttpError>>> {
-        let Self { body, latency, began, silence } = self.get_mut();
+        let Self { body, has_moved, watch } = self.get_mut();
         let frame = Pin::new(body).poll_frame(context);
-        if frame.is_ready() || began.elapsed() > RESUMABLE_FOR {
-            *silence = None;
-            return frame;
+        if frame.is_ready() {
+            has_moved.store(true, Relaxed);
         }
-        let waiting = silence.get_or_insert_with(|| Box::pin(listen_for(latency.patience(None))));
-        ready!(waiting.as_mut().poll(context));
-        *silence = None;
+        let Some(watching) = watch.as_mut().filter(|_| frame.is_pending()) else { return frame };
+        ready!(watching.as_mut().poll(context));
+        *watch = None;
         let stalled = HttpError::new_boxed(HttpErrorKind::Timeout, "the reply has stalled".into());
         Poll::Ready(Some(Err(stalled)))
     }

@@ -3,6 +3,7 @@
 //! Backing off each request alone is not enough: hundreds in flight still add up to many times the
 //! rate that the store takes.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,6 +19,13 @@ const NARROWING: f64 = 0.95;
 /// Timers are coarser than the shortest gaps, so this much lost time may be made up.
 const BURST: Duration = Duration::from_millis(2);
 const WARN_EVERY: Duration = Duration::from_secs(10);
+
+static THROTTLED: AtomicU64 = AtomicU64::new(0);
+
+/// How many of this process's requests any store has answered with 503 or 429.
+pub fn throttled_requests() -> u64 {
+    THROTTLED.load(Ordering::Relaxed)
+}
 
 #[derive(Debug, Default)]
 pub struct Throttle {
@@ -55,6 +63,7 @@ impl Throttle {
     }
 
     pub fn note_refused(&self, sent_at: Instant) {
+        THROTTLED.fetch_add(1, Ordering::Relaxed);
         let (mut rate, now) = (self.rate.lock(), Instant::now());
         // A request that left before the gap was widened says nothing of the new one.
         if rate.widened_at.is_none_or(|at| at <= sent_at) {

@@ -1,6 +1,6 @@
-//! Sends each request: again if it stalls, and more slowly if the store is over its rate.
+//! Sends each request: again if it is late or stalls, and more slowly if the store is over its rate.
 //!
-//! A stalled request is hedged, not cancelled: a copy goes on another connection, and the first
+//! Such a request is hedged, not cancelled: a copy goes on another connection, and the first
 //! answer counts. So a store that is merely slow still works. Any write may arrive twice or late
 //! as it is, since a reply can be lost; `journal/late-requests.md` says why each is safe.
 
@@ -18,6 +18,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
 use crate::error::is_spoiled_in_transit;
+use crate::hedge::{Hedging, Kind};
+use crate::read::Resumed;
 use crate::stall::{Latency, WatchedBody, listen_for};
 use crate::throttle::Throttle;
 
@@ -50,7 +52,8 @@ impl HttpConnector for Connector {
             small_reads: connect(SILENCE)?,
             large_reads: connect(SILENCE)?,
             uploads: connect(LONGEST_UPLOAD)?,
-            latency: Arc::default(),
+            latency: Latency::default(),
+            hedging: Arc::default(),
             upload_hedges: Semaphore::new(1),
             throttle: Throttle::default(),
         }))
@@ -62,7 +65,8 @@ struct Transport {
     small_reads: HttpClient,
     large_reads: HttpClient,
     uploads: HttpClient,
-    latency: Arc<Latency>,
+    latency: Latency,
+    hedging: Arc<Hedging>,
     /// Copies of large uploads would clog a slow line, so there is one at a time.
     upload_hedges: Semaphore,
     throttle: Throttle,
@@ -90,7 +94,9 @@ impl HttpService for Transport {
         if reply.status() == 400 && !is_damaged {
             retry_if_spoiled(reply).await
         } else if request.method() == "GET" && reply.headers().contains_key("etag") {
-            let watched = |body| WatchedBody::new(body, self.latency.clone());
+            let is_resumed = request.extensions().get::<Resumed>().is_some();
+            let watched =
+                |body| WatchedBody::new(body, &self.latency, self.hedging.clone(), is_resumed);
             Ok(reply.map(|body| HttpResponseBody::new(watched(body))))
         } else {
             Ok(reply)
@@ -106,6 +112,8 @@ impl Transport {
         let mut deadline = Instant::now() + SILENCE + sending;
         let mut copies = FuturesUnordered::from_iter([self.send(request.clone(), upload)]);
         let (mut hedges, mut _permit) = (0, None);
+        let late_after = Kind::of(request).and_then(|kind| self.hedging.late_after(kind));
+        let mut late_after = late_after.filter(|it| *it < self.latency.patience(upload));
         loop {
             let stalled = async move {
                 listen_for(self.latency.patience(upload) * (1 << hedges)).await;
@@ -119,6 +127,13 @@ impl Transport {
                     let is_gone = reply.as_ref().is_ok_and(|reply| reply.status() == 404);
                     if !(is_gone && request.method() == "POST") || copies.is_empty() {
                         return reply;
+                    }
+                }
+                () = listen_for(late_after.unwrap_or_default()), if late_after.is_some() => {
+                    late_after = None;
+                    if self.hedging.spend() {
+                        copies.push(self.send(request.clone(), upload));
+                        deadline += sending;
                     }
                 }
                 permit = stalled, if hedges < upload.map_or(SMALL_HEDGES, |_| 1) => {
@@ -145,9 +160,15 @@ impl Transport {
             (None, Some(bytes)) if bytes > SMALL_READ_BYTES => &self.large_reads,
             (None, _) => &self.small_reads,
         };
-        let began = Instant::now();
-        let reply = client.execute(request).await?;
+        let (began, kind, is_get) = (Instant::now(), Kind::of(&request), request.method() == "GET");
+        let mut reply = client.execute(request).await?;
+        if is_get && !reply.headers().contains_key("etag") {
+            // A listing cannot be resumed, so it has not answered until all of it is here.
+            let (head, body) = reply.into_parts();
+            reply = HttpResponse::from_parts(head, body.bytes().await?.into());
+        }
         self.latency.note(upload, began.elapsed());
+        kind.into_iter().for_each(|kind| self.hedging.note(kind, began.elapsed(), &reply));
         Ok(reply)
     }
 }

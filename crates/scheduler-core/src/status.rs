@@ -80,7 +80,7 @@ impl Scheduler {
     }
 
     fn waiting_for(&self, now: Tick, run: &Run) -> Option<WaitingFor> {
-        let store_is_slow = run.record.store_wait_at.is_some_and(|at| now - at < STORE_WAIT_SHOWN);
+        let is_recent = |at: Option<Tick>| at.is_some_and(|at| now - at < STORE_WAIT_SHOWN);
         if run.queue_position.is_some() {
             Some(WaitingFor::Admission)
         } else if run.awaits_only_outcomes() || self.is_held_back_by_catalog(run) {
@@ -89,7 +89,9 @@ impl Scheduler {
             None
         } else if run.unsealed() == run.held_back.len() {
             Some(WaitingFor::Catalog)
-        } else if run.inputs.is_none() || store_is_slow {
+        } else if is_recent(run.record.throttled_at) {
+            Some(WaitingFor::StoreThrottling)
+        } else if run.inputs.is_none() || is_recent(run.record.store_wait_at) {
             Some(WaitingFor::Store)
         } else {
             (run.counts.pending > run.held_back.len()).then_some(WaitingFor::Slots)

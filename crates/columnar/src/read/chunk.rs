@@ -10,7 +10,8 @@ use futures::future::BoxFuture;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::object::Object;
-use crate::Error;
+use crate::io::Use;
+use crate::{Error, Io};
 
 /// The requests that a chunk read in windows keeps on their way.
 pub(super) const WINDOWS: u64 = 3;
@@ -18,9 +19,11 @@ pub(super) const WINDOWS: u64 = 3;
 pub(super) type Fetch = BoxFuture<'static, Result<Bytes, Error>>;
 
 /// Starts a read that goes on whether or not it is awaited, and ends when dropped.
-pub(super) fn fetch(object: &Arc<Object>, range: Range<u64>) -> Fetch {
-    let (object, key) = (object.clone(), object.key.clone());
-    let task = AbortOnDropHandle::new(tokio::spawn(async move { object.read(range).await }));
+pub(super) fn fetch(io: &Io, object: &Arc<Object>, range: Range<u64>) -> Fetch {
+    let (timer, object, key) = (io.clone(), object.clone(), object.key.clone());
+    let bytes = (range.end - range.start) as usize;
+    let read = async move { timer.timed(Use::Input, bytes, object.read(range)).await };
+    let task = AbortOnDropHandle::new(io.spawn(read));
     async move { task.await.map_err(|error| Error::store(key, error))? }.boxed()
 }
 
@@ -30,7 +33,8 @@ pub(super) struct ChunkBytes {
     arrived: VecDeque<Bytes>,
     requested: VecDeque<Fetch>,
     unrequested: Range<u64>,
-    window: u64,
+    /// The size of each further request, and where it runs.
+    window: Option<(u64, Io)>,
     remaining: u64,
 }
 
@@ -38,23 +42,25 @@ impl ChunkBytes {
     /// A chunk that one request brings.
     pub fn whole(object: Arc<Object>, bytes: u64, fetch: Fetch) -> Self {
         let (arrived, requested) = (VecDeque::new(), [fetch].into());
-        Self { object, arrived, requested, unrequested: 0..0, window: 0, remaining: bytes }
+        Self { object, arrived, requested, unrequested: 0..0, window: None, remaining: bytes }
     }
 
     /// A chunk that is too large to hold at once.
-    pub fn in_windows(object: Arc<Object>, range: Range<u64>, window: u64) -> Self {
+    pub fn in_windows(io: &Io, object: Arc<Object>, range: Range<u64>, window: u64) -> Self {
         let (arrived, requested, remaining) =
             (VecDeque::new(), VecDeque::new(), range.end - range.start);
+        let window = Some((window, io.clone()));
         let mut chunk = Self { object, arrived, requested, unrequested: range, window, remaining };
         chunk.request();
         chunk
     }
 
     fn request(&mut self) {
+        let Some((window, io)) = &self.window else { return };
         while (self.requested.len() as u64) < WINDOWS && !self.unrequested.is_empty() {
             let start = self.unrequested.start;
-            self.unrequested.start = self.unrequested.end.min(start + self.window);
-            self.requested.push_back(fetch(&self.object, start..self.unrequested.start));
+            self.unrequested.start = self.unrequested.end.min(start + window);
+            self.requested.push_back(fetch(io, &self.object, start..self.unrequested.start));
         }
     }
 

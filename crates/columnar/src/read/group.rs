@@ -7,10 +7,9 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
 use rebundle_model::Span;
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::column::{ColumnReader, Limits};
-use super::plan::{OpenFile, Planned, Tests};
+use super::plan::{Held, OpenFile, Planned, Tests};
 use super::selection::Selection;
 use super::{Route, ScanBatch, ScanOptions};
 use crate::Error;
@@ -34,7 +33,7 @@ pub(super) struct GroupReader {
     selection: Selection,
     /// The scan's columns that the file has. The one that last cut a batch short is first.
     readers: Vec<ColumnReader>,
-    _credit: Arc<OwnedSemaphorePermit>,
+    _credit: Arc<Held>,
 }
 
 impl GroupReader {

@@ -42,7 +42,7 @@ use self::group::GroupReader;
 use self::plan::{Planned, Planner};
 pub use self::predicate::{ColumnPredicate, Keep, is_true};
 use self::selection::extent;
-use crate::Error;
+use crate::{Error, Io};
 
 /// A file, and the store of its bucket.
 #[derive(Clone, Debug)]
@@ -77,6 +77,9 @@ pub struct ScanOptions {
     pub routes: Vec<Route>,
     /// Bytes for fetched data and decompressed pages.
     pub memory: usize,
+    /// Where its requests run. It may borrow there until this much input is held, its own included.
+    pub io: Io,
+    pub read_ahead: usize,
     /// The most distinct rows that the routes get at a time.
     pub batch_rows: usize,
 }
@@ -91,6 +94,8 @@ impl ScanOptions {
             prune: None,
             routes: Vec::new(),
             memory: 64 << 20,
+            io: Io::default(),
+            read_ahead: 0,
             batch_rows: 8192,
         }
     }
@@ -142,8 +147,10 @@ impl Scan {
         let span = Span { start: span.start, end: span.end.min(rows) };
         let (options, fetched) = (Arc::new(options), Arc::<AtomicU64>::default());
         let (groups, planned) = mpsc::unbounded_channel();
-        let planner = Planner { options: options.clone(), span, fetched: fetched.clone(), groups };
-        let _planner = AbortOnDropHandle::new(tokio::spawn(planner.run(inputs)));
+        let borrower = options.io.borrower(options.read_ahead);
+        let planner =
+            Planner { options: options.clone(), span, fetched: fetched.clone(), groups, borrower };
+        let _planner = AbortOnDropHandle::new(options.io.spawn(planner.run(inputs)));
         Self { options, span, group: None, planned, failed: None, fetched, _planner }
     }
 
@@ -163,8 +170,6 @@ impl Scan {
         if self.span.is_empty() {
             return Ok(None);
         }
-        // On a runtime of one thread, requests advance only while this task lets them.
-        tokio::task::yield_now().await;
         let read = self.read().await.inspect_err(|error| self.failed = Some(error.clone()))?;
         self.span.start = read[0].position;
         Ok(Some(read))

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use object_store::ObjectStore;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore};
 use rebundle_s3::ErrorKind;
 
 use crate::Error;
@@ -33,16 +33,11 @@ impl Object {
             }
         };
         let path = Path::parse(&self.key).map_err(|error| Error::corrupt(&self.key, error))?;
-        let options = GetOptions {
-            if_match: Some(self.etag.clone()),
-            range: Some(range.clone().into()),
-            ..GetOptions::default()
-        };
-        let reply = self.store.get_opts(&path, options).await.map_err(failed)?;
-        if reply.meta.size != self.bytes {
+        let read = rebundle_s3::read_range(&*self.store, &path, &self.etag, range.clone());
+        let (bytes, size) = read.await.map_err(failed)?;
+        if size != self.bytes {
             return Err(changed("its size differs"));
         }
-        let bytes = reply.bytes().await.map_err(failed)?;
         if bytes.len() as u64 != range.end - range.start {
             let source = "the reply was cut short".into();
             return Err(failed(object_store::Error::Generic { store: "data", source }));

@@ -63,8 +63,6 @@ impl Pages {
 
     /// The next dictionary, or page with values. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<StoredPage, Error> {
-        // On a runtime of one thread, requests advance only while this task lets them.
-        tokio::task::yield_now().await;
         loop {
             let (header, header_bytes) = self.next_header().await?;
             let page_bytes = header_bytes + header.compressed_bytes as usize;

@@ -2,7 +2,7 @@
 //!
 //! Of a scan's memory, half is for requested row groups, an eighth for the ends of the next files,
 //! and the rest for pages. Credit is taken before a request starts, and given back once its row
-//! groups have been decoded.
+//! groups have been decoded. When its half is used up, a scan borrows what its pool can spare.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,6 +21,7 @@ use super::footer::{Footer, TAIL_BYTES, chunk_range};
 use super::object::Object;
 use super::{ColumnPredicate, Input, ScanOptions};
 use crate::Error;
+use crate::io::{Borrower, Credit, Use};
 
 const FILES_AHEAD: usize = 4;
 /// Fetching a gap this wide costs about as much as another request.
@@ -68,8 +69,11 @@ pub(super) struct Planned {
     pub file: Arc<OpenFile>,
     pub group: Selected,
     pub chunks: Vec<ChunkBytes>,
-    pub credit: Arc<OwnedSemaphorePermit>,
+    pub credit: Arc<Held>,
 }
+
+/// Bytes of the pool, and of the scan's own share unless they are borrowed.
+pub(super) type Held = (Credit, Option<OwnedSemaphorePermit>);
 
 pub(super) struct Planner {
     pub options: Arc<ScanOptions>,
@@ -77,6 +81,7 @@ pub(super) struct Planner {
     pub fetched: Arc<AtomicU64>,
     /// `None` follows the last row group.
     pub groups: mpsc::UnboundedSender<Result<Option<Planned>, Error>>,
+    pub borrower: Borrower,
 }
 
 impl Planner {
@@ -212,12 +217,18 @@ impl Planner {
         let bytes: u64 = ranges.iter().map(length).sum();
         let in_windows = bytes > self.share(4);
         let credit = bytes.max(MIN_CREDIT_BYTES * ranges.len() as u64) + file.tail.len() as u64;
-        let credit = credits.clone().acquire_many_owned(credit.min(self.share(4)) as u32).await;
-        let credit = Arc::new(credit.expect("the semaphore is never closed"));
+        let (credit, io) = (credit.min(self.share(4)) as usize, &self.options.io);
+        let credit = Arc::new(tokio::select! {
+            biased;
+            own = credits.clone().acquire_many_owned(credit as u32) => {
+                (io.credit(Use::Input, credit), Some(own.expect("the semaphore is never closed")))
+            }
+            borrowed = self.borrower.borrow(credit) => (borrowed, None),
+        });
 
         let whole = ranges.into_iter().filter(|_| !in_windows);
         let fetches: Vec<_> =
-            whole.map(|range| (range.start, fetch(&file.object, range).shared())).collect();
+            whole.map(|range| (range.start, fetch(io, &file.object, range).shared())).collect();
         let chunk_bytes = |chunk: &Range<u64>| {
             let (object, size) = (file.object.clone(), length(chunk));
             let part = move |bytes: Bytes, offset: u64| {
@@ -229,7 +240,7 @@ impl Planner {
                 // Each column's windows last for about the same number of rows.
                 let share = (self.share(4) as f64 * size as f64 / bytes as f64) as u64;
                 let window = (share / (WINDOWS + 1)).max(MIN_WINDOW_BYTES);
-                ChunkBytes::in_windows(object, chunk.clone(), window)
+                ChunkBytes::in_windows(io, object, chunk.clone(), window)
             } else {
                 let (start, fetch) =
                     &fetches[fetches.partition_point(|(at, _)| *at <= chunk.start) - 1];

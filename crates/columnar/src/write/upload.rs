@@ -1,41 +1,57 @@
-//! Sends one object to the store with a bounded number of bytes in flight.
+//! Sends one object to the store, from a task of its own. The writer waits only for memory.
 //!
-//! A small object takes one PUT. A larger one goes in equal parts, and is aborted if dropped.
+//! A small object takes one PUT. A larger one goes in parts, and is aborted if dropped.
 //! Either way the object is made once: a late copy of a request cannot give it another ETag.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutPayload};
 use rebundle_model::Problem;
-use tokio::runtime::Handle;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::Error;
+use super::FileWriter;
+use crate::io::{Credit, MIN_PART_BYTES, Use};
+use crate::{Error, Io, Limits};
 
-/// The least that S3 takes. Small parts leave memory sooner, and more of them travel at once.
-const PART_BYTES: usize = 5 << 20;
 /// S3's limit.
 const MAX_PARTS: usize = 10_000;
-
-/// A buffer that straddles two parts stays in memory until both are sent, so none may be large.
-const MAX_PIECE_BYTES: usize = 512 << 10;
 
 pub(super) struct Upload {
     store: Arc<dyn ObjectStore>,
     path: Path,
-    /// An object of up to this size takes one PUT, which spares it two round trips.
-    single_bytes: usize,
-    unsent: VecDeque<Bytes>,
+    io: Io,
+    /// The writer's.
+    memory: usize,
+    /// What has not been handed to the sender.
+    unsent: Vec<Bytes>,
     unsent_bytes: usize,
-    multipart: Option<Box<dyn MultipartUpload>>,
-    in_flight: VecDeque<AbortOnDropHandle<object_store::Result<()>>>,
-    parts: usize,
+    /// For that, and the open row group.
+    credit: Credit,
+    sender: Option<Link>,
     bytes: u64,
     checksum: Box<Xxh3Default>,
+}
+
+/// The writer's end of a running [`Sender`]. Dropping it abandons the object.
+struct Link {
+    batches: mpsc::UnboundedSender<Batch>,
+    stored_bytes: watch::Receiver<u64>,
+    etag: JoinHandle<Result<String, Error>>,
+    _abandon: DropGuard,
+}
+
+/// Each but the last is enough for a part, so whatever a sender holds it can get rid of.
+struct Batch {
+    pieces: Vec<Bytes>,
+    credit: Credit,
+    is_last: bool,
 }
 
 pub(super) struct Uploaded {
@@ -45,19 +61,31 @@ pub(super) struct Uploaded {
     pub etag: String,
 }
 
+impl FileWriter {
+    /// Has its requests run there, and its memory count in that pool.
+    pub fn with_io(mut self, io: Io) -> Self {
+        (self.upload.credit, self.upload.io) = (io.credit(Use::Encoding, 0), io);
+        self.upload.memory = self.memory;
+        self
+    }
+}
+
 impl Upload {
-    pub fn new(store: Arc<dyn ObjectStore>, key: &str, single_bytes: usize) -> Result<Self, Error> {
+    /// It has a pool of the writer's memory to itself, unless it is given another.
+    pub fn new(store: Arc<dyn ObjectStore>, key: &str, quarter: usize) -> Result<Self, Error> {
+        let (io, memory) = (Io::default(), 4 * quarter);
+        io.set_limits(Limits { total: memory, read_ahead: 0 });
         Ok(Self {
             store,
             path: Path::parse(key).map_err(|error| Error::store(key, error))?,
-            single_bytes,
-            unsent: VecDeque::new(),
+            unsent: Vec::new(),
             unsent_bytes: 0,
-            multipart: None,
-            in_flight: VecDeque::new(),
-            parts: 0,
+            credit: io.credit(Use::Encoding, 0),
+            sender: None,
             bytes: 0,
             checksum: Box::default(),
+            io,
+            memory,
         })
     }
 
@@ -70,11 +98,7 @@ impl Upload {
         self.checksum.update(&bytes);
         self.bytes += bytes.len() as u64;
         self.unsent_bytes += bytes.len();
-        if bytes.len() <= MAX_PIECE_BYTES {
-            self.unsent.push_back(bytes);
-        } else {
-            self.unsent.extend(bytes.chunks(MAX_PIECE_BYTES).map(Bytes::copy_from_slice));
-        }
+        self.unsent.push(bytes);
     }
 
     /// These wait for enough to follow that they make a part.
@@ -82,105 +106,147 @@ impl Upload {
         self.unsent_bytes
     }
 
-    /// Those, and the parts that may still be on their way.
     pub fn held_bytes(&self) -> usize {
-        let sending = self.in_flight.iter().filter(|part| !part.is_finished());
-        self.unsent_bytes + sending.count() * PART_BYTES
+        self.unsent_bytes
     }
 
-    /// Sends every full part, and waits until it holds at most `room` bytes or can send no more.
+    /// Passes on what makes a part, and waits while too much is not stored yet.
     pub async fn send(&mut self, room: usize) -> Result<(), Error> {
-        if self.unsent_bytes >= PART_BYTES && self.bytes > self.single_bytes as u64 {
-            // Only parts that filled together travel together, so a slow store makes the writer
-            // hold little more than a fast one does.
-            self.wait_until(0).await?;
-            self.send_full_parts().await?;
+        if self.unsent_bytes >= MIN_PART_BYTES {
+            self.hand_over(false);
         }
-        if !self.in_flight.iter().all(AbortOnDropHandle::is_finished) {
-            // On a runtime of one thread, parts advance only while this task lets them.
-            tokio::task::yield_now().await;
-        }
-        self.wait_until(room.saturating_sub(self.unsent_bytes) / PART_BYTES).await
-    }
-
-    async fn send_full_parts(&mut self) -> Result<(), Error> {
-        while self.unsent_bytes >= PART_BYTES {
-            self.send_part(PART_BYTES).await?;
+        self.credit.resize(self.memory - room + self.unsent_bytes);
+        self.io.room().await;
+        let Some(link) = &mut self.sender else { return Ok(()) };
+        let handed_over = self.bytes - self.unsent_bytes as u64;
+        let window = self.io.upload_window() as u64;
+        let _ended =
+            link.stored_bytes.wait_for(|stored| handed_over - stored < window).await.is_err();
+        if link.stored_bytes.has_changed().is_err() {
+            self.outcome().await?;
         }
         Ok(())
     }
 
-    async fn send_part(&mut self, bytes: usize) -> Result<(), Error> {
-        if self.parts == MAX_PARTS {
-            let message = format!("one file of output is over {} GB", self.bytes / 1_000_000_000);
-            let hint = "a function that can be split between rows or blocks writes smaller files";
-            return Err(Problem::invalid(message).hint(hint).into());
-        }
-        let payload = self.take(bytes);
-        let multipart = match &mut self.multipart {
-            Some(multipart) => multipart,
-            empty => {
-                let started = self.store.put_multipart(&self.path).await;
-                empty.insert(started.map_err(|error| Error::store(&self.path, error))?)
-            }
-        };
-        self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(multipart.put_part(payload))));
-        self.parts += 1;
-        Ok(())
+    fn hand_over(&mut self, is_last: bool) {
+        let link = self.sender.get_or_insert_with(|| {
+            let (batches, received) = mpsc::unbounded_channel();
+            let ((stored, stored_bytes), abandoned) = (watch::channel(0), CancellationToken::new());
+            let (store, path, io) = (self.store.clone(), self.path.clone(), self.io.clone());
+            let sender = Sender { store, path, io, multipart: None, stored };
+            let etag = self.io.spawn(sender.run(received, abandoned.clone()));
+            Link { batches, stored_bytes, etag, _abandon: abandoned.drop_guard() }
+        });
+        self.credit.resize(0);
+        let credit = self.io.credit(Use::Buffered, std::mem::take(&mut self.unsent_bytes));
+        let pieces = std::mem::take(&mut self.unsent);
+        // If the sender has failed, its outcome says why.
+        let _ = link.batches.send(Batch { pieces, credit, is_last });
     }
 
-    async fn wait_until(&mut self, in_flight: usize) -> Result<(), Error> {
-        let excess = self.in_flight.len().saturating_sub(in_flight);
-        for part in self.in_flight.drain(..excess) {
-            let sent = part.await.map_err(|error| Error::store(&self.path, error))?;
-            sent.map_err(|error| Error::store(&self.path, error))?;
-        }
-        Ok(())
+    async fn outcome(&mut self) -> Result<String, Error> {
+        let mut link = self.sender.take().expect("something was handed over");
+        (&mut link.etag).await.map_err(|error| Error::store(&self.path, error))?
     }
 
-    fn take(&mut self, mut bytes: usize) -> PutPayload {
-        self.unsent_bytes -= bytes;
-        let mut pieces = Vec::new();
-        while let Some(front) = self.unsent.front_mut().filter(|_| bytes > 0) {
-            let piece = front.split_to(bytes.min(front.len()));
-            bytes -= piece.len();
-            pieces.push(piece);
-            self.unsent.pop_front_if(|front| front.is_empty());
+    /// The rest is on its way before the future is first polled.
+    pub fn finish(mut self) -> impl Future<Output = Result<Uploaded, Error>> + Send {
+        self.hand_over(true);
+        async move {
+            let etag = self.outcome().await?;
+            let checksum = format!("{:016x}", self.checksum.digest());
+            Ok(Uploaded { key: self.path.to_string(), bytes: self.bytes, checksum, etag })
         }
-        pieces.into_iter().collect()
-    }
-
-    pub async fn finish(mut self) -> Result<Uploaded, Error> {
-        if self.multipart.is_some() {
-            self.send_full_parts().await?;
-            if self.unsent_bytes > 0 {
-                self.send_part(self.unsent_bytes).await?;
-            }
-            self.wait_until(0).await?;
-        }
-        let stored = match &mut self.multipart {
-            Some(multipart) => multipart.complete().await.map(|stored| stored.e_tag),
-            None => {
-                let payload = self.take(self.unsent_bytes);
-                rebundle_s3::create(&*self.store, &self.path, payload).await
-            }
-        };
-        let stored = stored.map_err(|error| Error::store(&self.path, error))?;
-        self.multipart = None;
-        let etag = stored.ok_or_else(|| {
-            let source = "its reply has no ETag".into();
-            Error::store(&self.path, object_store::Error::Generic { store: "data", source })
-        })?;
-        let checksum = format!("{:016x}", self.checksum.digest());
-        Ok(Uploaded { key: self.path.to_string(), bytes: self.bytes, checksum, etag })
     }
 }
 
-impl Drop for Upload {
-    fn drop(&mut self) {
-        if let (Some(mut multipart), Ok(runtime)) = (self.multipart.take(), Handle::try_current()) {
+struct Sender {
+    store: Arc<dyn ObjectStore>,
+    path: Path,
+    io: Io,
+    multipart: Option<Box<dyn MultipartUpload>>,
+    stored: watch::Sender<u64>,
+}
+
+impl Sender {
+    async fn run(
+        mut self,
+        batches: mpsc::UnboundedReceiver<Batch>,
+        abandoned: CancellationToken,
+    ) -> Result<String, Error> {
+        let sent = abandoned.run_until_cancelled(self.send_all(batches)).await;
+        if let Some(mut multipart) = self.multipart.take() {
             // Parts that this fails to remove are never visible, so nobody need hear of it.
-            runtime.spawn(async move { multipart.abort().await });
+            self.io.spawn(async move { multipart.abort().await });
         }
+        sent.transpose()?.flatten().ok_or_else(|| {
+            let source = "its reply has no ETag".into();
+            Error::store(&self.path, object_store::Error::Generic { store: "data", source })
+        })
     }
+
+    async fn send_all(
+        &mut self,
+        mut batches: mpsc::UnboundedReceiver<Batch>,
+    ) -> Result<Option<String>, Error> {
+        let (io, path) = (self.io.clone(), self.path.clone());
+        let failed = |error| Error::store(&path, error);
+        let (mut held, mut parts, mut is_whole) = (Vec::<Batch>::new(), 0, false);
+        let mut in_flight = FuturesUnordered::new();
+        while !is_whole || !in_flight.is_empty() {
+            let bytes: usize = held.iter().map(|batch| batch.credit.bytes()).sum();
+            tokio::select! {
+                biased;
+                Some(sent) = in_flight.next() => {
+                    let sent: object_store::Result<usize> = sent;
+                    let sent = sent.map_err(failed)?;
+                    self.stored.send_modify(|stored| *stored += sent as u64);
+                    continue;
+                }
+                Some(batch) = batches.recv(), if !is_whole => {
+                    is_whole = batch.is_last;
+                    held.push(batch);
+                    if !is_whole {
+                        continue;
+                    }
+                }
+                () = io.part_is_due(bytes), if bytes > 0 => {}
+                else => std::future::pending().await,
+            }
+            let (payload, credits) = join(std::mem::take(&mut held));
+            let bytes = payload.content_length();
+            if is_whole && self.multipart.is_none() {
+                let created = rebundle_s3::create(&*self.store, &path, payload);
+                return io.timed(Use::Sending, bytes, created).await.map_err(failed);
+            }
+            parts += 1;
+            if parts > MAX_PARTS {
+                let gigabytes = *self.stored.borrow() / 1_000_000_000;
+                let message = format!("one file of output is over {gigabytes} GB");
+                let hint =
+                    "a function that can be split between rows or blocks writes smaller files";
+                return Err(Problem::invalid(message).hint(hint).into());
+            }
+            let multipart = match &mut self.multipart {
+                Some(multipart) => multipart,
+                empty => empty.insert(self.store.put_multipart(&path).await.map_err(failed)?),
+            };
+            let (part, io) = (multipart.put_part(payload), &io);
+            in_flight.push(async move {
+                let _credits = credits;
+                io.timed(Use::Sending, bytes, part).await.map(|()| bytes)
+            });
+        }
+        let multipart = self.multipart.as_mut().expect("parts were sent");
+        let stored = multipart.complete().await.map_err(failed)?;
+        self.multipart = None;
+        Ok(stored.e_tag)
+    }
+}
+
+/// The body of one request, and the credit to give back once it has been sent.
+fn join(mut batches: Vec<Batch>) -> (PutPayload, Vec<Credit>) {
+    batches.iter_mut().for_each(|batch| batch.credit.start_sending());
+    let payload = batches.iter_mut().flat_map(|batch| batch.pieces.drain(..)).collect();
+    (payload, batches.into_iter().map(|batch| batch.credit).collect())
 }

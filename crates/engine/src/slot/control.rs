@@ -74,8 +74,13 @@ impl Board {
 
     /// Sends the progress of the task that started last, until the slot ends.
     pub fn tick(board: &Weak<Self>) {
+        let mut throttled = 0;
         while let Some(board) = board.upgrade() {
-            board.held().iter().rev().any(|lease| lease.send_progress());
+            let latest = board.held().into_iter().rfind(|lease| lease.send_progress());
+            let before = std::mem::replace(&mut throttled, rebundle_s3::throttled_requests());
+            if let Some(lease) = latest.filter(|_| throttled > before) {
+                lease.note_throttled();
+            }
             drop(board);
             thread::sleep(PROGRESS_INTERVAL);
         }

@@ -1,8 +1,8 @@
-//! The slot's process: three threads, of which one computes.
+//! The slot's process: four threads, of which one computes.
 //!
-//! One thread reads requests and answers at once those that need no work, one sends progress, and
-//! the main one runs functions and their I/O. So a busy function never delays a split, and data
-//! never changes threads.
+//! One thread reads requests and answers at once those that need no work, one sends progress, one
+//! talks to the store, and the main one runs functions. So a busy function delays neither a split
+//! nor a transfer.
 
 mod control;
 mod outbox;
@@ -14,6 +14,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
+use rebundle_columnar::Io;
 use rebundle_model::slot_link::SlotSetup;
 use tokio::sync::mpsc;
 
@@ -60,7 +61,16 @@ pub fn serve(
         .thread_stack_size(STACK_BYTES)
         .enable_all()
         .build()?;
-    let result = runtime.block_on(queue::work(setup, requests, outbox, checkpoint_interval));
+    // It also prunes row groups, by the function's expressions.
+    let transfers = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("io")
+        .thread_stack_size(STACK_BYTES)
+        .enable_all()
+        .build()?;
+    let io = Io::on(transfers.handle().clone());
+    let result = runtime.block_on(queue::work(setup, requests, outbox, checkpoint_interval, io));
     runtime.shutdown_background();
+    transfers.shutdown_background();
     result
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::FutureExt;
+use rebundle_columnar::Io;
 use rebundle_model::plan::{self, RunPlan};
 use rebundle_model::slot_link::{Check, FromSlot, SlotSetup};
 use rebundle_model::worker_link::Ending;
@@ -33,9 +34,10 @@ pub async fn work(
     mut requests: UnboundedReceiver<Request>,
     outbox: Outbox,
     checkpoint_interval: Duration,
+    io: Io,
 ) -> anyhow::Result<()> {
     let languages = Languages::new(&setup)?;
-    let runner = Runner::new(setup, checkpoint_interval);
+    let runner = Runner::new(setup, checkpoint_interval, io);
     // `Runner::prepare` waits for memory, which bounds this queue.
     let (ready, mut waiting) = mpsc::unbounded_channel();
 

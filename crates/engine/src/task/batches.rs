@@ -156,7 +156,7 @@ impl Feeder<'_, '_> {
             } else if fed < end {
                 continue;
             }
-            self.crew.reach(fed).await;
+            self.crew.reach(fed);
             if claimed.is_none() || fed == end {
                 return Ok(false);
             }
@@ -178,7 +178,7 @@ impl Feeder<'_, '_> {
         // Nothing is left to claim of a task that could be split, and one position of any other.
         lease.claim(lease.task.span.end);
         match lease.unclaimed() {
-            rest if rest.is_empty() => self.crew.reach(rest.end).await,
+            rest if rest.is_empty() => self.crew.reach(rest.end),
             _ => self.crew.discard(),
         }
         Ok(())

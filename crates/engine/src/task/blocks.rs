@@ -61,6 +61,6 @@ pub async fn feed(crew: &mut Crew<'_>, sources: &[Source], scans: Vec<Scans>) ->
             let fullness = bytes as f64 / call_bytes as f64;
             crew.feed(&inputs, Load::Blocks { rows, fullness }).await?;
         }
-        crew.reach(span.end).await;
+        crew.reach(span.end);
     }
 }

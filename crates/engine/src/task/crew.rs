@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::future::join_all;
 use rebundle_model::Span;
 use rebundle_model::worker_link::Ending;
@@ -120,6 +121,7 @@ impl<'a> Crew<'a> {
                 }
                 Some(Err(fault)) => {
                     self.members[turn].discard();
+                    self.lease.with_store(self.members[turn].reported()).await;
                     self.lease.end(at, ending(fault, self.is_shared()));
                 }
                 None => self.members[turn].discard(),
@@ -158,20 +160,17 @@ impl<'a> Crew<'a> {
     }
 
     /// Notes that all input before `position` has been fed, and checkpoints if it is time.
-    pub async fn reach(&mut self, position: u64) {
+    pub fn reach(&mut self, position: u64) {
         self.done.end = position;
         let due = self.last_result.elapsed() >= self.runner.checkpoint_interval;
         if due && !self.lease.unclaimed().is_empty() {
-            let pieces = self.pieces();
-            let members = self.members.iter_mut().zip(pieces);
-            join_all(members.map(|(member, piece)| member.report(piece))).await;
-            self.drop_ended();
+            self.report();
             self.last_result = Instant::now();
         }
     }
 
     /// Reports the rest and ends every attempt. The last uploads go on behind the next task.
-    pub async fn finish(mut self, fault: Option<Fault>) {
+    pub fn finish(mut self, fault: Option<Fault>) {
         let reached_end = self.done.end == self.lease.unclaimed().end;
         let ending = match fault {
             // The input failed, perhaps in a column that only some members read.
@@ -181,23 +180,29 @@ impl<'a> Crew<'a> {
             None => Ending::Released,
         };
         let keeps_output = matches!(ending, Ending::Finished) || self.lease.stop.is_cancelled();
-        if self.done.is_empty() || !keeps_output {
-            return self
-                .members
-                .iter()
-                .for_each(|member| self.lease.end(member.at, ending.clone()));
+        if keeps_output && !self.done.is_empty() {
+            self.report();
         }
+        let (lease, io) = (Arc::clone(self.lease), &self.runner.stores.io);
+        let end = |member: &Member| {
+            let (lease, at, ending) = (Arc::clone(&lease), member.at, ending.clone());
+            member.reported().map(move |()| lease.end(at, ending))
+        };
+        let mut ends = join_all(self.members.iter().map(end)).boxed();
+        if (&mut ends).now_or_never().is_some() {
+            return;
+        }
+        // Behind a slow line, more tasks would only wait where no other machine can take them.
+        if !io.uploads_are_slow() {
+            lease.leave_slot();
+        }
+        io.spawn(self.runner.uploads.track_future(async move { lease.with_store(ends).await }));
+    }
+
+    fn report(&mut self) {
         let pieces = self.pieces();
-        for (mut member, piece) in self.members.into_iter().zip(pieces) {
-            let credit = self.runner.upload_credit(member.held_bytes());
-            let credit = self.lease.with_store(credit).await;
-            let (lease, at, ending) = (Arc::clone(self.lease), member.at, ending.clone());
-            let report = member.report(piece);
-            self.runner.uploads.spawn(async move {
-                report.await;
-                lease.end(at, ending);
-                drop(credit);
-            });
+        for (member, piece) in self.members.iter_mut().zip(pieces) {
+            member.report(piece, &self.runner.uploads);
         }
     }
 

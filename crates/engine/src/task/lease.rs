@@ -145,6 +145,22 @@ impl Lease {
         });
     }
 
+    /// Says that only its uploads are left.
+    pub fn leave_slot(&self) {
+        self.say_while_live(Report::Uploading { task: self.task.id });
+    }
+
+    pub fn note_throttled(&self) {
+        self.say_while_live(Report::Throttled { task: self.task.id });
+    }
+
+    fn say_while_live(&self, report: Report) {
+        let _order = self.state.lock();
+        if self.is_live() {
+            self.outbox.report(report);
+        }
+    }
+
     pub fn print(&self, at: usize, text: String) {
         self.say(at, || Report::Output { job: self.task.jobs[at].clone(), text });
     }

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::datatypes::SchemaRef;
+use futures::future::{BoxFuture, OptionFuture, Shared, maybe_done};
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-use rebundle_columnar::{FileWriter, WriteOptions, scan_schema};
+use rebundle_columnar::{FileWriter, Io, WriteOptions, scan_schema};
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{Ending, Failure};
 use rebundle_model::{Problem, layout};
+use tokio_util::task::TaskTracker;
 
 use super::lease::{Lease, Piece};
 use super::pace::Pace;
@@ -48,10 +50,19 @@ pub struct Member {
     pub charged: Duration,
     lease: Arc<Lease>,
     pub print: Printer,
-    store: Arc<dyn ObjectStore>,
-    memory: usize,
+    output: Output,
     /// Opened by the first output row since the last result.
     file: Option<FileWriter>,
+    /// Ready once every result so far has been reported, or never will be.
+    reported: Shared<BoxFuture<'static, ()>>,
+}
+
+/// Where a member writes, and the memory of its writer.
+#[derive(Clone)]
+pub struct Output {
+    pub store: Arc<dyn ObjectStore>,
+    pub io: Io,
+    pub memory: usize,
 }
 
 /// The terms of one call.
@@ -72,13 +83,7 @@ pub struct Usage {
 }
 
 impl Member {
-    pub fn new(
-        lease: &Arc<Lease>,
-        at: usize,
-        run: Arc<Loaded>,
-        store: Arc<dyn ObjectStore>,
-        memory: usize,
-    ) -> Self {
+    pub fn new(lease: &Arc<Lease>, at: usize, run: Arc<Loaded>, output: Output) -> Self {
         let printing = Arc::downgrade(lease);
         let print = Arc::new(move |text| {
             if let Some(lease) = printing.upgrade() {
@@ -95,9 +100,9 @@ impl Member {
             charged,
             lease: Arc::clone(lease),
             print,
-            store,
-            memory,
+            output,
             file: None,
+            reported: async {}.boxed().shared(),
         }
     }
 
@@ -160,39 +165,44 @@ impl Member {
             columns: plan.columns.clone(),
             block_column: plan.block_column.clone(),
             blocks: self.lease.task.bundle.blocks(),
-            memory: self.memory,
+            memory: self.output.memory,
         };
-        Ok(FileWriter::new(Arc::clone(&self.store), format!("{folder}/{since}.parquet"), &options)?)
-    }
-
-    /// The most memory that its open file holds.
-    pub fn held_bytes(&self) -> usize {
-        let written = self.file.as_ref().map_or(0, |file| file.bytes());
-        usize::try_from(written).unwrap_or(usize::MAX).min(self.memory)
+        let (store, key) = (Arc::clone(&self.output.store), format!("{folder}/{since}.parquet"));
+        Ok(FileWriter::new(store, key, &options)?.with_io(self.output.io.clone()))
     }
 
     pub fn discard(&mut self) {
         self.file = None;
     }
 
-    /// Finishes the open file and reports it as the output of `piece`, or else ends the attempt.
-    pub fn report(&mut self, piece: Piece) -> impl Future<Output = ()> + use<> {
-        let (lease, at, file) = (Arc::clone(&self.lease), self.at, self.file.take());
-        async move {
-            let finish = async {
-                match file {
-                    Some(file) => lease.with_store(file.finish()).await.map_err(Fault::from),
-                    None => Ok(None),
-                }
+    /// Closes the open file. Once it is stored and all earlier ones are reported, it is reported as
+    /// the output of `piece`. If it cannot be stored, the attempt ends.
+    pub fn report(&mut self, piece: Piece, uploads: &TaskTracker) {
+        let (lease, at, earlier) = (Arc::clone(&self.lease), self.at, self.reported());
+        let finish = OptionFuture::from(self.file.take().map(FileWriter::finish));
+        let mut finish = Box::pin(maybe_done(AssertUnwindSafe(finish).catch_unwind()));
+        // Its first step encodes the last row group, which is this thread's work.
+        finish.as_mut().now_or_never();
+        let report = async move {
+            let stored = async {
+                earlier.await;
+                finish.as_mut().await;
+                let finished = finish.as_mut().take_output().expect("it is done");
+                Ok(finished.map_err(|panic| Fault::panicked(&*panic))?.transpose()?.flatten())
             };
-            let finish = AssertUnwindSafe(finish).catch_unwind();
-            match lease.ended(at).run_until_cancelled(finish).await {
-                Some(Ok(Ok(file))) => lease.result(at, piece, file),
-                Some(Ok(Err(fault))) => lease.end(at, ending(fault, false)),
-                Some(Err(panic)) => lease.end(at, ending(Fault::panicked(&*panic), false)),
+            match lease.ended(at).run_until_cancelled(stored).await {
+                Some(Ok(file)) => lease.result(at, piece, file),
+                Some(Err(fault)) => lease.end(at, ending(fault, false)),
                 None => {}
             }
-        }
+        };
+        let task = self.output.io.spawn(uploads.track_future(report));
+        self.reported = task.map(|done| done.expect("a report does not panic")).boxed().shared();
+    }
+
+    /// An attempt's last word must wait for this, or its results would be lost.
+    pub fn reported(&self) -> impl Future<Output = ()> + Send + use<> {
+        self.reported.clone()
     }
 }
 

@@ -26,9 +26,9 @@ use std::time::Duration;
 
 use arrow::datatypes::{FieldRef, Fields, Schema};
 use futures::FutureExt;
-use rebundle_columnar::{Prune, Route, Scan, ScanOptions, little_endian_columns};
+use rebundle_columnar::{Io, Limits, Prune, Route, Scan, ScanOptions, little_endian_columns};
 use rebundle_model::Problem;
-use rebundle_model::plan::Splitting;
+use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::slot_link::SlotSetup;
 use rebundle_model::worker_link::Ending;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -36,15 +36,15 @@ use tokio_util::task::TaskTracker;
 
 use self::crew::{Again, Crew};
 pub use self::lease::Lease;
-use self::member::Member;
 pub use self::member::{Loaded, ending};
+use self::member::{Member, Output};
 pub use self::pace::Pace;
 use self::routes::Routes;
 pub use self::source::{Source, Stores};
 use crate::Fault;
 use crate::budget::Budget;
 
-/// Even an empty read or upload holds a connection and its buffers.
+/// Even an empty read holds a connection and its buffers.
 const MIN_CREDIT: usize = 1 << 20;
 
 pub struct Runner {
@@ -53,7 +53,6 @@ pub struct Runner {
     scratch: PathBuf,
     checkpoint_interval: Duration,
     prefetch_credits: Credits,
-    upload_credits: Credits,
     uploads: TaskTracker,
 }
 
@@ -65,6 +64,7 @@ pub struct Prepared {
     run: Arc<Loaded>,
     sources: Vec<Source>,
     scans: FirstScans,
+    limits: Limits,
     credit: OwnedSemaphorePermit,
 }
 
@@ -96,15 +96,14 @@ impl From<Fault> for Halt {
 }
 
 impl Runner {
-    pub fn new(setup: SlotSetup, checkpoint_interval: Duration) -> Self {
+    pub fn new(setup: SlotSetup, checkpoint_interval: Duration, io: Io) -> Self {
         let budget = Budget::new(setup.memory);
         Self {
-            stores: Stores::new(setup.store),
+            stores: Stores::new(setup.store, io),
             budget,
             scratch: setup.scratch,
             checkpoint_interval,
             prefetch_credits: Credits::new(budget.scan()),
-            upload_credits: Credits::new(budget.uploads()),
             uploads: TaskTracker::new(),
         }
     }
@@ -137,7 +136,11 @@ impl Runner {
             }
         };
         let memory = self.budget.writer(row_wise, runs.len());
-        let member = |(at, run)| Member::new(&lease, at, run, Arc::clone(&store), memory);
+        let is_sql = runs.iter().all(|(_, run)| run.plan.function.language == Language::Sql);
+        let limits = self.budget.pool(row_wise && is_sql, memory * runs.len());
+        sources.iter_mut().for_each(|source| source.options.read_ahead = limits.read_ahead);
+        let output = Output { store, io: self.stores.io.clone(), memory };
+        let member = |(at, run)| Member::new(&lease, at, run, output.clone());
         let mut members: Vec<_> = runs.into_iter().map(member).collect();
         if row_wise && run.function.whole_blocks().is_none() {
             let mut routes = Routes::default();
@@ -150,7 +153,7 @@ impl Runner {
             options.routes = vec![Route { schema: Arc::clone(&options.schema), predicates }];
         }
         let scans = first_scans(&run, &sources, &lease);
-        Some(Prepared { lease, members, run, sources, scans, credit })
+        Some(Prepared { lease, members, run, sources, scans, limits, credit })
     }
 
     /// Each source, read for all of `runs` at once.
@@ -188,9 +191,12 @@ impl Runner {
     }
 
     pub async fn run(&self, task: Prepared) {
-        let Prepared { lease, members, run, sources, mut scans, credit } = task;
+        let Prepared { lease, members, run, sources, mut scans, limits, credit } = task;
         drop(credit);
         lease.start();
+        self.stores.io.set_limits(limits);
+        // The last task's output may still hold memory that this one's function needs.
+        lease.stop.run_until_cancelled(lease.with_store(self.stores.io.room())).await;
         let _holds: Vec<_> = members.iter().map(|member| member.run.function.hold()).collect();
         let mut crew = Crew::new(self, &lease, members);
         let fault = loop {
@@ -210,17 +216,13 @@ impl Runner {
                 Err(panic) => break Some(Fault::panicked(&*panic)),
             }
         };
-        crew.finish(fault).await;
+        crew.finish(fault);
     }
 
     /// Waits for the last uploads.
     pub async fn finish(&self) {
         self.uploads.close();
         self.uploads.wait().await;
-    }
-
-    async fn upload_credit(&self, bytes: usize) -> OwnedSemaphorePermit {
-        self.upload_credits.take(bytes).await
     }
 }
 

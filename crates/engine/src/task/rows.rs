@@ -33,7 +33,7 @@ pub async fn feed(crew: &mut Crew<'_>, source: &Source, first: Scan) -> Result<(
         let Some(routes) = next? else {
             // Whatever is left holds no rows for the functions.
             if let Some(rest) = lease.claim(unclaimed.end) {
-                crew.reach(rest.end).await;
+                crew.reach(rest.end);
             }
             return Ok(());
         };
@@ -52,7 +52,7 @@ pub async fn feed(crew: &mut Crew<'_>, source: &Source, first: Scan) -> Result<(
                 *fed += rows;
             }
             crew.feed(&inputs, Load::Rows(&counts)).await?;
-            crew.reach(span.end).await;
+            crew.reach(span.end);
         }
     }
 }

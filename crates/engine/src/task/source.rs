@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-use rebundle_columnar::{Keep, Scan, ScanBatch, ScanOptions};
+use rebundle_columnar::{Io, Keep, Scan, ScanBatch, ScanOptions};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, Problem, layout};
@@ -16,13 +16,15 @@ use crate::{Batches, Fault};
 
 /// One client for each bucket, so that connections outlive tasks.
 pub struct Stores {
+    /// Where a task's requests run.
+    pub io: Io,
     access: StoreAccess,
     clients: Mutex<HashMap<String, Arc<dyn ObjectStore>>>,
 }
 
 impl Stores {
-    pub fn new(access: StoreAccess) -> Self {
-        Self { access, clients: Mutex::default() }
+    pub fn new(access: StoreAccess, io: Io) -> Self {
+        Self { io, access, clients: Mutex::default() }
     }
 
     pub fn bucket(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>, Problem> {
@@ -61,6 +63,7 @@ impl Source {
         block_column: &str,
         options: ScanOptions,
     ) -> Result<Self, Problem> {
+        let options = ScanOptions { io: stores.io.clone(), ..options };
         let open = |file: &SourceFile| Ok((stores.bucket(&file.bucket)?, file.clone()));
         let files = files.iter().map(open).collect::<Result<_, Problem>>()?;
         Ok(Self { files, block_column: block_column.to_owned(), options })
@@ -108,6 +111,8 @@ impl Reader {
     }
 
     pub async fn next_routed(&mut self) -> Result<Option<Vec<ScanBatch>>, Fault> {
+        // The slot's queue shares this thread, and may have a task to start fetching for.
+        tokio::task::yield_now().await;
         let next = self.lease.with_store(self.scan.next_routed()).await;
         let fetched = self.scan.fetched_bytes();
         self.lease.count_read(fetched - std::mem::replace(&mut self.charged, fetched));

@@ -31,7 +31,7 @@ pub async fn feed(crew: &mut Crew<'_>, sources: &[Source], scans: Vec<Scan>) -> 
         crew.feed(&inputs, Load::Fixed).await?;
         // Claimed last, so that progress never shows a running call as complete.
         if let Some(all) = lease.claim(lease.task.span.end) {
-            crew.reach(all.end).await;
+            crew.reach(all.end);
         }
         Ok(())
     };

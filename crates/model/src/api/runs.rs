@@ -212,6 +212,8 @@ pub enum WaitingFor {
     Slots,
     Catalog,
     Store,
+    /// The store is answering 503 or 429.
+    StoreThrottling,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -139,6 +139,7 @@ pub fn describe_progress(status: &RunStatus) -> String {
         WaitingFor::Slots => "waiting for free slots",
         WaitingFor::Catalog => "waiting for the catalog",
         WaitingFor::Store => "waiting for the store",
+        WaitingFor::StoreThrottling => "waiting for the store, which is throttling requests",
     });
     let parts = [
         status.stopping.then(|| "stopping".to_owned()),

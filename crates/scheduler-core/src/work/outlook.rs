@@ -43,6 +43,7 @@ pub(crate) struct TrackRecord {
     pub computing: Meter,
     pub(super) slot_time: Meter,
     pub store_wait_at: Option<Tick>,
+    pub throttled_at: Option<Tick>,
     pub(super) starved_since: Option<Tick>,
 
     /// Its function has succeeded on some input.
@@ -65,6 +66,7 @@ impl TrackRecord {
             computing: Meter::new(now),
             slot_time: Meter::new(now),
             store_wait_at: None,
+            throttled_at: None,
             starved_since: None,
             proven: false,
             failures: 0,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_model::state::Change;
 use rebundle_model::worker_link::{Hello, Holding, Progress, Report, ToScheduler, ToWorker};
-use rebundle_model::{AttemptId, Span, Tick, WorkerId};
+use rebundle_model::{AttemptId, Span, TaskId, Tick, WorkerId};
 
 use super::fleet::{Sample, Task};
 use crate::job::Working;
@@ -43,6 +43,8 @@ impl Scheduler {
             }
             ToScheduler::Report(Report::Result(result)) => self.on_result(id, result),
             ToScheduler::Report(Report::Shrunk { task, end }) => self.on_shrunk(id, task, end),
+            ToScheduler::Report(Report::Uploading { task: _ }) => {}
+            ToScheduler::Report(Report::Throttled { task }) => self.on_throttled(task),
             ToScheduler::Report(Report::Ended { attempt, ending }) => {
                 self.on_ended(id, &attempt, ending);
             }
@@ -161,6 +163,14 @@ impl Scheduler {
                 if let Some(run) = self.runs.get_mut(&job.run) {
                     run.record.store_wait_at = Some(now);
                 }
+            }
+        }
+    }
+
+    fn on_throttled(&mut self, task: TaskId) {
+        for job in self.fleet.tasks.get(&task).iter().flat_map(|task| &task.jobs) {
+            if let Some(run) = self.runs.get_mut(&job.run) {
+                run.record.throttled_at = Some(self.now.tick);
             }
         }
     }

@@ -3,6 +3,7 @@
 //! A busy slot is handed one more task early, so that it can fetch that task's first bytes. Nobody
 //! knows how long the running one will take, so the early one is taken back when a slot falls idle,
 //! or when many later tasks have passed it. The costliest come first, and must not end up last.
+//! A task that is only uploading takes neither place.
 
 use rebundle_model::TaskId;
 use rebundle_model::slot_link::ToSlot;
@@ -13,6 +14,8 @@ use super::{Action, Ledger};
 
 /// A waiting task has been passed by many once this many for each slot were handed out after it.
 const PASSED_PER_SLOT: u64 = 3;
+/// A slot with this many tasks that are only uploading is handed no more.
+const MAX_UPLOADING: usize = 8;
 
 impl Ledger {
     pub(super) fn place_tasks(&mut self) {
@@ -23,7 +26,7 @@ impl Ledger {
             return;
         }
         while let Some(&task) = self.queue.front()
-            && let Some(slot) = self.idle_slot_for(task).or_else(|| self.slot_to_wait_in())
+            && let Some(slot) = self.idle_slot_for(task).or_else(|| self.slot_to_wait_in(task))
         {
             self.queue.pop_front();
             self.hand(slot, task);
@@ -38,19 +41,28 @@ impl Ledger {
 
     fn slots_holding(&self, tasks: usize) -> impl Iterator<Item = usize> {
         let fits = move |&slot: &usize| {
-            self.slots[slot].is_usable() && self.slots[slot].tasks.len() == tasks
+            let state = &self.slots[slot];
+            let uploading = state.tasks.iter().filter(|handed| handed.is_uploading).count();
+            state.is_usable() && uploading < MAX_UPLOADING && state.tasks.len() - uploading == tasks
         };
         (0..self.slots.len()).filter(fits)
     }
 
-    fn slot_to_wait_in(&self) -> Option<usize> {
-        self.slots_holding(1).find(|&slot| !self.slots[slot].tasks[0].is_long)
+    fn slot_to_wait_in(&self, task: TaskId) -> Option<usize> {
+        let is_long = |slot: usize| {
+            self.slots[slot].tasks.iter().any(|handed| handed.is_long && !handed.is_uploading)
+        };
+        self.warmest(task, self.slots_holding(1).filter(|&slot| !is_long(slot)))
+    }
+
+    fn idle_slot_for(&self, task: TaskId) -> Option<usize> {
+        self.warmest(task, self.slots_holding(0))
     }
 
     /// Prefers a slot that last ran the same run, and so may still have its Python process.
-    fn idle_slot_for(&self, task: TaskId) -> Option<usize> {
+    fn warmest(&self, task: TaskId, slots: impl Iterator<Item = usize>) -> Option<usize> {
         let run = &self.held[&task].task.jobs[0].run;
-        self.slots_holding(0).min_by_key(|&slot| self.slots[slot].last_run.as_ref() != Some(run))
+        slots.min_by_key(|&slot| self.slots[slot].last_run.as_ref() != Some(run))
     }
 
     fn hand(&mut self, slot: usize, task: TaskId) {
@@ -79,7 +91,7 @@ impl Ledger {
     fn recall_passed(&mut self) {
         let many = PASSED_PER_SLOT * self.slots.len() as u64;
         for (slot, state) in self.slots.iter_mut().enumerate() {
-            if let [running, waiting] = &mut state.tasks[..]
+            if let (Some(running), Some(waiting)) = state.running_and_next()
                 && waiting.stage == Stage::Waiting
                 && self.handed - waiting.turn >= many
             {
@@ -92,7 +104,7 @@ impl Ledger {
     /// Asks for the oldest task that waits behind another. False if there is none.
     fn recall_oldest(&mut self) -> bool {
         let waiting = self.slots.iter_mut().enumerate().filter_map(|(slot, state)| {
-            let handed = state.tasks.get_mut(1).filter(|handed| handed.stage == Stage::Waiting);
+            let handed = state.running_and_next().1.filter(|handed| handed.stage == Stage::Waiting);
             handed.map(|handed| (slot, handed))
         });
         let Some((slot, handed)) = waiting.min_by_key(|(_, handed)| handed.task) else {

@@ -19,7 +19,7 @@ pub(super) const MAX_PRINTED_BYTES: usize = 256 << 10;
 #[derive(Debug, Default)]
 pub(super) struct SlotState {
     life: Life,
-    /// At most two, in the order that they run.
+    /// In the order that they run. At most two are not uploading.
     pub tasks: Vec<Handed>,
     pub plans: BTreeSet<RunId>,
     pub last_run: Option<RunId>,
@@ -45,6 +45,8 @@ pub(super) struct Handed {
     pub stage: Stage,
     /// It has kept another waiting for long, so no more are put behind it.
     pub is_long: bool,
+    /// It has been computed, and leaves the slot to the next.
+    pub is_uploading: bool,
     /// The attempts that the slot has not ended.
     pub live: BTreeSet<JobId>,
     /// The attempts that the scheduler has revoked.
@@ -71,6 +73,7 @@ impl Handed {
             turn,
             stage: Stage::Waiting,
             is_long: false,
+            is_uploading: false,
             live: jobs.iter().cloned().collect(),
             revoked: BTreeSet::new(),
             timeout,
@@ -89,6 +92,12 @@ impl SlotState {
 
     pub fn is_usable(&self) -> bool {
         self.life == Life::Up
+    }
+
+    /// The task that has the slot or is about to, and the one that waits behind it.
+    pub fn running_and_next(&mut self) -> (Option<&mut Handed>, Option<&mut Handed>) {
+        let mut tasks = self.tasks.iter_mut().filter(|handed| !handed.is_uploading);
+        (tasks.next(), tasks.next())
     }
 
     pub fn recalled(&self) -> Option<TaskId> {
@@ -145,6 +154,14 @@ impl Ledger {
                     self.report(Report::Shrunk { task, end });
                 }
             }
+            FromSlot::Report(Report::Uploading { task }) => {
+                self.task_started(slot, task);
+                if let Some(handed) = self.slots[slot].handed(task) {
+                    handed.is_uploading = true;
+                    self.report(Report::Uploading { task });
+                }
+            }
+            FromSlot::Report(throttled @ Report::Throttled { .. }) => self.report(throttled),
             FromSlot::Report(Report::Ended { attempt, ending }) => {
                 self.attempt_ended(slot, attempt, ending);
             }

@@ -50,6 +50,8 @@ fn line(action: Action) -> Option<String> {
                 format!("{} failed: {}", name(&attempt), failure.cause)
             }
             Report::Ended { attempt, ending } => format!("{} {ending:?}", name(&attempt)),
+            Report::Uploading { task } => format!("uploading {}", task.serial),
+            Report::Throttled { task } => format!("throttled {}", task.serial),
             Report::Output { text, .. } => text,
         },
         Action::ToScheduler(ToScheduler::Hello(hello)) => {
@@ -162,6 +164,22 @@ impl Rig {
 fn a_task_behind_a_long_one_moves_to_the_slot_that_falls_idle() {
     let mut rig = Rig::recalling();
     assert_eq!(rig.end(0, attempt(3, "a"), Ending::Released), ["slot 1 runs 3 0..100"]);
+}
+
+#[test]
+fn a_task_that_is_only_uploading_leaves_its_place_and_is_not_blamed() {
+    let mut rig = Rig::new(1);
+    rig.lease(1, &["a"]);
+    rig.lease(2, &["a"]);
+    assert!(rig.lease(3, &["a"]).is_empty());
+    let uploading = FromSlot::Report(Report::Uploading { task: task(1) });
+    assert_eq!(rig.step(Event::FromSlot(0, uploading)), ["uploading 1", "slot 0 runs 3 0..100"]);
+    rig.pulse(0, 2, 0);
+    let lines = rig.step(Event::SlotDied(0, crash()));
+    assert!(
+        lines.len() == 2 && lines[0] == "a1 Released" && lines[1] != "a2 Released",
+        "{lines:?}"
+    );
 }
 
 #[test]

@@ -1,0 +1,47 @@
+//! A read that goes on from where it stopped, however long it has taken.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore, Result};
+
+use crate::ErrorKind;
+
+/// An extension of a read whose caller asks for the rest if it fails part way.
+#[derive(Clone, Copy)]
+pub(crate) struct Resumed;
+
+/// A range of the version that has this ETag, and the size of all of it.
+///
+/// The client itself resumes a read only within its time for retries. Here every request that
+/// brought some bytes earns another.
+pub async fn read_range(
+    store: &dyn ObjectStore,
+    path: &Path,
+    etag: &str,
+    range: Range<u64>,
+) -> Result<(Bytes, u64)> {
+    let mut bytes = Vec::new();
+    loop {
+        let before = bytes.len();
+        let rest = range.start + before as u64..range.end;
+        let mut options = GetOptions::new().with_if_match(Some(etag)).with_range(Some(rest));
+        options.extensions.insert(Resumed);
+        let reply = store.get_opts(path, options).await?;
+        let size = reply.meta.size;
+        bytes.reserve_exact((reply.range.end - reply.range.start) as usize);
+        let mut body = reply.into_stream();
+        loop {
+            match body.try_next().await {
+                Ok(Some(piece)) => bytes.extend_from_slice(&piece),
+                Ok(None) => return Ok((bytes.into(), size)),
+                Err(error) => match ErrorKind::of(&error) {
+                    ErrorKind::Transient if bytes.len() > before => break,
+                    _ => return Err(error),
+                },
+            }
+        }
+    }
+}
