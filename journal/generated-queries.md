@@ -63,7 +63,13 @@ refused:
 | A subquery in an outer join's `ON` | 0.3 |
 | All else | 1.1 |
 
-Each wrong kind showed once in 100,000, so others as rare are likely.
+Each wrong kind showed once in 100,000, so others as rare are likely. The next 8,000 showed two that
+are **not mended**:
+
+- `--seed 5010 --only 17`: `TRY_CAST(x AS DECIMAL(4, 2)) NOT IN (1)` keeps rows in which the cast
+  should be null.
+- `--seed 5009 --only 296`: `true IN ((count(*) IN (SELECT count(DISTINCT m) ... GROUP BY m)))` differs
+  from DuckDB's.
 
 Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, and equal names 3.
 
