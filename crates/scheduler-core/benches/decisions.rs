@@ -53,6 +53,11 @@ fn sharing() {
         let runs: Vec<_> = (10..15).map(|seed| scenes::dozen(share, 1500, seed)).collect();
         println!("the dozen, sharing {share}: (ms, bytes over one run's) {runs:.2?}");
     }
+    for spread_ms in [0, 450, 1200] {
+        let runs = (10..15).map(|seed| Faults { seed, ..Faults::STANDARD });
+        let runs: Vec<_> = runs.map(|faults| scenes::quick_dozen(spread_ms, faults)).collect();
+        println!("a quick dozen, submitted over {spread_ms} ms: {runs:.2?}");
+    }
 }
 
 fn small_runs() {

@@ -43,7 +43,7 @@ use outbox::{Outbox, Then};
 use run::Run;
 use runs::{Calls, RecentWrites};
 use stored::Header;
-use work::{Fleet, Heat, Scans, Sources};
+use work::{Arrivals, Fleet, Heat, Scans, Sources};
 
 /// The longest that a running scheduler goes without an event.
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
@@ -76,6 +76,7 @@ pub struct Scheduler {
     sources: Sources,
     heat: Heat,
     scans: Scans,
+    arrivals: Arrivals,
     fleet: Fleet,
     catalog: CatalogLink,
 }

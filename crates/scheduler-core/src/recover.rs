@@ -11,7 +11,7 @@ use crate::outbox::Outbox;
 use crate::run::{Phase, Run};
 use crate::runs::{Calls, RecentWrites};
 use crate::stored::{self, Corrupt, Header};
-use crate::work::{Fleet, Heat, Scans, Sources};
+use crate::work::{Arrivals, Fleet, Heat, Scans, Sources};
 use crate::{Config, Rare, Scheduler};
 
 impl Scheduler {
@@ -41,6 +41,7 @@ impl Scheduler {
             sources: Sources::default(),
             heat: Heat::recover(stored::decode_under(stored::HEAT, live)?),
             scans: Scans::default(),
+            arrivals: Arrivals::default(),
             fleet: Fleet::expecting(stored::decode_under(stored::WORKERS, live)?, config.lease),
             catalog: CatalogLink::new(now.tick),
             config,

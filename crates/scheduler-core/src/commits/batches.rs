@@ -162,7 +162,9 @@ impl Scheduler {
             (at_once && self.is_last_batch()).then_some(now)
         } else if self.is_stuck_on_resends() {
             Some(self.batch_gathered())
-        } else if at_once || (!is_limited && commits >= jobs.quota) {
+        } else if at_once
+            || (!is_limited && commits >= jobs.quota && !self.submits_need_the_catalog())
+        {
             Some(now)
         } else {
             Some(self.batch_gathered())
@@ -180,6 +182,10 @@ impl Scheduler {
             && jobs.unresolved.is_empty()
             && self.catalog.pace.requests_per_minute().is_none()
             && self.active.iter().all(|id| self.runs[id].unsealed() == 0)
+    }
+
+    fn submits_need_the_catalog(&self) -> bool {
+        self.arrivals.expected(self.now.tick).next().is_some()
     }
 
     /// Submits come in bursts, and a run that joins late has more to read again. So for a while,

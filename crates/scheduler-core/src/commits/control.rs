@@ -19,6 +19,10 @@ const RESEND_AFTER: Duration = Duration::from_millis(2500);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// A close is seldom waited for, so while other runs need the catalog, closes gather for this long.
 const CLOSES_WAIT: Duration = Duration::from_secs(2);
+/// While submits overlap, their calls gather for this long after each answer. A request for each
+/// would use up a limited catalog's slack, and the last submit would then wait for three turns.
+const BURST_GATHERS_FOR: Duration = Duration::from_millis(90);
+const BURST_LASTS: Duration = Duration::from_secs(1);
 const DESCRIBE_DEADLINE: Duration = Duration::from_secs(60);
 const REMEMBERED_REQUESTS: usize = 16;
 
@@ -33,6 +37,7 @@ pub(crate) struct Control {
     pub(super) awaited: Option<RequestId>,
     last_sent: Tick,
     not_before: Tick,
+    burst_until: Tick,
     /// When a describe or an open last went out.
     pub(super) last_submit: Option<Tick>,
 }
@@ -59,6 +64,10 @@ impl Control {
         now: Tick,
     ) {
         self.describes.insert(call, Describe { sources, target, asked_at: now });
+    }
+
+    pub fn note_burst(&mut self, now: Tick) {
+        self.burst_until = now + BURST_LASTS;
     }
 
     /// Returns whether another open on the same table is unanswered.
@@ -147,8 +156,9 @@ impl Scheduler {
         request: RequestId,
         answers: Vec<Result<CallAnswer, Problem>>,
     ) {
-        self.catalog.control.stop_awaiting(request);
-        let subjects = self.catalog.control.sent.remove(&request).unwrap_or_default();
+        let control = &mut self.catalog.control;
+        control.stop_awaiting(request);
+        let subjects = control.sent.remove(&request).unwrap_or_default();
         for (subject, answer) in subjects.into_iter().zip(answers) {
             let control = &mut self.catalog.control;
             match (subject, answer) {
@@ -188,6 +198,10 @@ impl Scheduler {
                     self.out.act(Action::Alarm(alarm));
                 }
             }
+        }
+        let control = &mut self.catalog.control;
+        if self.now.tick < control.burst_until {
+            control.not_before = control.not_before.max(self.now.tick + BURST_GATHERS_FOR);
         }
     }
 

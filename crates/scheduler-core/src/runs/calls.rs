@@ -78,6 +78,7 @@ impl Scheduler {
     pub(crate) fn on_call(&mut self, id: CallId, command: Command) {
         let (run, wish) = match command {
             Command::Describe { sources, target } => {
+                self.arrivals.expect(target.clone(), sources.clone(), self.now.tick);
                 return self.catalog.control.describe(id, sources, target, self.now.tick);
             }
             Command::Attach { run, submit } => {

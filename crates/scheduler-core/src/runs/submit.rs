@@ -264,6 +264,9 @@ impl Scheduler {
         }
         run.phase = Phase::Answered;
         self.catalog.control.opened(&run.header);
+        if self.arrivals.expected(self.now.tick).count() > 1 {
+            self.catalog.control.note_burst(self.now.tick);
+        }
         match answer {
             Ok(mut opened) => {
                 let undoing = opened.undoing.take();
@@ -300,6 +303,7 @@ impl Scheduler {
     pub(crate) fn accept(&mut self, id: &RunId) {
         let run = self.runs.get_mut(id).expect("a run stays until it is accepted");
         run.phase = Phase::Accepted;
+        self.arrivals.forget(&run.header.target);
         self.queue_changed = true;
         if let Some(call) = run.submitter.take() {
             self.answer_with_status(call, id);
@@ -308,8 +312,9 @@ impl Scheduler {
     }
 
     pub(crate) fn refuse(&mut self, id: &RunId, problem: Problem) {
-        if let Some(call) = self.runs.remove(id).and_then(|run| run.submitter) {
-            self.out.answer(call, Err(problem));
+        if let Some(run) = self.runs.remove(id) {
+            self.arrivals.forget(&run.header.target);
+            run.submitter.into_iter().for_each(|call| self.out.answer(call, Err(problem.clone())));
         }
         self.release(id);
     }

@@ -117,7 +117,8 @@ impl Scheduler {
         // A queued task may go to any slot, and so away from its run's interpreter.
         let any_python = wanting.clone().any(Run::is_python);
         let mut wanting = wanting;
-        (one_user && !any_python && !any_small || one_scan)
+        !wanting.clone().any(|run| self.expects_company(run))
+            && (one_user && !any_python && !any_small || one_scan)
             && wanting.clone().any(|run| self.scans.needed_by(run) > plenty)
             && wanting.all(|run| one_scan || self.scans.needed_by(run) > plenty)
     }

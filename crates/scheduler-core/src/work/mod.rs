@@ -3,6 +3,7 @@
 //! Leases only decide who tries. What counts is decided in `results`, by overlap alone, so no
 //! mistake about time, load or cost anywhere else in here can change an answer.
 
+mod arrivals;
 mod dispatch;
 mod failures;
 mod fleet;
@@ -17,6 +18,7 @@ mod sharing;
 mod sources;
 mod workers;
 
+pub(crate) use arrivals::Arrivals;
 pub(crate) use fleet::Fleet;
 pub(crate) use heat::Heat;
 pub(crate) use outlook::TrackRecord;

@@ -14,24 +14,33 @@ use crate::run::Run;
 use crate::{Rare, Scheduler};
 
 /// Slots that free themselves this soon are waited for.
-const SOON_MS: f64 = 700.0;
+const SOON_MS: f64 = 400.0;
 /// Work that cannot be split is thrown away only for a run that has been short of slots this long.
 const REVOKE_AFTER: Duration = Duration::from_secs(1);
 /// An attempt at a job that has had more is left alone, so that the job is sure to finish.
 const MAX_REVOCABLE_ATTEMPTS: u32 = 2;
 /// Older work is thrown away only for a run that has no slot at all.
 const YOUNG_MS: f64 = 30_000.0;
+/// The rank of the evictions that are tried last.
+const LOSES_WORK: u8 = 2;
 
 /// In slots.
 #[derive(Clone, Copy, Default)]
 struct Share {
     held: f64,
     due: f64,
+    /// What a small run may take besides, from its user's long runs, where that loses no work.
+    ahead: f64,
 }
 
 impl Share {
     fn shortfall(self) -> f64 {
-        (self.due - self.held + 0.01).floor().max(0.0)
+        (self.due + self.ahead - self.held + 0.01).floor().max(0.0)
+    }
+
+    /// The part of the shortfall that is worth throwing work away for.
+    fn dire_shortfall(self) -> f64 {
+        Self { ahead: 0.0, ..self }.shortfall()
     }
 }
 
@@ -47,12 +56,14 @@ impl Scheduler {
         let (mut starved_since, mut has_nothing) = (now, false);
         for id in &self.active {
             let run = self.runs.get_mut(id).expect("an active run is unfinished");
-            let share = run.seat.map(|seat| shares[&seat.group]).filter(|s| s.shortfall() > 0.0);
+            let share = run.seat.map(|seat| shares[&seat.group]);
+            let share = share.filter(|share| share.dire_shortfall() > 0.0);
             run.record.starved_since = share.map(|_| run.record.starved_since.unwrap_or(now));
             starved_since = starved_since.min(run.record.starved_since.unwrap_or(now));
             has_nothing |= share.is_some_and(|share| share.held == 0.0);
         }
         let mut wanted = shares.values().map(|share| share.shortfall()).sum::<f64>() as usize;
+        let mut dire = shares.values().map(|share| share.dire_shortfall()).sum::<f64>() as usize;
         if wanted == 0 {
             return;
         }
@@ -75,7 +86,7 @@ impl Scheduler {
             let is_unwanted = self.leased_runs(id, task).next().is_none();
             if is_unwanted || self.is_splitting(task) || ends_soon {
                 // The oldest tasks come first, so on a large cluster this is soon reached.
-                wanted -= 1;
+                (wanted, dire) = (wanted - 1, dire.saturating_sub(1));
                 if wanted == 0 {
                     return;
                 }
@@ -93,17 +104,18 @@ impl Scheduler {
                 && (has_nothing || outlook.elapsed < YOUNG_MS)
                 && self.is_revocable(id, task)
             {
-                candidates.push((2, outlook.elapsed, id, group, Eviction::Revoke));
+                candidates.push((LOSES_WORK, outlook.elapsed, id, group, Eviction::Revoke));
             }
         }
         candidates.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        for (_, _, id, group, eviction) in candidates {
+        for (rank, _, id, group, eviction) in candidates {
             let share = group.and_then(|group| shares.get_mut(&group));
-            if wanted == 0 || share.as_ref().is_some_and(|share| !is_over(**share)) {
+            let is_needed = if rank == LOSES_WORK { dire > 0 } else { wanted > 0 };
+            if !is_needed || share.as_ref().is_some_and(|share| !is_over(**share)) {
                 continue;
             }
             share.into_iter().for_each(|share| share.held -= 1.0);
-            wanted -= 1;
+            (wanted, dire) = (wanted - 1, dire.saturating_sub(1));
             self.out.count(Rare::Preempted);
             match eviction {
                 Eviction::Revoke => self.revoke_task(id),
@@ -112,8 +124,8 @@ impl Scheduler {
         }
     }
 
-    /// Each user is due an equal part of the slots, for the runs of their highest priority. A small
-    /// run may hold more than its part, which its user's other runs then cannot claim back.
+    /// Each user is due an equal part of the slots, for the runs of their highest priority. Small
+    /// runs go first within that part.
     fn shares(&self) -> BTreeMap<u64, Share> {
         let held = |run: &Run| run.held as f64 / WHOLE_SLOT as f64;
         let mut shares = BTreeMap::<u64, Share>::new();
@@ -132,22 +144,30 @@ impl Scheduler {
             shares.entry(group).or_default().held += 1.0;
         }
         let each_user = self.fleet.slots as f64 / users.len() as f64;
+        let mut waited_for = BTreeMap::<u64, f64>::new();
         for runs in users.into_values() {
             let urgent = runs.into_iter().max_set_by_key(|(run, ..)| run.header.priority);
             let each_run = each_user / urgent.len() as f64;
             let (small, long): (Vec<_>, Vec<_>) =
                 urgent.into_iter().partition(|it| it.0.is_small());
-            let mut left = each_user;
+            let (mut left, each_small) = (each_user, each_user / small.len() as f64);
             for (run, group, demand) in small {
-                // However many users there are, somebody is waiting for a small run.
-                let due = each_run.max(1.0).min(demand);
-                left -= due.max(held(run));
-                shares.entry(group).and_modify(|share| share.due += due);
+                let (due, first) = (each_run.min(demand), each_small.min(demand));
+                left -= first.max(held(run));
+                let share = shares.entry(group).or_default();
+                (share.due, share.ahead) = (share.due + due, share.ahead + first - due);
+                *waited_for.entry(group).or_default() += demand;
             }
             let each_long = left.max(0.0) / long.len() as f64;
             for (_, group, demand) in long {
                 shares.entry(group).and_modify(|share| share.due += each_long.min(demand));
             }
+        }
+        // However many users there are, somebody is waiting for a small run.
+        for (group, demand) in waited_for {
+            let share = shares.entry(group).or_default();
+            let more = (demand.min(1.0) - share.due).max(0.0);
+            (share.due, share.ahead) = (share.due + more, (share.ahead - more).max(0.0));
         }
         shares
     }

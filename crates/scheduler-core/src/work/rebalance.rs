@@ -7,7 +7,7 @@ use itertools::Itertools;
 use rebundle_model::plan::Splitting;
 use rebundle_model::time::millis;
 use rebundle_model::worker_link::ToWorker;
-use rebundle_model::{RunId, TaskId, Tick, WorkerId};
+use rebundle_model::{TaskId, Tick, WorkerId};
 
 use super::fleet::Task;
 use super::outlook::Outlook;
@@ -40,8 +40,6 @@ const AFTER_DECLINED_SPLIT: Duration = Duration::from_millis(500);
 /// A cut task is halved until about this much of it is left.
 const CUT_TO_MS: f64 = 200.0;
 const MAX_HALVINGS: u32 = 16;
-/// What a byte is taken to cost before any was measured: 100 MB/s.
-const GUESSED_MS_PER_WEIGHT: f64 = 1e-5;
 const LEAST_STALL_MS: f64 = 3000.0;
 const STALL_FACTOR: f64 = 4.0;
 
@@ -244,40 +242,6 @@ impl Scheduler {
         }
         if again {
             self.tell(worker, ToWorker::Split(id));
-        }
-    }
-
-    /// The costliest bundles go first, so they are what a run that starts alone is in the middle of
-    /// when the next one joins. Left to finish, they would all be read twice.
-    pub(super) fn cut_for_late_run(&mut self, id: &RunId) {
-        let late = &self.runs[id];
-        let (Some(seat), Some(inputs)) = (late.seat, &late.inputs) else { return };
-        let is_missed = |(id, task): &(TaskId, &Task)| {
-            late.spec.bundles.contains(task.bundle)
-                && late.is_unsealed(task.bundle)
-                && task.jobs.iter().all(|job| job.run != *late.id())
-                && self.leased_runs(*id, task).all(|run| {
-                    run.seat.is_some_and(|its| its.group == seat.group)
-                        && run.working(&run.job_id(task.bundle)).is_some_and(|job| !job.alone)
-                })
-        };
-        let (mut waiting, mut long) = (Vec::new(), Vec::new());
-        for (id, task) in self.live_tasks().filter(is_missed) {
-            let (weight, outlook) =
-                (inputs.weight_of(task.bundle, task.span), self.outlook(id, task));
-            let left =
-                if outlook.is_known() { outlook.left } else { weight * GUESSED_MS_PER_WEIGHT };
-            let is_hot = weight > late.record.ordinary_weight * ORDINARY_FACTOR;
-            if task.waiting {
-                waiting.push(id);
-            } else if is_hot && left >= LEAST_SPLIT_MS && self.can_split(id, task) {
-                long.push((id, left));
-            }
-        }
-        waiting.into_iter().for_each(|id| self.take_back(id));
-        for (id, left) in long {
-            self.out.count(Rare::CutForLateRun);
-            self.cut(id, left);
         }
     }
 

@@ -109,9 +109,15 @@ impl Scan {
     }
 
     /// This seat's next bundle, and the seats that would read it, this one included.
-    pub fn next_for(&self, seat: usize) -> Option<(BundleId, impl Iterator<Item = usize> + use<>)> {
+    pub fn next_for(
+        &self,
+        seat: usize,
+        cheapest: bool,
+    ) -> Option<(BundleId, impl Iterator<Item = usize> + use<>)> {
         let own = self.by_readers.iter().filter(|(readers, _)| *readers >> seat & 1 == 1);
-        let heads = own.filter_map(|(readers, queue)| Some((*readers, *queue.first()?)));
+        let heads = own.filter_map(|(readers, queue)| {
+            Some((*readers, *if cheapest { queue.last() } else { queue.first() }?))
+        });
         let (readers, (_, bundle)) =
             heads.min_by_key(|(readers, head)| (Reverse(readers.count_ones()), *head))?;
         Some((bundle, seats_in(readers)))

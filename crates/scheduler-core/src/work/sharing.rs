@@ -8,7 +8,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_model::api::runs::BundleState;
 use rebundle_model::plan::{Language, Splitting};
-use rebundle_model::{BundleId, JobId, RunId, Span};
+use rebundle_model::{BundleId, JobId, RunId, Span, Tick};
 
 use super::heat::Heat;
 use super::outlook::Blame;
@@ -40,6 +40,14 @@ struct Group {
     terms: Option<Terms>,
     runs: [Option<RunId>; MAX_SEATS],
     scan: Scan,
+    joins: Joins,
+}
+
+/// When a group's first run took its seat, and when another last did.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Joins {
+    pub first: Tick,
+    pub latest: Option<Tick>,
 }
 
 struct Terms {
@@ -70,6 +78,12 @@ impl Scans {
         run.seat.map_or(0, |seat| self.0[&seat.group].scan.needed_by(seat.index))
     }
 
+    /// None unless another run could join it.
+    pub(super) fn joins(&self, run: &Run) -> Option<Joins> {
+        let group = &self.0[&run.seat?.group];
+        (group.terms.is_some() && group.runs.contains(&None)).then_some(group.joins)
+    }
+
     pub(super) fn raise_cost(&mut self, seat: Seat, bundle: BundleId, cost: u64) {
         self.scan(seat).raise_cost(bundle, cost);
     }
@@ -85,6 +99,7 @@ impl Scans {
         terms: Option<Terms>,
         is_company: impl Fn(&RunId) -> bool,
         new_group: u64,
+        now: Tick,
     ) -> Seat {
         let takes_it = |group: &Group| {
             group.terms.as_ref().zip(terms.as_ref()).is_some_and(|(its, ours)| its.suit(ours))
@@ -92,7 +107,9 @@ impl Scans {
                 && group.runs.iter().flatten().any(&is_company)
         };
         let id = self.0.iter().rfind(|(_, group)| takes_it(group)).map_or(new_group, |(id, _)| *id);
-        let group = self.0.entry(id).or_insert_with(|| Group { terms, ..Group::default() });
+        let joins = Joins { first: now, latest: None };
+        let group = self.0.entry(id).and_modify(|group| group.joins.latest = Some(now));
+        let group = group.or_insert_with(|| Group { terms, joins, ..Group::default() });
         let index = group.runs.iter().position(Option::is_none).expect("it has a free seat");
         group.runs[index] = Some(run.clone());
         Seat { group: id, index }
@@ -136,7 +153,7 @@ impl Scheduler {
         });
         // The runs that are ending still have their seats, and would leave too few for the next.
         let is_company = |other: &RunId| !run.borrows_slots || self.runs[other].borrows_slots;
-        let seat = self.scans.seat(id, terms, is_company, new_group);
+        let seat = self.scans.seat(id, terms, is_company, new_group, self.now.tick);
         let run = self.runs.get_mut(id).expect("it was just there");
         run.seat = Some(seat);
 
@@ -217,7 +234,7 @@ impl Scheduler {
     pub(super) fn next_piece(&self, lead: &Run) -> Option<Piece> {
         let seat = lead.seat?;
         let group = &self.scans.0[&seat.group];
-        let (bundle, readers) = group.scan.next_for(seat.index)?;
+        let (bundle, readers) = group.scan.next_for(seat.index, self.expects_company(lead))?;
         let extent = lead.inputs.as_ref()?.extent(bundle);
         let free = |run: &Run| match run.jobs.get(&bundle).and_then(Job::working) {
             Some(job) => job.free(extent),

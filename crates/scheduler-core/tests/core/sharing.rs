@@ -1,9 +1,10 @@
+use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::RunState;
 use rebundle_model::plan::Splitting;
 use rebundle_model::worker_link::Ending;
 use rebundle_scheduler_core::{Config, Rare};
 
-use crate::harness::scenes::{dozen, dozen_checked_ahead};
+use crate::harness::scenes::{dozen, dozen_checked_ahead, quick_dozen};
 use crate::harness::{Ask, World, failure};
 
 fn three_runs() -> World {
@@ -23,6 +24,28 @@ fn the_dozen_reads_its_source_little_more_than_once() {
     assert!(bytes < 1.45, "{bytes}");
     let (alone_ms, bytes) = dozen(false, 1500, 1);
     assert!(bytes >= 12.0 && alone_ms > 2 * shared_ms, "{bytes}, {alone_ms}, {shared_ms}");
+}
+
+#[test]
+fn a_burst_of_submits_is_accepted_at_once_by_a_limited_catalog_and_little_is_read_twice() {
+    for seed in 1..4 {
+        let dozen = quick_dozen(450, Faults { seed, ..Faults::STANDARD });
+        assert!(dozen.all_accepted < 700 && dozen.bytes_read < 1.25, "{dozen:?}");
+    }
+}
+
+#[test]
+fn submits_that_do_not_overlap_wait_for_nothing_and_start_with_the_costliest_bundle() {
+    let mut rows = vec![1000; 100];
+    rows[50] = 40_000;
+    let mut world = World::new(Config::default(), 1, 1, rows);
+    for run in ["a", "b", "c", "d"] {
+        let start = world.now;
+        world.submit(Ask::new(run));
+        assert!(world.now - start < 80, "{run} took {} ms", world.now - start);
+        world.until(|world| !world.leases.is_empty());
+    }
+    assert_eq!(world.leases[0].1.bundle.0, 50);
 }
 
 #[test]

@@ -42,24 +42,55 @@ pub fn hot_bundles(hot: Hot, first_hot: u64, splitting: Splitting, seed: u64) ->
 /// The dozen on 8 slots, submitted over `spread_ms`, with 40% of the bytes in four bundles. Returns
 /// its time, and its bytes read over one run's.
 pub fn dozen(share_scans: bool, spread_ms: u64, seed: u64) -> (u64, f64) {
-    dozen_by(share_scans, seed, |world| {
-        let start = world.now;
-        let mut unsent =
-            (0..).map(|run| start + run * spread_ms / 11).zip(dozen_names()).peekable();
-        let mut describing = Vec::new();
-        while dozen_names().any(|run| world.find(&run).is_none()) {
-            if let Some((_, run)) = unsent.next_if(|(due, _)| *due <= world.now) {
-                describing.push((world.describe(&Ask::new(&run)), Ask::new(&run)));
-            }
-            if let Some(ready) = describing.iter().position(|(call, _)| world.is_answered(*call)) {
-                let (call, ask) = describing.remove(ready);
-                let submit = world.checked(&ask, call);
-                world.call(submit);
-            }
-            world.pass(1);
+    dozen_by(share_scans, seed, |world| submit_dozen(world, spread_ms, 0))
+}
+
+/// As twelve analysts do, each of whose checks takes `check_ms`. Returns the time of the first.
+fn submit_dozen(world: &mut World, spread_ms: u64, check_ms: u64) -> u64 {
+    let start = world.now;
+    let mut unsent = (0..).map(|run| start + run * spread_ms / 11).zip(dozen_names()).peekable();
+    let (mut describing, mut checking) = (Vec::new(), Vec::new());
+    while dozen_names().any(|run| world.find(&run).is_none()) {
+        if let Some((_, run)) = unsent.next_if(|(due, _)| *due <= world.now) {
+            describing.push((world.describe(&Ask::new(&run)), Ask::new(&run)));
         }
-        start
-    })
+        if let Some(ready) = describing.iter().position(|(call, _)| world.is_answered(*call)) {
+            let (call, ask) = describing.remove(ready);
+            checking.push((world.now + check_ms, world.checked(&ask, call)));
+        }
+        if let Some(ready) = checking.iter().position(|(due, _)| *due <= world.now) {
+            world.call(checking.remove(ready).1);
+        }
+        world.pass(1);
+    }
+    start
+}
+
+/// In milliseconds from the first submit.
+#[derive(Clone, Copy, Debug)]
+pub struct QuickDozen {
+    pub all_accepted: u64,
+    pub all_done: u64,
+    /// Over the source's size.
+    pub bytes_read: f64,
+}
+
+/// The dozen as `bench/run` has it: 200 bundles of 11 MB, three of them hot, on one worker's 8
+/// slots. A lone run takes 1.7 s, and twelve together 4.4 s.
+pub fn quick_dozen(spread_ms: u64, faults: Faults) -> QuickDozen {
+    let mut rows = uneven(200, 10_800, faults.seed);
+    [17, 90, 160].into_iter().for_each(|bundle| rows[bundle] = 40 * 10_800);
+    let bytes = rows.iter().sum::<u64>() * ROW_BYTES;
+    let mut world = World::new(Config::default(), 1, 8, rows);
+    world.functions.reading = 0.855;
+    world.functions.cpu = Box::new(|_| 0.39);
+    world.set_faults(faults);
+    world.pass(2000);
+    let start = submit_dozen(&mut world, spread_ms, 25);
+    let all_accepted = world.now - start;
+    dozen_names().for_each(|run| _ = world.finish(&run));
+    let bytes_read = world.bytes_read() as f64 / bytes as f64;
+    QuickDozen { all_accepted, all_done: world.now - start, bytes_read }
 }
 
 /// The same, when the submits' checks have already asked the catalog what they need.

@@ -14,14 +14,16 @@ use rebundle_scheduler_core::LinkId;
 use super::ROW_BYTES;
 
 const HEARTBEAT_MS: u64 = 500;
+/// What a task has fetched beyond its position, queued or not. It is lost if the task is stopped.
+const READ_AHEAD_BYTES: u64 = 4_000_000;
 const CHECKPOINT_MS: u64 = 5000;
 /// A lone task reads 100 MB a second.
 pub const ROW_MS: f64 = 0.01;
-/// The part of a lone task's time that sharing saves.
-const READING: f64 = 0.7;
 
 /// How functions behave.
 pub struct Functions {
+    /// The part of a lone task's time that sharing saves.
+    pub reading: f64,
     /// How many times the usual cost a bundle's rows have.
     pub cpu: Box<dyn Fn(u64) -> f64>,
     /// How long a task on a bundle waits for its first input, however few its rows.
@@ -37,6 +39,7 @@ type Fate = dyn Fn(&JobId, bool) -> Option<Ending>;
 impl Default for Functions {
     fn default() -> Self {
         Self {
+            reading: 0.7,
             cpu: Box::new(|_| 1.0),
             lead_in_ms: Box::new(|_| 0),
             fate: Box::new(|_, _| None),
@@ -140,7 +143,14 @@ impl Worker {
                 for held in self.held.iter_mut().filter(|held| held.task.id == attempt.task) {
                     held.task.jobs.retain(|job| *job != attempt.job);
                 }
-                self.held.retain(|held| !held.task.jobs.is_empty());
+                for held in self.held.extract_if(.., |held| held.task.jobs.is_empty()) {
+                    let rows =
+                        (held.position - held.task.span.start as f64) * held.rows_per_position;
+                    let unread =
+                        (held.task.span.end as f64 - held.position) * held.rows_per_position;
+                    let ahead = (unread as u64 * ROW_BYTES).min(READ_AHEAD_BYTES);
+                    self.bytes_read += rows as u64 * ROW_BYTES + ahead;
+                }
                 self.end(attempt, Ending::Released);
             }
             ToWorker::Ack { attempt, start } => {
@@ -154,7 +164,7 @@ impl Worker {
     }
 
     fn ms_per_position(&self, held: &Held, functions: &Functions) -> f64 {
-        let jobs = READING + (1.0 - READING) * held.task.jobs.len() as f64;
+        let jobs = functions.reading + (1.0 - functions.reading) * held.task.jobs.len() as f64;
         let cpu = (functions.cpu)(held.task.bundle.0);
         (held.rows_per_position * ROW_MS * jobs * cpu * self.slowdown).max(1e-9)
     }
