@@ -311,7 +311,8 @@ impl Scenario {
         for (index, bundles) in
             [CROWD_BUNDLES, 70, 70, 70, 70, 70, 70, 70, 3].into_iter().enumerate()
         {
-            let function = Behaviour::choose(dice, bundles, 40);
+            // Slow enough to be at work still when all have been accepted, however slow the writes.
+            let function = Behaviour::choose(dice, bundles, if bundles == 70 { 200 } else { 40 });
             let request = Request {
                 function: Behaviour { flaw: None, columns: Shape::Usual, ..function },
                 from: name(SOURCE),
@@ -320,7 +321,7 @@ impl Scenario {
                 priority: 0,
             };
             let (run, user) = (name(&format!("r{index}")), name("ada"));
-            let at = FIRST_SUBMIT_MS + if bundles == 3 { 1500 } else { 0 };
+            let at = FIRST_SUBMIT_MS + if bundles == 3 { 3000 } else { 0 };
             self.deeds.push((at, Deed::Submit { run, user, body: Body::Function(request) }));
         }
     }

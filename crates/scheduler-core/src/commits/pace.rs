@@ -126,6 +126,8 @@ impl Pace {
                 self.extra /= 2;
             } else if lookups < SLOW_LOOKUPS * 3 / 4 {
                 self.extra = (self.extra + 1).min(AT_ONCE - AT_ONCE_UNDER_PRESSURE);
+            } else {
+                self.extra = self.extra.saturating_sub(1);
             }
         }
         let wait = wait.saturating_sub(lookups);

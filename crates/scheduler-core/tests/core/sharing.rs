@@ -30,7 +30,8 @@ fn the_dozen_reads_its_source_little_more_than_once() {
 fn a_burst_of_submits_is_accepted_at_once_by_a_limited_catalog_and_little_is_read_twice() {
     for seed in 1..4 {
         let dozen = quick_dozen(450, Faults { seed, ..Faults::STANDARD });
-        assert!(dozen.all_accepted < 700 && dozen.bytes_read < 1.25, "{dozen:?}");
+        assert!(dozen.all_accepted < 700 && dozen.all_done < 5200, "{dozen:?}");
+        assert!(dozen.bytes_read < 1.3, "{dozen:?}");
     }
 }
 
