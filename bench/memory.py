@@ -76,7 +76,7 @@ def table(folder: Path, columns: dict[str, Any], rows_out: int) -> Input:
 
 
 def one_row(_: Path, folder: Path, scale: float) -> Input:
-    thousands = int(2000 * scale) * 50
+    thousands = math.ceil(2000 * scale) * 50
     return table(folder, {"block_number": [1], "thousands": [thousands]}, thousands * 1000)
 
 

@@ -125,7 +125,9 @@ class Logs:
         """The logs of these events, read once for all the arms of a union."""
         wanted = pl.any_horizontal(self["topic0"].equals(event) for event in events)
         rows = self.rows.filter(wanted, *([] if where is None else [where]))
-        return Logs(rows.cache(), self.is_hex)
+        # With `cache` instead, a union takes up to twice as long.
+        rows = rows.drop("n_data_bytes", "chain_id", strict=False)
+        return Logs(rows.collect(engine="streaming").lazy(), self.is_hex)
 
     def event(self, topic0: str, topics: int, words: int, dynamic: bool = False) -> pl.LazyFrame:
         """The logs with this many topics and words of data, or at least as many if `dynamic`."""
