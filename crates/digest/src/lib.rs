@@ -10,6 +10,7 @@ mod keys;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aes::Aes128Enc;
@@ -49,7 +50,10 @@ struct Order {
 impl Digester {
     /// With `ordered_by`, the block column's name, the order of the rows counts too.
     pub fn new(key: DigestKey, columns: &[Column], ordered_by: Option<&str>) -> Self {
-        let seed = Seed::new(key);
+        // A zero adds nothing to a row's hash under any key, so the cipher must tell schemas apart.
+        let schema: BTreeMap<_, _> = columns.iter().map(|it| (&it.name, &it.ty)).collect();
+        let seed = (schema.into_iter())
+            .fold(Seed::new(key), |seed, (name, ty)| seed.derive(name).derive(&ty.to_string()));
         let order = ordered_by.map(|name| Order {
             block_column: (columns.iter().position(|column| column.name == name))
                 .expect("a target has its block column"),
