@@ -18,12 +18,13 @@ use crate::staged::{self, Checked, Verdict};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::writers::Writers;
-use crate::{Note, Rare, Records, Result, Sabotaged, coverage, keys, runs, undo};
+use crate::{Note, Rare, Records, Result, Sabotaged, coverage, keys, runs, unchanged, undo};
 
 /// Of a bundle's standing runs, the newest few are all that a rollback mostly has to look at.
 const RUNS_READ_AHEAD: usize = 3;
 
 /// What a commit comes to, before its files are looked at.
+#[expect(clippy::large_enum_variant, reason = "most are swaps")]
 enum Ruling {
     /// Nothing is written.
     Answer(JobAnswer),
@@ -65,6 +66,7 @@ impl<'t, 'a> Ledger<'t, 'a> {
         let (writers, updates) = Default::default();
         let mut ledger = Self { txn, sabotaged, runs, tables, writers, updates };
         ledger.load_histories(commits)?;
+        ledger.load_origins(commits)?;
         Ok(ledger)
     }
 
@@ -99,7 +101,21 @@ impl<'t, 'a> Ledger<'t, 'a> {
             standing.take(RUNS_READ_AHEAD).map(|(writer, _)| keys::jobs(&writer.run, job.bundle))
         });
         let due: Vec<_> = due.collect();
-        self.txn.preload(due)
+        self.txn.preload(due.iter().cloned())?;
+        let due = self.txn.find_many(due)?.into_iter().flatten();
+        let origins = due.filter_map(|mut jobs| jobs.generations.pop()?.kept_from);
+        self.txn.preload(origins.map(|job| keys::jobs(&job.run, job.bundle)))
+    }
+
+    /// The jobs that staged the files which these commits would keep.
+    fn load_origins(&mut self, commits: &[Commit]) -> Result<()> {
+        let keeping = commits.iter().filter(|it| matches!(it.manifest, Manifest::Unchanged(_)));
+        let partitions = keeping.filter_map(|Commit { job, .. }| {
+            Some(keys::partition(self.runs.get(&job.run)?.0.opened.table, job.bundle))
+        });
+        let held = self.txn.find_many(partitions)?.into_iter().flatten();
+        let origins = held.filter_map(|held| Some(held.content?.staged_by));
+        self.txn.preload(origins.map(|job| keys::jobs(&job.run, job.bundle)))
     }
 
     /// The files that this commit would swap in, if only they stand between it and a swap.
@@ -223,17 +239,19 @@ impl<'t, 'a> Ledger<'t, 'a> {
             return Ok(Ruling::Refuse(Outcome::Conflicted { reason }));
         }
         match (manifest, &run.rolls_back) {
-            (Manifest::Files(files), None) => {
-                if let Some(reason) = staged::flaw(run.opened.table, job, files) {
+            (Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Unchanged(_), None) => {
+                let flaw = match staged::flaw(run.opened.table, job, manifest) {
+                    None => coverage::shortfall(self.txn, &run.bundles, job, held.as_ref())?,
+                    flaw => flaw,
+                };
+                if let Some(reason) = flaw {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason }));
                 }
-                if let Some(reason) =
-                    coverage::shortfall(self.txn, &run.bundles, job, held.as_ref())?
-                {
-                    return Ok(Ruling::Refuse(Outcome::Failed { reason }));
-                }
-                let content = Some(Content { staged_by: job.clone(), files: files.clone() });
-                Ok(Ruling::Swap { held, content })
+                let now = held.as_ref().and_then(|held| held.content.as_ref());
+                Ok(match unchanged::content(self.txn, self.sabotaged, job, manifest, now)? {
+                    Some(content) => Ruling::Swap { held, content: Some(content) },
+                    None => Ruling::Refuse(Outcome::Failed { reason: unchanged::GONE.into() }),
+                })
             }
             (Manifest::Restore, Some((subject, _))) => {
                 let now = held.as_ref().and_then(|held| held.content.as_ref());
@@ -247,7 +265,9 @@ impl<'t, 'a> Ledger<'t, 'a> {
                 })
             }
             (Manifest::Yield, _) => reject(format!("job {job} yields, but to no newer run")),
-            (Manifest::Files(_), Some(_)) => reject(format!("job {job} can only restore")),
+            (Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Unchanged(_), Some(_)) => {
+                reject(format!("job {job} can only restore"))
+            }
             (Manifest::Restore, None) => reject(format!("job {job} is not part of a rollback")),
         }
     }
@@ -307,9 +327,12 @@ impl<'t, 'a> Ledger<'t, 'a> {
         let none = Jobs { bundle: job.bundle, generations: Vec::new(), references: 0 };
         let mut jobs = self.txn.find(&key)?.unwrap_or(none);
         let mut restored = Vec::new();
+        let own = content.as_ref().filter(|content| content.made_by() == job);
+        let same_since = own.and_then(|content| content.same_since.clone());
+        let kept_from = own.map(|content| content.staged_by.clone()).filter(|it| it != job);
         match content {
             Some(content) if content.staged_by == *job => jobs.references = 1,
-            Some(Content { staged_by, files }) => {
+            Some(Content { staged_by, files, .. }) => {
                 let key = keys::jobs(&staged_by.run, staged_by.bundle);
                 let mut origin = self.txn.require(&key)?;
                 assert!(origin.references > 0, "{job} restores collected files of {staged_by}");
@@ -323,6 +346,8 @@ impl<'t, 'a> Ledger<'t, 'a> {
             manifest: manifest.clone(),
             outcome: outcome.clone(),
             restored,
+            kept_from,
+            same_since,
         });
         self.txn.put(key, &jobs);
 

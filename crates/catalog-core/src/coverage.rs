@@ -1,8 +1,8 @@
 //! Which blocks of its bundles a table has.
 //!
 //! A source's holes are gaps, which no run writes. So only a run's first and last bundles can be
-//! partial, and one record for the run says how. A bundle finds it by the job that staged its
-//! files, which a rollback keeps.
+//! partial, and one record for the run says how. A bundle finds it by the job that made its
+//! rows, which a rollback keeps.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,7 +45,7 @@ pub(crate) fn of_bundles<'a>(
     held: impl IntoIterator<Item = &'a Held>,
 ) -> Result<Coverage> {
     let contents: Vec<&Content> = held.into_iter().filter_map(|it| it.content.as_ref()).collect();
-    let makers: BTreeSet<&RunId> = contents.iter().map(|it| &it.staged_by.run).collect();
+    let makers: BTreeSet<&RunId> = contents.iter().map(|it| &it.made_by().run).collect();
     let recorded = records.find_many(makers.iter().map(|run| keys::run_holes(run)))?;
     let mut by_run = BTreeMap::new();
     for (run, holes) in makers.into_iter().zip(recorded) {
@@ -56,7 +56,7 @@ pub(crate) fn of_bundles<'a>(
         by_run.insert(run, holes.map_or_else(unrecorded, Ok)?);
     }
     let within = |blocks: fn(&Holes) -> &BlockSet| -> BlockSet {
-        let parts = contents.iter().filter_map(|Content { staged_by: job, .. }| {
+        let parts = contents.iter().map(|it| it.made_by()).filter_map(|job| {
             let (blocks, bundle) = (blocks(&by_run[&job.run]), job.bundle.blocks());
             blocks.overlaps(bundle).then(|| blocks.intersection(&bundle.into()).ranges().to_vec())
         });
@@ -102,6 +102,15 @@ pub(crate) fn of_run(txn: &Txn, sources: &[TablePin], bundles: &BundleSet) -> Re
         holes.unsure = holes.unsure.union(&source.unsure.intersection(&(&ends).into()));
     }
     Ok(holes)
+}
+
+/// Whether two jobs of one bundle are known to have had the same blocks of it as input.
+pub(crate) fn same_blocks(records: &dyn Records, jobs: [&JobId; 2]) -> Result<bool> {
+    let [a, b] = jobs.map(|job| {
+        let holes = records.find(&keys::run_holes(&job.run))?;
+        Result::Ok(holes.map(|it| it.missing.intersection(&job.bundle.blocks().into())))
+    });
+    Ok(a?.zip(b?).is_some_and(|(a, b)| a == b))
 }
 
 /// Why `job` may not replace what is held, if that was made from blocks which its input lacks.

@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use rebundle_model::catalog_link::RequestId;
+use rebundle_model::digest::DigestKey;
 use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{
@@ -77,6 +78,10 @@ pub fn last_write() -> Key<UnixMillis> {
 
 pub fn last_seq() -> Key<RunSeq> {
     key("last-seq".into())
+}
+
+pub fn digest_key() -> Key<DigestKey> {
+    key("digest-key".into())
 }
 
 pub fn faults() -> Key<FaultsRecord> {

@@ -28,6 +28,7 @@ mod staged;
 mod store;
 mod tables;
 mod txn;
+mod unchanged;
 pub mod undo;
 mod uploads;
 pub mod writers;

@@ -3,9 +3,12 @@
 //! A bundle names the run that made its rows, and the run records its inputs once, at its open. So
 //! a commit pays nothing, and a rollback carries the lineage along with the files.
 //!
-//! A source's bundle has a *mark* that stands for its files: in a target, the run that made them;
-//! in an import, the version that last changed them. Neighbours mostly share one, so marks are kept
-//! as ranges. They outlive the versions that they speak of.
+//! A source's bundle has a *mark* that stands for its rows: in a target, the run that last changed
+//! them; in an import, the version that last changed its files. Neighbours mostly share one, so marks
+//! are kept as ranges. They outlive the versions that they speak of.
+//!
+//! An update marks its own target by the runs that made the rows, changed or not, since rollbacks
+//! must know which run it rests on.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +24,7 @@ use rebundle_model::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::records::{Held, Table, TableKind};
+use crate::records::{Content, Held, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::writers::Writers;
@@ -96,23 +99,17 @@ fn within(marks: &MarkMap, bundles: &BundleSet) -> MarkMap {
 
 /// The run whose function made each bundle's rows, by its place in the order.
 fn makers(writers: &Writers, held: &[Held]) -> MarkMap {
+    marks_by(writers, held, |content| &content.made_by().run)
+}
+
+fn marks_by(writers: &Writers, held: &[Held], run: fn(&Content) -> &RunId) -> MarkMap {
     let places: BTreeMap<&RunId, RunSeq> = writers.iter().map(|it| (&it.run, it.seq)).collect();
-    let made = held.iter().filter_map(|held| Some(&held.content.as_ref()?.staged_by));
-    let marked = made.map(|job| (job.bundle.blocks(), places[&job.run].0));
+    let contents = held.iter().filter_map(|held| held.content.as_ref());
+    let marked = contents.map(|it| (it.staged_by.bundle.blocks(), places[run(it)].0));
     let joined = marked.map(|(blocks, mark)| (blocks.start..blocks.end, mark)).coalesce(|a, b| {
         if (a.0.end, a.1) == (b.0.start, b.1) { Ok((a.0.start..b.0.end, a.1)) } else { Err((a, b)) }
     });
     joined.collect()
-}
-
-fn makers_at(
-    records: &dyn Records,
-    table: &Table,
-    writers: &Writers,
-    version: TableVersion,
-    bundles: Range<BundleId>,
-) -> Result<MarkMap> {
-    Ok(makers(writers, &read::partitions(records, table, version, bundles)?))
 }
 
 /// A source's first version has no record of its marks, nor has one of format 1.
@@ -188,18 +185,22 @@ struct Reader<'a> {
 impl Reader<'_> {
     /// The inner error is the refusal.
     fn read(&self, version: TableVersion) -> Result<Result<MarkMap>> {
-        let makers = |span| makers_at(self.records, self.source, self.writers, version, span);
-        let read = within(&makers(span(self.bundles))?, self.bundles);
+        let partitions = |span| read::partitions(self.records, self.source, version, span);
+        let held = partitions(span(self.bundles))?;
+        let read = within(&makers(self.writers, &held), self.bundles);
         let mut found = leftovers(self.writers, &read);
         // An update of just what a run has left is how that run is finished with a mended function.
         let is_update = self.source.name == *self.target;
         if is_update {
             found.retain(|it| it.matters_beside(&read));
         } else if !found.iter().all(|it| it.matters_beside(&read)) {
-            let whole = makers(read::EVERY_BUNDLE)?;
+            let whole = makers(self.writers, &partitions(read::EVERY_BUNDLE)?);
             found.retain(|it| it.matters_beside(&whole));
         }
-        let Some(first) = found.first() else { return Ok(Ok(read)) };
+        let Some(first) = found.first() else {
+            let changes = || marks_by(self.writers, &held, Content::changed_by);
+            return Ok(Ok(if is_update { read } else { changes() }));
+        };
         let (name, blocks) = (&self.source.name, list_ranges(first.bundles.ranges()));
         let (reason, run) = (first.reason(self.writers), &self.writers.get(first.run).run);
         let hint = match self.writers.undoer(first.run) {
@@ -332,7 +333,8 @@ impl Sources<'_> {
                 TableKind::Imported(_) => import_marks(records, table.id, table.version)?,
                 TableKind::Target(_) => {
                     let writers = Writers::load(records, table.id)?;
-                    makers_at(records, table, &writers, table.version, read::EVERY_BUNDLE)?
+                    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
+                    marks_by(&writers, &held, Content::changed_by)
                 }
             }),
         })

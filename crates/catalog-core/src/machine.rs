@@ -12,6 +12,7 @@ use rebundle_model::catalog_link::{
     Call, Commit, FILES_PER_REQUEST, JobAnswer, MAX_CALLS_PER_REQUEST, Reply, ReplyBody, Request,
     RequestBody, RequestId,
 };
+use rebundle_model::digest::DigestKey;
 use rebundle_model::job::DataFile;
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
@@ -36,6 +37,8 @@ pub struct Config {
     pub retention: Duration,
     /// Whether the catalog plays faults on demand.
     pub testing: bool,
+    /// Drawn at random. It becomes the cluster's key if that has none yet.
+    pub fresh_key: Option<DigestKey>,
     pub sabotaged: Sabotaged,
 }
 
@@ -178,9 +181,9 @@ impl Catalog {
     }
 
     fn control(&mut self, at: Moment, peer: Peer, id: RequestId, calls: &[Call]) {
-        let sabotaged = self.config.sabotaged;
+        let config = self.config;
         self.reply_after(at, peer, id, 0, |txn| {
-            let answers = calls.iter().map(|call| runs::call(txn, call, sabotaged));
+            let answers = calls.iter().map(|call| runs::call(txn, call, config));
             answers.collect::<Result<_>>().map(ReplyBody::Control)
         });
     }

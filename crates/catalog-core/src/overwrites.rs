@@ -9,7 +9,7 @@ use crate::txn::Txn;
 use crate::{Result, keys, runs};
 
 /// The most partitions that are in memory at once.
-const BUNDLES_PER_SCAN: u64 = 8192;
+pub const BUNDLES_PER_SCAN: u64 = 8192;
 
 /// The rows that these bundles hold, but for those that a run newer than `seq` has taken.
 pub fn rows(txn: &Txn, table: &Table, bundles: &BundleSet, seq: RunSeq) -> Result<u64> {
@@ -39,7 +39,12 @@ pub fn rival(
     partitions(txn, table, bundles).map_ok(|held| held.job.run).next().transpose()
 }
 
-fn partitions(txn: &Txn, table: &Table, bundles: &BundleSet) -> impl Iterator<Item = Result<Held>> {
+/// Those of these bundles that are not absent.
+pub fn partitions(
+    txn: &Txn,
+    table: &Table,
+    bundles: &BundleSet,
+) -> impl Iterator<Item = Result<Held>> {
     // A table that has lost its name takes no more commits.
     let may_hold = table.totals.bundles > 0 && table.retired.is_none();
     let spans = bundles.iter().filter(move |_| may_hold).map(|bundle| (bundle, bundle));

@@ -43,6 +43,7 @@ pub enum Sabotage {
     OrderByArrival,
     TrustArrival,
     IgnoreWithdrawal,
+    KeepAnyRows,
 }
 
 /// The bug that one instance plays. Without the `sabotage` feature there is never one.

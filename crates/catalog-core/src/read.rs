@@ -212,8 +212,10 @@ pub fn job(records: &dyn Records, job: &JobId) -> Result<JobStatus> {
     Ok(match &recorded.outcome {
         Outcome::Committed { rows } => {
             let files = match &recorded.manifest {
-                Manifest::Files(files) => files.clone(),
-                Manifest::Restore | Manifest::Yield => recorded.restored.clone(),
+                Manifest::Files(files) | Manifest::Digested { files, .. } => files.clone(),
+                Manifest::Unchanged(_) | Manifest::Restore | Manifest::Yield => {
+                    recorded.restored.clone()
+                }
             };
             JobStatus { rows: *rows, files, ..status(JobState::Committed) }
         }

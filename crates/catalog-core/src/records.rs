@@ -1,6 +1,7 @@
 //! What the catalog keeps in the store.
 
 use rebundle_model::catalog_link::{Opened, RequestId};
+use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::format::Migration;
 use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::layout::Digest;
@@ -28,6 +29,7 @@ pub const MIGRATIONS: &[Migration] = &[
 
 stored_records![
     BundleSet,
+    DigestKey,
     FaultsRecord,
     FinishedRun,
     Held,
@@ -150,16 +152,38 @@ pub struct Content {
     /// The job whose prefix holds the files. After a rollback it is not the holder.
     pub staged_by: JobId,
     pub files: Vec<DataFile>,
+    /// The later job that made the same rows, and so kept these files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_by: Option<JobId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<RowDigest>,
+    /// An earlier run that made the same rows, which the bundle has had ever since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub same_since: Option<RunId>,
 }
 
 impl Held {
     /// The run whose function made the rows, or the rollback that left none.
     pub fn maker(&self) -> &RunId {
-        &self.content.as_ref().map_or(&self.job, |content| &content.staged_by).run
+        &self.content.as_ref().map_or(&self.job, Content::made_by).run
     }
 }
 
 impl Content {
+    /// The job whose function last made these rows.
+    pub fn made_by(&self) -> &JobId {
+        self.kept_by.as_ref().unwrap_or(&self.staged_by)
+    }
+
+    /// The run that last changed the rows.
+    pub fn changed_by(&self) -> &RunId {
+        self.same_since.as_ref().unwrap_or(&self.made_by().run)
+    }
+
+    pub fn digest(&self) -> Option<RowDigest> {
+        self.digest.or(self.files.is_empty().then_some(RowDigest::EMPTY))
+    }
+
     pub fn rows(&self) -> u64 {
         self.files.iter().map(|file| file.rows).sum()
     }
@@ -184,6 +208,7 @@ pub struct Step {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "most are swaps")]
 pub enum StepKind {
     Swap { bundle: BundleId, replaced: Option<Held> },
     AddedColumns,
@@ -263,9 +288,15 @@ pub struct Jobs {
 pub struct Job {
     pub manifest: Manifest,
     pub outcome: Outcome,
-    /// What a [`Manifest::Restore`] put back.
+    /// What a [`Manifest::Restore`] put back, or a [`Manifest::Unchanged`] kept.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub restored: Vec<DataFile>,
+    /// The job that staged what a [`Manifest::Unchanged`] kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_from: Option<JobId>,
+    /// As in the [`Content`] that a function's job committed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub same_since: Option<RunId>,
 }
 
 /// Where one job stands, by its run's records.

@@ -17,16 +17,17 @@ use crate::txn::Txn;
 use crate::undo::Plan;
 use crate::writers::{Act, Recipe, Writer};
 use crate::{
-    Note, Rare, Records, Result, Sabotaged, collect, columns, coverage, keys, lineage, overwrites,
-    read, reservations, revisions, undo,
+    Config, Note, Rare, Records, Result, collect, columns, coverage, keys, lineage, overwrites,
+    read, reservations, revisions, unchanged, undo,
 };
 
 /// The outer error is a failed read, which answers nothing.
-pub fn call(txn: &mut Txn, call: &Call, sabotaged: Sabotaged) -> Result<Result<CallAnswer>> {
+pub fn call(txn: &mut Txn, call: &Call, config: Config) -> Result<Result<CallAnswer>> {
     crate::unless_unreadable(match call {
         Call::Describe { sources, target } => describe(txn, sources, target),
-        Call::Open(request) => open(txn, request, sabotaged).map(CallAnswer::Opened),
+        Call::Open(request) => open(txn, request, config).map(CallAnswer::Opened),
         Call::CountRows(run) => count_rows(txn, run).map(CallAnswer::Rows),
+        Call::Digests { run, from } => unchanged::page(txn, run, *from).map(CallAnswer::Digests),
         Call::Close(run) => close(txn, run).map(|()| CallAnswer::Closed),
     })
 }
@@ -61,7 +62,7 @@ fn count_rows(txn: &Txn, id: &RunId) -> Result<u64> {
     table.map_or(Ok(0), |table| overwrites::rows(txn, &table, &run.bundles, run.opened.seq))
 }
 
-fn open(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opened> {
+fn open(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let refusal = keys::refusal(&request.run, request.submit);
     if let Some(refusal) = txn.find(&refusal)? {
         txn.rare(Rare::RefusalRepeated);
@@ -75,7 +76,7 @@ fn open(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opened> {
         txn.rare(Rare::OpenRepeated);
         return Ok(run.opened);
     }
-    let opened = open_new(txn, request, sabotaged);
+    let opened = open_new(txn, request, config);
     if let Err(problem) = &opened {
         // After a failed read the whole transaction is dropped, and this record with it.
         txn.put(refusal, &problem.clone().into());
@@ -84,7 +85,7 @@ fn open(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opened> {
     opened
 }
 
-fn open_new(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opened> {
+fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     // Without a number of its own, a run is the newest.
     let own = request.seq.unwrap_or(RunSeq(u64::MAX));
     let plan = match &request.kind {
@@ -98,7 +99,7 @@ fn open_new(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opene
         return Err(Problem::invalid("the run has no bundles").hint("widen `--blocks`"));
     }
     let existing = read::find_table(txn, &request.target)?;
-    let place = reservations::check(txn, request, existing.as_ref(), sabotaged)?;
+    let place = reservations::check(txn, request, existing.as_ref(), config.sabotaged)?;
     // The oldest version of each table that the run needs.
     let mut pins = BTreeMap::new();
     let (mut table, act, rolls_back, undoing) = match &request.kind {
@@ -138,7 +139,8 @@ fn open_new(txn: &mut Txn, request: &Open, sabotaged: Sabotaged) -> Result<Opene
         target.newest_run = request.run.clone();
     }
     let columns = target.columns().to_vec();
-    let opened = Opened { seq, table: table.id, rows_before, columns, undoing };
+    let digest_key = unchanged::key(txn, config.fresh_key)?;
+    let opened = Opened { seq, table: table.id, rows_before, columns, digest_key, undoing };
     let writer = Writer { run: request.run.clone(), seq, bundles: request.bundles.clone(), act };
     txn.put(keys::writer(table.id, seq), &writer);
     let run = Run {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rebundle_model::job::{DataFile, MISSES_NEEDED, MISSING_FOR};
+use rebundle_model::job::{DataFile, MISSES_NEEDED, MISSING_FOR, Manifest};
 use rebundle_model::{JobId, TableId, Tick, layout};
 
 /// A suspect that nobody has looked at for this long is forgotten.
@@ -95,7 +95,17 @@ impl Suspects {
 }
 
 /// What is wrong with a manifest, whatever the store holds.
-pub fn flaw(table: TableId, job: &JobId, files: &[DataFile]) -> Option<String> {
+pub fn flaw(table: TableId, job: &JobId, manifest: &Manifest) -> Option<String> {
+    let files = manifest.files();
+    let rows = files.iter().fold(0, |rows: u64, file| rows.saturating_add(file.rows));
+    if let Manifest::Digested { digest, .. } = manifest
+        && digest.rows != rows
+    {
+        return Some(format!(
+            "the staged files have {rows} rows, and their digest {}",
+            digest.rows
+        ));
+    }
     let prefix = format!("{}/", layout::job(table, job));
     let bundle = job.bundle.blocks();
     let is_plain = |path: &str| path.split('/').all(|part| !matches!(part, "" | "." | ".."));

@@ -13,7 +13,7 @@ use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableNa
 use crate::records::{Content, Held, Jobs, Progress, Run, Table};
 use crate::store::Typed;
 use crate::writers::{Act, Writer, Writers};
-use crate::{Records, Result, keys, read, runs};
+use crate::{Records, Result, keys, read, runs, unchanged};
 
 const RERUN: &str = "run the function that you want over those blocks instead";
 
@@ -136,7 +136,7 @@ pub(crate) fn due(
             return Ok(Err(rests_on_other_rows(update)));
         }
         if newest.is_none() {
-            newest = match content_of(run, jobs) {
+            newest = match content_of(records, run, jobs)? {
                 Ok(content) => Some(content),
                 Err(why) => return Ok(Err(why)),
             };
@@ -160,21 +160,29 @@ fn rests_on_other_rows(update: &RunId) -> String {
     )
 }
 
-fn content_of(run: &RunId, jobs: Jobs) -> std::result::Result<Content, String> {
+fn content_of(
+    records: &dyn Records,
+    run: &RunId,
+    jobs: Jobs,
+) -> Result<std::result::Result<Content, String>> {
     let Jobs { bundle, generations, references } = jobs;
     let (generation, job) = (0..).zip(generations).last().expect("the job is settled");
+    let references = match &job.kept_from {
+        Some(origin) => records.require(&keys::jobs(&origin.run, bundle))?.references,
+        None => references,
+    };
     let fate = match job.outcome {
         Outcome::Committed { .. } if references > 0 => {
-            let staged_by = JobId { run: run.clone(), bundle, generation };
-            return Ok(Content { staged_by, files: job.manifest.files().to_vec() });
+            let id = JobId { run: run.clone(), bundle, generation };
+            return Ok(Ok(unchanged::committed_by(id, job)));
         }
         Outcome::Committed { .. } => "they have expired",
         _ => "it was superseded before it made them",
     };
-    Err(format!(
+    Ok(Err(format!(
         "the rows of run `{run}` are due here, but {fate}; make them with \
          `rebundle redo {run} --blocks A:B`, or roll that run back too"
-    ))
+    )))
 }
 
 /// What a function run comes to in a bundle that a rollback or an update has taken.

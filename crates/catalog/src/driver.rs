@@ -11,6 +11,8 @@ use rebundle_catalog_core::{
 use rebundle_iceberg::Warehouse;
 use rebundle_model::Problem;
 use rebundle_model::catalog_link::{Reply, Request};
+use rebundle_model::digest::DigestKey;
+use rebundle_model::layout::Digest;
 use rebundle_node::{Node, State};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, block_in_place};
@@ -85,6 +87,7 @@ impl Driver {
         let config = Config {
             retention: settings.retention,
             testing: settings.testing,
+            fresh_key: Some(DigestKey(Digest(rand::random()))),
             ..Config::default()
         };
         let (sender, queue) = mpsc::channel(QUEUE);

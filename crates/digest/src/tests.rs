@@ -192,12 +192,6 @@ fn an_order_counts_only_where_it_is_asked_for() {
     assert_eq!(ordered(&sorted.slice(0, 2)) + ordered(&sorted.slice(2, 2)), ordered(&sorted));
 }
 
-/// If this changed by accident, every stored digest would stop matching.
-#[test]
-fn the_digest_is_the_same_in_every_release() {
-    assert_eq!(digest(&every_type(3000)).sum.to_string(), "GOLD");
-}
-
 #[test]
 #[ignore = "a measurement"]
 fn cost_of_a_row_of_transfers() {

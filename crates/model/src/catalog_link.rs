@@ -6,10 +6,13 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::digest::{DigestKey, RowDigest};
 use crate::job::{Manifest, Outcome};
 use crate::schema::Column;
 use crate::table::TablePin;
-use crate::{BundleSet, Epoch, JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
+use crate::{
+    BundleId, BundleSet, Epoch, JobId, Problem, RunId, RunSeq, TableId, TableName, UserName,
+};
 
 /// The most commits and asks, or control calls, in one request.
 pub const MAX_CALLS_PER_REQUEST: usize = 500;
@@ -55,6 +58,11 @@ pub enum Call {
     Open(Box<Open>),
     /// Changes nothing. The rows in the run's bundles, but for those that newer runs hold.
     CountRows(RunId),
+    /// Changes nothing. What the run's bundles hold now, from that one on.
+    Digests {
+        run: RunId,
+        from: BundleId,
+    },
     /// Marks the run's remaining jobs abandoned.
     Close(RunId),
 }
@@ -136,7 +144,23 @@ pub enum CallAnswer {
     Described { sources: Vec<TablePin>, target: Option<TablePin> },
     Opened(Opened),
     Rows(u64),
+    Digests(DigestPage),
     Closed,
+}
+
+/// Only advice: what counts is what a bundle holds when a commit is decided.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DigestPage {
+    /// Leaves out the bundles that are absent, or whose rows have no digest.
+    pub bundles: Vec<(BundleId, HeldRows)>,
+    /// Where the next page starts.
+    pub next: Option<BundleId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldRows {
+    pub digest: RowDigest,
+    pub bytes: u64,
 }
 
 /// Both ends store it.
@@ -149,6 +173,9 @@ pub struct Opened {
     pub rows_before: Option<u64>,
     /// The run's columns, in the target's order and with its field IDs.
     pub columns: Vec<Column>,
+    /// Format 1 has none, so its runs make no digests.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest_key: Option<DigestKey>,
     /// For a rollback or a restore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub undoing: Option<Undoing>,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::digest::RowDigest;
 use crate::table::SourceFile;
 use crate::{BlockRange, RunId};
 
@@ -44,6 +45,10 @@ impl DataFile {
 pub enum Manifest {
     /// Staged files, in input order. None empties the bundle.
     Files(Vec<DataFile>),
+    /// Likewise, with the digest of their rows.
+    Digested { files: Vec<DataFile>, digest: RowDigest },
+    /// The files that the bundle has, provided that their rows have this digest.
+    Unchanged(RowDigest),
     /// The files of the newest run that is not rolled back.
     Restore,
     /// Nothing: a newer run holds the bundle, so the catalog can only record that.
@@ -54,8 +59,15 @@ impl Manifest {
     /// What the job has staged.
     pub fn files(&self) -> &[DataFile] {
         match self {
-            Self::Files(files) => files,
-            Self::Restore | Self::Yield => &[],
+            Self::Files(files) | Self::Digested { files, .. } => files,
+            Self::Unchanged(_) | Self::Restore | Self::Yield => &[],
+        }
+    }
+
+    pub fn digest(&self) -> Option<RowDigest> {
+        match self {
+            Self::Digested { digest, .. } | Self::Unchanged(digest) => Some(*digest),
+            Self::Files(_) | Self::Restore | Self::Yield => None,
         }
     }
 }
@@ -71,7 +83,8 @@ pub enum Outcome {
     Superseded {
         by: RunId,
     },
-    /// A file to swap in is definitely missing or wrong. The next generation may now be sent.
+    /// A file to swap in is definitely missing or wrong, or the rows to keep are gone. The next
+    /// generation may now be sent.
     Failed {
         reason: String,
     },

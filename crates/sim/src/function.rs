@@ -3,6 +3,9 @@
 //! A function's text is its description, so a slot knows it only through the plan that the
 //! scheduler sent, and the oracle only through what the user submitted.
 
+use std::fmt::Debug;
+use std::hash::Hash;
+
 use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::{BundleId, Span};
@@ -22,6 +25,15 @@ pub struct Behaviour {
     pub hot: Option<BundleId>,
     pub flaw: Option<Flaw>,
     pub columns: Shape,
+    /// Set for a function that differs from others only in some bundles.
+    pub fix: Option<Fix>,
+}
+
+/// It changes the bundles that are multiples of `every`. In the rest, all fixes give the same rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fix {
+    pub every: u64,
+    pub rewrite: bool,
 }
 
 /// Strikes halfway through the input of each bundle that is a multiple of `every`.
@@ -71,6 +83,7 @@ impl Behaviour {
             hot: dice.chance(0.4).then(|| BundleId(dice.within(0..=bundles - 1))),
             flaw: dice.chance(0.15).then_some(flaw),
             columns: if dice.chance(0.06) { odd } else { Shape::Usual },
+            fix: None,
         }
     }
 
@@ -104,6 +117,12 @@ impl Behaviour {
 
     pub fn rows(&self, span: Span) -> u64 {
         self.row_every.map_or(0, |every| span.end.div_ceil(every) - span.start.div_ceil(every))
+    }
+
+    /// Over equal input, two functions give equal rows in a bundle just where this is equal.
+    pub fn output_in(&self, bundle: BundleId) -> impl Hash + Eq + Debug + use<> {
+        let is_own = self.fix.is_none_or(|fix| bundle.0.is_multiple_of(fix.every));
+        (is_own.then_some(self.salt), self.row_every, self.splitting as u8, self.columns as u8)
     }
 
     pub fn cost_ms(&self, bundle: BundleId) -> u64 {

@@ -14,4 +14,5 @@ mod rollback;
 #[cfg(feature = "sabotage")]
 mod sabotage;
 mod tables;
+mod unchanged;
 mod uploads;

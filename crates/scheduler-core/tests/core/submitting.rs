@@ -80,7 +80,10 @@ fn opens_on_one_table_keep_their_recorded_order_across_a_takeover() {
         if let RequestBody::Control(calls) = &request.body {
             let opens = calls.iter().filter_map(|call| match call {
                 Call::Open(open) => Some(open.run.to_string()),
-                Call::Describe { .. } | Call::CountRows(_) | Call::Close(_) => None,
+                Call::Describe { .. }
+                | Call::CountRows(_)
+                | Call::Digests { .. }
+                | Call::Close(_) => None,
             });
             seen.borrow_mut().extend(opens);
         }

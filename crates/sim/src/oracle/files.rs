@@ -4,7 +4,7 @@ use itertools::Itertools;
 use rebundle_catalog_core::read;
 use rebundle_catalog_core::records::TableKind;
 use rebundle_model::api::tables::TableContent;
-use rebundle_model::job::{DataFile, Manifest, Outcome};
+use rebundle_model::job::{DataFile, Outcome};
 use rebundle_model::layout::{self, Place};
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::{BundleId, JobId, Span, TableId, UnixMillis};
@@ -18,11 +18,9 @@ use crate::env::state::Records;
 const DENIALS_THAT_CONVINCE: u32 = 3;
 
 impl Oracle {
+    /// What the job staged, or kept.
     pub(super) fn files(&self, job: &JobId) -> &[DataFile] {
-        match self.jobs.get(job).map(|job| &job.manifest) {
-            Some(Manifest::Files(files)) => files,
-            Some(Manifest::Restore | Manifest::Yield) | None => &[],
-        }
+        self.jobs.get(self.stager(job)).map_or(&[], |job| job.manifest.files())
     }
 
     pub(super) fn is_imported(&self, pin: &TablePin) -> bool {
@@ -33,7 +31,7 @@ impl Oracle {
         self.swaps.get(&(table, bundle)).map_or(&[], Vec::as_slice)
     }
 
-    /// The job whose files a bundle had at that version.
+    /// The job whose rows a bundle had at that version.
     pub(super) fn content_at(
         &self,
         table: TableId,
@@ -43,7 +41,7 @@ impl Oracle {
         self.history(table, bundle).iter().rfind(|swap| swap.version <= version)?.content.as_ref()
     }
 
-    fn input(&self, pin: &TablePin, bundle: BundleId) -> Vec<SourceFile> {
+    pub(super) fn input(&self, pin: &TablePin, bundle: BundleId) -> Vec<SourceFile> {
         if let Some(listing) = self.imports.get(&(pin.id, pin.version)) {
             let overlaps = |file: &&SourceFile| file.blocks.overlaps(bundle.blocks());
             return listing.files.iter().filter(overlaps).cloned().collect();
@@ -65,6 +63,10 @@ impl Oracle {
         let run = &self.runs[&job.run];
         let function = run.function.expect("only a function stages files");
         ensure!(!function.fails_on(job.bundle), Promise::P1, "{job} has no output to commit");
+        if self.stager(job) != job {
+            self.check_same_rows(job)?;
+            return self.check_content(self.stager(job), bucket);
+        }
         let input = run.sources().iter().flat_map(|pin| self.input(pin, job.bundle)).collect_vec();
         let whole = self.whole_input(run, job.bundle);
         let (mut position, mut rows) = (0, 0);
@@ -200,10 +202,11 @@ impl Oracle {
             return None;
         }
         let (table, history) = (&self.tables[&id], self.history(id, job.bundle));
-        let last_held = history.iter().rposition(|swap| swap.content.as_ref() == Some(job))?;
+        let is_its = |content: Option<&JobId>| content.is_some_and(|it| self.stager(it) == job);
+        let last_held = history.iter().rposition(|swap| is_its(swap.content.as_ref()))?;
         let replacement = history.get(last_held + 1);
         let given_up = replacement.map(|swap| swap.at).or(table.retired.as_ref().map(|it| it.at));
-        let has_it = |version| self.content_at(id, job.bundle, version) == Some(job);
+        let has_it = |version| is_its(self.content_at(id, job.bundle, version));
         let is_retained =
             replacement.is_none_or(|swap| swap.before >= table.oldest && has_it(swap.before));
         if is_retained && !self.purged.contains(&id) {

@@ -84,7 +84,7 @@ impl Oracle {
                 commits.iter().try_for_each(|commit| self.committing(commit, durable))
             }
             RequestBody::Control(calls) => calls.iter().try_for_each(|call| match call {
-                Call::Describe { .. } | Call::CountRows(_) => Ok(()),
+                Call::Describe { .. } | Call::CountRows(_) | Call::Digests { .. } => Ok(()),
                 Call::Open(open) => {
                     let is_first = !self.opens.contains_key(&open.submit);
                     let first = self.opens.entry(open.submit).or_insert_with(|| (**open).clone());
@@ -124,7 +124,7 @@ impl Oracle {
             Promise::Rule3,
             "{job} was sent before its manifest was durable"
         );
-        if matches!(manifest, Manifest::Files(_)) {
+        if !matches!(manifest, Manifest::Restore | Manifest::Yield) {
             self.check_may_replace_rows(&job.run)?;
         }
         self.sent_after.insert(job.clone(), self.commits.len());

@@ -10,6 +10,7 @@ mod messages;
 mod order;
 mod shrink;
 mod swaps;
+mod unchanged;
 mod undo;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -109,6 +110,8 @@ pub struct Oracle {
     imports: BTreeMap<(TableId, TableVersion), Listing>,
     /// Every swap that a bundle of a target has had, oldest first.
     swaps: BTreeMap<(TableId, BundleId), Vec<Swap>>,
+    /// For each committed job that kept its bundle's files, the job that staged them.
+    kept: BTreeMap<JobId, JobId>,
     /// The fewest and the most rows that each guarded run would have replaced, until its release.
     stakes: BTreeMap<RunId, RangeInclusive<u64>>,
 
@@ -148,7 +151,7 @@ struct Run {
 struct Swap {
     by: JobId,
     seq: RunSeq,
-    /// The job that staged what the bundle now holds. None if a rollback made it absent.
+    /// The job that made what the bundle now holds. None if a rollback made it absent.
     content: Option<JobId>,
     /// The table's versions before and after the write that had this swap in it.
     before: TableVersion,

@@ -56,6 +56,7 @@ impl Oracle {
             self.note_outcome(id, job)?;
             self.check_order_of_sending(id, &job.outcome)?;
             if let Outcome::Committed { rows } = job.outcome {
+                self.note_kept(id, &job.manifest)?;
                 touched.insert(self.note_swap(id, rows, &before, bucket)?);
             }
         }
@@ -63,9 +64,11 @@ impl Oracle {
         write.jobs.iter().try_for_each(|(id, job)| self.check_refusal(id, job, bucket))?;
         for (table, bundle) in touched {
             let stored = write.partitions.get(&(table, bundle));
-            let stored =
-                stored.map(|held| (&held.job, held.content.as_ref().map(|it| &it.staged_by)));
-            let due = self.holder(table, bundle).map(|swap| (&swap.by, swap.content.as_ref()));
+            let stored = stored.map(|held| {
+                (&held.job, held.content.as_ref().map(|it| (it.made_by(), &it.staged_by)))
+            });
+            let due = (self.holder(table, bundle))
+                .map(|swap| (&swap.by, swap.content.as_ref().map(|it| (it, self.stager(it)))));
             ensure!(stored == due, Promise::P3, "bundle {bundle} has {stored:?}, not {due:?}");
         }
         write.closed.iter().try_for_each(|run| self.note_close(run))
@@ -250,11 +253,14 @@ impl Oracle {
             }
             (Outcome::Superseded { .. }, _) => self.check_superseded(id)?,
             (Outcome::Conflicted { .. }, _) => self.check_conflicted(id)?,
-            (Outcome::Failed { .. }, Manifest::Files(files)) => ensure!(
-                files.iter().any(|file| self.seemed_bad(&file.key, bucket)),
-                Promise::Rule4,
-                "{id} failed, though its files are sound"
-            ),
+            (Outcome::Failed { .. }, Manifest::Files(files) | Manifest::Digested { files, .. }) => {
+                ensure!(
+                    files.iter().any(|file| self.seemed_bad(&file.key, bucket)),
+                    Promise::Rule4,
+                    "{id} failed, though its files are sound"
+                )
+            }
+            (Outcome::Failed { .. }, Manifest::Unchanged(_)) => self.check_not_kept(id, bucket)?,
             (Outcome::Failed { .. }, Manifest::Restore) => {
                 let due = self.due(run.opened.table, id.bundle);
                 let mut files = due.iter().flat_map(|job| self.files(job));

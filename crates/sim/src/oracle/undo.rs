@@ -140,7 +140,9 @@ impl Oracle {
         let (history, is_undo) = (self.history(table, bundle), run.function.is_none());
         let is_true = if is_undo {
             let has_expired = |due: JobId| {
-                let last = history.iter().rposition(|it| it.content.as_ref() == Some(&due));
+                let last = history.iter().rposition(|it| {
+                    it.content.as_ref().is_some_and(|it| self.stager(it) == self.stager(&due))
+                });
                 let next = last.and_then(|last| history.get(last + 1));
                 next.is_some_and(|swap| swap.before < self.tables[&table].oldest)
             };

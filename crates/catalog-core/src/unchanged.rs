@@ -1,0 +1,88 @@
+//! Bundles whose rows a run has made again, and not changed.
+//!
+//! Such a commit is a swap like any other, of the bundle's files for themselves. It is decided on
+//! what the bundle holds at that moment, so it needs no pin and no lock: if other rows got there
+//! first, or a file is bad, the job fails and its next generation uploads.
+
+use rebundle_model::catalog_link::{DigestPage, HeldRows};
+use rebundle_model::digest::DigestKey;
+use rebundle_model::job::Manifest;
+use rebundle_model::{BundleId, BundleSet, JobId, RunId};
+
+use crate::overwrites::{self, BUNDLES_PER_SCAN};
+use crate::probes::Sabotage;
+use crate::records::{Content, Job};
+use crate::store::Typed;
+use crate::txn::Txn;
+use crate::{Result, Sabotaged, coverage, keys, runs};
+
+pub const GONE: &str = "the bundle no longer has the rows that this job would have kept";
+
+/// One key serves every table, so that two tables can be compared.
+pub fn key(txn: &mut Txn, fresh: Option<DigestKey>) -> Result<Option<DigestKey>> {
+    let stored = txn.find(&keys::digest_key())?;
+    if let (None, Some(fresh)) = (stored, &fresh) {
+        txn.put(keys::digest_key(), fresh);
+    }
+    Ok(stored.or(fresh))
+}
+
+pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
+    let (run, _) = runs::load(txn, id)?;
+    let table = txn.find(&keys::table(run.opened.table))?;
+    let Some(table) = table.filter(|table| table.totals.bundles > 0) else {
+        return Ok(DigestPage::default());
+    };
+    let mut rest = run.bundles.iter().skip_while(|bundle| *bundle < from);
+    let wanted: BundleSet = rest.by_ref().take(BUNDLES_PER_SCAN as usize).collect();
+    let mut page = DigestPage { bundles: Vec::new(), next: rest.next() };
+    for held in overwrites::partitions(txn, &table, &wanted) {
+        page.bundles.extend(held?.content.and_then(|content| {
+            let rows = HeldRows { digest: content.digest()?, bytes: content.bytes() };
+            Some((content.staged_by.bundle, rows))
+        }));
+    }
+    Ok(page)
+}
+
+/// What a function's job would put in a bundle that holds `now`. None if it would keep rows that are
+/// not there.
+pub fn content(
+    txn: &Txn,
+    sabotaged: Sabotaged,
+    job: &JobId,
+    manifest: &Manifest,
+    now: Option<&Content>,
+) -> Result<Option<Content>> {
+    let digest = manifest.digest();
+    let same = now.filter(|now| digest.is_some() && now.digest() == digest);
+    // With more blocks behind them, the same rows say more, and a table made from them is stale.
+    let same_since = match same {
+        Some(same) if coverage::same_blocks(txn, [same.made_by(), job])? => {
+            Some(same.changed_by().clone())
+        }
+        _ => None,
+    };
+    let files = manifest.files().to_vec();
+    let staged = Content { staged_by: job.clone(), files, kept_by: None, digest, same_since };
+    if !matches!(manifest, Manifest::Unchanged(_)) {
+        return Ok(Some(staged));
+    }
+    let kept = if sabotaged.by(Sabotage::KeepAnyRows) { now } else { same };
+    Ok(kept.cloned().map(|Content { staged_by, files, .. }| Content {
+        staged_by,
+        files,
+        kept_by: Some(job.clone()),
+        ..staged
+    }))
+}
+
+/// What a function's committed job put in its bundle, from its record.
+pub fn committed_by(id: JobId, job: Job) -> Content {
+    let Job { manifest, restored, kept_from, same_since, .. } = job;
+    let (staged_by, files, kept_by) = match kept_from {
+        Some(origin) => (origin, restored, Some(id)),
+        None => (id, manifest.files().to_vec(), None),
+    };
+    Content { staged_by, files, kept_by, digest: manifest.digest(), same_since }
+}
