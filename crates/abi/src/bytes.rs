@@ -1,5 +1,7 @@
 //! Reads an argument that holds bytes, as binary of any kind or as hex text.
 
+use std::borrow::Cow;
+
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BinaryViewArray, BooleanArray, FixedSizeBinaryArray,
     NullBufferBuilder, StringArray, StringViewArray, UInt64Array,
@@ -9,7 +11,9 @@ use arrow::compute::{cast, nullif, take};
 use arrow::datatypes::DataType;
 use datafusion::error::{DataFusionError, Result};
 
+use crate::fit::Word;
 use crate::rows::Rows;
+use crate::types::WORD;
 
 /// Stands for text that is not hex. One byte is no topic, selector, word or encoding, so the row
 /// is rejected, whereas null would pass for an absent topic or for empty data.
@@ -118,10 +122,15 @@ impl ByteColumn {
         views.as_binary_view().clone()
     }
 
-    /// The `N` bytes from `at` of each of `rows`. Other rows, and values that end sooner, give zeros.
-    pub fn gather<const N: usize>(&self, rows: &Rows, at: usize) -> Vec<[u8; N]> {
-        let part = |value: &[u8]| value.get(at..).and_then(<[u8]>::first_chunk).copied();
-        in_layout!(self, array => rows.map([0; N], |row| part(array.value(row))))
+    /// Each of `rows` that is a word, and zero for the others.
+    pub fn words(&self, rows: &Rows) -> Cow<'_, [Word]> {
+        if let Self::Fixed(array) = self
+            && array.value_length() == WORD as i32
+        {
+            return Cow::Borrowed(&array.value_data().as_chunks().0[..array.len()]);
+        }
+        in_layout!(self, array => rows.map([0; WORD], |row| array.value(row).as_array().copied()))
+            .into()
     }
 }
 

@@ -7,11 +7,10 @@ use arrow::array::{
     ArrayRef, BinaryViewArray, BooleanArray, ByteView, FixedSizeBinaryArray, Int32Array,
     Int64Array, ListArray, StringViewArray, StructArray, make_view,
 };
-use arrow::buffer::OffsetBuffer;
+use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{DataType, Field};
 
-use crate::bytes::ByteColumn;
-use crate::fit::{halves, items, locate, word};
+use crate::fit::{Word, items, locate, word};
 use crate::rows::Rows;
 use crate::types::{ADDRESS, Scalar, Type, WORD, fields};
 
@@ -47,7 +46,7 @@ fn column(ty: &Type, source: &BinaryViewArray, places: &[Option<Place>]) -> Arra
         Some((Place { row, at }, count))
     };
     match ty {
-        Type::Scalar(scalar) => scalars(*scalar, &ByteColumn::Views(source.clone()), &rows, place),
+        Type::Scalar(scalar) => scalars(*scalar, source, &rows, place),
         Type::Bytes => Arc::new(slices(source, &rows, |index| contents(None, index))),
         Type::String => Arc::new(text(slices(source, &rows, |index| contents(None, index)))),
         Type::Array { item, len } => {
@@ -70,44 +69,58 @@ fn column(ty: &Type, source: &BinaryViewArray, places: &[Option<Place>]) -> Arra
 /// The word at the `place` of each of `rows`. One that is out of bounds gives zero or nothing.
 pub fn scalars(
     scalar: Scalar,
-    source: &ByteColumn,
+    source: &BinaryViewArray,
     rows: &Rows,
     place: impl Fn(usize) -> Option<Place>,
 ) -> ArrayRef {
-    let low = |index| {
-        let Place { row, at } = place(index)?;
-        word(source.value(row), at).map(|word| halves(word).1)
-    };
-    let nulls = rows.nulls();
-    match scalar.data_type() {
-        DataType::Boolean => {
-            Arc::new(BooleanArray::new(rows.map(false, |i| Some(low(i)? == 1)).into(), nulls))
-        }
-        DataType::Int32 => {
-            Arc::new(Int32Array::new(rows.map(0, |i| Some(low(i)? as i32)).into(), nulls))
-        }
-        DataType::Int64 => {
-            Arc::new(Int64Array::new(rows.map(0, |i| Some(low(i)? as i64)).into(), nulls))
-        }
-        _ => {
-            let (skip, len) = scalar.bytes_in_word();
-            let range = |index| place(index).map(|p| (Place { at: p.at + skip, ..p }, len));
-            Arc::new(slices(&source.views(), rows, range))
-        }
+    if scalar.data_type() == DataType::BinaryView {
+        let (skip, len) = scalar.bytes_in_word();
+        let range = |index| place(index).map(|p| (Place { at: p.at + skip, ..p }, len));
+        return Arc::new(slices(source, rows, range));
     }
+    let words =
+        rows.map(&[][..], |index| place(index).and_then(|p| source.value(p.row).get(p.at..)));
+    dense(scalar, words.into_iter(), 0, rows.nulls())
 }
 
-/// As [`scalars`], for a scalar of bytes at the same place in each row, copied end to end.
-pub fn fixed_width(scalar: Scalar, source: &ByteColumn, rows: &Rows, at: usize) -> ArrayRef {
-    let (skip, len) = scalar.bytes_in_word();
-    let bytes = match len {
-        ADDRESS => source.gather::<ADDRESS>(rows, at + skip).into_flattened(),
-        WORD => source.gather::<WORD>(rows, at).into_flattened(),
-        _ => {
-            source.gather::<WORD>(rows, at).iter().flat_map(|word| &word[..len]).copied().collect()
+/// The word `at` bytes into each value, as the scalar's [`Scalar::dense_type`]. One that is out of
+/// bounds gives zero.
+pub fn dense<'a>(
+    scalar: Scalar,
+    values: impl ExactSizeIterator<Item = &'a [u8]>,
+    at: usize,
+    nulls: Option<NullBuffer>,
+) -> ArrayRef {
+    fn last<const N: usize>(word: &Word) -> [u8; N] {
+        *word.last_chunk().expect("no part is longer than its word")
+    }
+    let words = values.map(|value| word(value, at).unwrap_or(&[0; WORD]));
+    let bytes = match scalar.dense_type() {
+        DataType::Boolean => {
+            let flags: Vec<_> = words.map(|word| word[WORD - 1] == 1).collect();
+            return Arc::new(BooleanArray::new(flags.into(), nulls));
         }
+        DataType::Int32 => {
+            return Arc::new(Int32Array::new(
+                words.map(last).map(i32::from_be_bytes).collect(),
+                nulls,
+            ));
+        }
+        DataType::Int64 => {
+            return Arc::new(Int64Array::new(
+                words.map(last).map(i64::from_be_bytes).collect(),
+                nulls,
+            ));
+        }
+        _ if scalar == Scalar::Address => {
+            words.map(last::<ADDRESS>).collect::<Vec<_>>().into_flattened()
+        }
+        _ => match scalar.bytes_in_word() {
+            (_, WORD) => words.copied().collect::<Vec<_>>().into_flattened(),
+            (_, len) => words.flat_map(|word| &word[..len]).copied().collect(),
+        },
     };
-    Arc::new(FixedSizeBinaryArray::new(len as i32, bytes.into(), rows.nulls()))
+    Arc::new(FixedSizeBinaryArray::new(scalar.bytes_in_word().1 as i32, bytes.into(), nulls))
 }
 
 /// A view of each row's `range`, a place and a length. Equal ranges of equal views are equal.

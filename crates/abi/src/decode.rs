@@ -17,6 +17,7 @@ use crate::decoder::{Decoder, Framing, Input, Source};
 use crate::refuse;
 use crate::rows::Rows;
 use crate::signature::{Abis, Kind};
+use crate::types::Scalar;
 
 pub fn functions(abis: &Arc<Abis>) -> impl Iterator<Item = ScalarUDF> {
     [
@@ -171,7 +172,7 @@ impl Bound {
                 let column = part(&arguments[0].to_array(rows)?, source, matches.as_ref())?;
                 let rows = matches.unwrap_or_else(|| Rows::all(rows));
                 match self.output {
-                    Output::FixedWidth(_) => decoder.fixed_width(index, &column, &rows),
+                    Output::FixedWidth(_) => decoder.dense(index, &column, &rows),
                     _ => decoder.argument(index, &column, &rows),
                 }
             }
@@ -194,7 +195,7 @@ impl ScalarUDFImpl for Bound {
             Output::Status => DataType::Utf8View,
             Output::Matches => DataType::Boolean,
             Output::FixedWidth(index) => {
-                DataType::FixedSizeBinary(self.decoder.scalar(index).bytes_in_word().1 as i32)
+                self.decoder.scalar(index).map_or(DataType::Null, Scalar::dense_type)
             }
             Output::Field(index) => self.decoder.arguments[index].ty.data_type(),
         })

@@ -155,7 +155,10 @@ impl Decoder {
     pub fn argument(&self, index: usize, column: &ByteColumn, rows: &Rows) -> ArrayRef {
         let (base, offset) = (self.body_start(), self.offsets[index]);
         match &self.arguments[index].ty {
-            Type::Scalar(scalar) => columns::scalars(*scalar, column, rows, |row| {
+            Type::Scalar(scalar) if scalar.data_type() == scalar.dense_type() => {
+                self.dense(index, column, rows)
+            }
+            Type::Scalar(scalar) => columns::scalars(*scalar, &column.views(), rows, |row| {
                 Some(Place { row, at: base + offset })
             }),
             ty => {
@@ -166,19 +169,20 @@ impl Decoder {
         }
     }
 
-    /// As [`Self::argument`], for an address or a word.
-    pub fn fixed_width(&self, index: usize, column: &ByteColumn, rows: &Rows) -> ArrayRef {
-        columns::fixed_width(
-            self.scalar(index),
-            column,
-            rows,
-            self.body_start() + self.offsets[index],
-        )
+    /// As [`Self::argument`], for a scalar, as its [`Scalar::dense_type`].
+    pub fn dense(&self, index: usize, column: &ByteColumn, rows: &Rows) -> ArrayRef {
+        let scalar = self.scalar(index).expect("only scalars are read so");
+        let values = (0..column.array().len()).map(|row| column.value(row));
+        columns::dense(scalar, values, self.head(index), rows.nulls())
     }
 
-    pub fn scalar(&self, index: usize) -> Scalar {
-        let Type::Scalar(scalar) = self.arguments[index].ty else { panic!("it is no scalar") };
-        scalar
+    pub fn scalar(&self, index: usize) -> Option<Scalar> {
+        if let Type::Scalar(scalar) = self.arguments[index].ty { Some(scalar) } else { None }
+    }
+
+    /// Where an argument's head is in its column's values.
+    pub fn head(&self, index: usize) -> usize {
+        self.body_start() + self.offsets[index]
     }
 
     fn body_start(&self) -> usize {

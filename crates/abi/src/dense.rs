@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
+use arrow::array::{ArrayRef, BinaryArray};
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 
+use crate::columns;
 use crate::decode::{Bound, Output};
 use crate::decoder::Framing;
 use crate::fit::Word;
 use crate::helpers::{self, Helper};
 use crate::numbers::Convert;
 use crate::rewrite::call_of;
-use crate::types::Type;
+use crate::types::Scalar;
 
 /// The type of [`parse_hex`].
 pub const PARSED_HEX: DataType = DataType::Binary;
@@ -76,15 +78,61 @@ pub fn takes_dense(expr: &Expr) -> bool {
 }
 
 /// If `expr` reads an address or a word, the same as a fixed-width array.
-pub fn fixed_width(expr: Expr) -> Expr {
-    if let Expr::ScalarFunction(_) = expr
-        && let Some((bound, columns)) = call_of::<Bound>(&expr)
-        && let Output::Field(index) = bound.output
-        && let Type::Scalar(scalar) = bound.decoder.arguments[index].ty
-        && scalar.data_type() == DataType::BinaryView
+pub fn fixed_width(expr: &Expr) -> Option<Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let Bound { decoder, output: Output::Field(index), .. } = call.func.inner().downcast_ref()?
+    else {
+        return None;
+    };
+    let is_bytes = decoder.scalar(*index)?.data_type() == DataType::BinaryView;
+    is_bytes.then(|| {
+        Bound::new(Arc::clone(decoder), Output::FixedWidth(*index)).call(call.args.clone())
+    })
+}
+
+/// If `expr` reads a field, the same for rows in which all of `known` are true.
+pub fn trusting(mut expr: Expr, known: &[Expr]) -> Expr {
+    if let Expr::ScalarFunction(call) = &mut expr
+        && let Some(Bound { output: Output::Field(_), .. }) = call.func.inner().downcast_ref()
+        && matches!(&call.args[..], [_, matches] if known.contains(matches))
     {
-        return Bound::new(Arc::clone(&bound.decoder), Output::FixedWidth(index))
-            .call(columns.to_vec());
+        call.args.pop();
     }
     expr
+}
+
+/// Reads one scalar field from chosen rows of a dense column, which are known to match.
+#[derive(Debug, PartialEq)]
+pub struct FieldReader {
+    scalar: Scalar,
+    at: usize,
+}
+
+impl FieldReader {
+    /// The reader that does what `expr` does, and the column that it reads.
+    pub fn of(expr: &Expr) -> Option<(Self, &Expr)> {
+        let Expr::ScalarFunction(call) = expr else { return None };
+        let (Bound { decoder, output, .. }, [column]) =
+            (call.func.inner().downcast_ref()?, &call.args[..])
+        else {
+            return None;
+        };
+        let (Output::Field(index) | Output::FixedWidth(index)) = *output else { return None };
+        let scalar = decoder.scalar(index)?;
+        let gives_views =
+            *output == Output::Field(index) && scalar.data_type() == DataType::BinaryView;
+        (!gives_views).then_some((Self { scalar, at: decoder.head(index) }, column))
+    }
+
+    pub fn data_type(&self) -> DataType {
+        self.scalar.dense_type()
+    }
+
+    pub fn read(&self, column: &BinaryArray, rows: &[u32]) -> ArrayRef {
+        let (values, offsets) = (column.value_data(), column.value_offsets());
+        let value = |row: &u32| {
+            &values[offsets[*row as usize] as usize..offsets[*row as usize + 1] as usize]
+        };
+        columns::dense(self.scalar, rows.iter().map(value), self.at, None)
+    }
 }

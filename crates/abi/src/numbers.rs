@@ -3,7 +3,6 @@
 //! Text and decimals are exact, and doubles are correctly rounded. Anything that is not a word,
 //! or does not fit the result, gives null.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array};
@@ -147,12 +146,7 @@ impl ScalarUDFImpl for Convert {
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let column = ByteColumn::to_decode(&args.args[0].to_array(args.number_rows)?, None)?;
         let rows = Rows::all(args.number_rows).with_len(&column, |len| len == WORD);
-        let words = match &column {
-            ByteColumn::Fixed(array) if array.value_length() == WORD as i32 => {
-                Cow::Borrowed(&array.value_data().as_chunks().0[..array.len()])
-            }
-            other => Cow::Owned(other.gather(&rows, 0)),
-        };
+        let words = column.words(&rows);
         let (ty @ DataType::Decimal128(_, digits), [_, scales, _]) =
             (args.return_type(), &args.args[..])
         else {

@@ -59,14 +59,17 @@ impl Rows {
                 let views = &array.views()[..];
                 valid.keep(|row| test(views[row] as u32 as usize)).0
             }
+            ByteColumn::Dense(_) if valid.0.count_set_bits() == 0 => valid.0.clone(),
             ByteColumn::Dense(array) => {
-                let (starts, ends) = (&array.offsets()[..], &array.offsets()[1..]);
-                let chunks = starts.chunks(64).zip(ends.chunks(64)).map(|(starts, ends)| {
-                    let lengths =
-                        starts.iter().zip(ends).map(|(start, end)| (end - start) as usize);
-                    lengths.zip(0..).fold(0, |bits, (len, bit)| bits | u64::from(test(len)) << bit)
-                });
-                &Self::from_chunks(chunks, array.len()).0 & &valid.0
+                let lengths = array.offsets().array_windows().map(|[start, end]| end - start);
+                // Nearly always all pass, which takes much less time to see than which do.
+                match lengths.fold(true, |all, len| all & test(len as usize)) {
+                    true => valid.0.clone(),
+                    false => {
+                        let passes = |row| test(array.value_length(row) as usize);
+                        &BooleanBuffer::collect_bool(array.len(), passes) & &valid.0
+                    }
+                }
             }
             ByteColumn::Fixed(array) if test(array.value_length() as usize) => valid.0.clone(),
             ByteColumn::Fixed(array) => BooleanBuffer::new_unset(array.len()),

@@ -42,6 +42,14 @@ impl Scalar {
         }
     }
 
+    /// The same, with bytes at a fixed width instead of behind views.
+    pub fn dense_type(self) -> DataType {
+        match self.data_type() {
+            DataType::BinaryView => DataType::FixedSizeBinary(self.bytes_in_word().1 as i32),
+            other => other,
+        }
+    }
+
     /// Where in its word a value that is kept as bytes starts, and its length.
     pub fn bytes_in_word(self) -> (usize, usize) {
         match self {

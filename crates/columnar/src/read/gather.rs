@@ -65,11 +65,9 @@ impl Gather {
     ) {
         let (start, (entries, _)) = (self.bytes.len(), values.bytes().as_chunks::<STRIDE>());
         self.offsets.extend((1..indices.len() + 1).map(|count| (start + count * WIDTH) as i32));
-        self.bytes.resize(start + indices.len() * WIDTH, 0);
-        for (copy, index) in self.bytes[start..].as_chunks_mut::<WIDTH>().0.iter_mut().zip(indices)
-        {
-            copy.copy_from_slice(&entries[*index as usize][STRIDE - WIDTH..]);
-        }
+        let value =
+            |index: &u32| *entries[*index as usize].last_chunk::<WIDTH>().expect("it is shorter");
+        self.bytes.extend(indices.iter().flat_map(value));
     }
 
     fn extend_uneven(&mut self, values: &Plain, indices: &[u32]) {

@@ -3,14 +3,19 @@
 //! Unlike DataFusion's operators this has nothing to set up for each bundle, and never copies the
 //! bytes behind a view.
 
+use std::cell::OnceCell;
 use std::iter::zip;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch};
-use arrow::buffer::BooleanBuffer;
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, BooleanBufferBuilder,
+    FixedSizeBinaryArray, RecordBatch,
+};
+use arrow::buffer::{BooleanBuffer, OffsetBuffer};
 use arrow::compute::{FilterBuilder, FilterPredicate};
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
@@ -18,9 +23,10 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use futures::{StreamExt, TryStreamExt, future};
 use itertools::Itertools;
+use rebundle_abi::dense::FieldReader;
 use rebundle_columnar::is_true;
 
-use super::pipeline::{Pipeline, Step, columns_used};
+use super::pipeline::{Pipeline, Step, column, columns_used, position};
 use crate::batches::assemble;
 use crate::{Batches, Fault};
 
@@ -94,63 +100,127 @@ impl Direct {
 
 impl Stage {
     /// `None` when no row passes.
-    fn passing(&self, batch: &RecordBatch) -> Result<Option<FilterPredicate>> {
-        let mut passed = BooleanBuffer::new_set(batch.num_rows());
+    fn passing(&self, batch: &RecordBatch) -> Result<Option<Selection>> {
+        let all = Selection::new(BooleanBuffer::new_set(batch.num_rows()));
+        let mut passed = all.mask.clone();
         for condition in &self.cheap {
-            passed &= &condition.test(batch, &filter(&BooleanBuffer::new_set(batch.num_rows())))?;
+            passed &= &condition.test(batch, &all)?;
         }
-        let mut rows = filter(&passed);
+        let mut rows = all.narrow(passed);
         for condition in &self.costly {
             if rows.count() == 0 {
                 break;
             }
-            let still = condition.test(batch, &rows)?;
-            if still.count_set_bits() < still.len() {
-                passed = narrow(&passed, still);
-                rows = filter(&passed);
-            }
+            let passed = condition.test(batch, &rows)?;
+            rows = rows.narrow(passed);
         }
         Ok(Some(rows).filter(|rows| rows.count() > 0))
     }
 }
 
-fn filter(rows: &BooleanBuffer) -> FilterPredicate {
-    FilterBuilder::new(&BooleanArray::new(rows.clone(), None)).optimize().build()
+/// Arrow would work out each offset by itself, even where all values have one width.
+fn filter(array: &ArrayRef, rows: &Selection) -> Result<ArrayRef> {
+    let even =
+        array.as_binary_opt::<i32>().filter(|_| rows.count() < array.len()).and_then(even_width);
+    let Some(even) = even else { return Ok(rows.filter.filter(array)?) };
+    let kept = rows.filter.filter(&even)?;
+    let (width, values, nulls) = kept.as_fixed_size_binary().clone().into_parts();
+    let offsets = OffsetBuffer::from_repeated_length(width as usize, rows.count());
+    Ok(Arc::new(BinaryArray::try_new(offsets, values, nulls)?))
 }
 
-/// Those of `rows` that are `kept`, which has a bit for each of them.
-fn narrow(rows: &BooleanBuffer, kept: BooleanBuffer) -> BooleanBuffer {
-    if kept.len() == rows.len() {
-        return kept;
-    }
-    let (mut all, mut from) = (BooleanBufferBuilder::new(rows.len()), kept.offset());
-    for (start, end) in rows.set_slices() {
-        all.append_n(start - all.len(), false);
-        all.append_packed_range(from..from + end - start, kept.values());
-        from += end - start;
-    }
-    all.append_n(rows.len() - all.len(), false);
-    all.finish()
+fn even_width(array: &BinaryArray) -> Option<FixedSizeBinaryArray> {
+    let offsets = &array.offsets()[..];
+    let width = offsets.get(1)? - offsets[0];
+    let differences = zip(offsets, &offsets[1..]).fold(0, |any, (a, b)| any | ((b - a) ^ width));
+    let length = (offsets[array.len()] - offsets[0]) as usize;
+    let values = array.values().slice_with_length(offsets[0] as usize, length);
+    (differences == 0 && width > 0)
+        .then(|| FixedSizeBinaryArray::new(width, values, array.nulls().cloned()))
 }
 
-/// Expressions, bound to just the columns that they use.
+/// Some rows of a batch.
+struct Selection {
+    mask: BooleanBuffer,
+    filter: FilterPredicate,
+    vector: OnceCell<Vec<u32>>,
+}
+
+impl Selection {
+    fn new(mask: BooleanBuffer) -> Self {
+        let filter = FilterBuilder::new(&BooleanArray::new(mask.clone(), None)).optimize().build();
+        Self { mask, filter, vector: OnceCell::new() }
+    }
+
+    fn count(&self) -> usize {
+        self.filter.count()
+    }
+
+    fn vector(&self) -> &[u32] {
+        self.vector.get_or_init(|| {
+            let mut vector = Vec::with_capacity(self.count());
+            self.mask.set_slices().for_each(|(start, end)| vector.extend(start as u32..end as u32));
+            vector
+        })
+    }
+
+    /// Those that are `kept`, which has a bit for each of them.
+    fn narrow(self, kept: BooleanBuffer) -> Self {
+        if kept.count_set_bits() == kept.len() {
+            return self;
+        }
+        if kept.len() == self.mask.len() {
+            return Self::new(kept);
+        }
+        let mut mask = BooleanBufferBuilder::new(self.mask.len());
+        mask.append_buffer(&self.mask);
+        (!&kept).set_indices().for_each(|at| mask.set_bit(self.vector()[at] as usize, false));
+        Self::new(mask.finish())
+    }
+}
+
+/// Expressions, bound to just what they use of a batch.
 #[derive(Debug)]
 struct Evaluator {
+    /// Decoded fields are read through the selection, once each, so their columns need no filtering.
+    fields: Vec<(usize, FieldReader)>,
     columns: Vec<usize>,
+    /// The columns, and then the fields.
     input: SchemaRef,
     exprs: Vec<Arc<dyn PhysicalExpr>>,
 }
 
 impl Evaluator {
     fn new(exprs: &[Expr], schema: &Schema, session: &SessionState) -> Result<Self> {
-        let columns = columns_used(exprs);
-        let fields = columns.iter().map(|at| schema.field(*at).clone().with_name(at.to_string()));
-        let narrow =
-            DFSchema::from_unqualified_fields(fields.collect(), schema.metadata().clone())?;
+        let (mut fields, width) = (Vec::new(), schema.fields().len());
+        let mut hoist = |expr: Expr| {
+            let Some((reader, Expr::Column(source))) = FieldReader::of(&expr) else {
+                return Ok(Transformed::no(expr));
+            };
+            let field = (position(source), reader);
+            if schema.field(field.0).data_type() != &DataType::Binary {
+                return Ok(Transformed::no(expr));
+            }
+            let at = fields.iter().position(|other| *other == field).unwrap_or(fields.len());
+            if at == fields.len() {
+                fields.push(field);
+            }
+            Ok(Transformed::yes(column(width + at)))
+        };
+        let exprs = exprs.iter().map(|expr| expr.clone().transform_up(&mut hoist).data());
+        let exprs: Vec<_> = exprs.try_collect()?;
+        let used = columns_used(&exprs);
+        let field = |at: &usize| match at.checked_sub(width) {
+            None => schema.field(*at).clone().with_name(at.to_string()),
+            Some(field) => Field::new(at.to_string(), fields[field].1.data_type(), true),
+        };
+        let input = used.iter().map(field).collect();
+        let input = DFSchema::from_unqualified_fields(input, schema.metadata().clone())?;
         let planning = PhysicalPlanningContext::default();
-        let bind = |e| create_physical_expr(e, &narrow, session.execution_props(), &planning);
+        let bind = |e| create_physical_expr(e, &input, session.execution_props(), &planning);
         let exprs = exprs.iter().map(bind).try_collect()?;
-        Ok(Self { columns, input: Arc::clone(narrow.inner()), exprs })
+        let columns = used.into_iter().filter(|at| *at < width).collect();
+        Ok(Self { fields, columns, input: Arc::clone(input.inner()), exprs })
     }
 
     fn schema(&self) -> Result<SchemaRef> {
@@ -158,14 +228,18 @@ impl Evaluator {
         Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
     }
 
-    fn evaluate(&self, batch: &RecordBatch, rows: &FilterPredicate) -> Result<Vec<ArrayRef>> {
-        let columns = self.columns.iter().map(|at| rows.filter(batch.column(*at)));
+    fn evaluate(&self, batch: &RecordBatch, rows: &Selection) -> Result<Vec<ArrayRef>> {
+        let columns = self.columns.iter().map(|at| filter(batch.column(*at), rows));
+        let field = |(at, reader): &(usize, FieldReader)| {
+            Ok(reader.read(batch.column(*at).as_binary(), rows.vector()))
+        };
+        let columns = columns.chain(self.fields.iter().map(field));
         let input = assemble(&self.input, columns.try_collect()?, rows.count())?;
         self.exprs.iter().map(|expr| expr.evaluate(&input)?.into_array(rows.count())).collect()
     }
 
     /// For which of `rows` its one expression is true.
-    fn test(&self, batch: &RecordBatch, rows: &FilterPredicate) -> Result<BooleanBuffer> {
+    fn test(&self, batch: &RecordBatch, rows: &Selection) -> Result<BooleanBuffer> {
         let answers = &self.evaluate(batch, rows)?[0];
         // An untyped NULL is no array of booleans.
         Ok(answers

@@ -90,6 +90,7 @@ impl Step {
         (0..schema.fields().len()).map(column).collect()
     }
 
+    /// Changes the conditions in order, and then the outputs.
     pub fn rewrite(self, mut change: impl FnMut(Expr) -> Result<Expr>) -> Result<Self> {
         let conditions = self.conditions.into_iter().map(&mut change).try_collect()?;
         let outputs = self.outputs.into_iter().map(change).try_collect()?;

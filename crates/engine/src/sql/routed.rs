@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
@@ -50,7 +50,7 @@ impl Routed {
 
             let mut direct = Direct::default();
             for step in std::iter::once(first).chain(steps) {
-                for step in with_hex_read_once(step)? {
+                for step in with_hex_read_once(trusting_matches(step)?)? {
                     let input = Arc::clone(direct.output().unwrap_or(&read));
                     direct.push(&lower_step(step, &input)?, &input, session)?;
                 }
@@ -93,6 +93,21 @@ fn without_tested(mut step: Step, tests: &[Expr]) -> Result<Step> {
         })
     };
     step.rewrite(|expr| expr.transform_up(assume).data())
+}
+
+/// A condition sees only rows that passed those before it, so its fields need not match them again.
+fn trusting_matches(step: Step) -> Result<Step> {
+    let mut known = Vec::new();
+    let mut conditions = step.conditions.len();
+    step.rewrite(|expr| {
+        let trust = |expr| Ok(Transformed::yes(dense::trusting(expr, &known)));
+        let expr = expr.transform_up(trust).data()?;
+        if let Some(left) = conditions.checked_sub(1) {
+            conditions = left;
+            known.push(expr.clone());
+        }
+        Ok(expr)
+    })
 }
 
 /// Every match and every field would parse the hex text that it decodes. So a step before them does.
@@ -143,5 +158,9 @@ fn lower(expr: Expr, may_be_dense: bool, planned: &Schema, actual: &Schema) -> R
         matches!(expr, Expr::IsNull(_) | Expr::IsNotNull(_)) || dense::takes_dense(&expr);
     let operand = |operand| lower(operand, takes_dense, planned, actual).map(Transformed::yes);
     let expr = stacker::maybe_grow(64 << 10, 1 << 20, || expr.map_children(operand))?.data;
-    Ok(if may_be_dense { dense::fixed_width(expr) } else { expr })
+    Ok(match dense::fixed_width(&expr) {
+        Some(fixed) if may_be_dense => fixed,
+        Some(fixed) => cast(fixed, DataType::BinaryView),
+        None => expr,
+    })
 }
