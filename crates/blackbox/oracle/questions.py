@@ -19,10 +19,11 @@ class Question(NamedTuple):
     extension: str = "sql"
 
 
-# Each list ends with constants that no row has, some too wide for the column.
+# Each list ends with constants that no row has, some too wide for the column. Bytes of a wrong
+# width are refused, but zeros that fall short of an address stand for the zero address.
 CONSTANTS = {
-    "address": [f"0x{address.hex()}" for address in [*ADDRESSES, bytes(19), bytes(21)]],
-    "topic0": [f"0x{topic}" for topic in [TRANSFER, APPROVAL, SYNC, TRANSFER[:8]]],
+    "address": [f"0x{address.hex()}" for address in [*ADDRESSES, bytes(19), bytes(19) + b"\1"]],
+    "topic0": [f"0x{topic}" for topic in [TRANSFER, APPROVAL, SYNC, TRANSFER[:8].ljust(64, "0")]],
     "memo": [f"'{memo}'" for memo in [*MEMOS, "twelve"]],
     "kind": [str(kind) for kind in [*KINDS, 255, 2**32 + 1]],
     "amount": [str(amount) for amount in [*AMOUNTS, 1]],
@@ -74,6 +75,7 @@ def ordering(rng: Random) -> list[str]:
 
 def sql(text: str) -> Question:
     check = re.sub(r"\b0x([0-9a-f]+)", r"unhex('\1')", text)
+    check = check.replace(f"'{bytes(19).hex()}'", f"'{bytes(20).hex()}'")
     return Question(text, check.replace(", 2000))", ", 1))"))
 
 

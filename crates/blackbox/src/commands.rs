@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::oracle::LOGS;
-use crate::record::{Answer, DONE, NOT_DONE, Request, Work, name_of};
+use crate::record::{Answer, Change, DONE, Mode, NOT_DONE, Request, Work, draft, name_of};
 use crate::source::CHURN;
 
 #[derive(Deserialize)]
@@ -44,6 +44,7 @@ pub fn command_line(shell: &Shell, request: &Request, folder: &str) -> String {
                     format!("--from {LOGS} --into {} --per-bundle", it.into),
                 ),
                 Work::Rollback(earlier) => format!("rollback {earlier}"),
+                Work::Restore { table, to } => format!("restore {table} --to {to}"),
                 Work::Redo { earlier, options } => format!("redo {earlier} {options}"),
                 Work::Invalid(command) => command.clone(),
             };
@@ -63,7 +64,20 @@ pub fn command_line(shell: &Shell, request: &Request, folder: &str) -> String {
             format!("publish {} --as {name} --allow-shrink", name_of(table))
         }
         Request::Drop(table) => format!("drop {}", name_of(table)),
-        Request::Export(table) => format!("export {table} {folder}"),
+        Request::Change { name, change } => match change {
+            Change::Import { letters, mode } => {
+                let flag = match mode {
+                    Mode::Plain => "",
+                    Mode::Append => "--append",
+                    Mode::Replace => "--replace",
+                };
+                format!("import {name} {name}-{letters} {flag}")
+            }
+            Change::Publish => format!("publish {} --as {name} --allow-shrink", draft(name)),
+            Change::Drop => format!("drop {name}"),
+            Change::Restore => format!("restore {name}"),
+        },
+        Request::Export(table) | Request::Look(table) => format!("export {table} {folder}"),
         Request::Table(table) => format!("table {table}"),
         Request::AddUser(user) => format!("user add {} --out {user}.json", name_of(user)),
         Request::Revoke(user) => format!("user revoke {}", name_of(user)),
@@ -73,6 +87,7 @@ pub fn command_line(shell: &Shell, request: &Request, folder: &str) -> String {
         | Request::Library(_)
         | Request::Damage { .. }
         | Request::Spoil(_)
+        | Request::Reserve(_)
         | Request::Outdated { .. }
         | Request::AsUser { .. } => unreachable!("{request:?} is no command"),
         Request::Query(table) => format!("query 'SELECT * FROM {table}'"),
@@ -86,6 +101,7 @@ pub fn answer(request: &Request, output: &Output, folder: &Path) -> Answer {
         return Answer::Nothing;
     }
     match request {
+        Request::Cancel(_) if output.json::<Value>()["withdrawn"] == true => Answer::Withdrawn,
         Request::Submit { follow: true, .. }
         | Request::Wait(_)
         | Request::Status(_)
@@ -94,7 +110,7 @@ pub fn answer(request: &Request, output: &Output, folder: &Path) -> Answer {
         | Request::Resume(_) => Answer::Runs(vec![output.json()]),
         Request::Runs => Answer::Runs(output.json()),
         Request::Job(_) => Answer::Job(output.json()),
-        Request::Export(_) | Request::ExportChurn => {
+        Request::Export(_) | Request::ExportChurn | Request::Look(_) => {
             let version = output.json::<Value>()["version"].as_u64();
             Answer::rows(version, &read_parquet(folder))
         }

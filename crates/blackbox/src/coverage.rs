@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use rebundle_model::api::nodes::Role;
 use rebundle_testkit::Deployment;
 
+use crate::record::{Answer, Change, DONE, INTERRUPTED, Record, Request, Work};
+
 /// The test goes on past its time until it has seen each of these.
 pub const REQUIRED: [&str; 6] = [
     "scheduler split",
@@ -14,6 +16,32 @@ pub const REQUIRED: [&str; 6] = [
     "scheduler unresolved",
     "scheduler superseded",
 ];
+
+/// How often clients saw the outcomes that the rules of order, shrinking and undoing are about.
+pub fn outcomes(record: &Record) -> BTreeMap<&'static str, u64> {
+    let mut counts = BTreeMap::new();
+    for call in &record.calls {
+        let is_refused = call.statuses().iter().any(|it| it.rows_refused.is_some());
+        let outcome = match (&call.request, call.code, &call.answer) {
+            (_, INTERRUPTED, _) => "interrupted",
+            (_, _, Answer::Withdrawn) => "withdrawn",
+            (Request::Reserve(_), DONE, _) => "sent late",
+            (Request::Wait(_), ..) if is_refused => "refused for shrinking",
+            (Request::Status(_), ..) if call.statuses().iter().any(|it| it.held_back > 0) => {
+                "held back"
+            }
+            (Request::Submit { work, follow: false, .. }, DONE, _) => match work {
+                Work::Rollback(_) => "rolled back",
+                Work::Restore { .. } => "restored to a run",
+                _ => continue,
+            },
+            (Request::Change { change: Change::Restore, .. }, DONE, _) => "restored a name",
+            _ => continue,
+        };
+        *counts.entry(outcome).or_default() += 1;
+    }
+    counts
+}
 
 /// The last count that each process gave. What it did just before it was killed is missed.
 #[derive(Default)]

@@ -48,6 +48,8 @@ pub struct Function {
     pub weight: usize,
     /// Whether it moves part of each `n` to a column `extra`, which it adds to its table. SQL only.
     pub widens: bool,
+    /// Without `--allow-shrink`: the only run whose rows its table holds.
+    pub guards: Option<RunId>,
 }
 
 impl Function {
@@ -73,6 +75,7 @@ impl Function {
             poison: None,
             weight: *[0, 0, 2, 24].choose(rng).unwrap(),
             widens: false,
+            guards: None,
         }
     }
 
@@ -119,8 +122,9 @@ impl Function {
         let gaps = if self.from == SPARSE { " --skip-gaps" } else { "" };
         let total = if matches!(self.shape, Shape::SqlBundleSum) { " --per-bundle" } else { "" };
         let schema = if self.widens { " --evolve-schema" } else { "" };
+        let shrink = if self.guards.is_none() { " --allow-shrink" } else { "" };
         format!(
-            "--from {} --into {} --blocks {start}:{end}{gaps}{schema}{total} --allow-shrink",
+            "--from {} --into {} --blocks {start}:{end}{gaps}{schema}{total}{shrink}",
             self.from, self.into
         )
     }

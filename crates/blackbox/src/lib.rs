@@ -71,6 +71,9 @@ pub struct Options {
     /// Rounds of the oracle's questions before the faults begin
     #[arg(long, default_value_t = 40)]
     pub rounds: usize,
+    /// How long the catalog keeps what was replaced. By default the seed chooses 0, 3 or 10 s
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub retention: Option<Duration>,
     /// An interpreter with the packages in scripts/requirements.txt. Without one, no client uses
     /// Python or the oracle
     #[arg(long, env = "REBUNDLE_TEST_PYTHON")]
@@ -81,6 +84,7 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<Record, String> {
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let retention = Duration::from_secs(*[0, 3, 10].choose(&mut rng).unwrap());
+    let retention = options.retention.unwrap_or(retention);
     let cluster = deploy(options, retention, &mut rng);
     let record = exercise(&cluster, options, retention, &mut rng);
     let violations = check(&record);
@@ -151,6 +155,7 @@ fn exercise(
     coverage.sample(cluster);
     clients.go_back_to_a_backup(rng);
     clients.widen(rng);
+    clients.think_twice(rng);
     coverage.sample(cluster);
     thread::scope(|scope| {
         let (clients, users, faults) = (&clients, &users, &faults);
@@ -240,6 +245,9 @@ pub fn report(record: &Record, violations: &[Violation]) -> String {
     for Violation { promise, detail } in violations.iter().take(VIOLATIONS_SHOWN) {
         writeln!(text, "{promise:?}: {detail}").unwrap();
     }
-    let violations = violations.len();
-    text + &format!("Seed {seed}: {calls} calls, {faults} faults, {violations} violations\n")
+    writeln!(text, "Outcomes: {:?}", coverage::outcomes(record)).unwrap();
+    let (violations, retention) = (violations.len(), seconds(Some(record.retention)));
+    text + &format!(
+        "Seed {seed}, retention {retention} s: {calls} calls, {faults} faults, {violations} violations\n"
+    )
 }

@@ -24,6 +24,7 @@ pub const NOT_DONE: i32 = 1;
 pub const INVALID: i32 = 2;
 pub const OVERLOADED: i32 = 3;
 pub const UNKNOWN: i32 = 4;
+pub const INTERRUPTED: i32 = 130;
 
 /// The columns that say which run made a row, and from what.
 const LABELS: [&str; 2] = ["run", "input"];
@@ -95,6 +96,8 @@ pub enum Request {
         work: Work,
         follow: bool,
     },
+    /// Takes a place in the order, for a submit over HTTP that arrives much later.
+    Reserve(RunId),
     /// The ID of an accepted run, with other arguments.
     ReuseId(RunId),
     Wait(RunId),
@@ -122,6 +125,13 @@ pub enum Request {
         name: String,
     },
     Drop(String),
+    /// A step in the story of a name that only one client uses.
+    Change {
+        name: String,
+        change: Change,
+    },
+    /// An export of such a name, or of its [`draft`].
+    Look(String),
     Export(String),
     Table(String),
     Iceberg(String),
@@ -159,10 +169,39 @@ pub enum Request {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// Each letter labels the rows of one file of `CHURN_SOURCE`, and `_` leaves that file out.
+    Import {
+        letters: String,
+        mode: Mode,
+    },
+    /// Of the name's [`draft`].
+    Publish,
+    Drop,
+    Restore,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    Plain,
+    Append,
+    Replace,
+}
+
+/// The table that is published under a name.
+pub fn draft(name: &str) -> String {
+    format!("{name}_draft")
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Work {
     Function(Function),
     Question(Question),
     Rollback(RunId),
+    Restore {
+        table: String,
+        to: RunId,
+    },
     /// A `redo` that `verify` printed.
     Redo {
         earlier: RunId,
@@ -176,6 +215,8 @@ pub enum Work {
 pub enum Answer {
     Nothing,
     Runs(Vec<RunStatus>),
+    /// A cancel found a submit that was not accepted yet.
+    Withdrawn,
     Job(JobStatus),
     HttpStatus(u16),
     /// The run whose function made each damaged bundle.
@@ -278,6 +319,13 @@ fn fingerprints(batch: &RecordBatch) -> Int64Array {
         values.fold(0, |hash, value| xxh3_64_with_seed(value.as_bytes(), hash)).cast_signed()
     };
     (0..batch.num_rows()).map(fingerprint).collect()
+}
+
+impl Work {
+    /// Whether it puts back rows that other runs made.
+    pub fn is_undo(&self) -> bool {
+        matches!(self, Self::Rollback(_) | Self::Restore { .. })
+    }
 }
 
 impl Call {

@@ -10,15 +10,22 @@ use rebundle_client::http_client;
 use rebundle_model::RunId;
 use rebundle_model::api::tables::TableDetail;
 use rebundle_testkit::{Deployment, Node, Output, Signal};
+use reqwest::Method;
+use serde_json::Value;
 
 use crate::commands::{answer, command_line};
 use crate::iceberg;
 use crate::oracle::Oracle;
-use crate::record::{Answer, Call, DONE, Fault, INVALID, NOT_DONE, Request, Time, UNKNOWN, parts};
+use crate::record::{
+    Answer, Call, DONE, Fault, INVALID, NOT_DONE, OVERLOADED, Request, Time, UNKNOWN, parts,
+};
 use crate::users::Pass;
 
 /// Longer than any pause, so that a node that wakes up deposed has the chance to answer.
 pub const HTTP_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Stands for an HTTP status that no request of the test may get.
+const UNEXPECTED: i32 = -1;
 
 pub struct Recorder<'a> {
     pub cluster: &'a Deployment,
@@ -117,25 +124,45 @@ impl<'a> Recorder<'a> {
 
     /// Sends one scheduler process what a late copy of a cancel, resume or close would hold.
     pub fn send_outdated(&self, scheduler: &Node, run: &RunId, verb: &str, revision: u64) {
+        let request = Request::Outdated { run: run.clone(), verb: verb.into(), revision };
+        let path = format!("runs/{run}/{verb}?revision={revision}");
+        self.send_http(request, scheduler, (Method::POST, &path), None);
+    }
+
+    /// One try, as the operator. Gives the exit code that a command would have, and the body.
+    pub fn send_http(
+        &self,
+        request: Request,
+        scheduler: &Node,
+        (method, path): (Method, &str),
+        body: Option<&Value>,
+    ) -> (i32, String) {
         let url = scheduler.url();
-        let post = (http_client(&url, None).unwrap())
-            .post(format!("{url}/api/v1/runs/{run}/{verb}?revision={revision}"))
+        let http = (http_client(&url, None).unwrap())
+            .request(method, format!("{url}/api/v1/{path}"))
             .bearer_auth(self.cluster.client().connection().token.expose())
             .timeout(HTTP_TIMEOUT);
+        let http = if let Some(body) = body { http.json(body) } else { http };
         let exchange = async {
-            let response = post.send().await?;
+            let response = http.send().await?;
             reqwest::Result::Ok((response.status().as_u16(), response.text().await?))
         };
-        let request = Request::Outdated { run: run.clone(), verb: verb.into(), revision };
-        self.note(request, || match self.cluster.block_on(exchange) {
-            Ok((200, body)) => {
-                ((DONE, String::new()), Answer::Runs(vec![serde_json::from_str(&body).unwrap()]))
-            }
-            Ok((409, body)) => ((INVALID, body), Answer::Nothing),
-            Ok((503, body)) => ((UNKNOWN, body), Answer::Nothing),
-            Ok((_, body)) => ((NOT_DONE, body), Answer::Nothing),
-            Err(error) => ((UNKNOWN, error.to_string()), Answer::Nothing),
-        });
+        let begin = self.now();
+        let (code, body) = match self.cluster.block_on(exchange) {
+            Ok((200, body)) => (DONE, body),
+            Ok((409, body)) => (INVALID, body),
+            Ok((429, body)) => (OVERLOADED, body),
+            Ok((503, body)) => (UNKNOWN, body),
+            Ok((_, body)) => (UNEXPECTED, body),
+            Err(error) => (UNKNOWN, error.to_string()),
+        };
+        let (said, answer) = match (&request, code) {
+            (Request::Reserve(_), DONE) => (String::new(), Answer::Nothing),
+            (_, DONE) => (String::new(), Answer::Runs(vec![serde_json::from_str(&body).unwrap()])),
+            _ => (body.clone(), Answer::Nothing),
+        };
+        self.calls.lock().push(Call { begin, end: self.now(), request, code, said, answer });
+        (code, body)
     }
 
     pub fn send_as(&self, pass: &Pass, node: &Node, (method, path): (&str, &str)) {
@@ -168,10 +195,15 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn send(&self, request: Request) -> Call {
+        self.send_for(request, Duration::MAX)
+    }
+
+    /// Presses Ctrl-C once `patience` has passed.
+    pub fn send_for(&self, request: Request, patience: Duration) -> Call {
         let folder = self.fresh_name("read-");
         let line = command_line(self.cluster, &request, &folder);
         let begin = self.now();
-        let output = self.run(&line);
+        let output = self.run_for(&line, patience);
         let end = self.now();
         let answer = answer(&request, &output, &self.cluster.path(&folder));
         let _only_reads_make_it = fs::remove_dir_all(self.cluster.path(folder));
@@ -192,10 +224,18 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn run(&self, line: &str) -> Output {
+        self.run_for(line, Duration::MAX)
+    }
+
+    fn run_for(&self, line: &str, mut patience: Duration) -> Output {
+        let began = Instant::now();
         let mut command = self.cluster.spawn(&format!("{line} --json"));
         while !command.has_ended() {
             if self.giving_up.load(Relaxed) {
                 command.signal(Signal::KILL);
+            } else if began.elapsed() > patience {
+                command.signal(Signal::INT);
+                patience = Duration::MAX;
             }
             sleep(Duration::from_millis(5));
         }

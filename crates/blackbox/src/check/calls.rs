@@ -3,13 +3,16 @@
 use rebundle_model::api::runs::{BundleState, Counts, RunState, RunStatus};
 
 use super::{Found, History, at, bundles, bundles_in, require};
-use crate::record::{Answer, Call, DONE, INVALID, NOT_DONE, OVERLOADED, Request, UNKNOWN, Work};
+use crate::record::{
+    Answer, Call, DONE, INTERRUPTED, INVALID, NOT_DONE, OVERLOADED, Request, UNKNOWN, Work,
+};
 
 pub(super) fn check(history: &History<'_>, found: &mut Found) {
     for call in &history.record.calls {
         let Call { request, code, said, .. } = call;
         let fits = match *code {
             UNKNOWN => !history.is_settled(call),
+            INTERRUPTED => matches!(request, Request::Submit { .. }),
             _ => code_fits(history, call),
         };
         require!(found, Contract, fits, "{} exited {code}: {request:?}: {said}", at(call));
@@ -49,6 +52,9 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
     let one_of = |codes: &[i32]| codes.contains(&call.code);
     match &call.request {
         Request::Submit { run, .. } if history.says_undone(call, run) => true,
+        Request::Submit { run, .. } if history.withdrawal(run, call.begin).is_some() => {
+            one_of(&[INVALID, OVERLOADED])
+        }
         Request::Submit { follow: true, .. } | Request::Wait(_) => as_it_ended(),
         Request::Submit { run, .. } if history.runs[run].accepted_by() < call.begin => {
             one_of(&[DONE])
@@ -56,13 +62,17 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
         Request::Submit {
             work: Work::Function(_) | Work::Question(_) | Work::Redo { .. }, ..
         } => one_of(&[DONE, OVERLOADED]),
-        Request::Submit { work: Work::Rollback(_), .. } => one_of(&[DONE, INVALID, OVERLOADED]),
+        Request::Submit { work: Work::Rollback(_) | Work::Restore { .. }, .. } => {
+            one_of(&[DONE, INVALID, OVERLOADED])
+        }
         Request::Submit { work: Work::Invalid(_), .. } => one_of(&[INVALID, OVERLOADED]),
         Request::ReuseId(_) => one_of(&[INVALID]),
         Request::Status(_) | Request::Runs | Request::Import { .. } | Request::Gc => {
             one_of(&[DONE])
         }
-        Request::ExportChurn | Request::Library(_) => one_of(&[DONE]),
+        Request::ExportChurn | Request::Library(_) | Request::Reserve(_) => one_of(&[DONE]),
+        // These are judged with their name's story.
+        Request::Change { .. } | Request::Look(_) => one_of(&[DONE, INVALID]),
         Request::AddUser(_)
         | Request::AsUser { .. }
         | Request::Damage { .. }

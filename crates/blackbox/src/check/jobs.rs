@@ -193,11 +193,8 @@ fn respect_the_order(history: &History<'_>, commits: &Commits<'_>, found: &mut F
     for (run, last) in history.accepted() {
         let table = history.table_of(run.id);
         let commits = |bundle| commits.get(&(table, bundle)).into_iter().flatten();
-        // A rollback also leaves alone a bundle that is right already, which the reads judge.
-        let since = match run.work {
-            Work::Rollback(_) => RunSeq(0),
-            _ => last.seq,
-        };
+        // An undo also leaves alone a bundle that is right already, which has a check of its own.
+        let since = if run.work.is_undo() { RunSeq(0) } else { last.seq };
         let is_replacing = |it: &Request| matches!(it, Request::Publish { table: new, name } if new != table && *name == last.table.name());
         let table_replaced = history.calls(is_replacing).any(|call| call.end > run.submitted_at());
         for bundle in bundles_in(last, BundleState::Superseded) {
@@ -238,9 +235,7 @@ fn show_each_overwrite(history: &History<'_>, commits: &Commits<'_>, found: &mut
         // A rollback may have put this run's rows back.
         let is_overwritten = |bundle| {
             let last = commits.get(&(table, bundle)).and_then(|commits| commits.last());
-            last.is_some_and(|it| {
-                it.run != run.id && !matches!(history.runs[it.run].work, Work::Rollback(_))
-            })
+            last.is_some_and(|it| it.run != run.id && !history.runs[it.run].work.is_undo())
         };
         for (call, status) in &run.seen {
             let is_full = history.is_settled(call) && call.end - call.begin < ASKS_CATALOG_FOR;
@@ -259,8 +254,18 @@ fn show_each_overwrite(history: &History<'_>, commits: &Commits<'_>, found: &mut
 /// unless another run is at work on its table.
 fn allow_rollbacks(history: &History<'_>, commits: &Commits<'_>, found: &mut Found) {
     for run in history.runs.values() {
-        let Work::Rollback(undone) = run.work else { continue };
-        let own = commits.values().flatten().filter(|commit| commit.run == undone);
+        let (Work::Rollback(undone) | Work::Restore { to: undone, .. }) = run.work else {
+            continue;
+        };
+        let is_undone = |commit: &&Commit<'_>| match run.work {
+            Work::Restore { table, to } => {
+                history.table_of(commit.run) == table
+                    && commit.seq > history.seq(to)
+                    && commit.by < run.submitted_at()
+            }
+            _ => commit.run == undone,
+        };
+        let own = commits.values().flatten().filter(is_undone);
         let Some(first) = own.map(|commit| commit.after).min() else { continue };
         let was_done = history.runs[undone].done_by() < run.submitted_at();
         for call in run.submits.iter().filter(|call| call.code == INVALID) {

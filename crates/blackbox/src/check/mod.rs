@@ -9,14 +9,18 @@ mod calls;
 mod closing;
 mod jobs;
 mod names;
+mod order;
 mod reads;
 mod repairs;
 mod runs;
+mod shrinking;
 mod sources;
 mod stored;
 mod undo;
+mod versions;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rebundle_model::RunId;
 use rebundle_model::api::runs::{BundleState, BundleStatus, RunState, RunStatus};
@@ -48,6 +52,12 @@ pub enum Promise {
     Revisions,
     /// A stopped run holds its table until it is closed, and `close` is final.
     Closing,
+    /// Without `--allow-shrink`, a run that would lose nine tenths commits nothing. No other fails.
+    Shrinking,
+    /// A rollback or a restore leaves the rows of the newest run that stands, or fails.
+    Undo,
+    /// An import loses nothing unasked, and `restore` takes back a name's last change.
+    Versions,
     /// Exit codes, counts and states mean what the manual says.
     Contract,
     /// Faults cost only time: once they end, everything settles.
@@ -81,9 +91,13 @@ pub fn check(record: &Record) -> Vec<Violation> {
     runs::check(&history, &mut found);
     closing::check(&history, &mut found);
     let commits = jobs::check(&history, &mut found);
+    undo::check(&history, &commits, &mut found);
     reads::check(&history, commits, &mut found);
     repairs::check(&history, &mut found);
     sources::check(&history, &mut found);
+    order::check(&history, &mut found);
+    shrinking::check(&history, &mut found);
+    versions::check(&history, &mut found);
     found.0
 }
 
@@ -116,6 +130,8 @@ struct Run<'a> {
     id: &'a RunId,
     work: &'a Work,
     submits: Vec<&'a Call>,
+    /// The call that gave it its place, unless its command took that itself.
+    reservation: Option<&'a Call>,
     /// Every status that any call gave. There is none if the run was never accepted.
     seen: Vec<(&'a Call, &'a RunStatus)>,
 }
@@ -125,11 +141,15 @@ impl<'a> History<'a> {
         let mut runs = BTreeMap::new();
         for call in &record.calls {
             if let Request::Submit { run: id, work, .. } = &call.request {
-                let new = Run { id, work, submits: Vec::new(), seen: Vec::new() };
+                let new =
+                    Run { id, work, submits: Vec::new(), reservation: None, seen: Vec::new() };
                 runs.entry(id).or_insert(new).submits.push(call);
             }
         }
         for call in &record.calls {
+            if let (Request::Reserve(id), DONE) = (&call.request, call.code) {
+                runs.entry(id).and_modify(|run| run.reservation = Some(call));
+            }
             for status in call.statuses() {
                 runs.entry(&status.run).and_modify(|run| run.seen.push((call, status)));
             }
@@ -156,6 +176,7 @@ impl<'a> History<'a> {
             Work::Function(function) => &function.table,
             Work::Question(question) => &question.into,
             Work::Rollback(earlier) | Work::Redo { earlier, .. } => self.table_of(earlier),
+            Work::Restore { table, .. } => table,
             Work::Invalid(_) => "refused",
         }
     }
@@ -193,6 +214,14 @@ impl<'a> Run<'a> {
 
     fn submitted_at(&self) -> Time {
         self.submits.iter().map(|call| call.begin).min().unwrap_or_default()
+    }
+
+    /// From when until when it may have been given its place in the order. Each command takes a
+    /// new one, before it ends in any way.
+    fn placed(&self) -> Range<Time> {
+        let last = self.submits.iter().map(|call| call.end).max().unwrap_or(Time::MAX);
+        let by_command = self.submitted_at()..last.min(self.accepted_by());
+        self.reservation.map_or(by_command, |call| call.begin..call.end)
     }
 
     /// By when it was certainly open.

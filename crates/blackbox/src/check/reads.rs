@@ -80,7 +80,9 @@ pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut
             Work::Function(function) if function.from == SPARSE => (&sparse, None),
             Work::Function(function) => (&events, function.reads_run.as_ref()),
             Work::Question(_) => (&logs, None),
-            Work::Rollback(_) | Work::Redo { .. } | Work::Invalid(_) => continue,
+            Work::Rollback(_) | Work::Restore { .. } | Work::Redo { .. } | Work::Invalid(_) => {
+                continue;
+            }
         };
         let was_current =
             |it: &Tenure<'_>| it.from < run.accepted_by() && run.submitted_at() < it.until;
@@ -231,8 +233,10 @@ impl<'a> Reads<'a, '_> {
             };
             explanation.push((bundle, low));
             (fewest, most) = (fewest + low as u64, most + high as u64);
-            total +=
-                self.author(&commits[..low]).map_or(0, |run| self.outputs[&(run, bundle)].rows);
+            total += self
+                .history
+                .author(&commits[..low])
+                .map_or(0, |run| self.outputs[&(run, bundle)].rows);
         }
         if let Answer::Holders { rows, .. } = call.answer
             && rows != total
@@ -258,7 +262,7 @@ impl<'a> Reads<'a, '_> {
 
     /// Whether a read shows a bundle as these commits leave it.
     fn shows(&self, call: &Call, bundle: u64, commits: &[Commit<'a>]) -> bool {
-        let author = self.author(commits);
+        let author = self.history.author(commits);
         match &call.answer {
             Answer::Holders { bundles, .. } => {
                 let holder = bundles.get(&bundle);
@@ -272,19 +276,5 @@ impl<'a> Reads<'a, '_> {
             }
             _ => false,
         }
-    }
-
-    /// The run whose function made what these commits leave. A rollback brings back the
-    /// newest that stands.
-    fn author(&self, commits: &[Commit<'a>]) -> Option<&'a RunId> {
-        let (last, earlier) = commits.split_last()?;
-        let is_function = |run: &RunId| !matches!(self.history.runs[run].work, Work::Rollback(_));
-        if is_function(last.run) {
-            return Some(last.run);
-        }
-        earlier
-            .iter()
-            .map(|it| it.run)
-            .rfind(|run| is_function(run) && self.history.stood(run, last))
     }
 }

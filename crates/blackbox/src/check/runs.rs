@@ -6,7 +6,7 @@ use rebundle_model::api::runs::{BundleState, RunState, RunStatus};
 
 use super::repairs::damage;
 use super::{Found, History, Promise, Run, at, bundles, bundles_in, in_order, require};
-use crate::record::{Call, DONE, Request, UNKNOWN, Work};
+use crate::record::{Call, DONE, INTERRUPTED, Request, UNKNOWN, Work};
 
 pub(super) fn check(history: &History<'_>, found: &mut Found) {
     lists_newest_first(history, found);
@@ -17,7 +17,7 @@ pub(super) fn check(history: &History<'_>, found: &mut Found) {
         covers_what_was_asked(history, run, last, found);
         moves_only_as_asked(history, run, found);
         for (earlier, other) in history.accepted().filter(|(other, _)| other.id != run.id) {
-            let came_first = earlier.accepted_by() < run.submitted_at();
+            let came_first = earlier.placed().end < run.placed().start;
             let in_order = if came_first { other.seq < last.seq } else { other.seq != last.seq };
             let (a, b) = ((earlier.id, other.seq), (run.id, last.seq));
             require!(found, RunOrder, in_order, "{a:?} is not older than {b:?}");
@@ -26,8 +26,7 @@ pub(super) fn check(history: &History<'_>, found: &mut Found) {
 }
 
 fn lists_newest_first(history: &History<'_>, found: &mut Found) {
-    let spans: BTreeMap<_, _> =
-        history.runs.values().map(|run| (run.id, run.submitted_at()..run.accepted_by())).collect();
+    let spans: BTreeMap<_, _> = history.runs.values().map(|run| (run.id, run.placed())).collect();
     for list in history.calls(|request| matches!(request, Request::Runs)) {
         let listed = list.statuses().iter().filter_map(|status| spans.get(&status.run));
         let in_order = listed.is_sorted_by(|above, below| below.start <= above.end);
@@ -37,8 +36,8 @@ fn lists_newest_first(history: &History<'_>, found: &mut Found) {
 
 fn exists_as_told(history: &History<'_>, run: &Run<'_>, found: &mut Found) {
     let id = run.id;
-    let may_exist =
-        run.submits.iter().any(|call| call.accepted().is_some() || call.code == UNKNOWN);
+    let is_open = |call: &Call| matches!(call.code, UNKNOWN | INTERRUPTED);
+    let may_exist = run.submits.iter().any(|call| call.accepted().is_some() || is_open(call));
     let may_exist = may_exist && !matches!(run.work, Work::Invalid(_));
     require!(
         found,
@@ -68,7 +67,7 @@ fn covers_what_was_asked(
         }
         Work::Question(_) => (covered.iter().copied().eq(0..history.record.source.bundles), None),
         Work::Rollback(earlier) => {
-            let is_rollback = matches!(history.runs[earlier].work, Work::Rollback(_));
+            let is_rollback = history.runs[earlier].work.is_undo();
             let reached = |before| -> BTreeSet<u64> {
                 let seen = history.runs[earlier].seen.iter().filter(|(call, _)| call.end < before);
                 let is_settled =
@@ -81,6 +80,20 @@ fn covers_what_was_asked(
             (
                 reached(run.submitted_at()).is_subset(&covered)
                     && covered.is_subset(&reached(u64::MAX)),
+                None,
+            )
+        }
+        Work::Restore { table, to } => {
+            let later = history.seq(to).0 + 1..last.seq.0;
+            let undone = (history.accepted()).filter(|(it, last)| {
+                history.table_of(it.id) == table && later.contains(&last.seq.0)
+            });
+            let (least, most): (Vec<_>, Vec<_>) = undone
+                .flat_map(|(_, last)| bundles(last))
+                .partition(|(_, it)| it.state == BundleState::Committed);
+            let is_reached = |bundle: &u64| least.iter().chain(&most).any(|(it, _)| it == bundle);
+            (
+                least.iter().all(|(it, _)| covered.contains(it)) && covered.iter().all(is_reached),
                 None,
             )
         }
@@ -98,7 +111,9 @@ fn covers_what_was_asked(
         let same = (&status.digest, status.submitted_at) == (&last.digest, last.submitted_at);
         require!(found, WholeAdmission, same, "{} gives {id} another function or time", at(call));
     }
-    let failures = run.seen.iter().flat_map(|(_, status)| &status.errors);
+    // Whether a refusal for shrinking was deserved has a check of its own.
+    let unrefused = run.seen.iter().filter(|(_, status)| status.rows_refused.is_none());
+    let failures = unrefused.flat_map(|(_, status)| &status.errors);
     let undeserved = failures.into_iter().find(|it| {
         it.bundles.iter().any(|it| Some(it.0) != poison && !history.is_conflicted(id, it))
     });

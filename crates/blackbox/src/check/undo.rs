@@ -1,33 +1,114 @@
-//! Which runs are rolled back, and which bundles may have failed because of a rollback.
+//! Which runs are rolled back, which rows are then due, and which bundles may have failed for that.
 
-use rebundle_model::{BundleId, RunId};
+use rebundle_model::api::runs::BundleState;
+use rebundle_model::{BundleId, RunId, RunSeq};
 
-use super::jobs::Commit;
-use super::{History, Run};
+use super::jobs::{Commit, Commits};
+use super::{Found, History, Run, bundles, bundles_in, require};
 use crate::record::{Call, NOT_DONE, Request, Work};
 
+/// Whether a run, with this number, had opened.
+type Known<'k> = &'k dyn Fn(&Run<'_>, RunSeq) -> bool;
+
+/// What an undo commits is judged with the reads. This judges the bundles that it left alone.
+pub(super) fn check<'a>(history: &History<'a>, commits: &Commits<'a>, found: &mut Found) {
+    for (run, last) in history.accepted().filter(|(run, _)| run.work.is_undo()) {
+        let (id, table) = (run.id, history.table_of(run.id));
+        let commits = |bundle| commits.get(&(table, bundle)).map_or(&[][..], Vec::as_slice);
+        let others: Vec<_> =
+            history.accepted().filter(|(it, _)| history.table_of(it.id) == table).collect();
+        let ended = run.seen.iter().find(|(_, it)| it.counts == last.counts);
+        let ended = ended.map_or(u64::MAX, |(call, _)| call.end);
+        // Newer runs may have opened, or committed, before it came to a bundle.
+        let views =
+            others.iter().filter(|(it, its)| its.seq >= last.seq && it.submitted_at() < ended);
+        let views: Vec<_> = views.map(|(_, its)| its.seq).collect();
+        for bundle in bundles_in(last, BundleState::Superseded) {
+            let commits = commits(bundle);
+            let is_taken = commits.iter().any(|it| it.seq > last.seq && it.after < ended);
+            let known = commits.iter().rposition(|it| it.by < run.submitted_at());
+            let was_right = (known.map_or(0, |at| at + 1)..=commits.len()).any(|count| {
+                let is_due = |view: &RunSeq| {
+                    history.author(&commits[..count])
+                        == history.due(&commits[..count], &|_, seq| seq <= *view)
+                };
+                views.iter().any(is_due)
+            });
+            require!(
+                found,
+                Undo,
+                is_taken || was_right,
+                "{id} left wrong rows in {table}[{bundle}]"
+            );
+        }
+        for bundle in bundles_in(last, BundleState::Failed) {
+            let is_unmade = others.iter().filter(|(it, _)| !it.work.is_undo()).any(|(_, its)| {
+                bundles(its)
+                    .any(|(number, it)| number == bundle && it.state != BundleState::Committed)
+            });
+            let replaced = commits(bundle).get(1).map(|it| it.after);
+            let may_have_expired =
+                replaced.is_some_and(|at| ended.saturating_sub(at) >= history.record.retention);
+            let is_deserved = is_unmade || may_have_expired;
+            require!(found, Undo, is_deserved, "{id} failed in {table}[{bundle}] for no reason");
+        }
+    }
+}
+
 impl<'a> History<'a> {
-    /// The function run at the end of a chain of rollbacks, and whether the chain undoes it.
+    /// The run at the end of a chain of rollbacks, and whether the chain undoes it.
     fn subject(&self, run: &Run<'a>) -> (&'a RunId, bool) {
         let Work::Rollback(earlier) = run.work else { return (run.id, false) };
         let (function, is_undone) = self.subject(&self.runs[earlier]);
         (function, !is_undone)
     }
 
-    /// Whether a function run stood when a rollback made this commit. The last word on it counts.
-    pub(super) fn stood(&self, function: &RunId, commit: &Commit<'_>) -> bool {
-        let words = self.accepted().filter(|(run, last)| {
-            self.subject(run).0 == function
-                && (last.seq <= commit.seq || run.accepted_by() < commit.after)
-        });
-        words.max_by_key(|(_, last)| last.seq).is_none_or(|(run, _)| !self.subject(run).1)
+    pub(super) fn seq(&self, run: &RunId) -> RunSeq {
+        self.runs[run].last().map_or(RunSeq(0), |status| status.seq)
+    }
+
+    /// The run whose function made what these commits leave. An undo brings back the newest that
+    /// stands.
+    pub(super) fn author(&self, commits: &[Commit<'a>]) -> Option<&'a RunId> {
+        let (last, earlier) = commits.split_last()?;
+        if !self.runs[last.run].work.is_undo() {
+            return Some(last.run);
+        }
+        self.due(earlier, &|run, seq| seq <= last.seq || run.accepted_by() < last.after)
+    }
+
+    /// The newest function run among these commits that stands, by the word of the known runs.
+    fn due(&self, commits: &[Commit<'a>], is_known: Known<'_>) -> Option<&'a RunId> {
+        let mut runs = commits.iter().map(|commit| commit.run);
+        runs.rfind(|run| !self.runs[run].work.is_undo() && self.stands(run, is_known))
+    }
+
+    /// The last word on a function run counts. A restore speaks of every run before it.
+    fn stands(&self, function: &RunId, is_known: Known<'_>) -> bool {
+        let own = self.seq(function);
+        let speaks = |run: &Run<'a>| match self.subject(run).0 {
+            subject if subject == function => true,
+            subject => {
+                matches!(self.runs[subject].work, Work::Restore { table, .. } if table == self.table_of(function))
+                    && self.seq(subject) > own
+            }
+        };
+        let words = self.runs.values().filter(|run| run.work.is_undo() && speaks(run));
+        let words = words.filter_map(|run| Some((run, run.last()?.seq)));
+        let last = words.filter(|(run, seq)| is_known(run, *seq)).max_by_key(|(_, seq)| *seq);
+        let Some((subject, is_reversed)) = last.map(|(run, _)| self.subject(run)) else {
+            return true;
+        };
+        let Work::Restore { to, .. } = self.runs[subject].work else { return !is_reversed };
+        let until = if is_reversed { RunSeq(self.seq(subject).0 - 1) } else { self.seq(to) };
+        own <= until && self.stands(function, &|_, seq| seq <= until)
     }
 
     /// Whether a run said that this bundle could not be given the right rows, on a table where a
     /// rollback can have caused that.
     pub(super) fn is_conflicted(&self, run: &RunId, bundle: BundleId) -> bool {
         let Some(run) = self.runs.get(run) else { return false };
-        let is_rollback = |it: &Run<'_>| matches!(it.work, Work::Rollback(_));
+        let is_rollback = |it: &Run<'_>| it.work.is_undo();
         let cause = if is_rollback(run) { "are due here" } else { "has put back rows here" };
         let mut errors = run.seen.iter().flat_map(|(_, status)| &status.errors);
         errors.any(|it| it.bundles.contains(bundle) && it.failure.cause.contains(cause))

@@ -2,17 +2,20 @@
 
 mod backups;
 mod imports;
+mod late;
 mod readers;
 mod repairs;
 mod runs;
 mod tables;
+mod undo;
+mod versions;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rand::RngExt;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rebundle_model::RunId;
 
@@ -44,11 +47,16 @@ const RECENT: usize = 10;
 const AFTER_A_FULL_QUEUE_MS: u64 = 1000;
 const BETWEEN_TRIES: Duration = Duration::from_millis(200);
 
-const FILES: [(&str, &str); 5] = [
+const FILES: [(&str, &str); 7] = [
     ("gappy.sql", "SELECT block_number, n FROM sparse"),
     ("wider.sql", "SELECT block_number, n, run, run AS input, n AS extra FROM events"),
     ("plain.sql", "SELECT block_number, n FROM events"),
     ("typo.sql", "SELECT block_number, m FROM events"),
+    ("short.sql", "SELECT block_number FROM logs WHERE topic0 = 0xddf252ad"),
+    (
+        "long.sql",
+        "SELECT block_number FROM logs WHERE address = 0x000000000000000000000000000000000000000000",
+    ),
     ("blockless.sql", "SELECT n FROM events"),
 ];
 
@@ -65,7 +73,7 @@ pub struct Clients<'a> {
 
 impl<'a> Clients<'a> {
     /// Each with the number of its copies.
-    pub const ALL: [(Client<'a>, usize); 19] = [
+    pub const ALL: [(Client<'a>, usize); 23] = [
         (Self::analyst, 4),
         (Self::examiner, 2),
         (Self::meddler, 2),
@@ -85,6 +93,10 @@ impl<'a> Clients<'a> {
         (Self::historian, 1),
         (Self::collector, 1),
         (Self::blunderer, 1),
+        (Self::latecomer, 1),
+        (Self::shrinker, 1),
+        (Self::undoer, 1),
+        (Self::renamer, 1),
     ];
 
     /// Imports the sources.
@@ -94,6 +106,23 @@ impl<'a> Clients<'a> {
         let clients = Self { recorder, source, oracle, accepted, namesake };
         clients.import_everything();
         clients
+    }
+
+    /// One episode of each client that is late, shrinks or undoes, side by side.
+    pub fn think_twice(&self, rng: &mut ChaCha8Rng) {
+        let episodes: [Client<'a>; 5] = [
+            Self::arrive_late,
+            Self::shrink_a_table,
+            Self::undo_runs,
+            Self::change_a_source,
+            Self::change_a_target,
+        ];
+        std::thread::scope(|scope| {
+            for episode in episodes {
+                let mut rng = ChaCha8Rng::from_rng(rng);
+                scope.spawn(move || episode(self, &mut rng));
+            }
+        });
     }
 
     fn function(&self, rng: &mut ChaCha8Rng, into: &str) -> Function {
@@ -124,16 +153,20 @@ impl<'a> Clients<'a> {
     }
 
     fn insist_as(&self, run: &RunId, work: Work) {
-        let code = self.persist(|| match self.offer(run, &work) {
+        if self.enqueue(run, &work) == Some(DONE) {
+            self.follow(run, work);
+        }
+    }
+
+    /// The exit code that settles a submit, once the queue has a place for it.
+    fn enqueue(&self, run: &RunId, work: &Work) -> Option<i32> {
+        self.persist(|| match self.offer(run, work) {
             OVERLOADED => {
                 self.recorder.pause(AFTER_A_FULL_QUEUE_MS);
                 None
             }
             code => Some(code),
-        });
-        if code == Some(DONE) {
-            self.follow(run, work);
-        }
+        })
     }
 
     fn fresh_id(&self) -> RunId {

@@ -12,10 +12,12 @@ use crate::function::Function;
 use crate::record::{INVALID, Request, Work};
 use crate::source::SPARSE;
 
-const INVALID_RUNS: [&str; 7] = [
+const INVALID_RUNS: [&str; 9] = [
     "run gappy.sql --into refused",
     "run wider.sql --into t0",
     "run typo.sql --into refused",
+    "run short.sql --into refused",
+    "run long.sql --into refused",
     "run blockless.sql --into refused",
     "run plain.sql --into refused --blocks 500:2000",
     "run plain.sql --into refused --blocks 0:900000",

@@ -1,6 +1,7 @@
 //! The fixed share of the black-box test, and proof that its checker can fail.
 
 mod second_lives;
+mod second_thoughts;
 
 use std::time::Duration;
 
@@ -102,12 +103,14 @@ fn every_promise_holds_under_faults_and_a_forged_record_is_caught() {
         bundles: 16,
         workers: 3,
         rounds: 16,
+        retention: None,
         python: Some(python().into()),
     };
     let record = run(&options).unwrap_or_else(|failure| panic!("{failure}"));
     println!("{}", report(&record, &[]));
 
-    let forgeries = FORGERIES.into_par_iter().chain(second_lives::FORGERIES);
+    let forgeries =
+        FORGERIES.into_par_iter().chain(second_lives::FORGERIES).chain(second_thoughts::FORGERIES);
     forgeries.for_each(|(forgery, forge, promise)| {
         let mut forged = record.clone();
         forge(&mut forged);

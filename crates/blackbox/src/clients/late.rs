@@ -1,0 +1,99 @@
+//! The client whose submits arrive after their fixes: held up, interrupted or withdrawn.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use rebundle_model::api::nodes::Role;
+use rebundle_model::{BUNDLE_BLOCKS, RunId};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::{Clients, SHARED};
+use crate::function::Function;
+use crate::record::{DONE, OVERLOADED, Request, UNKNOWN, Work};
+
+impl Clients<'_> {
+    pub(super) fn latecomer(&self, rng: &mut ChaCha8Rng) {
+        while self.recorder.pause(rng.random_range(0..1000)) {
+            let (table, withdraws) = (SHARED.choose(rng).unwrap(), rng.random_bool(0.3));
+            match rng.random_bool(0.5) {
+                true => self.hold_up(rng, table, withdraws),
+                false => self.interrupt(rng, table, withdraws),
+            }
+        }
+    }
+
+    /// Each way of being late, once.
+    pub(super) fn arrive_late(&self, rng: &mut ChaCha8Rng) {
+        self.hold_up(rng, SHARED[1], false);
+        self.hold_up(rng, SHARED[1], true);
+        self.interrupt(rng, SHARED[1], false);
+    }
+
+    /// Reserves a place, and lets the submit arrive only once its fix has been accepted.
+    fn hold_up(&self, rng: &mut ChaCha8Rng, table: &str, withdraws: bool) {
+        let (run, function) = (self.fresh_id(), Function::random(rng, self.source, table, false));
+        let path = format!("reservations/{run}");
+        let reserve = Request::Reserve(run.clone());
+        let Some((DONE, seq)) = self.over_http(&reserve, (Method::POST, &path), None) else {
+            return;
+        };
+        if withdraws {
+            self.recorder.until_known(&Request::Cancel(run.clone()));
+        } else {
+            self.fix(rng, table);
+        }
+        let (path, body) = (format!("runs/{run}?seq={seq}"), body(&run, &function));
+        let submit =
+            Request::Submit { run: run.clone(), work: Work::Function(function), follow: false };
+        if let Some((DONE, _)) = self.over_http(&submit, (Method::PUT, &path), Some(&body)) {
+            self.recorder.until_known(&Request::Wait(run));
+            self.recorder.send(Request::Export(table.into()));
+        }
+    }
+
+    /// Presses Ctrl-C at any point of a submit, and never repeats it.
+    fn interrupt(&self, rng: &mut ChaCha8Rng, table: &str, withdraws: bool) {
+        let (run, work) = (self.fresh_id(), Work::Function(self.function(rng, table)));
+        let patience = Duration::from_millis(50 << rng.random_range(0..6));
+        self.recorder.send_for(Request::Submit { run: run.clone(), work, follow: false }, patience);
+        if !withdraws {
+            self.fix(rng, table);
+        }
+        // After this, the run either exists or never will.
+        self.recorder.until_known(&Request::Cancel(run));
+    }
+
+    fn fix(&self, rng: &mut ChaCha8Rng, table: &str) {
+        self.submit(Work::Function(self.function(rng, table)), rng.random_bool(0.5));
+    }
+
+    /// Tries the schedulers until one settles it.
+    fn over_http(
+        &self,
+        request: &Request,
+        (method, path): (Method, &str),
+        body: Option<&Value>,
+    ) -> Option<(i32, String)> {
+        self.persist(|| {
+            let cluster = self.recorder.cluster;
+            let active = cluster.of(Role::Scheduler).find(|node| cluster.is_active(node))?;
+            let sent =
+                self.recorder.send_http(request.clone(), active, (method.clone(), path), body);
+            (!matches!(sent.0, UNKNOWN | OVERLOADED)).then_some(sent)
+        })
+    }
+}
+
+fn body(run: &RunId, function: &Function) -> Value {
+    let [start, end] = [function.bundles.start, function.bundles.end].map(|it| it * BUNDLE_BLOCKS);
+    json!({"function": {
+        "function": {"language": "sql", "text": function.file(run).1},
+        "into": function.into,
+        "blocks": [{"start": start, "end": end}],
+        "allow_shrink": true,
+        "per_bundle": true,
+    }})
+}

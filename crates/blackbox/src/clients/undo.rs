@@ -1,0 +1,85 @@
+//! Clients that nearly lose a table's rows, and that take runs back. Each episode has its own table.
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::Clients;
+use crate::function::{Function, Shape};
+use crate::record::{DONE, Request, Work};
+
+impl Clients<'_> {
+    pub(super) fn shrinker(&self, rng: &mut ChaCha8Rng) {
+        while self.recorder.pause(rng.random_range(0..2000)) {
+            self.shrink_a_table(rng);
+        }
+    }
+
+    /// Fills a table, and reruns it without `--allow-shrink`: first for a row a bundle, which is
+    /// always too few, and then for any number.
+    pub(super) fn shrink_a_table(&self, rng: &mut ChaCha8Rng) {
+        let table = self.recorder.fresh_name("shrunk");
+        let bundles = 0..self.source.bundles;
+        let whole = Function { bundles, empties: None, weight: 0, ..self.function(rng, &table) };
+        let filler = self.insist(Work::Function(Function { shape: Shape::SqlRows, ..whole }));
+        let any = [Shape::SqlBlockSums, Shape::SqlBlockSums, Shape::SqlRows].choose(rng).unwrap();
+        for shape in [Shape::SqlBundleSum, *any] {
+            let function = self.function(rng, &table);
+            let work = Work::Function(Function { shape, guards: Some(filler.clone()), ..function });
+            let run = self.fresh_id();
+            if self.enqueue(&run, &work) != Some(DONE) {
+                return;
+            }
+            self.recorder.pause(rng.random_range(0..1000));
+            self.recorder.send(Request::Status(run.clone()));
+            if shape != Shape::SqlBundleSum && rng.random_bool(0.5) {
+                self.recorder.until_known(&Request::Cancel(run.clone()));
+                self.recorder.send(Request::Export(table.clone()));
+                self.recorder.until_known(&Request::Resume(run.clone()));
+            }
+            self.recorder.until_known(&Request::Wait(run));
+            self.recorder.send(Request::Export(table.clone()));
+        }
+        self.recorder.until_known(&Request::Drop(table));
+    }
+
+    pub(super) fn undoer(&self, rng: &mut ChaCha8Rng) {
+        while self.recorder.pause(rng.random_range(0..2000)) {
+            self.undo_runs(rng);
+        }
+    }
+
+    /// Writes three runs over one another. Then, in any order, rolls two back and restores the
+    /// table to one. It may reverse each of those steps, and reverse that again.
+    pub(super) fn undo_runs(&self, rng: &mut ChaCha8Rng) {
+        let table = self.recorder.fresh_name("undone");
+        let mut write = || {
+            let function = Function::random(rng, self.source, &table, false);
+            self.insist(Work::Function(Function { weight: 0, ..function }))
+        };
+        let mut runs = [write(), write(), write()];
+        let restore =
+            Work::Restore { table: table.clone(), to: runs[rng.random_range(0..2)].clone() };
+        runs.shuffle(rng);
+        let mut steps =
+            vec![restore, Work::Rollback(runs[0].clone()), Work::Rollback(runs[1].clone())];
+        steps.shuffle(rng);
+        for mut work in steps {
+            loop {
+                let run = self.fresh_id();
+                if self.enqueue(&run, &work) != Some(DONE) {
+                    break;
+                }
+                self.recorder.until_known(&Request::Wait(run.clone()));
+                for read in [Request::Table, Request::Export] {
+                    self.recorder.send(read(table.clone()));
+                }
+                if !rng.random_bool(0.25) {
+                    break;
+                }
+                work = Work::Rollback(run);
+            }
+        }
+        self.recorder.until_known(&Request::Drop(table));
+    }
+}

@@ -1,0 +1,163 @@
+//! Forgeries about submits that are late or withdrawn, runs that shrink a table, and undoing.
+
+use rebundle_blackbox::Promise;
+use rebundle_blackbox::record::{
+    Answer, Call, Change, DONE, INTERRUPTED, INVALID, Mode, Record, Request, Work,
+};
+use rebundle_model::RunId;
+use rebundle_model::api::runs::{BundleState, RunStatus};
+
+use super::{Forge, done, statuses};
+
+pub const FORGERIES: [(&str, Forge, Promise); 17] = [
+    ("a late submit that is numbered on arrival", number_on_arrival, Promise::RunOrder),
+    ("an interrupted submit that overtakes its fix", overtake_a_fix, Promise::RunOrder),
+    ("a withdrawn submit that becomes a run", withdraw_a_run, Promise::RunOrder),
+    ("a withdrawn submit that is accepted", accept_a_withdrawn_submit, Promise::Contract),
+    ("a refused run that commits", |it| refused(it).counts.committed = 1, Promise::Shrinking),
+    ("a refusal for other rows", |it| refused(it).rows_refused = Some(999), Promise::Shrinking),
+    ("rows before that are miscounted", |it| refused(it).rows_before = Some(1), Promise::Shrinking),
+    ("a refusal despite the flag", |it| done(it).rows_refused = Some(0), Promise::Shrinking),
+    ("bundles held back despite the flag", |it| done(it).held_back = 1, Promise::Shrinking),
+    (
+        "a rollback that leaves the rows",
+        |it| undo(it, false, BundleState::Superseded),
+        Promise::Undo,
+    ),
+    ("a restore that leaves the rows", |it| undo(it, true, BundleState::Superseded), Promise::Undo),
+    (
+        "a rollback that fails for no reason",
+        |it| undo(it, false, BundleState::Failed),
+        Promise::Undo,
+    ),
+    ("an append that replaces", |it| import(it, Mode::Append, Mode::Replace), Promise::Versions),
+    ("an import that loses blocks unasked", lose_blocks, Promise::Versions),
+    ("a restore that changes nothing", |it| restore(it, DONE), Promise::Versions),
+    ("a restore refused too soon", |it| restore(it, INVALID), Promise::Versions),
+    ("a publish that leaves its draft", leave_a_draft, Promise::Versions),
+];
+
+fn first(record: &mut Record, wanted: impl Fn(&Call) -> bool) -> &mut Call {
+    record.calls.iter_mut().find(|call| wanted(call)).expect("there is such a call")
+}
+
+fn append(record: &mut Record, request: Request, code: i32, answer: Answer) {
+    let begin = record.calls.last().unwrap().end + 1;
+    record.calls.push(Call { begin, end: begin + 1, request, code, said: String::new(), answer });
+}
+
+/// The first late run was reserved before all others, and yet is newer than they are.
+fn number_on_arrival(record: &mut Record) {
+    let call = first(record, |it| matches!(it.request, Request::Reserve(_)) && it.code == DONE);
+    (call.begin, call.end) = (0, 1);
+}
+
+/// The last run was submitted once, at the very start, and nobody saw it accepted then.
+fn overtake_a_fix(record: &mut Record) {
+    let newest = statuses(record).max_by_key(|it| it.seq).unwrap().run.clone();
+    for call in &mut record.calls {
+        if let Request::Submit { run, .. } | Request::Reserve(run) = &call.request
+            && *run == newest
+        {
+            (call.begin, call.end, call.answer) = (0, 1, Answer::Nothing);
+            call.code = INTERRUPTED;
+        }
+    }
+}
+
+fn withdraw_a_run(record: &mut Record) {
+    let run = done(record).run.clone();
+    append(record, Request::Cancel(run), DONE, Answer::Withdrawn);
+}
+
+fn accept_a_withdrawn_submit(record: &mut Record) {
+    let cancel = first(record, |it| matches!(it.answer, Answer::Withdrawn)).request.clone();
+    let Request::Cancel(id) = cancel else { panic!("only a cancel withdraws") };
+    let submit =
+        first(record, |it| matches!(&it.request, Request::Submit { run, .. } if *run == id));
+    let submit = submit.request.clone();
+    append(record, submit, DONE, Answer::Nothing);
+}
+
+fn refused(record: &mut Record) -> &mut RunStatus {
+    statuses(record).find(|it| it.rows_refused.is_some()).expect("some run was refused")
+}
+
+/// Undoes the first run to change a table that had been filled, and swaps none of its bundles.
+fn undo(record: &mut Record, by_restore: bool, state: BundleState) {
+    let submits = record.calls.iter().filter_map(|call| match &call.request {
+        Request::Submit { run, work: Work::Function(it), .. } if it.table.starts_with("wide") => {
+            call.accepted().map(|_| (run.clone(), it.table.clone()))
+        }
+        _ => None,
+    });
+    let submits: Vec<_> = submits.collect();
+    let (narrow, table) = submits[0].clone();
+    let (wide, _) = submits.iter().find(|it| it.1 == table && it.0 != narrow).unwrap().clone();
+    // Its client may have rolled it back already.
+    let rollback = record.calls.iter().find_map(|call| match &call.request {
+        Request::Submit { run, work: Work::Rollback(it), .. } if *it == wide => Some(run.clone()),
+        _ => None,
+    });
+    record.calls.retain(
+        |it| !matches!(&it.request, Request::Submit { run, .. } if Some(run) == rollback.as_ref()),
+    );
+    // Nothing has expired, and the older run made all its rows.
+    record.retention = u64::MAX;
+    let bundles =
+        statuses(record).filter(|it| it.run == narrow).flat_map(|it| it.bundles.iter_mut());
+    bundles.flatten().for_each(|it| it.state = BundleState::Committed);
+
+    let run: RunId = "undo".parse().unwrap();
+    let mut status =
+        statuses(record).rfind(|it| it.run == wide && it.bundles.is_some()).unwrap().clone();
+    (status.run, status.seq.0) = (run.clone(), u64::MAX);
+    for bundle in status.bundles.iter_mut().flatten() {
+        (bundle.job.run, bundle.state) = (run.clone(), state);
+    }
+    let work = if by_restore { Work::Restore { table, to: narrow } } else { Work::Rollback(wide) };
+    append(record, Request::Submit { run, work, follow: false }, DONE, Answer::Runs(vec![status]));
+}
+
+/// Imports of one kind are passed off as another.
+fn import(record: &mut Record, from: Mode, to: Mode) {
+    for call in &mut record.calls {
+        match &mut call.request {
+            Request::Change { change: Change::Import { mode, .. }, .. } if *mode == from => {
+                *mode = to
+            }
+            _ => {}
+        }
+    }
+}
+
+fn lose_blocks(record: &mut Record) {
+    let is_refused = |it: &Call| {
+        matches!(it.request, Request::Change { change: Change::Import { .. }, .. })
+            && it.code == INVALID
+    };
+    first(record, is_refused).code = DONE;
+}
+
+/// Follows the first append with a restore, after which the source reads as it did.
+fn restore(record: &mut Record, code: i32) {
+    let is_append = |it: &Call| {
+        matches!(
+            it.request,
+            Request::Change { change: Change::Import { mode: Mode::Append, .. }, .. }
+        )
+    };
+    let at = record.calls.iter().position(is_append).expect("something was appended");
+    let mut call = record.calls[at].clone();
+    if let Request::Change { change, .. } = &mut call.request {
+        *change = Change::Restore;
+    }
+    record.calls.insert(at + 1, Call { begin: call.end, code, ..call });
+    record.retention = u64::MAX;
+}
+
+fn leave_a_draft(record: &mut Record) {
+    let is_draft = |it: &Call| matches!(&it.request, Request::Look(it) if it.ends_with("_draft"));
+    let call = first(record, |it| is_draft(it) && it.code == INVALID);
+    (call.code, call.answer) = (DONE, Answer::rows(None, &[]));
+}
