@@ -33,8 +33,10 @@ pub(super) fn check<'a>(history: &History<'a>, found: &mut Found) -> Commits<'a>
     let mut commits = Commits::new();
     for (job, words) in words(history, found) {
         let mut broken = BTreeMap::new();
+        let is_conflict = words.iter().any(|(_, word)| *word == Word::Catalog(JobState::Failed))
+            && history.is_conflicted(&job.run, job.bundle);
         for ((first, was), (second, is)) in in_order(&words) {
-            if let Some(promise) = broken_by(*was, *is) {
+            if let Some(promise) = broken_by(*was, *is, is_conflict) {
                 broken.entry(promise).or_insert_with(|| {
                     format!("{job} is {was:?} in {}, then {is:?} in {}", at(first), at(second))
                 });
@@ -139,7 +141,8 @@ impl Word {
 }
 
 /// The promise that is broken if `is` is said after `was`. The scheduler may lag the catalog.
-fn broken_by(was: Word, is: Word) -> Option<Promise> {
+/// A conflict is the one outcome of a commit that leaves its bundle failed.
+fn broken_by(was: Word, is: Word, is_conflict: bool) -> Option<Promise> {
     use BundleState as Bundle;
     use JobState as Job;
     use Word::{Catalog, Scheduler};
@@ -149,16 +152,17 @@ fn broken_by(was: Word, is: Word) -> Option<Promise> {
         Bundle::Superseded => Some(Job::Superseded),
         _ => None,
     };
+    let is_settled = |state| outcome(state).is_some() || is_conflict && state == Bundle::Failed;
     let (holds, promise) = match (was, is) {
         (Catalog(Job::Open), _) => return None,
         (Catalog(was), Catalog(is)) => (was == is, Promise::NothingLost),
         (Catalog(Job::Abandoned), Scheduler { state, .. }) => {
             (!in_doubt(state) && outcome(state).is_none(), Promise::SettledCommits)
         }
-        (Catalog(Job::Failed), Scheduler { state: Bundle::Failed, .. }) => return None,
-        (Catalog(was), Scheduler { state, .. }) => {
-            (in_doubt(state) || outcome(state) == Some(was), Promise::NothingLost)
-        }
+        (Catalog(was), Scheduler { state, .. }) => (
+            in_doubt(state) || is_settled(state) && outcome(state).unwrap_or(Job::Failed) == was,
+            Promise::NothingLost,
+        ),
         (Scheduler { state, .. }, Scheduler { .. }) if outcome(state).is_some() => {
             (was == is, Promise::NothingLost)
         }
@@ -166,7 +170,7 @@ fn broken_by(was: Word, is: Word) -> Option<Promise> {
             (outcome(state) == Some(is), Promise::FreshReads)
         }
         (Scheduler { state: was, .. }, Scheduler { state: is, .. }) => {
-            (!in_doubt(was) || in_doubt(is) || outcome(is).is_some(), Promise::SettledCommits)
+            (!in_doubt(was) || in_doubt(is) || is_settled(is), Promise::SettledCommits)
         }
         (Scheduler { state, .. }, Catalog(is)) => {
             (!in_doubt(state) || is != Job::Abandoned, Promise::SettledCommits)

@@ -4,8 +4,8 @@ use rebundle_model::api::runs::BundleState;
 use rebundle_model::{BundleId, RunId, RunSeq};
 
 use super::jobs::{Commit, Commits};
-use super::{Found, History, Run, bundles, bundles_in, require};
-use crate::record::{Call, NOT_DONE, Request, Work};
+use super::{Found, History, Run, at, bundles, bundles_in, require};
+use crate::record::{Call, DONE, NOT_DONE, Request, Work};
 
 /// Whether a run, with this number, had opened.
 type Known<'k> = &'k dyn Fn(&Run<'_>, RunSeq) -> bool;
@@ -51,6 +51,35 @@ pub(super) fn check<'a>(history: &History<'a>, commits: &Commits<'a>, found: &mu
                 replaced.is_some_and(|at| ended.saturating_sub(at) >= history.record.retention);
             let is_deserved = is_unmade || may_have_expired;
             require!(found, Undo, is_deserved, "{id} failed in {table}[{bundle}] for no reason");
+        }
+    }
+    crosses_only_undoing(history, commits, found);
+    repeats_tell_the_truth(history, found);
+}
+
+/// Repeating the ID of a run that is done exits 0 only if it stands.
+fn repeats_tell_the_truth(history: &History<'_>, found: &mut Found) {
+    for (run, _) in history.accepted().filter(|(run, _)| !run.work.is_undo()) {
+        for call in run.submits.iter().filter(|it| it.code == DONE && run.done_by() < it.begin) {
+            let stands = history.stands(run.id, &|it, _| it.accepted_by() < call.begin)
+                || history.stands(run.id, &|it, _| it.submitted_at() < call.end);
+            require!(found, Undo, stands, "{} calls {} done, which is undone", at(call), run.id);
+        }
+    }
+}
+
+/// A function run fails by conflict only where a newer undo has put back rows older than its own.
+fn crosses_only_undoing<'a>(history: &History<'a>, commits: &Commits<'a>, found: &mut Found) {
+    for (run, last) in history.accepted().filter(|(run, _)| !run.work.is_undo()) {
+        let (id, table) = (run.id, history.table_of(run.id));
+        let failed = bundles_in(last, BundleState::Failed);
+        for bundle in failed.filter(|it| history.is_conflicted(id, BundleId(*it))) {
+            let commits = commits.get(&(table, bundle)).map_or(&[][..], Vec::as_slice);
+            let is_deserved = (0..commits.len()).any(|at| {
+                let author = history.author(&commits[..=at]);
+                commits[at].seq > last.seq && author.is_none_or(|it| history.seq(it) < last.seq)
+            });
+            require!(found, Undo, is_deserved, "{id} crossed no undo in {table}[{bundle}]");
         }
     }
 }
@@ -123,7 +152,9 @@ impl<'a> History<'a> {
             Request::Submit { run: other, work: Work::Rollback(_), .. } => {
                 other != run && self.subject(&self.runs[other]).0 == function
             }
-            Request::Drop(table) => table == self.table_of(run),
+            Request::Submit { work: Work::Restore { table, .. }, .. } | Request::Drop(table) => {
+                table == self.table_of(run)
+            }
             Request::Publish { .. } => {
                 call.said.contains("published") || call.said.contains("replaced")
             }

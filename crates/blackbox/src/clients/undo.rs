@@ -55,9 +55,11 @@ impl Clients<'_> {
         let table = self.recorder.fresh_name("undone");
         let mut write = || {
             let function = Function::random(rng, self.source, &table, false);
-            self.insist(Work::Function(Function { weight: 0, ..function }))
+            let work = Work::Function(Function { weight: 0, ..function });
+            (self.insist(work.clone()), work)
         };
-        let mut runs = [write(), write(), write()];
+        let written = [write(), write(), write()];
+        let mut runs = written.clone().map(|(run, _)| run);
         let restore =
             Work::Restore { table: table.clone(), to: runs[rng.random_range(0..2)].clone() };
         runs.shuffle(rng);
@@ -74,6 +76,8 @@ impl Clients<'_> {
                 for read in [Request::Table, Request::Export] {
                     self.recorder.send(read(table.clone()));
                 }
+                let (repeated, its_work) = written.choose(rng).unwrap().clone();
+                self.recorder.send(Request::Submit { run: repeated, work: its_work, follow: true });
                 if !rng.random_bool(0.25) {
                     break;
                 }

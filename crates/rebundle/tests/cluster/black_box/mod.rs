@@ -2,6 +2,7 @@
 
 mod second_lives;
 mod second_thoughts;
+mod upgrade;
 
 use std::time::Duration;
 

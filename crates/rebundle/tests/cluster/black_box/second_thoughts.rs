@@ -5,11 +5,12 @@ use rebundle_blackbox::record::{
     Answer, Call, Change, DONE, INTERRUPTED, INVALID, Mode, Record, Request, Work,
 };
 use rebundle_model::RunId;
-use rebundle_model::api::runs::{BundleState, RunStatus};
+use rebundle_model::api::runs::{BundleState, ErrorGroup, RunStatus};
+use rebundle_model::worker_link::Failure;
 
 use super::{Forge, done, statuses};
 
-pub const FORGERIES: [(&str, Forge, Promise); 17] = [
+pub const FORGERIES: [(&str, Forge, Promise); 19] = [
     ("a late submit that is numbered on arrival", number_on_arrival, Promise::RunOrder),
     ("an interrupted submit that overtakes its fix", overtake_a_fix, Promise::RunOrder),
     ("a withdrawn submit that becomes a run", withdraw_a_run, Promise::RunOrder),
@@ -30,6 +31,8 @@ pub const FORGERIES: [(&str, Forge, Promise); 17] = [
         |it| undo(it, false, BundleState::Failed),
         Promise::Undo,
     ),
+    ("a conflict with no rollback", invent_a_conflict, Promise::Undo),
+    ("a repeated ID that is done though undone", repeat_an_undone_run, Promise::Undo),
     ("an append that replaces", |it| import(it, Mode::Append, Mode::Replace), Promise::Versions),
     ("an import that loses blocks unasked", lose_blocks, Promise::Versions),
     ("a restore that changes nothing", |it| restore(it, DONE), Promise::Versions),
@@ -117,6 +120,34 @@ fn undo(record: &mut Record, by_restore: bool, state: BundleState) {
     }
     let work = if by_restore { Work::Restore { table, to: narrow } } else { Work::Rollback(wide) };
     append(record, Request::Submit { run, work, follow: false }, DONE, Answer::Runs(vec![status]));
+}
+
+/// A run fails in a bundle that a rollback has left alone, and blames that rollback.
+fn invent_a_conflict(record: &mut Record) {
+    let failure = statuses(record).find_map(|it| it.errors.first()).unwrap().failure.clone();
+    undo(record, false, BundleState::Superseded);
+    let table = statuses(record).next_back().unwrap().table.clone();
+    let is_writer = |it: &&mut RunStatus| it.table == table && it.run.as_str() != "undo";
+    for status in statuses(record).filter(is_writer) {
+        status.bundles.iter_mut().flatten().for_each(|it| it.state = BundleState::Failed);
+        let bundles = status.bundles.iter().flatten().map(|it| it.job.bundle).collect();
+        let failure = Failure { cause: "`undo` has put back rows here".into(), ..failure.clone() };
+        status.errors.push(ErrorGroup { failure, bundles });
+    }
+    // Then nothing was committed there, so no rollback can have been.
+    record.calls.retain(|it| !matches!(it.request, Request::Job(_)));
+}
+
+fn repeat_an_undone_run(record: &mut Record) {
+    // A rollback that has not begun its work leaves nothing else to object to.
+    undo(record, false, BundleState::Pending);
+    let Request::Submit { work: Work::Rollback(id), .. } =
+        record.calls.last().unwrap().request.clone()
+    else {
+        panic!("the last call is the rollback")
+    };
+    let submit = first(record, |it| it.accepted() == Some(&id)).request.clone();
+    append(record, submit, DONE, Answer::Nothing);
 }
 
 /// Imports of one kind are passed off as another.
