@@ -33,11 +33,11 @@ pub const FORGERIES: [(&str, Forge, Promise); 19] = [
     ),
     ("a conflict with no rollback", invent_a_conflict, Promise::Undo),
     ("a repeated ID that is done though undone", repeat_an_undone_run, Promise::Undo),
-    ("an append that replaces", |it| import(it, Mode::Append, Mode::Replace), Promise::Versions),
+    ("an append that replaces", lose_earlier_files, Promise::Versions),
     ("an import that loses blocks unasked", lose_blocks, Promise::Versions),
     ("a restore that changes nothing", |it| restore(it, DONE), Promise::Versions),
     ("a restore refused too soon", |it| restore(it, INVALID), Promise::Versions),
-    ("a publish that leaves its draft", leave_a_draft, Promise::Versions),
+    ("a name that is free and has rows", fill_a_free_name, Promise::Versions),
 ];
 
 fn first(record: &mut Record, wanted: impl Fn(&Call) -> bool) -> &mut Call {
@@ -86,39 +86,19 @@ fn refused(record: &mut Record) -> &mut RunStatus {
     statuses(record).find(|it| it.rows_refused.is_some()).expect("some run was refused")
 }
 
-/// Undoes the first run to change a table that had been filled, and swaps none of its bundles.
+/// Undoes the only run of the first draft table, and swaps none of its bundles.
 fn undo(record: &mut Record, by_restore: bool, state: BundleState) {
-    let submits = record.calls.iter().filter_map(|call| match &call.request {
-        Request::Submit { run, work: Work::Function(it), .. } if it.table.starts_with("wide") => {
-            call.accepted().map(|_| (run.clone(), it.table.clone()))
-        }
-        _ => None,
-    });
-    let submits: Vec<_> = submits.collect();
-    let (narrow, table) = submits[0].clone();
-    let (wide, _) = submits.iter().find(|it| it.1 == table && it.0 != narrow).unwrap().clone();
-    // Its client may have rolled it back already.
-    let rollback = record.calls.iter().find_map(|call| match &call.request {
-        Request::Submit { run, work: Work::Rollback(it), .. } if *it == wide => Some(run.clone()),
-        _ => None,
-    });
-    record.calls.retain(
-        |it| !matches!(&it.request, Request::Submit { run, .. } if Some(run) == rollback.as_ref()),
-    );
-    // Nothing has expired, and the older run made all its rows.
-    record.retention = u64::MAX;
-    let bundles =
-        statuses(record).filter(|it| it.run == narrow).flat_map(|it| it.bundles.iter_mut());
-    bundles.flatten().for_each(|it| it.state = BundleState::Committed);
-
+    let only = statuses(record).find(|it| it.table.name().ends_with("_draft")).unwrap();
+    let (only, table) = (only.run.clone(), only.table.name().to_owned());
+    let to = record.calls.iter().find_map(Call::accepted).unwrap().clone();
     let run: RunId = "undo".parse().unwrap();
     let mut status =
-        statuses(record).rfind(|it| it.run == wide && it.bundles.is_some()).unwrap().clone();
+        statuses(record).rfind(|it| it.run == only && it.bundles.is_some()).unwrap().clone();
     (status.run, status.seq.0) = (run.clone(), u64::MAX);
     for bundle in status.bundles.iter_mut().flatten() {
         (bundle.job.run, bundle.state) = (run.clone(), state);
     }
-    let work = if by_restore { Work::Restore { table, to: narrow } } else { Work::Rollback(wide) };
+    let work = if by_restore { Work::Restore { table, to } } else { Work::Rollback(only) };
     append(record, Request::Submit { run, work, follow: false }, DONE, Answer::Runs(vec![status]));
 }
 
@@ -150,14 +130,23 @@ fn repeat_an_undone_run(record: &mut Record) {
     append(record, submit, DONE, Answer::Nothing);
 }
 
-/// Imports of one kind are passed off as another.
-fn import(record: &mut Record, from: Mode, to: Mode) {
-    for call in &mut record.calls {
-        match &mut call.request {
-            Request::Change { change: Change::Import { mode, .. }, .. } if *mode == from => {
-                *mode = to
-            }
-            _ => {}
+/// Where the first append is among the calls.
+fn first_append(record: &Record) -> usize {
+    let is_append = |it: &Call| {
+        matches!(
+            it.request,
+            Request::Change { change: Change::Import { mode: Mode::Append, .. }, .. }
+        )
+    };
+    record.calls.iter().position(is_append).expect("something was appended")
+}
+
+fn lose_earlier_files(record: &mut Record) {
+    let at = first_append(record);
+    for call in &mut record.calls[at..] {
+        if let (Request::Look(_), Answer::Rows { bundles, .. }) = (&call.request, &mut call.answer)
+        {
+            bundles.remove(&0);
         }
     }
 }
@@ -172,13 +161,7 @@ fn lose_blocks(record: &mut Record) {
 
 /// Follows the first append with a restore, after which the source reads as it did.
 fn restore(record: &mut Record, code: i32) {
-    let is_append = |it: &Call| {
-        matches!(
-            it.request,
-            Request::Change { change: Change::Import { mode: Mode::Append, .. }, .. }
-        )
-    };
-    let at = record.calls.iter().position(is_append).expect("something was appended");
+    let at = first_append(record);
     let mut call = record.calls[at].clone();
     if let Request::Change { change, .. } = &mut call.request {
         *change = Change::Restore;
@@ -187,7 +170,7 @@ fn restore(record: &mut Record, code: i32) {
     record.retention = u64::MAX;
 }
 
-fn leave_a_draft(record: &mut Record) {
+fn fill_a_free_name(record: &mut Record) {
     let is_draft = |it: &Call| matches!(&it.request, Request::Look(it) if it.ends_with("_draft"));
     let call = first(record, |it| is_draft(it) && it.code == INVALID);
     (call.code, call.answer) = (DONE, Answer::rows(None, &[]));
