@@ -40,4 +40,7 @@ catalog remembers such runs, and refuses the other's open instead of letting it 
 
 - A submit that is refused leaves its reservation, a record of about 100 bytes.
 - A cancel that is itself held up can withdraw a later submit of the same ID. That submit is told so.
-- A late submit is ordered against runs and rollbacks, but not against a `drop` or a `publish`.
+
+## Drops and publishes
+
+At first a late submit was ordered only against runs. An independent check showed the same loss with `publish` as the fix: the late run overwrote the published table, and after a `drop` it made the table again. Each drop, publish and restore now notes on its names the last number given out, and an open with that number or a lower one is refused.

@@ -100,6 +100,11 @@ pub fn name_revision(name: &TableName) -> Key<u64> {
     key(format!("name-revision/{name}"))
 }
 
+/// The last number that had been given out when a name was last dropped, published or restored.
+pub fn name_seq(name: &TableName) -> Key<RunSeq> {
+    key(format!("name-seq/{name}"))
+}
+
 pub fn name(name: &TableName) -> Key<TableId> {
     key(format!("name/{name}"))
 }

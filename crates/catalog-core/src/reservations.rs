@@ -9,7 +9,9 @@
 
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::catalog_link::Open;
-use rebundle_model::{BundleSet, Problem, ProblemKind, RunId, RunSeq, TableId, UserName};
+use rebundle_model::{
+    BundleSet, Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UserName,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -107,6 +109,14 @@ pub fn withdraw(txn: &mut Txn, run: &RunId, owner: Option<&UserName>) -> Result<
     Ok(Withdrawal { withdrawn: true })
 }
 
+/// Keeps every submit that is already on its way off a name, which now stands for something else.
+pub fn fence(txn: &mut Txn, name: &TableName) -> Result<()> {
+    if let Some(last) = txn.find(&keys::last_seq())? {
+        txn.put(keys::name_seq(name), &last);
+    }
+    Ok(())
+}
+
 fn next_seq(txn: &mut Txn) -> Result<RunSeq> {
     let seq = RunSeq(txn.find(&keys::last_seq())?.map_or(1, |last| last.0 + 1));
     txn.put(keys::last_seq(), &seq);
@@ -133,6 +143,13 @@ pub fn check(
     if own.withdrawn && !sabotaged.by(Sabotage::IgnoreWithdrawal) {
         txn.rare(Rare::OpenWithdrawn);
         return Err(Problem::conflict(format!("run `{run}` was cancelled before it was accepted"))
+            .hint("nothing was started; submit it again if you still want it"));
+    }
+    if txn.find(&keys::name_seq(&request.target))?.is_some_and(|fenced| seq <= fenced) {
+        let name = &request.target;
+        let message =
+            format!("`{name}` was dropped, published or restored after this run was sent");
+        return Err(Problem::conflict(message)
             .hint("nothing was started; submit it again if you still want it"));
     }
     let place = Place { seq: Some(seq), on_arrival: own.on_arrival };

@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 use crate::records::{Retired, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Records, Result, keys, lineage, read, revisions, tables};
+use crate::{Records, Result, keys, lineage, read, reservations, revisions, tables};
 
 /// How many of a name's edits can be undone in a row.
 const EDITS_KEPT: usize = 100;
@@ -139,6 +139,7 @@ pub(crate) fn restore(
         }
         (EditKind::FirstImport | EditKind::Imported { .. }, None) => return Err(nothing()),
     };
+    [name].into_iter().chain(other).try_for_each(|name| reservations::fence(txn, name))?;
     txn.delete(keys::edit(name, &last));
     Ok(Restored { undid, unpublished, table: read::summary(&table) })
 }

@@ -13,7 +13,7 @@ use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::uploads::{self, Listed};
-use crate::{Result, keys, read, revisions, runs};
+use crate::{Result, keys, read, reservations, revisions, runs};
 
 const FILES_PER_RECORD: usize = 500;
 /// In a refusal to drop or publish.
@@ -140,6 +140,7 @@ pub fn publish(
             Some(Retired { at: txn.now, successor: Some(target.newest_run.clone()) });
         txn.put(keys::table(replaced.id), &replaced);
     }
+    [from, &name].into_iter().try_for_each(|name| reservations::fence(txn, name))?;
     txn.delete(keys::name(from));
     txn.put(keys::name(&name), &table.id);
     table.name = name;
@@ -171,6 +172,7 @@ pub fn drop(txn: &mut Txn, name: &TableName, seen: u64) -> Result<Table> {
     let mut table = read::table(txn, name)?;
     refuse_if_needed(txn, &table)?;
     table.retired = Some(Retired { at: txn.now, successor: None });
+    reservations::fence(txn, name)?;
     txn.delete(keys::name(name));
     txn.put(keys::table(table.id), &table);
     Ok(table)

@@ -1,7 +1,8 @@
-use rebundle_catalog_core::{Command, Edit, Result, read, restore};
+use rebundle_catalog_core::{Answer, Command, Edit, Result, read, restore};
 use rebundle_model::ProblemKind;
+use rebundle_model::catalog_link::Open;
 
-use crate::harness::{DATA_BUCKET, Harness, RETENTION, id};
+use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, id};
 
 impl Harness {
     fn restoring(&self, name: &str) -> Edit {
@@ -87,4 +88,32 @@ fn imports_are_undone_in_turn_and_what_was_made_from_them_is_current_again() {
         assert_eq!(catalog.stale("swaps").concat().split(' ').next(), Some(stale));
     }
     assert!(catalog.restore_name("logs").unwrap_err().message.contains("no earlier import"));
+}
+
+#[test]
+fn a_submit_that_was_sent_before_a_drop_publish_or_restore_does_not_undo_it() {
+    let edits: [fn(&mut Harness); 4] = [
+        |catalog| drop(catalog.edit(Edit::Drop(id("t"))).unwrap()),
+        |catalog| catalog.move_name("other", "t"),
+        |catalog| catalog.move_name("t", "other"),
+        |catalog| catalog.restore_name("t").unwrap(),
+    ];
+    let send = |catalog: &mut Harness, run| {
+        let reserve = Command::Reserve { run: id(run), user: id("ada"), on_arrival: false };
+        let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!("not reserved") };
+        Open { seq: Some(seq), ..catalog.submit(run, "t", 0..1, columns(), &[]) }
+    };
+    for edit in edits {
+        let mut catalog = Harness::new();
+        catalog.write("first", "trial", 0..1, 1);
+        catalog.move_name("trial", "t");
+        catalog.write("second", "other", 0..1, 2);
+        let late = send(&mut catalog, "late");
+        edit(&mut catalog);
+        catalog.restart();
+        let refusal = catalog.try_open(&late).unwrap_err();
+        assert!(refusal.message.contains("after this run was sent"), "{refusal}");
+        let again = send(&mut catalog, "again");
+        catalog.try_open(&again).unwrap();
+    }
 }
