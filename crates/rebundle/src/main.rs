@@ -239,6 +239,9 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
 }
 
 fn execute(cli: Cli) -> anyhow::Result<()> {
+    if matches!(cli.command, Command::Query(_)) {
+        return runtime::run_query(async || dispatch(cli.command, &cli.global).await)?;
+    }
     let is_control_plane = matches!(cli.command, Command::Catalog(_) | Command::Scheduler(_));
     let runtime = if is_control_plane {
         runtime::for_control_plane()?

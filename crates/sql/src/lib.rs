@@ -8,6 +8,7 @@ mod errors;
 mod exact;
 mod patch;
 mod select;
+mod size;
 mod walk;
 
 pub use errors::{duplicate, problem};

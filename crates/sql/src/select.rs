@@ -16,11 +16,12 @@ use datafusion::prelude::{SQLOptions, SessionConfig};
 use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
 use crate::errors::{FILES_HINT, only_select, problem};
 use crate::patch::Patches;
-use crate::{allowed, exact};
+use crate::{allowed, exact, size};
 
 const CATALOG: &str = "rebundle";
 
@@ -36,9 +37,13 @@ impl Select {
     pub fn parse(text: &str) -> Result<Self, Problem> {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
         let patches = Patches::of(text)?;
-        let mut statements = rebundle_abi::tokenize(text)
-            .and_then(|tokens| DFParserBuilder::new(tokens).build()?.parse_statements())
-            .map_err(problem)?;
+        let tokens = rebundle_abi::tokenize(text).map_err(problem)?;
+        size::parsing(tokens, |tokens| Self::of_tokens(tokens, patches))
+    }
+
+    fn of_tokens(tokens: Vec<TokenWithSpan>, patches: Patches) -> Result<Self, Problem> {
+        let mut parser = DFParserBuilder::new(tokens).build().map_err(problem)?;
+        let mut statements = parser.parse_statements().map_err(problem)?;
         let Some(statement) = statements.pop_front() else {
             return Err(only_select("the SQL is empty"));
         };
@@ -57,6 +62,7 @@ impl Select {
                 });
             }
         };
+        size::check(&mut query)?;
         let functions = allowed::check_syntax(&query)?;
         let _ = ast::visit_expressions_mut(&mut query, rebundle_abi::keep_wide_numbers);
         exact::text(&mut query, &patches)?;

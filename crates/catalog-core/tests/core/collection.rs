@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use rebundle_catalog_core::{Config, Edit, Sabotaged, Sighting, collect, read};
+use rebundle_catalog_core::{Answer, Command, Config, Edit, Sabotaged, Sighting, collect, read};
 use rebundle_model::catalog_link::{Commit, JobAnswer};
 use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::layout;
@@ -139,4 +139,24 @@ fn a_zombies_upload_is_found_days_later_though_history_is_seldom_looked_at() {
         pass_a_day(&mut catalog);
     }
     assert!(!catalog.state.records.keys().any(|key| key.starts_with("sweep/")));
+}
+
+#[test]
+fn a_purge_passes_each_deleted_record_once_even_across_restarts() {
+    let mut catalog = Harness::new();
+    catalog.write("r", "t", 0..5000, 1);
+    let table = catalog.table("t").id;
+    catalog.edit(Edit::Drop(id("t"))).unwrap();
+    catalog.wait(RETENTION);
+    catalog.state.tombstones_passed.set(0);
+    while let Ok(Answer::Expired { more: true, .. }) = catalog.command(Command::Expire(table)) {
+        catalog.restart();
+    }
+    let (passed, deleted) = (catalog.state.tombstones_passed.get(), catalog.state.tombstones.len());
+    assert!(deleted >= 10_000 && passed <= deleted, "it passed {passed} of {deleted}");
+    let left = catalog.state.records.keys().filter(|key| key.contains(&table.to_string()));
+    assert!(
+        left.clone().all(|key| key.starts_with("purged/") || key.starts_with("sweep/")),
+        "{left:?}"
+    );
 }

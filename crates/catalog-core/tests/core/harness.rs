@@ -1,7 +1,7 @@
 //! Drives a catalog with an in-memory state and bucket.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
@@ -52,6 +52,9 @@ pub struct State {
     pub records: BTreeMap<String, Vec<u8>>,
     pub unreadable: bool,
     pub records_read: Cell<usize>,
+    /// The keys that were deleted, which a real store's scans still have to step over.
+    pub tombstones: BTreeSet<String>,
+    pub tombstones_passed: Cell<usize>,
 }
 
 impl State {
@@ -67,7 +70,11 @@ impl Records for State {
     }
 
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {
-        self.count(self.records.scan(range, limit)?)
+        let found = self.records.scan(range.clone(), limit)?;
+        let end = found.last().filter(|_| found.len() == limit).map_or(&range.end, |(key, _)| key);
+        let passed = self.tombstones.range(range.start..end.clone()).count();
+        self.tombstones_passed.set(self.tombstones_passed.get() + passed);
+        self.count(found)
     }
 }
 
@@ -159,7 +166,11 @@ impl Harness {
         for Change { key, value } in changes {
             match value {
                 Some(value) => self.state.records.insert(key, value),
-                None => self.state.records.remove(&key),
+                None => self
+                    .state
+                    .records
+                    .remove(&key)
+                    .inspect(|_| _ = self.state.tombstones.insert(key)),
             };
         }
         Some(Event::Durable(ticket))

@@ -112,3 +112,24 @@ fn a_rollback_is_never_older_than_the_run_that_it_undoes() {
     let unordered = catalog.reserve("undo", 0..1, true);
     catalog.try_open(&undo(unordered)).unwrap();
 }
+
+#[test]
+fn unused_reservations_lapse_and_only_their_own_user_can_crowd_them_out() {
+    let mut catalog = Harness::new();
+    let flood = |catalog: &mut Harness, user, runs: Range<u64>, ids: u64| {
+        for run in runs.map(|n| id(&format!("r{}", n % ids))) {
+            catalog.command(Command::Reserve { run, user: id(user), on_arrival: false }).unwrap();
+        }
+        catalog.state.records.len()
+    };
+    let (kept, lapsed) = (catalog.reserve("r0", 0..1, false), catalog.reserve("old", 0..1, false));
+    flood(&mut catalog, "bo", 0..100, 1);
+    let records = flood(&mut catalog, "bo", 1..10_001, u64::MAX);
+    assert_eq!(flood(&mut catalog, "bo", 10_001..15_000, u64::MAX), records);
+    catalog.try_open(&kept).unwrap();
+
+    flood(&mut catalog, "ada", 20_000..29_999, u64::MAX);
+    assert_eq!(catalog.withdraw("old", Some("bo")).unwrap_err().kind, ProblemKind::Forbidden);
+    flood(&mut catalog, "ada", 30_000..30_001, u64::MAX);
+    assert_eq!(catalog.refusal(&lapsed), ProblemKind::Invalid);
+}

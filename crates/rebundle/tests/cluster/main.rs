@@ -17,6 +17,7 @@ mod iceberg_rows;
 mod imports;
 mod isolation;
 mod late_requests;
+mod limits;
 mod lineage;
 mod lost_files;
 mod odd_columns;

@@ -12,6 +12,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 use rebundle_model::Problem;
 
+use crate::size::{by_halves, is_tuple, tuple_items};
+
 /// Planning takes seconds for a thousand.
 const MAX_LISTED_TUPLES: usize = 256;
 
@@ -28,7 +30,7 @@ pub fn spell_out(expr: &mut Expr) -> ControlFlow<Problem> {
                 let hint = "write `IN (SELECT * FROM (VALUES (1, 2), (3, 4)))`";
                 return ControlFlow::Break(Problem::invalid(cause).hint(hint));
             }
-            not_if(*negated, any(list.iter().map(|it| compare(value, Eq, it)).collect()))
+            not_if(*negated, by_halves(list.iter().map(|it| compare(value, Eq, it)).collect(), &Or))
         }
         Expr::Between { expr: value, negated, low, high } if is_tuple(value) => {
             not_if(*negated, binary(compare(value, GtEq, low), And, compare(value, LtEq, high)))
@@ -69,20 +71,8 @@ fn with_unknowns(any: Expr, list: Expr) -> Expr {
     binary(has_items, And, binary(any, Or, unknown))
 }
 
-fn items(expr: &Expr) -> Option<&[Expr]> {
-    match expr {
-        Expr::Tuple(items) if !items.is_empty() => Some(items),
-        Expr::Nested(inner) => items(inner),
-        _ => None,
-    }
-}
-
-fn is_tuple(expr: &Expr) -> bool {
-    items(expr).is_some()
-}
-
 fn compare(left: &Expr, op: BinaryOperator, right: &Expr) -> Expr {
-    match items(left).zip(items(right)) {
+    match tuple_items(left).zip(tuple_items(right)) {
         Some((left, right)) if left.len() == right.len() => compare_items(left, op, right),
         _ => binary(left.clone(), op, right.clone()),
     }
@@ -102,15 +92,6 @@ fn compare_items(left: &[Expr], op: BinaryOperator, right: &[Expr]) -> Expr {
         Lt | LtEq => binary(head(Lt), Or, binary(head(Eq), And, tail)),
         _ => binary(head(Gt), Or, binary(head(Eq), And, tail)),
     }
-}
-
-/// By halves, so that a long list makes no deep tree.
-fn any(mut terms: Vec<Expr>) -> Expr {
-    if terms.len() == 1 {
-        return terms.remove(0);
-    }
-    let rest = terms.split_off(terms.len() / 2);
-    binary(any(terms), Or, any(rest))
 }
 
 fn call(name: &str, argument: Expr) -> Expr {

@@ -4,4 +4,5 @@ mod allowed;
 mod generated;
 mod harness;
 mod patches;
+mod size;
 mod subqueries;

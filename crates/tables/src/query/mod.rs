@@ -5,13 +5,14 @@ mod table;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::catalog::TableProvider;
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::prelude::{DataFrame, SessionConfig};
 use rebundle_client::Client;
-use rebundle_model::UnixMillis;
+use rebundle_model::{Problem, UnixMillis};
 use rebundle_sql::{Select, problem};
 
 pub use render::Preview;
@@ -19,6 +20,7 @@ use table::WholeTable;
 
 /// Past this, sorts and aggregates spill to the temporary folder, and joins stop with an error.
 const QUERY_MEMORY_BYTES: usize = 4 << 30;
+const PLANNING_DEADLINE: Duration = Duration::from_mins(2);
 
 /// A query's rows, computed as they are taken.
 pub struct Answer(SendableRecordBatchStream);
@@ -33,6 +35,14 @@ pub async fn query(client: &Client, sql: &str, now: UnixMillis) -> anyhow::Resul
     }
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(QUERY_MEMORY_BYTES, 1.0).build()?;
     let state = select.session(SessionConfig::new(), &runtime, &BTreeMap::new(), now)?;
-    let plan = select.plan(&state, &tables).await?;
-    Ok(Answer(DataFrame::new(state, plan).execute_stream().await.map_err(problem)?))
+    // A task of its own, since planning never yields to a timer.
+    let planning = tokio::spawn(async move {
+        let plan = select.plan(&state, &tables).await?;
+        DataFrame::new(state, plan).execute_stream().await.map_err(problem)
+    });
+    let rows = tokio::time::timeout(PLANNING_DEADLINE, planning).await.map_err(|_| {
+        Problem::invalid("the query was not planned in 2 minutes")
+            .hint("write a part of it into a table, with a run")
+    })?;
+    Ok(Answer(rows??))
 }

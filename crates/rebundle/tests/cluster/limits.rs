@@ -1,0 +1,119 @@
+//! One user's large or many requests neither stall the others nor pass a limit without its name.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use futures::future::join_all;
+use rebundle_model::api::runs::MAX_FUNCTION_BYTES;
+use rebundle_testkit::{Cluster, eventually, numbers};
+use reqwest::{Method, StatusCode};
+
+use crate::http_api::send;
+use crate::with_numbers;
+
+#[test]
+fn one_users_endless_checks_leave_a_place_for_the_next_user() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("user add ann --write a");
+    cluster.write("endless.py", "import time\ntime.sleep(3600)\n");
+    cluster.write("same.py", "def transform(batch):\n    return batch\n");
+    let endless = "run endless.py --from numbers --into a --dry-run --cluster ann.json";
+    let mut hers = (0..8).map(|_| cluster.spawn(endless)).collect::<Vec<_>>();
+    eventually("all of them are in", || {
+        let count = cluster.log("scheduler-1").matches("trying a function").count();
+        if count == hers.len() { Ok(()) } else { Err(count) }
+    });
+    cluster.ok("run same.py --from numbers --into t");
+    assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n));
+    assert!(!hers.iter_mut().any(|check| check.has_ended()));
+}
+
+#[test]
+fn a_body_that_is_too_large_is_told_its_own_limit() {
+    let cluster = Cluster::start("");
+    let connection = cluster.connection();
+    for (method, path, limit) in [
+        (Method::PUT, "runs/r", 16),
+        (Method::POST, "dry-run", 16),
+        (Method::PUT, "tables/t/import?revision=0", 128),
+        (Method::POST, "uploads", 4),
+    ] {
+        let url = format!("{}/api/v1/{path}", connection.schedulers[0]);
+        let body = " ".repeat((limit + 3) << 20);
+        let (status, answer) = send(&cluster, method, &url, connection.token.expose(), &body);
+        assert_eq!(status, StatusCode::PAYLOAD_TOO_LARGE, "{path}: {answer}");
+        assert!(answer.contains(&format!("up to {limit} MiB")), "{path}: {answer}");
+    }
+}
+
+#[test]
+fn bodies_that_never_arrive_hold_up_no_other_users() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("user add ann --write a");
+    let connection = cluster.connection();
+    let stall = |_| {
+        let address = connection.schedulers[0].trim_start_matches("http://");
+        let mut socket = TcpStream::connect(address).unwrap();
+        let head = format!(
+            "PUT /api/v1/runs/r HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {}\r\n\
+             content-type: application/json\r\ncontent-length: {}\r\n\r\n",
+            connection.token.expose(),
+            16 << 20
+        );
+        socket.write_all((head + &" ".repeat(70_000)).as_bytes()).unwrap();
+        socket
+    };
+    let stalled = (0..100).map(stall).collect::<Vec<_>>();
+    cluster.write("long.sql", format!("select * from numbers --{}", "x".repeat(1 << 20)));
+    cluster.ok("run long.sql --into a --cluster ann.json");
+    cluster.ok("run double.sql --into t");
+    drop(stalled);
+    cluster.ok("run long.sql --into t");
+}
+
+#[test]
+fn a_users_unfinished_functions_are_bounded_in_bytes() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("user add ann --write a");
+    cluster.write("long.sql", format!("from numbers --{}", "x".repeat(MAX_FUNCTION_BYTES - 15)));
+    cluster.with_workers_paused(|| {
+        for _ in 0..32 {
+            cluster.ok("run long.sql --into t --detach");
+        }
+        cluster.run("run long.sql --into t --detach").exits(3).says("128 MiB of functions");
+        cluster.ok("run long.sql --into a --detach --cluster ann.json");
+    });
+}
+
+#[test]
+fn readers_who_share_an_answer_each_get_the_version_that_they_asked_for() {
+    let cluster = with_numbers("", 300);
+    let table = "t".parse().unwrap();
+    for function in ["double.sql", "triple.sql"] {
+        cluster.ok(&format!("run {function} --into t"));
+        let version = crate::swaps(&cluster, "t");
+        let reads = join_all((0..50).map(|_| cluster.client().table_files(&table)));
+        for files in cluster.block_on(reads) {
+            assert_eq!(files.unwrap().pin.version.0, version);
+        }
+    }
+    assert_eq!(cluster.numbers("t"), numbers(0..300, |n| n * 3));
+}
+
+#[test]
+fn query_and_the_check_answer_deep_sql_or_name_the_limit() {
+    let cluster = with_numbers("", 1);
+    let sum =
+        |terms| format!("select block_number, {} as n from numbers", vec!["n"; terms].join("+"));
+    cluster.write("deep.sql", sum(50_000));
+    cluster.run("run deep.sql --into t").exits(2).says("256 operators deep");
+    cluster.run(&format!("query '{}'", sum(50_000))).exits(2).says("256 operators deep");
+
+    let step =
+        |n| format!(", a{} as (select * from a{n} where n >= -{n} limit {})", n + 1, 900 - n);
+    let steps = (0..600).map(step).collect::<String>();
+    let count = format!(
+        "query 'with a0 as (from numbers){steps} select count(*) > 0 as x from a600' --csv"
+    );
+    assert_eq!(cluster.ok(&count).stdout, "x\ntrue\n");
+}
