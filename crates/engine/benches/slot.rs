@@ -15,7 +15,10 @@ use harness::{Run, Slot, Table, World};
 use procfs::process::Process;
 use rebundle_corvid::{Chain, DOZEN, ERC20_TRANSFERS, UNISWAP_V3_SWAPS};
 use rebundle_model::connection::StoreAccess;
+use rebundle_model::digest::DigestKey;
+use rebundle_model::layout::Digest;
 use rebundle_model::slot_link::{FromSlot, ToSlot};
+use rebundle_model::worker_link::Digests;
 use rebundle_model::worker_link::{Ending, Report, Task};
 use rebundle_model::{BundleId, Epoch, JobId, Span, TaskId};
 use rebundle_testkit::Condition;
@@ -181,6 +184,7 @@ fn drive(slot: &mut Slot, runs: &[Run], logs: &Table, case: &Case) -> String {
         let job = |run: &Run| JobId { run: run.plan.run.clone(), bundle, generation: 0 };
         Task {
             id: TaskId { epoch: Epoch(1), serial },
+            digests: Some(Digests { key: DigestKey(Digest(1)), only: Vec::new() }),
             bundle,
             span: Span { start: 0, end: runs[0].plan.splitting.extent(&files) },
             jobs: runs.iter().map(job).collect(),

@@ -47,6 +47,11 @@ pub trait Function: Send + Sync {
         Box::pin(future::ok(None))
     }
 
+    /// Whether the order of its output may be meant, so that a change to that is a change of rows.
+    fn orders_rows(&self) -> bool {
+        true
+    }
+
     /// The most rows in a batch. The default keeps a batch in the processor's cache.
     fn batch_rows(&self) -> usize {
         8192

@@ -135,7 +135,14 @@ impl Slot {
         let jobs: Vec<_> = runs.iter().map(job).collect();
         let id = TaskId { epoch: Epoch(1), serial: self.serial };
         let inputs = runs[0].inputs(bundle);
-        self.send(&ToSlot::Run(Task { id, bundle, span, jobs: jobs.clone(), inputs }))?;
+        self.send(&ToSlot::Run(Task {
+            id,
+            bundle,
+            span,
+            jobs: jobs.clone(),
+            inputs,
+            digests: None,
+        }))?;
 
         let mut attempts = vec![Attempt::default(); jobs.len()];
         let place = |job: &JobId| jobs.iter().position(|it| it == job).context("an unknown job");

@@ -37,6 +37,22 @@ impl Sum for RowDigest {
     }
 }
 
+/// How a rerun finds the bundles that it leaves unchanged. `journal/unchanged-bundles.md` compares
+/// them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Comparing {
+    /// As [`Self::WriteFirst`], and as [`Self::DigestFirst`] while the run changes few bundles.
+    #[default]
+    Learn,
+    /// Uploads every bundle, and drops the upload where the rows are equal.
+    WriteFirst,
+    /// Only digests each bundle, and computes it again where the rows differ.
+    DigestFirst,
+    /// Makes no digests, and rewrites every bundle.
+    Off,
+}
+
 /// A cluster's secret, drawn once. Without it nobody can choose rows whose digests are equal.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DigestKey(pub Digest);

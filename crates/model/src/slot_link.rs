@@ -49,6 +49,8 @@ pub enum ToSlot {
     Run(Task),
     Split(TaskId),
     Revoke(AttemptId),
+    /// Drop the open file of this attempt, and report only digests from there on.
+    OnlyDigest(AttemptId),
     /// Release every attempt of a task that has not started. One that has goes on.
     Recall(TaskId),
     Forget(RunId),

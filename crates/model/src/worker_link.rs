@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::digest::{DigestKey, RowDigest};
 use crate::job::DataFile;
 use crate::plan::RunPlan;
 use crate::table::SourceFile;
@@ -24,6 +25,28 @@ pub struct Task {
     pub jobs: Vec<JobId>,
     /// The files that overlap the bundle, for each of [`RunPlan::sources`] in order.
     pub inputs: Vec<Vec<SourceFile>>,
+    #[serde(default)]
+    pub digests: Option<Digests>,
+}
+
+impl Task {
+    pub fn only_digests(&self, job: &JobId) -> bool {
+        self.digests.as_ref().is_some_and(|digests| digests.only.contains(job))
+    }
+
+    pub fn stop_uploading(&mut self, job: &JobId) {
+        if !self.only_digests(job) {
+            self.digests.iter_mut().for_each(|digests| digests.only.push(job.clone()));
+        }
+    }
+}
+
+/// Has every result of a task carry the digest of its rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digests {
+    pub key: DigestKey,
+    /// The jobs that upload nothing, since their rows are likely to be those of the table.
+    pub only: Vec<JobId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +65,8 @@ pub enum ToWorker {
     Split(TaskId),
     /// Stop this attempt. The answer is [`Report::Ended`].
     Revoke(AttemptId),
+    /// This attempt need upload no more: it joins [`Digests::only`]. There is no answer.
+    OnlyDigest(AttemptId),
     /// The result that starts at this position is durable, or was ignored.
     Ack {
         attempt: AttemptId,
@@ -125,6 +150,9 @@ pub struct SpanResult {
     pub attempt: AttemptId,
     pub span: Span,
     pub files: Vec<DataFile>,
+    /// Of that output. If it counts rows and there are no files, they were only digested.
+    #[serde(default)]
+    pub digest: Option<RowDigest>,
     /// This attempt's share of the slot's time, and of the bytes that it fetched.
     pub cost_ms: u64,
     pub bytes_read: u64,

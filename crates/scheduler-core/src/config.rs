@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rebundle_model::digest::Comparing;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// How long a worker may be silent before others get its work.
@@ -20,6 +22,7 @@ pub struct Config {
     pub max_backlog: u64,
     /// Whether runs over the same source read it together.
     pub share_scans: bool,
+    pub comparing: Comparing,
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Sabotage>,
 }
@@ -36,6 +39,7 @@ impl Default for Config {
             task_timeout: Duration::from_mins(10),
             max_backlog: 250_000,
             share_scans: true,
+            comparing: Comparing::default(),
             #[cfg(feature = "sabotage")]
             sabotage: None,
         }
@@ -52,6 +56,7 @@ pub enum Sabotage {
     AcceptOverlaps,
     NoHoldBack,
     GuardLostOnRecovery,
+    SealWithoutDigestedRows,
 }
 
 /// Whether this scheduler was told to make that mistake. Constant `false` in a normal build.

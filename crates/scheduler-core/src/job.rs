@@ -4,6 +4,7 @@
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{BundleDetail, BundleState, BundleStatus};
+use rebundle_model::digest::RowDigest;
 use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BundleId, JobId, RunId, Span, TaskId, Tick};
@@ -46,6 +47,8 @@ pub(crate) struct Working {
     pub regrouping: bool,
     /// It is a new generation, and is kept from being leased until its record is durable.
     pub recording: bool,
+    /// Its rows were digested, and differ from the table's.
+    pub must_write: bool,
     pub leases: Vec<Lease>,
 }
 
@@ -54,6 +57,18 @@ pub(crate) struct Accepted {
     pub task: TaskId,
     pub span: Span,
     pub files: Vec<DataFile>,
+    pub digest: Option<RowDigest>,
+}
+
+impl Accepted {
+    pub fn rows(&self) -> u64 {
+        self.digest.map_or_else(|| self.files.iter().map(|file| file.rows).sum(), |it| it.rows)
+    }
+
+    /// Whether it has rows that were digested, and not uploaded.
+    pub fn lacks_files(&self) -> bool {
+        self.files.is_empty() && self.rows() > 0
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +95,7 @@ pub(crate) struct Sealed {
 pub(crate) enum Verdict {
     Committed {
         rows: u64,
+        unchanged: bool,
     },
     Superseded,
     /// The function kept failing, or its input could not be listed. The job is still open, so a
@@ -103,9 +119,13 @@ impl Verdict {
 
     pub fn rows(&self) -> Option<u64> {
         match self {
-            Self::Committed { rows } => Some(*rows),
+            Self::Committed { rows, .. } => Some(*rows),
             Self::Superseded | Self::GaveUp(_) | Self::Unrestored(_) | Self::Refused(_) => None,
         }
+    }
+
+    pub fn is_unchanged(&self) -> bool {
+        matches!(self, Self::Committed { unchanged: true, .. })
     }
 
     pub fn failure(&self) -> Option<&Failure> {
@@ -195,6 +215,11 @@ impl Working {
     pub fn accept(&mut self, result: Accepted) {
         let place = self.accepted.partition_point(|other| other.span.start < result.span.start);
         self.accepted.insert(place, result);
+    }
+
+    /// None if any result came without one.
+    pub fn digest(&self) -> Option<RowDigest> {
+        self.accepted.iter().map(|accepted| accepted.digest).sum()
     }
 
     pub fn is_tiled(&self, extent: u64) -> bool {

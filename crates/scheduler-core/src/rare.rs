@@ -51,6 +51,9 @@ pub enum Rare {
     HeldBackRecovered,
     GuardLiftedByCount,
     ShrinkRefused,
+    SealedUnchanged,
+    DigestedInVain,
+    UploadStopped,
 
     SealRecovered,
     Unresolved,

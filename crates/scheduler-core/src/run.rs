@@ -13,7 +13,7 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId, TableId, Tic
 
 use crate::job::{Job, Stage, Verdict, Working};
 use crate::meter::Meter;
-use crate::runs::HeldBack;
+use crate::runs::{Comparison, HeldBack};
 use crate::stored::{self, FunctionSpec, Header, Purpose, Spec};
 use crate::work::{Inputs, Seat, TrackRecord};
 use crate::{CallId, LinkId};
@@ -51,10 +51,12 @@ pub(crate) struct Run {
     pub jobs: BTreeMap<BundleId, Job>,
     /// Known once it has `inputs`.
     pub held_back: HeldBack,
+    pub comparison: Comparison,
     /// Jobs by their stage, which is ahead of what `counts` shows.
     pub sealed: u64,
     pub settled: u64,
     pub counts: Counts,
+    pub unchanged: u64,
     pub rows: u64,
     errors: Vec<(Failure, RangeSet<u64>)>,
 
@@ -87,9 +89,11 @@ impl Run {
             cost_saved_at: now,
             jobs,
             held_back: HeldBack::default(),
+            comparison: Comparison::default(),
             sealed: 0,
             settled: 0,
             counts: Counts { total, pending: total, ..Counts::default() },
+            unchanged: 0,
             rows: 0,
             errors: Vec::new(),
             plan: None,
@@ -226,6 +230,7 @@ impl Run {
     pub fn show_verdict(&mut self, bundle: BundleId) {
         let verdict = self.jobs[&bundle].verdict().expect("a verdict stays while its run does");
         self.rows += verdict.rows().unwrap_or(0);
+        self.unchanged += u64::from(verdict.is_unchanged());
         self.show(bundle, verdict.state());
     }
 

@@ -64,6 +64,7 @@ impl Scheduler {
         Some(RunStatus {
             state: if queued { RunState::Queued } else { RunState::Running },
             counts: run.counts,
+            unchanged: run.unchanged,
             rows: run.rows,
             held_back: run.held_back.len(),
             // Until the summary is durable, a takeover could take these back.

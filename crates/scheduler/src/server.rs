@@ -77,6 +77,7 @@ async fn recover(settings: &Settings, state: &State) -> anyhow::Result<Scheduler
         resume_window: limits.run_expiry,
         task_timeout: limits.task_timeout,
         share_scans: limits.share_scans,
+        comparing: limits.comparing,
         ..Config::default()
     };
     Ok(Scheduler::recover(config, state.epoch(), now(), records).map_err(halt)?)

@@ -4,8 +4,10 @@
 //! scheduler sent, and the oracle only through what the user submitted.
 
 use std::fmt::Debug;
-use std::hash::Hash;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
+use rebundle_model::digest::RowDigest;
+use rebundle_model::layout::Digest;
 use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::{BundleId, Span};
@@ -123,6 +125,13 @@ impl Behaviour {
     pub fn output_in(&self, bundle: BundleId) -> impl Hash + Eq + Debug + use<> {
         let is_own = self.fix.is_none_or(|fix| bundle.0.is_multiple_of(fix.every));
         (is_own.then_some(self.salt), self.row_every, self.splitting as u8, self.columns as u8)
+    }
+
+    /// Adds up across spans, as the real one does.
+    pub fn digest(&self, bundle: BundleId, inputs: &[String], span: Span) -> RowDigest {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let (rows, each) = (self.rows(span), hasher.hash_one((self.output_in(bundle), inputs)));
+        RowDigest { rows, sum: Digest(u128::from(rows) * u128::from(each)) }
     }
 
     pub fn cost_ms(&self, bundle: BundleId) -> u64 {

@@ -10,12 +10,14 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_catalog_core as catalog;
 use rebundle_model::api::nodes::Faults;
+use rebundle_model::digest::{Comparing, DigestKey};
+use rebundle_model::layout::Digest;
 use rebundle_model::{Problem, RunId, TableName, UserName};
 use rebundle_scheduler_core as scheduler;
 use strum::IntoEnumIterator;
 
 use crate::dice::Dice;
-use crate::function::{Behaviour, Effect, Flaw, Shape};
+use crate::function::{Behaviour, Effect, Fix, Flaw, Shape};
 use crate::nemesis::Fault;
 
 pub const SOURCE: &str = "logs";
@@ -24,6 +26,7 @@ const FIRST_SUBMIT_MS: u64 = 200;
 /// Enough for a run that counts as long. No other scenario has nearly as many.
 /// Beyond the streams of dice that the source's editions use.
 const UNDOING_STREAM: u64 = 1 << 20;
+const RERUN_STREAM: u64 = UNDOING_STREAM + 1;
 const CROWD_BUNDLES: u64 = 1200;
 
 #[derive(Clone, Debug)]
@@ -126,7 +129,12 @@ impl Scenario {
         let mut scenario = Self {
             seed,
             scheduler,
-            catalog: catalog::Config { retention, testing: true, ..catalog::Config::default() },
+            catalog: catalog::Config {
+                retention,
+                testing: true,
+                fresh_key: Some(DigestKey(Digest(0))),
+                ..catalog::Config::default()
+            },
             workers: dice.within(1..=4),
             slots: dice.pick(&[1, 2, 3]),
             bundles: if dice.chance(0.1) { dice.within(20..=40) } else { dice.within(1..=8) },
@@ -158,6 +166,7 @@ impl Scenario {
             if dice.chance(0.15) {
                 scenario.add_crossing(dice);
             }
+            scenario.add_reruns(&mut Dice::new(seed, RERUN_STREAM));
             scenario.add_undoing(dice);
         }
         scenario
@@ -182,6 +191,29 @@ impl Scenario {
             (at + 1500, submit("update", table.clone(), 3000)),
             (at + 2300, Deed::Resume(name("fix"))),
         ]);
+    }
+
+    /// Fixes that each change a few bundles of one table, some so close together that they race.
+    fn add_reruns(&mut self, dice: &mut Dice) {
+        if !dice.chance(0.3) {
+            return;
+        }
+        use Comparing::*;
+        self.scheduler.comparing = dice.pick(&[Learn, Learn, DigestFirst, DigestFirst, WriteFirst]);
+        let (into, ms) = (name::<TableName>(dice.pick(&["a", "fixed"])), dice.pick(&[20, 1500]));
+        let base = Behaviour::choose(dice, self.bundles, ms / self.bundles + 2);
+        let mut at = FIRST_SUBMIT_MS;
+        for index in 0..dice.within(2..=5) {
+            let fix = Some(Fix { every: dice.pick(&[1, 3, 20, 20]), rewrite: dice.chance(0.1) });
+            let salt = base.salt + dice.within(0..=2);
+            let function = Behaviour { salt, fix, flaw: None, columns: Shape::Usual, ..base };
+            let (from, bundles) = (name(SOURCE), 0..self.bundles);
+            let request = Request { function, from, into: into.clone(), bundles, priority: 0 };
+            let (run, body) = (name(&format!("rerun-{index}")), Body::Function(request));
+            self.deeds.push((at, Deed::Submit { run, user: name("eve"), body }));
+            at +=
+                if index > 0 && dice.chance(0.4) { dice.spread(1..=ms) } else { self.storm_ms / 5 };
+        }
     }
 
     /// Late in the storm, rolls several runs back in any order, and restores tables.

@@ -130,6 +130,16 @@ fn opening_a_withdrawn_run_is_caught() {
 }
 
 #[test]
+fn keeping_files_whatever_their_rows_is_caught() {
+    assert_breaks(Promise::P1, in_catalog(catalog::Sabotage::KeepAnyRows));
+}
+
+#[test]
+fn sealing_a_changed_bundle_without_its_digested_rows_is_caught() {
+    assert_breaks(Promise::P1, in_scheduler(scheduler::Sabotage::SealWithoutDigestedRows));
+}
+
+#[test]
 fn holding_nothing_back_is_caught() {
     assert_breaks(Promise::Shrink, in_scheduler(scheduler::Sabotage::NoHoldBack));
 }

@@ -7,7 +7,7 @@ use rebundle_client::Client;
 use rebundle_columnar::Footer;
 use rebundle_model::api::tables::{Partition, TableContent};
 use rebundle_model::job::DataFile;
-use rebundle_model::{JobId, Problem, ProblemKind, RunId, TableName, layout};
+use rebundle_model::{JobId, Problem, ProblemKind, RunId, TableName};
 use serde::Serialize;
 
 use crate::steps::{Progress, for_each_file};
@@ -24,7 +24,8 @@ pub struct Verified {
 pub struct Damage {
     pub first_block: u64,
     pub job: JobId,
-    /// The run whose function made the file. After a rollback that is not the job's run.
+    /// The run whose function made the file. After a rollback that is not the job's run, and
+    /// where a rerun kept the file it is that rerun.
     pub made_by: RunId,
     pub cause: String,
 }
@@ -45,7 +46,7 @@ pub async fn verify(
         async move {
             Ok(fault(&store, &file).await?.map(|cause| Damage {
                 first_block: job.bundle.first_block(),
-                made_by: layout::job_of(&file.key).unwrap_or_else(|| job.clone()).run,
+                made_by: job.run.clone(),
                 job,
                 cause,
             }))
@@ -54,6 +55,11 @@ pub async fn verify(
     verified.damaged = damaged.await?.into_iter().flatten().collect();
     if !verified.damaged.is_empty() {
         // A bundle that was replaced meanwhile may have lost its old files to collection.
+        let written = client.table(table).await?.written;
+        for damage in &mut verified.damaged {
+            let place = written.partition_point(|it| it.blocks.end <= damage.first_block);
+            damage.made_by = written.get(place).map_or(&damage.job.run, |it| &it.run).clone();
+        }
         let current = partitions(client, table).await?;
         verified.damaged.retain(|damage| {
             let place = current.binary_search_by_key(&damage.job.bundle, |held| held.job.bundle);

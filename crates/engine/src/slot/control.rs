@@ -61,6 +61,10 @@ impl Board {
                 self.find(attempt.task)?.revoke(&attempt.job);
                 return None;
             }
+            ToSlot::OnlyDigest(attempt) => {
+                self.find(attempt.task)?.stop_uploading(&attempt.job);
+                return None;
+            }
             ToSlot::Recall(task) => {
                 self.find(task)?.recall();
                 return None;

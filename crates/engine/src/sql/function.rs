@@ -115,6 +115,10 @@ impl Function for SqlFunction {
         self.pushdown.as_ref()
     }
 
+    fn orders_rows(&self) -> bool {
+        any_node(&self.plan, |node| matches!(node, LogicalPlan::Sort(_)))
+    }
+
     fn routed(&self) -> Option<Arc<dyn Function>> {
         self.routed.clone()
     }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::poll_fn;
 use parking_lot::Mutex;
+use rebundle_model::digest::RowDigest;
 use rebundle_model::job::DataFile;
 use rebundle_model::time::millis;
 use rebundle_model::worker_link::{Ending, Progress, Report, SpanResult, Task};
@@ -34,6 +35,7 @@ struct State {
     store_wait: Duration,
     /// Fetched, and not yet charged to a result.
     bytes_read: u64,
+    stopped_uploading: Vec<JobId>,
 }
 
 /// What one result adds to its span.
@@ -50,6 +52,7 @@ impl Lease {
             started: None,
             store_wait: Duration::ZERO,
             bytes_read: 0,
+            stopped_uploading: Vec::new(),
         };
         Self {
             stop: CancellationToken::new(),
@@ -125,6 +128,17 @@ impl Lease {
         AttemptId { task: self.task.id, job: self.task.jobs[at].clone() }
     }
 
+    /// Whether the attempt is to upload nothing. Once true, it stays so: a file that went on after
+    /// a pause would lack rows.
+    pub fn only_digests(&self, at: usize) -> bool {
+        let job = &self.task.jobs[at];
+        self.task.only_digests(job) || self.state.lock().stopped_uploading.contains(job)
+    }
+
+    pub fn stop_uploading(&self, job: &JobId) {
+        self.state.lock().stopped_uploading.push(job.clone());
+    }
+
     pub fn ended(&self, at: usize) -> &CancellationToken {
         &self.ended[at]
     }
@@ -133,12 +147,19 @@ impl Lease {
         !self.ended.iter().all(CancellationToken::is_cancelled)
     }
 
-    pub fn result(&self, at: usize, piece: Piece, file: Option<DataFile>) {
+    pub fn result(
+        &self,
+        at: usize,
+        piece: Piece,
+        file: Option<DataFile>,
+        digest: Option<RowDigest>,
+    ) {
         self.say(at, || {
             Report::Result(SpanResult {
                 attempt: self.attempt(at),
                 span: piece.span,
                 files: file.into_iter().collect(),
+                digest,
                 cost_ms: millis(piece.cost),
                 bytes_read: piece.bytes_read,
             })

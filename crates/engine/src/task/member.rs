@@ -4,12 +4,14 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::future::{BoxFuture, OptionFuture, Shared, maybe_done};
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rebundle_columnar::{FileWriter, Io, WriteOptions, scan_schema};
+use rebundle_digest::Digester;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{Ending, Failure};
 use rebundle_model::{Problem, layout};
@@ -27,15 +29,17 @@ pub struct Loaded {
     /// All columns of each source.
     pub schemas: Vec<SchemaRef>,
     pub pace: Mutex<Pace>,
+    orders_rows: bool,
 }
 
 impl Loaded {
     pub fn new(plan: &Arc<RunPlan>, function: Arc<dyn Function>) -> Result<Self, Problem> {
         let schemas = plan.sources.iter().map(|pin| scan_schema(&pin.columns));
         let schemas = schemas.collect::<Result<_, _>>()?;
+        let orders_rows = function.orders_rows();
         let routed = function.routed().filter(|_| plan.splitting == Splitting::Rows);
         let function = routed.unwrap_or(function);
-        Ok(Self { plan: Arc::clone(plan), function, schemas, pace: Mutex::default() })
+        Ok(Self { plan: Arc::clone(plan), function, schemas, pace: Mutex::default(), orders_rows })
     }
 }
 
@@ -53,6 +57,8 @@ pub struct Member {
     output: Output,
     /// Opened by the first output row since the last result.
     file: Option<FileWriter>,
+    /// Has the rows since the last result.
+    digester: Option<Digester>,
     /// Ready once every result so far has been reported, or never will be.
     reported: Shared<BoxFuture<'static, ()>>,
 }
@@ -92,6 +98,9 @@ impl Member {
         });
         let (spent, charged) = (Duration::ZERO, Duration::ZERO);
         let inputs = (0..run.function.reads().len()).collect();
+        let ordered_by = run.orders_rows.then_some(run.plan.block_column.as_str());
+        let digester = (lease.task.digests.as_ref())
+            .map(|digests| Digester::new(digests.key, &run.plan.columns, ordered_by));
         Self {
             at,
             run,
@@ -102,6 +111,7 @@ impl Member {
             print,
             output,
             file: None,
+            digester,
             reported: async {}.boxed().shared(),
         }
     }
@@ -128,6 +138,7 @@ impl Member {
             frugal: terms.frugal,
             print: Arc::clone(&self.print),
         };
+        self.digester.iter_mut().for_each(Digester::begin_call);
         let mut output = function.call(call);
         let mut time_left = terms.limits.map(|(time, _)| time);
         let mut output_bytes = 0;
@@ -149,13 +160,24 @@ impl Member {
             }
             output_bytes += bytes;
             if batch.num_rows() > 0 {
-                let file = match self.file.take() {
-                    Some(file) => file,
-                    None => self.open(terms.since)?,
-                };
-                self.lease.with_store(self.file.insert(file).write(&batch)).await?;
+                self.write(batch, terms.since).await?;
             }
         }
+    }
+
+    async fn write(&mut self, mut batch: RecordBatch, since: u64) -> Result<(), Fault> {
+        if let Some(digester) = &mut self.digester {
+            batch = digester.add(&batch)?;
+            if self.lease.only_digests(self.at) {
+                self.file = None;
+                return Ok(());
+            }
+        }
+        let file = match self.file.take() {
+            Some(file) => file,
+            None => self.open(since)?,
+        };
+        Ok(self.lease.with_store(self.file.insert(file).write(&batch)).await?)
     }
 
     fn open(&self, since: u64) -> Result<FileWriter, Fault> {
@@ -173,12 +195,14 @@ impl Member {
 
     pub fn discard(&mut self) {
         self.file = None;
+        self.digester.as_mut().map(Digester::take);
     }
 
     /// Closes the open file. Once it is stored and all earlier ones are reported, it is reported as
     /// the output of `piece`. If it cannot be stored, the attempt ends.
     pub fn report(&mut self, piece: Piece, uploads: &TaskTracker) {
         let (lease, at, earlier) = (Arc::clone(&self.lease), self.at, self.reported());
+        let digest = self.digester.as_mut().map(Digester::take);
         let finish = OptionFuture::from(self.file.take().map(FileWriter::finish));
         let mut finish = Box::pin(maybe_done(AssertUnwindSafe(finish).catch_unwind()));
         // Its first step encodes the last row group, which is this thread's work.
@@ -191,7 +215,7 @@ impl Member {
                 Ok(finished.map_err(|panic| Fault::panicked(&*panic))?.transpose()?.flatten())
             };
             match lease.ended(at).run_until_cancelled(stored).await {
-                Some(Ok(file)) => lease.result(at, piece, file),
+                Some(Ok(file)) => lease.result(at, piece, file, digest),
                 Some(Err(fault)) => lease.end(at, ending(fault, false)),
                 None => {}
             }

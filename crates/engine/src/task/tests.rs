@@ -54,6 +54,7 @@ async fn a_member_that_panics_or_never_answers_leaves_the_others_to_finish() {
         |(_, run): &(_, Arc<Loaded>)| JobId { run: run.plan.run.clone(), bundle, generation: 0 };
     let task = Task {
         id: TaskId { epoch: Epoch(1), serial: 1 },
+        digests: None,
         bundle,
         span: Span { start: 0, end: 1 },
         jobs: members.iter().map(job).collect(),

@@ -291,6 +291,7 @@ impl Slot {
         let job = |run: &&Run| JobId { run: run.plan.run.clone(), bundle: BUNDLE, generation: 0 };
         let task = Task {
             id: TaskId { epoch: Epoch(1), serial: self.serial },
+            digests: None,
             bundle: BUNDLE,
             span,
             jobs: runs.iter().map(job).collect(),

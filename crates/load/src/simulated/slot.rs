@@ -76,6 +76,8 @@ impl Slot {
                 }
             }
             ToSlot::Revoke(attempt) => self.end(attempt, None),
+            // It makes no digests.
+            ToSlot::OnlyDigest(_) => {}
             ToSlot::Recall(id) => {
                 let waiting = self.tasks.iter().skip(1).find(|task| task.id == id);
                 for job in waiting.map(|task| task.jobs.clone()).unwrap_or_default() {
@@ -142,7 +144,8 @@ impl Slot {
                     files.push(workshop.stage(table, &attempt, span.len()).await);
                 }
                 sleep_until(began + takes).await;
-                SpanResult { attempt, span, files, cost_ms: cost.as_millis() as u64, bytes_read: 0 }
+                let cost_ms = cost.as_millis() as u64;
+                SpanResult { attempt, span, files, digest: None, cost_ms, bytes_read: 0 }
             }
         });
         self.running = Some(Running { began, takes, results: join_all(attempts).boxed() });

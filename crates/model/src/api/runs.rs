@@ -63,6 +63,9 @@ pub struct FunctionRun {
     /// Lets the run lose nine tenths of the rows in its range, or more.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_shrink: bool,
+    /// Writes new files even for bundles whose rows are unchanged.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rewrite: bool,
     /// Accepts SQL whose rows depend on where bundles end, such as a total by address.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub per_bundle: bool,
@@ -225,6 +228,9 @@ pub struct RunStatus {
     pub seq: RunSeq,
     pub digest: String,
     pub counts: Counts,
+    /// Committed bundles that kept their files, because their rows were equal.
+    #[serde(default)]
+    pub unchanged: u64,
     /// Bundles that `skip_gaps` left out of the run, and so of its counts.
     #[serde(default)]
     pub skipped: u64,

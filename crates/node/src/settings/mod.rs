@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use rebundle_model::connection::{Secret, StoreAccess};
+use rebundle_model::digest::Comparing;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -140,6 +141,8 @@ pub struct Scheduler {
     pub task_timeout: Duration,
     /// Whether runs over the same source read it together.
     pub share_scans: bool,
+    /// How a rerun finds the bundles that it leaves unchanged.
+    pub comparing: Comparing,
 }
 
 impl Default for Scheduler {
@@ -152,6 +155,7 @@ impl Default for Scheduler {
             run_expiry: Duration::from_hours(7 * 24),
             task_timeout: Duration::from_hours(2),
             share_scans: true,
+            comparing: Comparing::default(),
         }
     }
 }

@@ -203,7 +203,11 @@ fn describe_rows(status: &RunStatus) -> String {
     let rows = counted(status.rows, "row");
     let Some(before) = status.rows_before.map(|rows| counted(rows, "row")) else { return rows };
     let is_whole = status.counts.committed == status.counts.total;
-    format!("{before} before, {rows} {}", if is_whole { "after" } else { "committed" })
+    let rows = format!("{before} before, {rows} {}", if is_whole { "after" } else { "committed" });
+    match status.unchanged {
+        0 => rows,
+        unchanged => format!("{rows}, {} unchanged", counted(unchanged, "bundle")),
+    }
 }
 
 pub fn conclude(status: &RunStatus) -> Result<(), Exit> {

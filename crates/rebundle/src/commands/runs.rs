@@ -173,6 +173,9 @@ fn describe(status: &RunStatus) -> String {
         ("read", output::size(work.bytes_read)),
         ("written", output::size(work.bytes_written)),
     ];
+    if status.unchanged > 0 {
+        facts.push(("unchanged", output::counted(status.unchanged, "bundle")));
+    }
     if work.ever_unresolved > 0 {
         let bundles = output::counted(work.ever_unresolved, "bundle");
         let longest = time(work.longest_unresolved_ms);

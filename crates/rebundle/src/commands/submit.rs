@@ -48,6 +48,9 @@ pub struct RunArgs {
     /// Let the run lose nine tenths of the rows in its blocks, or more
     #[arg(long)]
     allow_shrink: bool,
+    /// Write new files even for bundles whose rows are unchanged
+    #[arg(long)]
+    rewrite: bool,
     /// Accept SQL that joins, groups or limits across blocks, and apply it to each bundle by itself
     #[arg(long)]
     per_bundle: bool,
@@ -150,6 +153,7 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         per_bundle: args.per_bundle,
         evolve_schema: args.evolve_schema,
         allow_shrink: args.allow_shrink,
+        rewrite: args.rewrite,
         null_if_missing: Vec::new(),
         block_column: args.block_column,
         priority: args.priority,
@@ -170,6 +174,8 @@ pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
         per_bundle: args.per_bundle || earlier.per_bundle,
         evolve_schema: args.evolve_schema,
         allow_shrink: args.allow_shrink,
+        // It is how a damaged file is repaired, and the store may not show the damage.
+        rewrite: true,
         null_if_missing: args.null_if_missing,
         ..earlier
     };

@@ -1,4 +1,4 @@
-//! Describes, opens, counts and closes. Each is sent again until it is answered.
+//! Describes, opens, counts, closes and pages of digests. Each is sent again until it is answered.
 //!
 //! A table's opens go one at a time, in recorded order, so that each finds the table as the one
 //! before left it. A run that has reserved no sequence number takes its place by that order.
@@ -9,7 +9,7 @@ use std::time::Duration;
 use rebundle_model::catalog_link::{
     Call, CallAnswer, MAX_CALLS_PER_REQUEST, RequestBody, RequestId,
 };
-use rebundle_model::{Problem, ProblemKind, RunId, TableName, Tick};
+use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick};
 
 use crate::stored::Header;
 use crate::{Action, Answer, CallId, Described, Rare, Scheduler};
@@ -24,6 +24,8 @@ const CLOSES_WAIT: Duration = Duration::from_secs(2);
 const BURST_GATHERS_FOR: Duration = Duration::from_millis(90);
 const BURST_LASTS: Duration = Duration::from_secs(1);
 const DESCRIBE_DEADLINE: Duration = Duration::from_secs(60);
+/// A page is about half a megabyte.
+const MAX_PAGES_PER_REQUEST: usize = 16;
 const REMEMBERED_REQUESTS: usize = 16;
 
 #[derive(Default)]
@@ -32,6 +34,7 @@ pub(crate) struct Control {
     opens: BTreeMap<TableName, BTreeMap<RequestId, RunId>>,
     counts: BTreeSet<RunId>,
     closes: BTreeSet<RunId>,
+    digests: BTreeMap<RunId, BundleId>,
     /// What recent requests were about, since an answer to any copy will do.
     sent: BTreeMap<RequestId, Vec<Subject>>,
     pub(super) awaited: Option<RequestId>,
@@ -52,6 +55,7 @@ enum Subject {
     Describe(CallId),
     Open(RunId, RequestId),
     CountRows(RunId),
+    Digests(RunId, BundleId),
     Close(RunId),
 }
 
@@ -89,6 +93,10 @@ impl Control {
         self.counts.insert(run);
     }
 
+    pub fn fetch_digests(&mut self, run: RunId, from: BundleId) {
+        self.digests.insert(run, from);
+    }
+
     pub fn close(&mut self, run: RunId) {
         self.closes.insert(run);
     }
@@ -99,8 +107,10 @@ impl Control {
 
     /// When the next request should go, unless that waits for a reply.
     pub(super) fn due(&self, others_are_running: bool) -> Option<Tick> {
-        let only_closes =
-            self.describes.is_empty() && self.opens.is_empty() && self.counts.is_empty();
+        let only_closes = self.describes.is_empty()
+            && self.opens.is_empty()
+            && self.counts.is_empty()
+            && self.digests.is_empty();
         if self.awaited.is_some() || (only_closes && self.closes.is_empty()) {
             None
         } else if only_closes && others_are_running {
@@ -127,9 +137,18 @@ impl Scheduler {
         let counts = control.counts.iter();
         let counts =
             counts.map(|run| (Subject::CountRows(run.clone()), Call::CountRows(run.clone())));
-        let share = MAX_CALLS_PER_REQUEST / 4;
+        // A run's first page follows its open in one request, so it is here before any result.
+        let opening = control.opens.values().filter_map(|line| line.values().next());
+        let opening =
+            opening.filter_map(|run| Some((run, self.runs[run].next_digests(&self.config)?)));
+        let pages = opening.chain(control.digests.iter().map(|(run, from)| (run, *from)));
+        let pages = pages.map(|(run, from)| {
+            (Subject::Digests(run.clone(), from), Call::Digests { run: run.clone(), from })
+        });
+        let share = (MAX_CALLS_PER_REQUEST - MAX_PAGES_PER_REQUEST) / 4;
         let (subjects, calls) = (closes.take(share).chain(opens.take(share)))
             .chain(describes.take(share).chain(counts.take(share)))
+            .chain(pages.take(MAX_PAGES_PER_REQUEST))
             .unzip();
 
         let control = &mut self.catalog.control;
@@ -185,6 +204,15 @@ impl Scheduler {
                 (Subject::CountRows(run), Ok(CallAnswer::Rows(rows))) => {
                     if control.counts.remove(&run) {
                         self.on_rows_counted(&run, rows);
+                    }
+                }
+                (Subject::Digests(run, from), answer @ (Ok(CallAnswer::Digests(_)) | Err(_))) => {
+                    if control.digests.get(&run) == Some(&from) {
+                        control.digests.remove(&run);
+                    }
+                    // An error says that the open before it was refused.
+                    if let Ok(CallAnswer::Digests(page)) = answer {
+                        self.on_digests(&run, from, page);
                     }
                 }
                 (Subject::Close(run), Ok(CallAnswer::Closed)) => {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use rebundle_model::api::runs::BundleState;
 use rebundle_model::catalog_link::{JobAnswer, RequestId};
-use rebundle_model::job::{MAX_GENERATIONS, Outcome};
+use rebundle_model::job::{MAX_GENERATIONS, Manifest, Outcome};
 use rebundle_model::time::millis;
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{JobId, RunId};
@@ -127,6 +127,7 @@ impl Scheduler {
             return self.out.count(Rare::RepeatedOutcome);
         };
         let unresolved_since = sealed.unresolved_since;
+        let unchanged = matches!(sealed.manifest, Manifest::Unchanged(_));
         if is_late {
             self.out.count(Rare::SettledByLateReply);
         }
@@ -144,7 +145,7 @@ impl Scheduler {
         let failure = |cause: &str, detail| Box::new(Failure { cause: cause.into(), detail });
         match outcome {
             Outcome::Committed { rows } => {
-                self.record_verdict(id, Verdict::Committed { rows });
+                self.record_verdict(id, Verdict::Committed { rows, unchanged });
                 self.overtake(&id.run, id.bundle);
             }
             Outcome::Superseded { by: _ } => {

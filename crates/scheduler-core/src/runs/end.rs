@@ -286,10 +286,11 @@ impl Header {
 fn summarise(run: &Run, ended_at: UnixMillis) -> Summary {
     let mut counts =
         Counts { total: run.counts.total, pending: run.unsealed(), ..Counts::default() };
-    let mut rows = 0;
+    let (mut rows, mut unchanged) = (0, 0);
     for verdict in run.jobs.values().filter_map(Job::verdict) {
         *count_of(&mut counts, verdict.state()) += 1;
         rows += verdict.rows().unwrap_or(0);
+        unchanged += u64::from(verdict.is_unchanged());
     }
     let state = if counts.committed + counts.superseded == counts.total {
         Ending::Done
@@ -300,5 +301,5 @@ fn summarise(run: &Run, ended_at: UnixMillis) -> Summary {
     };
     let committed = run.committed().collect();
     let errors = run.errors().into_iter().map(Into::into).collect();
-    Summary { state, ended_at, counts: counts.into(), rows, errors, committed }
+    Summary { state, ended_at, counts: counts.into(), unchanged, rows, errors, committed }
 }

@@ -7,7 +7,9 @@ mod logs;
 mod shrink;
 mod start;
 mod submit;
+mod unchanged;
 
 pub(crate) use calls::Calls;
 pub(crate) use shrink::HeldBack;
 pub(crate) use submit::RecentWrites;
+pub(crate) use unchanged::Comparison;

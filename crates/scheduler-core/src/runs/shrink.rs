@@ -15,7 +15,7 @@ use rebundle_model::{BundleId, RunId};
 
 use super::start::is_older;
 use crate::config::sabotaged;
-use crate::job::{Job, Working};
+use crate::job::{Accepted, Job, Working};
 use crate::run::{Phase, Run};
 use crate::stored::Stop;
 use crate::{Rare, Scheduler};
@@ -38,7 +38,7 @@ impl HeldBack {
 
     fn insert(&mut self, bundle: BundleId, job: &Working) {
         self.remove(bundle);
-        let rows = job.accepted.iter().flat_map(|it| &it.files).map(|file| file.rows).sum();
+        let rows = job.accepted.iter().map(Accepted::rows).sum();
         self.jobs.insert(bundle, rows);
         self.rows += rows;
     }

@@ -22,6 +22,9 @@ impl Scheduler {
             return;
         }
         let is_rollback = run.function().is_none();
+        if let Some(from) = run.next_digests(&self.config) {
+            self.catalog.control.fetch_digests(id.clone(), from);
+        }
         if let Some(function) = run.function().filter(|_| run.inputs.is_none()) {
             let Some(inputs) = self.sources.inputs(function, &mut self.out) else { return };
             run.inputs = Some(inputs);

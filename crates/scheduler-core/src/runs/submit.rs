@@ -135,6 +135,7 @@ impl Scheduler {
             left_null,
             block_column,
             per_bundle: request.per_bundle,
+            rewrite: request.rewrite,
             evolve_schema: request.evolve_schema,
             new_table,
             task_timeout: request.task_timeout.unwrap_or(self.config.task_timeout),

@@ -1,5 +1,6 @@
 //! The record of a job: what is left of a [`Job`] once its leases and clocks are forgotten.
 
+use rebundle_model::digest::RowDigest;
 use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{JobId, Span, TaskId};
@@ -38,12 +39,18 @@ struct ResultRecord {
     task: TaskId,
     span: Span,
     files: Vec<DataFile>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    digest: Option<RowDigest>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum VerdictRecord {
-    Committed { rows: u64 },
+    Committed {
+        rows: u64,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        unchanged: bool,
+    },
     Superseded,
     GaveUp(FailureRecord),
     Unrestored(FailureRecord),
@@ -65,10 +72,11 @@ pub(crate) struct LogRecord {
 
 impl From<&Job> for JobRecord {
     fn from(job: &Job) -> Self {
-        let result = |Accepted { task, span, files }: &Accepted| ResultRecord {
+        let result = |Accepted { task, span, files, digest }: &Accepted| ResultRecord {
             task: *task,
             span: *span,
             files: files.clone(),
+            digest: *digest,
         };
         let stage = match &job.stage {
             Stage::Working(working) => StageRecord::Working {
@@ -79,7 +87,9 @@ impl From<&Job> for JobRecord {
             },
             Stage::Sealed(sealed) => StageRecord::Sealed { manifest: sealed.manifest.clone() },
             Stage::Settled(verdict) => StageRecord::Settled(match verdict {
-                Verdict::Committed { rows } => VerdictRecord::Committed { rows: *rows },
+                &Verdict::Committed { rows, unchanged } => {
+                    VerdictRecord::Committed { rows, unchanged }
+                }
                 Verdict::Superseded => VerdictRecord::Superseded,
                 Verdict::GaveUp(why) => VerdictRecord::GaveUp(why.as_ref().into()),
                 Verdict::Unrestored(why) => VerdictRecord::Unrestored(why.as_ref().into()),
@@ -95,7 +105,8 @@ impl From<JobRecord> for Job {
     fn from(record: JobRecord) -> Self {
         let JobRecord { generation, attempts, commits_sent, asks_sent, was_unresolved, stage } =
             record;
-        let result = |ResultRecord { task, span, files }| Accepted { task, span, files };
+        let result =
+            |ResultRecord { task, span, files, digest }| Accepted { task, span, files, digest };
         let stage = match stage {
             StageRecord::Working { accepted, failures, last_failure, alone } => {
                 Stage::Working(Box::new(Working {
@@ -110,7 +121,9 @@ impl From<JobRecord> for Job {
                 Stage::Sealed(Box::new(Sealed { manifest, unresolved_since: None }))
             }
             StageRecord::Settled(verdict) => Stage::Settled(match verdict {
-                VerdictRecord::Committed { rows } => Verdict::Committed { rows },
+                VerdictRecord::Committed { rows, unchanged } => {
+                    Verdict::Committed { rows, unchanged }
+                }
                 VerdictRecord::Superseded => Verdict::Superseded,
                 VerdictRecord::GaveUp(why) => Verdict::GaveUp(Box::new(why.into())),
                 VerdictRecord::Unrestored(why) => Verdict::Unrestored(Box::new(why.into())),

@@ -95,6 +95,8 @@ pub(crate) struct Summary {
     pub state: Ending,
     pub ended_at: UnixMillis,
     pub counts: CountsRecord,
+    #[serde(default)]
+    pub unchanged: u64,
     pub rows: u64,
     pub errors: Vec<ErrorGroupRecord>,
     pub committed: BundleSet,
@@ -153,6 +155,8 @@ pub(crate) struct FunctionSpec {
     /// Whether the submit said so. Only a later run of the same function asks.
     #[serde(default)]
     pub per_bundle: bool,
+    #[serde(default)]
+    pub rewrite: bool,
     pub evolve_schema: bool,
     pub new_table: TableId,
     #[schema(value_type = Object)]
@@ -182,6 +186,7 @@ impl Header {
             seq: self.opened.as_ref()?.seq,
             digest: self.digest.clone(),
             counts: summary.map(|summary| summary.counts.into()).unwrap_or_default(),
+            unchanged: summary.map_or(0, |summary| summary.unchanged),
             skipped: self.skipped,
             rows: summary.map_or(0, |summary| summary.rows),
             rows_before: self.opened.as_ref()?.rows_before,

@@ -27,7 +27,9 @@ impl Scheduler {
         }
         let inputs = self.runs[&jobs[0].run].inputs.as_ref().expect("a leased run has started");
         let inputs = inputs.files(bundle);
-        self.tell(worker, ToWorker::Lease(worker_link::Task { id, bundle, span, jobs, inputs }));
+        let digests = self.digests_for(&jobs);
+        let task = worker_link::Task { id, bundle, span, jobs, inputs, digests };
+        self.tell(worker, ToWorker::Lease(task));
         id
     }
 
@@ -91,6 +93,20 @@ impl Scheduler {
         let working = self.runs[run].jobs.get(&bundle).and_then(Job::working);
         for lease in working.map(|job| job.leases.clone()).unwrap_or_default() {
             self.revoke(lease.task, &job);
+        }
+    }
+
+    /// The costliest bundles go first, so those that are under way hold much of a run's output.
+    pub(crate) fn stop_uploads(&mut self, id: &RunId) {
+        let run = &self.runs[id];
+        let leased = self.fleet.tasks.iter().flat_map(|(id, task)| {
+            let jobs = task.jobs.iter().filter(|job| job.run == *run.id());
+            let spared = jobs.filter(|job| run.only_digests(job, &self.config));
+            spared.map(|job| (task.worker, AttemptId { task: *id, job: job.clone() }))
+        });
+        for (worker, attempt) in Vec::from_iter(leased) {
+            self.out.count(Rare::UploadStopped);
+            self.tell(worker, ToWorker::OnlyDigest(attempt));
         }
     }
 

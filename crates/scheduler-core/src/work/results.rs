@@ -40,8 +40,14 @@ impl Scheduler {
     }
 
     fn judge(&mut self, result: SpanResult) {
-        let SpanResult { attempt: AttemptId { task, job: id }, span, files, cost_ms, bytes_read } =
-            result;
+        let SpanResult {
+            attempt: AttemptId { task, job: id },
+            span,
+            files,
+            digest,
+            cost_ms,
+            bytes_read,
+        } = result;
         let now = self.now.tick;
         let Some(run) = self.runs.get_mut(&id.run) else {
             return self.out.count(Rare::StaleResultIgnored);
@@ -60,7 +66,7 @@ impl Scheduler {
         });
         let bytes_written: u64 = files.iter().map(|file| file.bytes).sum();
         if !is_ignored {
-            job.accept(Accepted { task, span, files });
+            job.accept(Accepted { task, span, files, digest });
         }
         let is_tiled = job.is_tiled(extent);
         let rivals = job.leases.iter().filter(|lease| overlap(lease.span, span));
@@ -95,21 +101,22 @@ impl Scheduler {
         }
         self.learn_cost(&id, span, cost_ms, reported_all == Some(false));
         self.note_success(&id);
-        let run = self.runs.get_mut(&id.run).expect("a result ends no run");
-        if is_tiled {
+        if is_tiled && self.compare(&id) {
             self.seal_or_hold_back(&id.run, id.bundle);
         } else {
-            self.out.write(run.save_job(id.bundle));
+            if is_tiled && self.runs[&id.run].seat.is_some() && self.active.len() > 1 {
+                // One bug often changes the same bundles of several tables.
+                self.wait_for_sharers(&id);
+            }
+            self.out.write(self.runs[&id.run].save_job(id.bundle));
             self.refresh(&id.run, id.bundle);
         }
     }
 
     /// For a job whose results tile its input.
     pub(crate) fn seal_results(&mut self, id: &RunId, bundle: BundleId) {
-        let run = self.runs.get_mut(id).expect("only an unfinished run seals");
-        let job = run.job_mut(bundle).working_mut().expect("a job is sealed once");
-        let files = mem::take(&mut job.accepted).into_iter().flat_map(|accepted| accepted.files);
-        self.seal(id, bundle, Manifest::Files(files.collect()));
+        let manifest = self.take_manifest(id, bundle);
+        self.seal(id, bundle, manifest);
     }
 
     pub(crate) fn seal(&mut self, id: &RunId, bundle: BundleId, manifest: Manifest) {

@@ -84,6 +84,10 @@ impl Slot {
             ToSlot::Split(task) | ToSlot::Revoke(AttemptId { task, .. }) if is_stuck(task) => {}
             ToSlot::Split(task) => self.split(env, task),
             ToSlot::Revoke(attempt) => self.end(attempt, Ending::Released),
+            ToSlot::OnlyDigest(AttemptId { task, job }) => {
+                let work = self.tasks.iter_mut().filter(|work| work.task.id == task);
+                work.for_each(|work| work.task.stop_uploading(&job));
+            }
             ToSlot::Recall(task) => self.release(|it| it.task.id == task && it.stall_ms.is_none()),
             ToSlot::Drain if self.is_hung => {}
             ToSlot::Drain => {
@@ -204,11 +208,16 @@ impl Slot {
         }
         let cost_ms = std::mem::take(&mut work.unreported_ms) / work.task.jobs.len() as u64;
         let inputs = work.task.inputs.iter().flatten().map(|file| file.key.clone()).collect_vec();
+        let digests = work.task.digests.clone();
         for attempt in work.attempts().collect_vec() {
             let (plan, function) = &self.plans[&attempt.job.run];
             let cut = if env.dice.chance(0.2) { span.start.midpoint(span.end) } else { span.end };
             let parts = [Span { end: cut, ..span }, Span { start: cut, ..span }];
-            let uploads = parts.into_iter().filter(|part| function.rows(*part) > 0).map(|span| {
+            let digest =
+                digests.as_ref().map(|_| function.digest(attempt.job.bundle, &inputs, span));
+            let writes = digests.as_ref().is_none_or(|it| !it.only.contains(&attempt.job));
+            let parts = parts.into_iter().filter(|part| writes && function.rows(*part) > 0);
+            let uploads = parts.map(|span| {
                 let key =
                     format!("{}/{}.parquet", layout::attempt(plan.target, &attempt), span.start);
                 let (attempt, inputs) = (attempt.clone(), inputs.clone());
@@ -218,8 +227,14 @@ impl Slot {
                 self.end(attempt, Ending::Released);
                 continue;
             };
-            let result =
-                SpanResult { attempt: attempt.clone(), span, files, cost_ms, bytes_read: 0 };
+            let result = SpanResult {
+                attempt: attempt.clone(),
+                span,
+                files,
+                digest,
+                cost_ms,
+                bytes_read: 0,
+            };
             env.oracle.reported(&result);
             self.output.push(FromSlot::Report(Report::Result(result)));
             if is_last {

@@ -225,6 +225,7 @@ fn as_sent(request: &Request) -> FunctionRun {
         skip_gaps: true,
         per_bundle: false,
         allow_shrink: request.function.allows_shrink(),
+        rewrite: request.function.fix.is_some_and(|fix| fix.rewrite),
         evolve_schema: request.function.salt.is_multiple_of(2),
         null_if_missing: Vec::new(),
         block_column: None,

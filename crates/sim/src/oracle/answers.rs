@@ -172,6 +172,8 @@ impl Oracle {
                 Promise::Rule7,
                 "{status:?} ended with {durable:?} committed, superseded and rows"
             );
+            let kept = of_run(&self.kept, id).count() as u64;
+            ensure!(status.unchanged == kept, Promise::P1, "{status:?} has kept {kept} bundles");
             let is_whole = committed + superseded == total;
             ensure!(
                 is_whole == (*state == RunState::Done),

@@ -7,7 +7,7 @@ use rebundle_model::catalog_link::{
 };
 use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::worker_link::{SpanResult, Task};
-use rebundle_model::{AttemptId, JobId, RunId, Span};
+use rebundle_model::{AttemptId, JobId, RunId, Span, TaskId};
 use rebundle_scheduler_core::stored;
 use serde::Deserialize;
 use serde_json::Value;
@@ -26,10 +26,15 @@ impl Oracle {
             ensure!(run.is_some(), Promise::P5, "{job} was leased, and is not open");
             self.check_generation(job)?;
             if let Some(durable) = durable {
-                let kept = stored_results(durable, job).unwrap_or_default();
+                let mut kept = stored_results(durable, job).unwrap_or_default();
+                // What was only digested is computed again, to be written.
+                let writes = !task.only_digests(job);
+                kept.retain(|(by, span)| {
+                    !(writes && self.fileless.contains(&(*by, job.clone(), *span)))
+                });
                 self.coverage.hit_if(!kept.is_empty(), Seen::LeasedBesideStoredResult);
                 ensure!(
-                    !kept.iter().any(|span| overlap(*span, task.span)),
+                    !kept.iter().any(|(_, span)| overlap(*span, task.span)),
                     Promise::P4,
                     "{} of {job} is redone, though {kept:?} are stored",
                     task.span
@@ -48,6 +53,9 @@ impl Oracle {
 
     pub fn reported(&mut self, result: &SpanResult) {
         self.results.insert((result.attempt.clone(), result.span.start), result.span);
+        if result.files.is_empty() && result.digest.is_some_and(|digest| digest.rows > 0) {
+            self.fileless.insert((result.attempt.task, result.attempt.job.clone(), result.span));
+        }
     }
 
     /// A worker forgets a result that is acknowledged, so it or a rival must be durable.
@@ -55,9 +63,11 @@ impl Oracle {
         let (span, job) = (self.results[&(attempt.clone(), start)], &attempt.job);
         let told = &self.told[&job.run];
         let may_have_stopped = told.cancels + told.resumes > 0 || self.cannot_finish(&job.run);
-        let is_kept = |kept: Vec<Span>| kept.iter().any(|kept| overlap(*kept, span));
+        let is_kept = |kept: Vec<(_, Span)>| kept.iter().any(|(_, kept)| overlap(*kept, span));
+        let may_be_dropped =
+            (self.fileless.iter()).any(|(_, of, its)| of == job && overlap(*its, span));
         ensure!(
-            may_have_stopped || stored_results(durable, job).is_none_or(is_kept),
+            may_have_stopped || may_be_dropped || stored_results(durable, job).is_none_or(is_kept),
             Promise::Rule3,
             "{span} of {job} was acknowledged before it was durable"
         );
@@ -190,7 +200,7 @@ fn overlap(a: Span, b: Span) -> bool {
 }
 
 /// The accepted results in a job's stored record. None once that has moved past this job's work.
-fn stored_results(durable: &Records, job: &JobId) -> Option<Vec<Span>> {
+fn stored_results(durable: &Records, job: &JobId) -> Option<Vec<(TaskId, Span)>> {
     let [_, key] = stored::bundle_keys(&job.run, job.bundle);
     let Some(record) = durable.get(&key) else { return Some(Vec::new()) };
     let record: Value = serde_json::from_slice(record).expect("the scheduler's records are JSON");
@@ -198,6 +208,9 @@ fn stored_results(durable: &Records, job: &JobId) -> Option<Vec<Span>> {
         return Some(Vec::new());
     }
     let accepted = record["stage"]["working"]["accepted"].as_array();
-    let span = |result: &Value| Span::deserialize(&result["span"]).expect("a result has a span");
+    let span = |result: &Value| {
+        let task = TaskId::deserialize(&result["task"]).expect("a result has a task");
+        (task, Span::deserialize(&result["span"]).expect("a result has a span"))
+    };
     Some(accepted.filter(|_| record["generation"] == job.generation)?.iter().map(span).collect())
 }

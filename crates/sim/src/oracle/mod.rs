@@ -127,6 +127,8 @@ pub struct Oracle {
 
     // What slots and the bucket have seen.
     results: BTreeMap<(AttemptId, u64), Span>,
+    /// Results whose rows were only digested. They are dropped if the bundle has changed.
+    fileless: BTreeSet<(TaskId, JobId, Span)>,
     uploads: BTreeSet<String>,
     false_404s: BTreeMap<String, u32>,
     /// How many jobs had been sent when a lookup last found each file sound.

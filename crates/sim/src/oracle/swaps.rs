@@ -230,6 +230,10 @@ impl Oracle {
             (!history.is_empty() && rows == 0 && run.function.is_some(), Seen::Emptied),
             (run.function.is_none() && rows > 0, Seen::Restored),
             (
+                run.function.is_none() && content.as_ref().is_some_and(|it| self.stager(it) != it),
+                Seen::KeptFilesRestored,
+            ),
+            (
                 run.undoes().zip(history.last()).is_some_and(|(named, last)| last.by.run != *named),
                 Seen::RollbacksStacked,
             ),

@@ -6,6 +6,7 @@ use rebundle_model::JobId;
 use rebundle_model::job::Manifest;
 
 use super::{Oracle, Promise, Verdict, Violation, ensure};
+use crate::coverage::Seen;
 use crate::env::bucket::Bucket;
 
 impl Oracle {
@@ -28,7 +29,9 @@ impl Oracle {
         ensure!(!rewrites, Promise::P1, "{id} kept files that it was told to rewrite");
         let detail = format!("{id} kept the files of an absent bundle");
         let held = self.held_for(id).ok_or(Violation { promise: Promise::P1, detail })?;
-        self.kept.insert(id.clone(), self.stager(held).clone());
+        let (stager, is_again) = (self.stager(held).clone(), self.stager(held) != held);
+        self.kept.insert(id.clone(), stager);
+        self.coverage.hit(if is_again { Seen::KeptAgain } else { Seen::Kept });
         Ok(())
     }
 
@@ -51,7 +54,7 @@ impl Oracle {
     }
 
     /// Call it once the write's swaps are noted. The job was decided before or after any of them.
-    pub(super) fn check_not_kept(&self, id: &JobId, bucket: &Bucket) -> Verdict {
+    pub(super) fn check_not_kept(&mut self, id: &JobId, bucket: &Bucket) -> Verdict {
         let table = &self.tables[&self.runs[&id.run].opened.table];
         let history = self.history(table.id, id.bundle);
         let earlier = history.iter().rposition(|swap| swap.version < table.version);
@@ -65,6 +68,8 @@ impl Oracle {
             Promise::Rule4,
             "{id} failed, though its bundle has its rows in sound files"
         );
+        let has_rows = self.held_for(id).is_some_and(|held| self.have_same_rows([id, held]));
+        self.coverage.hit(if has_rows { Seen::KeptFilesBad } else { Seen::KeptRowsGone });
         Ok(())
     }
 }

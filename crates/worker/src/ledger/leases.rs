@@ -18,6 +18,7 @@ impl Ledger {
             ToWorker::Lease(task) => self.accept(task),
             ToWorker::Split(task) => self.split(task),
             ToWorker::Revoke(attempt) => self.revoke(attempt),
+            ToWorker::OnlyDigest(attempt) => self.stop_uploading(attempt),
             ToWorker::Ack { attempt, start } => self
                 .unacknowledged
                 .retain(|result| result.span.start != start || result.attempt != attempt),
@@ -72,6 +73,14 @@ impl Ledger {
         // The slot may have handed this attempt back already, and would not answer again.
         if self.slots[slot].is_recalling(attempt.task) {
             self.end(attempt, Ending::Released);
+        }
+    }
+
+    fn stop_uploading(&mut self, attempt: AttemptId) {
+        let Some(held) = self.held.get_mut(&attempt.task) else { return };
+        held.task.stop_uploading(&attempt.job);
+        if let Some(slot) = held.slot {
+            self.actions.push(Action::ToSlot(slot, ToSlot::OnlyDigest(attempt)));
         }
     }
 

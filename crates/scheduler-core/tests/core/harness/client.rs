@@ -167,6 +167,7 @@ impl World {
         let bundles = ask.bundles.clone().unwrap_or(0..self.rows.len() as u64);
         let column = |name: &str, ty| Column { id: 0, name: name.into(), ty };
         let request = FunctionRun {
+            rewrite: false,
             function: Function { language: Language::Sql, text: "copy".into(), abis: [].into() },
             into: id(&ask.into),
             from: Vec::new(),

@@ -139,6 +139,7 @@ impl Worker {
                 *end -= end.saturating_sub(held.position as u64 + 1) / 2;
                 self.outbox.push(ToScheduler::Report(Report::Shrunk { task, end: *end }));
             }
+            ToWorker::OnlyDigest(_) => unreachable!("no result here has a digest"),
             ToWorker::Revoke(attempt) => {
                 for held in self.held.iter_mut().filter(|held| held.task.id == attempt.task) {
                     held.task.jobs.retain(|job| *job != attempt.job);
@@ -233,6 +234,7 @@ impl Worker {
                 blocks: held.task.bundle.blocks(),
             };
             let result = SpanResult {
+                digest: None,
                 attempt: attempt.clone(),
                 span,
                 files: (rows > 0 && (functions.gives_rows)(&attempt.job))

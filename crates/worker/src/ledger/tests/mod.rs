@@ -26,6 +26,7 @@ fn attempt(serial: u64, run: &str) -> AttemptId {
 fn leased(serial: u64, runs: &[&str]) -> Task {
     Task {
         id: task(serial),
+        digests: None,
         bundle: BundleId(serial),
         span: Span { start: 0, end: 100 },
         jobs: runs.iter().map(|run| attempt(serial, run).job).collect(),
@@ -131,7 +132,14 @@ impl Rig {
 
     fn result(&mut self, slot: usize, attempt: AttemptId, start: u64, end: u64) -> Vec<String> {
         let span = Span { start, end };
-        let result = SpanResult { attempt, span, files: Vec::new(), cost_ms: 1, bytes_read: 1 };
+        let result = SpanResult {
+            attempt,
+            span,
+            files: Vec::new(),
+            digest: None,
+            cost_ms: 1,
+            bytes_read: 1,
+        };
         self.step(Event::FromSlot(slot, FromSlot::Report(Report::Result(result))))
     }
 

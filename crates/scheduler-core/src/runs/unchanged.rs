@@ -1,0 +1,163 @@
+//! Finds the bundles that a run leaves unchanged, and spares their uploads where that pays.
+//!
+//! A run begins by uploading, so one that changes everything pays only for the digests. Once it has
+//! seen that it changes few bundles, it only digests them, and computes again those that differ.
+//!
+//! All that is known here is advice, and is forgotten at a takeover. The catalog compares again.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use rebundle_model::catalog_link::{DigestPage, HeldRows};
+use rebundle_model::digest::Comparing;
+use rebundle_model::job::Manifest;
+use rebundle_model::worker_link::Digests;
+use rebundle_model::{BundleId, JobId, RunId};
+
+use crate::config::sabotaged;
+use crate::job::Accepted;
+use crate::run::Run;
+use crate::{Config, Rare, Scheduler};
+
+/// What is left of the evidence after each further bundle.
+const MEMORY: f64 = 0.98;
+/// So that a run which changes half of its bundles is seldom misled by its first few.
+const FIRST_UNCHANGED: f64 = 3.5;
+/// However slow the function, computing twice then adds at most an eighth to it.
+const UNCHANGED_PER_CHANGED: f64 = 7.0;
+
+pub(crate) struct Comparison {
+    held: BTreeMap<BundleId, HeldRows>,
+    /// `held` is complete below this bundle.
+    next_page: Option<BundleId>,
+    /// Recent bundles. Digesting first spares an unchanged one's upload, and reads a changed one's
+    /// input twice.
+    unchanged: Evidence,
+    changed: Evidence,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Evidence {
+    bundles: f64,
+    bytes: f64,
+}
+
+impl Default for Comparison {
+    fn default() -> Self {
+        let (held, unchanged, changed) = Default::default();
+        Self { held, next_page: Some(BundleId(0)), unchanged, changed }
+    }
+}
+
+impl Comparison {
+    fn observe(&mut self, is_unchanged: bool, bytes: u64) {
+        for side in [&mut self.unchanged, &mut self.changed] {
+            *side = Evidence { bundles: side.bundles * MEMORY, bytes: side.bytes * MEMORY };
+        }
+        let side = if is_unchanged { &mut self.unchanged } else { &mut self.changed };
+        *side = Evidence { bundles: side.bundles + 1.0, bytes: side.bytes + bytes as f64 };
+    }
+
+    fn pays_to_digest_first(&self) -> bool {
+        let Self { unchanged, changed, .. } = self;
+        unchanged.bundles > FIRST_UNCHANGED + changed.bundles * UNCHANGED_PER_CHANGED
+            && unchanged.bytes > changed.bytes
+    }
+}
+
+impl Run {
+    /// Where the page of the table's digests starts that it needs next, if any.
+    pub fn next_digests(&self, config: &Config) -> Option<BundleId> {
+        let compares = config.comparing != Comparing::Off && !self.function()?.rewrite;
+        self.comparison.next_page.filter(|_| compares)
+    }
+
+    /// The rows that the job may keep. A later generation follows one that could not.
+    fn held_for(&self, job: &JobId) -> Option<&HeldRows> {
+        self.comparison.held.get(&job.bundle).filter(|_| job.generation == 0)
+    }
+
+    pub fn only_digests(&self, job: &JobId, config: &Config) -> bool {
+        let is_likely = match config.comparing {
+            Comparing::Learn => self.comparison.pays_to_digest_first(),
+            Comparing::DigestFirst => true,
+            Comparing::WriteFirst | Comparing::Off => false,
+        };
+        is_likely
+            && self.held_for(job).is_some_and(|held| held.bytes > 0)
+            && self.working(job).is_some_and(|job| !job.must_write)
+    }
+}
+
+impl Scheduler {
+    pub(crate) fn on_digests(&mut self, id: &RunId, from: BundleId, page: DigestPage) {
+        let Some(run) = self.runs.get_mut(id) else { return };
+        if run.next_digests(&self.config) == Some(from) {
+            run.comparison.held.extend(page.bundles);
+            run.comparison.next_page = page.next;
+            if let Some(next) = page.next {
+                self.catalog.control.fetch_digests(id.clone(), next);
+            }
+        }
+    }
+
+    /// What a task for these jobs is to digest.
+    pub(crate) fn digests_for(&self, jobs: &[JobId]) -> Option<Digests> {
+        let mut opens = jobs.iter().filter_map(|job| self.runs[&job.run].header.opened.as_ref());
+        let key = opens.find_map(|opened| opened.digest_key)?;
+        let only = jobs.iter().filter(|job| self.runs[&job.run].only_digests(job, &self.config));
+        (self.config.comparing != Comparing::Off)
+            .then(|| Digests { key, only: only.cloned().collect() })
+    }
+
+    /// For a job whose results tile its input. Returns whether they still do: if its rows have
+    /// changed, the spans that were only digested are free again.
+    pub(crate) fn compare(&mut self, id: &JobId) -> bool {
+        let run = self.runs.get_mut(&id.run).expect("a result ends no run");
+        let is_known = run.comparison.next_page.is_none_or(|next| id.bundle < next);
+        let (held, job) = (run.held_for(id).copied(), run.working(id).expect("it is not sealed"));
+        let (digest, is_repeat) = (job.digest(), job.must_write);
+        let is_unchanged = held.is_some_and(|held| Some(held.digest) == digest);
+        // That an empty bundle has stayed empty says nothing about those with rows.
+        if let Some(held) = held.filter(|held| held.bytes > 0 && !is_repeat) {
+            let input = run.inputs.as_ref().map_or(0, |inputs| inputs.weight(id.bundle));
+            let paid = run.comparison.pays_to_digest_first();
+            run.comparison.observe(is_unchanged, if is_unchanged { held.bytes } else { input });
+            if !paid && run.comparison.pays_to_digest_first() {
+                self.stop_uploads(&id.run);
+            }
+        }
+        let job =
+            self.runs.get_mut(&id.run).and_then(|run| run.needs(id)).expect("it is not sealed");
+        let is_left_to_catalog = !is_known && digest.is_some();
+        if is_unchanged || is_left_to_catalog || !job.accepted.iter().any(Accepted::lacks_files) {
+            return true;
+        }
+        if sabotaged!(self.config, SealWithoutDigestedRows) {
+            job.accepted.retain(|accepted| !accepted.lacks_files());
+            return true;
+        }
+        self.out.count(Rare::DigestedInVain);
+        job.accepted.retain(|accepted| !accepted.lacks_files());
+        job.must_write = true;
+        false
+    }
+
+    /// For a job that [`Self::compare`] has passed, under this scheduler or an earlier one.
+    pub(crate) fn take_manifest(&mut self, id: &RunId, bundle: BundleId) -> Manifest {
+        let run = self.runs.get_mut(id).expect("only an unfinished run seals");
+        let held = run.held_for(&run.job_id(bundle)).map(|held| held.digest);
+        let job = run.job_mut(bundle).working_mut().expect("a job is sealed once");
+        let (digest, accepted) = (job.digest(), mem::take(&mut job.accepted));
+        let keeps = digest == held || accepted.iter().any(Accepted::lacks_files);
+        let files = accepted.into_iter().flat_map(|accepted| accepted.files).collect();
+        match digest {
+            Some(digest) if keeps => {
+                self.out.count(Rare::SealedUnchanged);
+                Manifest::Unchanged(digest)
+            }
+            Some(digest) => Manifest::Digested { files, digest },
+            None => Manifest::Files(files),
+        }
+    }
+}
