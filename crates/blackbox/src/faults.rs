@@ -163,9 +163,14 @@ impl<'a> Faults<'a> {
     }
 
     fn trouble_the_store(&self, rng: &mut ChaCha8Rng) -> String {
-        let condition = match rng.random_range(0..5) {
+        let condition = match rng.random_range(0..7) {
             0 => Condition::Full,
             1 => Condition::Slow(Duration::from_millis(rng.random_range(20..400))),
+            // Only a hedged copy gets through.
+            2 | 3 => {
+                let method = ["GET ", "HEAD ", "PUT ", "POST "].choose(rng).unwrap();
+                Condition::Stalls(method, rng.random_range(2..20))
+            }
             _ => Condition::LosesPutReplies(rng.random_range(1..5)),
         };
         self.spoil(rng, condition, |link| link.to == "store");

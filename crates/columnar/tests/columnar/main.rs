@@ -2,6 +2,7 @@ mod damage;
 mod heap;
 mod memory;
 mod other_tools;
+mod pool;
 mod random;
 mod reader;
 mod routes;

@@ -5,6 +5,7 @@ mod control;
 mod cross_bundle;
 mod data;
 mod dense;
+mod distant;
 mod exactness;
 mod failures;
 mod harness;

@@ -74,3 +74,23 @@ fn a_stalled_read_upload_or_write_of_the_state_does_not_wait_for_the_timeout() {
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
     assert!(cluster.nodes.iter().all(|node| node.exits().is_empty()));
 }
+
+#[test]
+fn status_says_when_the_store_is_throttling_and_when_it_is_slow() {
+    let cluster = start();
+    let from_worker = |link: &rebundle_testkit::Link| link.from == "worker-1" && link.to == "store";
+    for (run, condition, words) in [
+        ("a", Condition::Refuses(("PUT", ""), ("503 Slow Down", "SlowDown")), "is throttling"),
+        ("b", Condition::RepliesCut, "waiting for the store"),
+    ] {
+        cluster.spoil(condition, from_worker);
+        cluster.ok(&format!("run f.sql --into {run} --id {run} --detach"));
+        rebundle_testkit::eventually(words, || {
+            let said = cluster.run(&format!("status {run}")).stdout;
+            if said.contains(words) { Ok(()) } else { Err(said) }
+        });
+        cluster.spoil(Condition::Healthy, from_worker);
+        cluster.ok(&format!("wait {run}"));
+        assert_eq!(cluster.numbers(run), numbers(0..3, |n| n));
+    }
+}

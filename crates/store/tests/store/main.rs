@@ -1,4 +1,5 @@
 mod contract;
 mod emulation;
+mod hedging;
 mod policy;
 mod stand_in;

@@ -19,10 +19,10 @@ use tokio::net::TcpListener;
 
 /// Half of the time after which a request is given up.
 const WELL_BEFORE_THE_TIMEOUT: Duration = Duration::from_secs(15);
-const FOUND: [(&str, &str); 2] =
+pub const FOUND: [(&str, &str); 2] =
     [("etag", "\"1\""), ("last-modified", "Wed, 21 Oct 2015 07:28:00 GMT")];
 
-async fn mock(routes: Router) -> AmazonS3 {
+pub async fn mock(routes: Router) -> AmazonS3 {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = Config { listen: listener.local_addr().unwrap(), ..Config::generate("") };
     tokio::spawn(axum::serve(listener, routes).into_future());
