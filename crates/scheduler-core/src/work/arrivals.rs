@@ -72,9 +72,11 @@ impl Scheduler {
         let is_missed = |(id, task): &(TaskId, &Task)| {
             late.spec.bundles.contains(task.bundle)
                 && late.is_unsealed(task.bundle)
+                && !task.uploading
                 && task.jobs.iter().all(|job| job.run != *late.id())
                 && self.leased_runs(*id, task).all(|run| {
                     run.seat.is_some_and(|its| its.group == seat.group)
+                        && run.inputs.as_ref().is_some_and(|its| its.agree_on(inputs, task.bundle))
                         && run.working(&run.job_id(task.bundle)).is_some_and(|job| !job.alone)
                 })
         };
@@ -84,7 +86,12 @@ impl Scheduler {
                 (inputs.weight_of(task.bundle, task.span), self.outlook(id, task));
             let left =
                 if outlook.is_known() { outlook.left } else { weight * GUESSED_MS_PER_WEIGHT };
-            let is_long = weight > late.record.ordinary_weight * HOT_FACTOR && left >= LEAST_CUT_MS;
+            let is_hot = weight > late.record.ordinary_weight * HOT_FACTOR;
+            let outranks = |run: &Run| {
+                run.header.user == late.header.user && run.header.priority < late.header.priority
+            };
+            let is_long =
+                left >= LEAST_CUT_MS && (is_hot || self.leased_runs(id, task).all(outranks));
             if task.waiting {
                 waiting.push(id);
             } else if is_long && outlook.elapsed < RESTART_WITHIN_MS {

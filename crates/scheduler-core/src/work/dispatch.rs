@@ -1,6 +1,7 @@
 //! Gives each free slot to the user who holds the fewest, and to that user's most urgent run.
 //!
 //! Slots held, and not tasks started, are what is evened out, so long tasks buy no larger share.
+//! A task that is queued on a worker gets the slot that it would have got once it fell free.
 //! The runs in a shared task each hold a part of its slot. Among one user's runs of equal priority a
 //! small one goes first: the others end no later for it, since its work is done either way.
 
@@ -9,10 +10,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use itertools::Itertools;
-use rebundle_model::{UserName, WorkerId};
+use rebundle_model::{JobId, UserName, WorkerId};
 
 use super::sharing::Piece;
 use crate::Scheduler;
+use crate::job::WHOLE_SLOT;
 use crate::run::Run;
 
 /// So that a run's first moments on a large cluster keep no other event waiting.
@@ -21,6 +23,9 @@ const MAX_LEASES_PER_STEP: usize = 256;
 const PLENTY_PER_SLOT: u64 = 2;
 /// Fetching ahead saves a longer task nothing worth tying it to one worker for.
 const LONGEST_PREFETCHED_MS: f64 = 10_000.0;
+/// A worker moves a queued task to whichever slot frees first. One this many times as long as
+/// another scan's tasks would take that scan's slots.
+const LONGEST_PREFETCHED_FACTOR: f64 = 3.0;
 /// Otherwise every heartbeat of a full cluster would pay for the same decision.
 const RECONSIDER_PREFETCH: Duration = Duration::from_millis(20);
 /// A Python run keeps a slot until it is this far ahead in recent slot time. A slot has memory for
@@ -38,7 +43,7 @@ impl Scheduler {
             let piece = if would_wait {
                 self.piece_to_prefetch(worker)
             } else {
-                self.neediest_piece(worker)
+                self.neediest_piece(worker, &[])
             };
             let Some(piece) = piece else {
                 if self.fleet.has_slots_to_lend() {
@@ -51,8 +56,9 @@ impl Scheduler {
         self.wake_at(self.now.tick);
     }
 
-    fn neediest_piece(&self, worker: WorkerId) -> Option<Piece> {
-        let run = self.wanting_runs().next().and_then(|_| self.neediest_run(worker))?;
+    /// `leaving` are the jobs that have the slot for now.
+    fn neediest_piece(&self, worker: WorkerId, leaving: &[JobId]) -> Option<Piece> {
+        let run = self.wanting_runs().next().and_then(|_| self.neediest_run(worker, leaving))?;
         Some(self.next_piece(run).expect("a run that needs a lease has a free span"))
     }
 
@@ -60,8 +66,13 @@ impl Scheduler {
         if self.now.tick < self.fleet.no_prefetch_until {
             return None;
         }
-        let piece = self.may_prefetch().then(|| self.neediest_piece(worker)).flatten();
-        let piece = piece.filter(|piece| self.is_short(piece));
+        let piece = self.may_prefetch().then(|| {
+            let mut slots = self.fleet.unfollowed(worker).unique_by(|(_, task)| task.first_run());
+            slots.find_map(|(_, task)| {
+                self.neediest_piece(worker, &task.jobs).filter(|piece| self.is_short(piece))
+            })
+        });
+        let piece = piece.flatten();
         if piece.is_none() {
             self.fleet.no_prefetch_until = self.now.tick + RECONSIDER_PREFETCH;
         }
@@ -80,14 +91,18 @@ impl Scheduler {
         })
     }
 
-    fn neediest_run(&self, worker: WorkerId) -> Option<&Run> {
+    fn neediest_run(&self, worker: WorkerId, leaving: &[JobId]) -> Option<&Run> {
         // Ties are all there is when users outnumber slots. They go to a user who is waiting for a
         // small run, and then by recent slot time.
         let vacated_by = self.fleet.workers[&worker].vacated_by.as_ref();
+        let vacated_by = leaving.first().map(|job| &job.run).or(vacated_by);
         let warm = vacated_by.and_then(|id| self.runs.get(id)).filter(|run| run.is_python());
         let usage = |run: &Run| {
             let turn = if warm.is_some_and(|warm| std::ptr::eq(warm, run)) { TURN_MS } else { 0 };
-            (run.held, run.record.slot_time.recent(self.now.tick) as i64 - turn)
+            let leaves = leaving.iter().any(|job| job.run == *run.id());
+            let freed = if leaves { WHOLE_SLOT / leaving.len() as u64 } else { 0 };
+            let held = self.fleet.held_by(run).saturating_sub(freed);
+            (held, run.record.slot_time.recent(self.now.tick) as i64 - turn)
         };
         let mut users = BTreeMap::<&UserName, (u64, i64)>::new();
         for run in self.active.iter().map(|id| &self.runs[id]) {
@@ -103,29 +118,29 @@ impl Scheduler {
         })
     }
 
-    /// A queued task is a slot promised in advance, which is fair only among runs that would have
-    /// shared it anyway.
     fn may_prefetch(&self) -> bool {
-        let wanting = self.wanting_runs();
+        let mut wanting = self.wanting_runs();
         // A small run keeps its few tasks free for the next run to share, and from behind long ones.
         let any_small = wanting.clone().any(Run::is_small);
         // A lone worker moves tasks between its slots by itself.
         let is_alone = self.fleet.workers.len() == 1 && !any_small;
         let plenty = if is_alone { 0 } else { self.fleet.slots * PLENTY_PER_SLOT };
-        let one_user = wanting.clone().map(|run| &run.header.user).all_equal();
-        let one_scan = wanting.clone().map(|run| run.seat.map(|seat| seat.group)).all_equal();
-        // A queued task may go to any slot, and so away from its run's interpreter.
-        let any_python = wanting.clone().any(Run::is_python);
-        let mut wanting = wanting;
-        !wanting.clone().any(|run| self.expects_company(run))
-            && (one_user && !any_python && !any_small || one_scan)
-            && wanting.clone().any(|run| self.scans.needed_by(run) > plenty)
-            && wanting.all(|run| one_scan || self.scans.needed_by(run) > plenty)
+        let one_scan = || wanting.clone().map(|run| run.seat.map(|seat| seat.group)).all_equal();
+        (!any_small || one_scan())
+            && !wanting.clone().any(|run| self.expects_company(run))
+            && wanting.any(|run| self.scans.needed_by(run) > plenty)
     }
 
     fn is_short(&self, piece: &Piece) -> bool {
         let runs = piece.jobs.iter().map(|job| &self.runs[&job.run]);
-        self.predict(runs, piece.bundle, piece.span)
-            .is_some_and(|predicted| predicted.with_heat <= LONGEST_PREFETCHED_MS)
+        let Some(predicted) = self.predict(runs, piece.bundle, piece.span) else { return false };
+        let mut scans = BTreeMap::<_, f64>::new();
+        for run in self.wanting_runs() {
+            if let Some((seat, ms)) = run.seat.zip(run.record.ordinary_ms()) {
+                *scans.entry(seat.group).or_default() += ms;
+            }
+        }
+        predicted.with_heat <= LONGEST_PREFETCHED_MS
+            && scans.values().all(|ms| predicted.ordinary <= ms * LONGEST_PREFETCHED_FACTOR)
     }
 }

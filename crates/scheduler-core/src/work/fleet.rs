@@ -6,9 +6,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rebundle_model::api::nodes::{NodeStatus, Role};
+use rebundle_model::time::millis;
 use rebundle_model::{BundleId, JobId, RunId, Span, TaskId, Tick, WorkerId};
 
 use crate::LinkId;
+use crate::job::WHOLE_SLOT;
+use crate::run::Run;
 
 /// The load of a worker with one task for each slot.
 const FULL: u64 = 1 << 16;
@@ -30,6 +33,8 @@ pub(crate) struct Fleet {
     pub(super) kept_idle: u64,
     /// Workers that can take a task, by their load.
     open: BTreeSet<(u64, WorkerId)>,
+    /// The parts of each run's leases whose slots have passed on to other tasks, or are promised.
+    passed_on: BTreeMap<RunId, u64>,
     pub slots: u64,
     pub(super) idle_slots: u64,
 }
@@ -44,6 +49,8 @@ pub(super) struct Worker {
     pub slots: u32,
     /// In the order of leasing.
     pub tasks: Vec<TaskId>,
+    /// How many of them only upload, and need no slot.
+    uploading: usize,
     pub expires: Tick,
     /// When it was last heard, or went from idle to busy.
     pub heard: Tick,
@@ -53,6 +60,7 @@ pub(super) struct Worker {
     pub draining: bool,
     /// It gave work back unasked, so more would probably come back too.
     pub resting_until: Option<Tick>,
+    pub slow_until: Option<Tick>,
     pub releases_in_a_row: u32,
     /// The run whose task has just ended, until another task takes its slot.
     pub vacated_by: Option<RunId>,
@@ -71,6 +79,14 @@ pub(super) struct Task {
     pub backup: bool,
     /// It is queued behind another task.
     pub waiting: bool,
+    /// The task that it is expected to follow in its slot. The worker has the last word.
+    behind: Option<TaskId>,
+    /// All its input is computed.
+    pub uploading: bool,
+    /// It has lately spent more time waiting for the store than computing.
+    pub waits_for_store: bool,
+    /// The runs for which it counts in [`Fleet::passed_on`].
+    passed_on: Vec<RunId>,
     pub started: Tick,
     /// When it started, advanced or reported.
     pub moved: Tick,
@@ -108,6 +124,10 @@ impl Task {
             has_survivor: false,
             backup: false,
             waiting: false,
+            behind: None,
+            uploading: false,
+            waits_for_store: false,
+            passed_on: Vec::new(),
             started: now,
             moved: now,
             first: None,
@@ -115,6 +135,24 @@ impl Task {
             halvings: 0,
             no_split_until: now,
         }
+    }
+
+    pub fn first_run(&self) -> Option<&RunId> {
+        self.jobs.first().map(|job| &job.run)
+    }
+
+    /// Whether it has a slot to itself now.
+    pub fn is_running(&self) -> bool {
+        !self.waiting && !self.uploading
+    }
+
+    /// In milliseconds, by its own pace.
+    pub fn measured_left(&self, now: Tick) -> Option<f64> {
+        let (first, latest) = self.first.zip(self.latest)?;
+        let read = latest.position.checked_sub(first.position).filter(|read| *read > 0)?;
+        let pace = latest.running_ms.saturating_sub(first.running_ms) as f64 / read as f64;
+        let unread = self.span.end.saturating_sub(latest.position) as f64;
+        Some((unread * pace - millis(now - latest.at) as f64).max(0.0))
     }
 
     pub fn stop_waiting(&mut self, now: Tick) {
@@ -130,13 +168,22 @@ impl Worker {
         if usable && self.resting_until.is_none() { self.slots.into() } else { 0 }
     }
 
+    /// The tasks that have a slot or wait for one.
+    pub fn computing(&self) -> usize {
+        self.tasks.len() - self.uploading
+    }
+
     fn idle_slots(&self) -> u64 {
-        self.usable_slots().saturating_sub(self.tasks.len() as u64)
+        self.usable_slots().saturating_sub(self.computing() as u64)
     }
 
     /// None if it can take no more, not even to prefetch.
     fn load(&self) -> Option<u64> {
-        (self.tasks.len() as u64 * FULL).checked_div(self.usable_slots()).filter(|l| *l < 2 * FULL)
+        let load = (self.computing() as u64 * FULL).checked_div(self.usable_slots())?;
+        match self.slow_until {
+            None => (load < 2 * FULL).then_some(load),
+            Some(_) => (load < FULL).then_some(FULL - 1),
+        }
     }
 }
 
@@ -181,26 +228,94 @@ impl Fleet {
     }
 
     pub(super) fn add_task(&mut self, id: TaskId, mut task: Task, awake: Tick) {
-        task.waiting = self.change(task.worker, |worker| {
+        let worker = task.worker;
+        task.waiting = self.change(worker, |worker| {
             if worker.tasks.is_empty() {
                 worker.heard = awake;
             }
             worker.tasks.push(id);
             worker.vacated_by = None;
-            worker.tasks.len() > worker.slots as usize
+            worker.computing() > worker.slots as usize
         });
+        if task.waiting {
+            let is_warm = |other: &Task| other.first_run() == task.first_run();
+            let unfollowed = self.unfollowed(worker).min_by_key(|(_, other)| !is_warm(other));
+            task.behind = unfollowed.map(|(id, _)| id);
+        }
+        let followed = task.behind;
         self.tasks.insert(id, task);
+        followed.into_iter().for_each(|id| self.pass_on(id, true));
+    }
+
+    /// The running tasks behind which the worker could queue one more, oldest first.
+    pub(super) fn unfollowed(&self, worker: WorkerId) -> impl Iterator<Item = (TaskId, &Task)> {
+        let tasks =
+            self.workers[&worker].tasks.iter().filter_map(|id| Some((*id, self.tasks.get(id)?)));
+        tasks.filter(|(_, task)| task.is_running() && task.passed_on.is_empty())
     }
 
     pub(super) fn remove_task(&mut self, id: TaskId, now: Tick) {
+        self.pass_on(id, false);
         let Some(task) = self.tasks.remove(&id) else { return };
-        self.change(task.worker, |worker| worker.tasks.retain(|other| *other != id));
-        let worker = &self.workers[&task.worker];
-        let waiting: Vec<_> = worker.tasks.iter().filter(|id| self.tasks[id].waiting).collect();
-        let free_slots = (worker.slots as usize).saturating_sub(worker.tasks.len() - waiting.len());
-        for id in waiting.into_iter().take(free_slots) {
+        self.change(task.worker, |worker| {
+            worker.tasks.retain(|other| *other != id);
+            worker.uploading -= usize::from(task.uploading);
+        });
+        self.vacate(task.worker, id, now);
+    }
+
+    pub(super) fn on_uploading(&mut self, worker: WorkerId, id: TaskId, now: Tick) {
+        let task = self.tasks.get_mut(&id).filter(|task| task.worker == worker && !task.uploading);
+        let Some(task) = task else { return };
+        task.stop_waiting(now);
+        (task.uploading, task.waits_for_store, task.moved) = (true, true, now);
+        let run = task.first_run().cloned();
+        self.change(worker, |worker| {
+            worker.uploading += 1;
+            worker.vacated_by = run;
+        });
+        self.vacate(worker, id, now);
+    }
+
+    /// Starts the queued tasks for which there are slots now, the one behind `ended` first.
+    fn vacate(&mut self, worker: WorkerId, ended: TaskId, now: Tick) {
+        let worker = &self.workers[&worker];
+        let held = worker.tasks.clone();
+        let mut waiting: Vec<_> = held.iter().filter(|id| self.tasks[id].waiting).collect();
+        waiting.sort_by_key(|id| self.tasks[id].behind != Some(ended));
+        let free_slots = (worker.slots as usize).saturating_sub(worker.computing() - waiting.len());
+        for id in waiting.drain(..free_slots.min(waiting.len())) {
             self.tasks.entry(*id).and_modify(|task| task.stop_waiting(now));
         }
+        let followed: Vec<_> = waiting.iter().filter_map(|id| self.tasks[id].behind).collect();
+        for id in held {
+            self.pass_on(id, self.tasks[&id].uploading || followed.contains(&id));
+        }
+    }
+
+    fn pass_on(&mut self, id: TaskId, has_passed: bool) {
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        if has_passed && task.passed_on.is_empty() {
+            task.passed_on.extend(task.jobs.iter().map(|job| job.run.clone()));
+            for run in &task.passed_on {
+                let part = WHOLE_SLOT / task.passed_on.len() as u64;
+                *self.passed_on.entry(run.clone()).or_default() += part;
+            }
+        } else if !has_passed {
+            let runs = std::mem::take(&mut task.passed_on);
+            for run in &runs {
+                let parts = self.passed_on.get_mut(run).expect("it was counted");
+                *parts -= WHOLE_SLOT / runs.len() as u64;
+                if *parts == 0 {
+                    self.passed_on.remove(run);
+                }
+            }
+        }
+    }
+
+    /// In parts of [`WHOLE_SLOT`]. A slot is held by the last task that was promised it.
+    pub(super) fn held_by(&self, run: &Run) -> u64 {
+        run.held.saturating_sub(self.passed_on.get(run.id()).copied().unwrap_or(0))
     }
 
     pub fn statuses(&self) -> Vec<NodeStatus> {

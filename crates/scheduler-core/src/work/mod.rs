@@ -16,6 +16,7 @@ mod results;
 mod scan;
 mod sharing;
 mod sources;
+mod stragglers;
 mod workers;
 
 pub(crate) use arrivals::Arrivals;

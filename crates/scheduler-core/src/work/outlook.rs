@@ -99,6 +99,11 @@ impl TrackRecord {
         self.strikes >= STRIKES_TO_GO_ALONE + forgiven && !std::mem::replace(&mut self.alone, true)
     }
 
+    /// Its part of the slot time of an ordinary bundle.
+    pub(super) fn ordinary_ms(&self) -> Option<f64> {
+        Some(self.ms_per_weight()? * self.ordinary_weight)
+    }
+
     fn ms_per_weight(&self) -> Option<f64> {
         (self.results >= RESULTS_TO_PREDICT).then(|| self.cost_ms / self.weight)
     }
@@ -208,12 +213,7 @@ impl Scheduler {
         let predicted = self.predict(self.leased_runs(id, task), task.bundle, task.span);
         let before_any_input = task.first.filter(|first| first.position == task.span.start);
         let lead_in = before_any_input.map_or(0.0, |first| first.running_ms as f64);
-        let measured = task.first.zip(task.latest).and_then(|(first, latest)| {
-            let read = latest.position.checked_sub(first.position).filter(|read| *read > 0)?;
-            let pace = latest.running_ms.saturating_sub(first.running_ms) as f64 / read as f64;
-            let unread = task.span.end.saturating_sub(latest.position) as f64;
-            Some((unread * pace - millis(now - latest.at) as f64).max(0.0))
-        });
+        let measured = task.measured_left(now);
         // The longer a task is overdue, the longer it probably has to go.
         let left = measured.unwrap_or((predicted.map_or(0.0, |it| it.with_heat) - elapsed).abs());
         Outlook { elapsed, left, measured: measured.is_some(), lead_in, predicted }

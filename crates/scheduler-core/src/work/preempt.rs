@@ -15,6 +15,9 @@ use crate::{Rare, Scheduler};
 
 /// Slots that free themselves this soon are waited for.
 const SOON_MS: f64 = 400.0;
+const TAKE_BACK_AFTER: Duration = Duration::from_millis(700);
+/// Until the next round at least, which would only take it back again.
+const NO_PREFETCH_FOR: Duration = Duration::from_millis(250);
 /// Work that cannot be split is thrown away only for a run that has been short of slots this long.
 const REVOKE_AFTER: Duration = Duration::from_secs(1);
 /// An attempt at a job that has had more is left alone, so that the job is sure to finish.
@@ -67,16 +70,19 @@ impl Scheduler {
         if wanted == 0 {
             return;
         }
-        let waiting = self
-            .fleet
-            .tasks
-            .iter()
-            .filter(|(id, task)| task.waiting && self.leased_runs(**id, task).next().is_some());
-        waiting.map(|(id, _)| *id).collect_vec().into_iter().for_each(|id| self.take_back(id));
+        let waiting = self.live_tasks().filter(|(_, task)| task.waiting);
+        let waiting = waiting.map(|(id, _)| id).collect_vec();
+        // Queued tasks even out a passing shortfall by themselves.
+        let is_urgent = has_nothing || self.wanting_runs().any(Run::is_small);
+        if !waiting.is_empty() && !is_urgent && now - starved_since < TAKE_BACK_AFTER {
+            return;
+        }
+        self.fleet.no_prefetch_until = now + NO_PREFETCH_FOR;
+        waiting.into_iter().for_each(|id| self.take_back(id));
 
         let may_waste = now - starved_since >= REVOKE_AFTER;
         let mut candidates = Vec::new();
-        for (&id, task) in self.fleet.tasks.iter().filter(|(_, task)| !task.waiting) {
+        for (&id, task) in self.fleet.tasks.iter().filter(|(_, task)| task.is_running()) {
             let group = self.group_of(id, task);
             if group.is_some_and(|group| !is_over(shares[&group])) {
                 continue;
@@ -127,7 +133,7 @@ impl Scheduler {
     /// Each user is due an equal part of the slots, for the runs of their highest priority. Small
     /// runs go first within that part.
     fn shares(&self) -> BTreeMap<u64, Share> {
-        let held = |run: &Run| run.held as f64 / WHOLE_SLOT as f64;
+        let held = |run: &Run| self.fleet.held_by(run) as f64 / WHOLE_SLOT as f64;
         let mut shares = BTreeMap::<u64, Share>::new();
         let mut users = BTreeMap::<_, Vec<(&Run, u64, f64)>>::new();
         for run in self.active.iter().map(|id| &self.runs[id]) {
@@ -140,7 +146,8 @@ impl Scheduler {
             }
         }
         // Not the sum of the runs' parts, which lacks those of sharers that have left the scan.
-        for group in self.fleet.tasks.iter().filter_map(|(id, task)| self.group_of(*id, task)) {
+        let running = self.fleet.tasks.iter().filter(|(_, task)| task.is_running());
+        for group in running.filter_map(|(id, task)| self.group_of(*id, task)) {
             shares.entry(group).or_default().held += 1.0;
         }
         let each_user = self.fleet.slots as f64 / users.len() as f64;

@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::plan::Splitting;
-use rebundle_model::time::millis;
 use rebundle_model::worker_link::ToWorker;
 use rebundle_model::{TaskId, Tick, WorkerId};
 
 use super::fleet::Task;
 use super::outlook::Outlook;
-use super::sharing::Piece;
 use crate::run::Run;
 use crate::{Rare, Scheduler};
 
@@ -40,8 +38,6 @@ const AFTER_DECLINED_SPLIT: Duration = Duration::from_millis(500);
 /// A cut task is halved until about this much of it is left.
 const CUT_TO_MS: f64 = 200.0;
 const MAX_HALVINGS: u32 = 16;
-const LEAST_STALL_MS: f64 = 3000.0;
-const STALL_FACTOR: f64 = 4.0;
 
 impl Scheduler {
     pub(crate) fn rebalance(&mut self) {
@@ -57,6 +53,7 @@ impl Scheduler {
             self.dispatch();
             if self.fleet.idle_slots == 0 {
                 self.preempt();
+                self.split_ahead();
             } else if self.wanting_runs().next().is_none() {
                 self.use_idle_slots();
             }
@@ -100,6 +97,28 @@ impl Scheduler {
                 || self.has_stalled(task, &outlook) && self.backup_piece(**id).is_some()
         };
         own.filter(needs_a_slot).count() as u64
+    }
+
+    /// Splits the tasks that would outlast all pending work. Left until slots fell idle, they would
+    /// be the last to end, and be ground into a piece for each slot.
+    fn split_ahead(&mut self) {
+        let pending_ms =
+            |run: &Run| Some(run.record.ordinary_ms()? * self.scans.needed_by(run) as f64);
+        let pending_ms = self.wanting_runs().map(pending_ms).sum::<Option<f64>>();
+        let Some(horizon) =
+            pending_ms.filter(|ms| *ms > 0.0).map(|ms| ms / self.fleet.slots as f64)
+        else {
+            return;
+        };
+        let outlasts = |(id, task): &(&TaskId, &Task)| {
+            task.measured_left(self.now.tick).is_some_and(|left| left > horizon) && {
+                let outlook = self.outlook(**id, task);
+                outlook.predicted.is_some_and(|it| outlook.left > it.ordinary * ORDINARY_FACTOR)
+                    && self.should_split(**id, task, &outlook)
+            }
+        };
+        let long = self.fleet.tasks.iter().filter(outlasts).map(|(id, _)| *id).collect_vec();
+        long.into_iter().for_each(|id| self.halve(id, 1));
     }
 
     fn use_idle_slots(&mut self) {
@@ -159,6 +178,7 @@ impl Scheduler {
     pub(super) fn can_split(&self, id: TaskId, task: &Task) -> bool {
         let worker = &self.fleet.workers[&task.worker];
         self.is_splittable(id, task)
+            && !task.uploading
             && task.halvings == 0
             && self.now.tick >= task.no_split_until
             && worker.link.is_some()
@@ -243,43 +263,5 @@ impl Scheduler {
         if again {
             self.tell(worker, ToWorker::Split(id));
         }
-    }
-
-    fn has_stalled(&self, task: &Task, outlook: &Outlook) -> bool {
-        let still = millis(self.now.tick - task.moved) as f64;
-        self.fleet.workers[&task.worker].silent
-            || outlook
-                .predicted
-                .is_some_and(|it| still >= (it.with_heat * STALL_FACTOR).max(LEAST_STALL_MS))
-    }
-
-    /// Starts a second attempt on another worker. Whichever reports first has the other revoked.
-    fn back_up(&mut self, id: TaskId) -> bool {
-        let worker = self.fleet.idle_worker_besides(self.fleet.tasks[&id].worker);
-        let Some((worker, piece)) = worker.zip(self.backup_piece(id)) else { return false };
-        self.out.count(Rare::Backup);
-        let backup = self.lease(worker, piece);
-        self.fleet.tasks.entry(backup).and_modify(|task| task.backup = true);
-        true
-    }
-
-    /// None if every attempt in the task has a rival already.
-    fn backup_piece(&self, id: TaskId) -> Option<Piece> {
-        let task = &self.fleet.tasks[&id];
-        let unrivalled = task.jobs.iter().filter_map(|job| {
-            let working = self.runs.get(&job.run).filter(|run| run.seat.is_some())?.working(job)?;
-            let span = working.lease(id)?.span;
-            let rivals =
-                working.leases.iter().filter(|other| crate::job::overlap(other.span, span));
-            (rivals.count() == 1).then_some((job, span, working.alone))
-        });
-        let unrivalled = unrivalled.collect_vec();
-        let &(first, span, alone) = unrivalled.first()?;
-        // Otherwise a function that kills shared slots would be backed up, in company, for ever.
-        let joins = |(job, other, other_alone): &(&_, _, bool)| {
-            *job == first || (*other == span && !alone && !other_alone)
-        };
-        let jobs = unrivalled.into_iter().filter(joins).map(|(job, ..)| job.clone()).collect();
-        Some(Piece { bundle: task.bundle, span, jobs })
     }
 }

@@ -8,12 +8,13 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_model::api::runs::BundleState;
 use rebundle_model::plan::{Language, Splitting};
+use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, JobId, RunId, Span, Tick};
 
 use super::heat::Heat;
 use super::outlook::Blame;
 use super::scan::{MAX_SEATS, Need, Scan};
-use super::sources::{Inputs, Version};
+use super::sources::Inputs;
 use crate::job::Job;
 use crate::run::Run;
 use crate::{Rare, Scheduler};
@@ -51,16 +52,21 @@ pub(super) struct Joins {
 }
 
 struct Terms {
-    versions: Vec<Version>,
-    priority: i8,
+    /// Their versions may differ, since runs share only the bundles whose files are the same.
+    sources: Vec<TablePin>,
+    splitting: Splitting,
     bundles: u64,
 }
 
 impl Terms {
     fn suit(&self, other: &Self) -> bool {
         let (fewer, more) = (self.bundles.min(other.bundles), self.bundles.max(other.bundles));
-        self.versions == other.versions
-            && self.priority == other.priority
+        let alike = |(a, b): (&TablePin, &TablePin)| {
+            a.id == b.id && a.columns == b.columns && a.block_column == b.block_column
+        };
+        self.sources.len() == other.sources.len()
+            && self.sources.iter().zip(&other.sources).all(alike)
+            && self.splitting == other.splitting
             && more <= fewer.max(LEAST_SIZE) * MAX_SIZE_RATIO
     }
 }
@@ -146,9 +152,11 @@ impl Scheduler {
         let run = &self.runs[id];
         let may_join = run.is_working() && run.seat.is_none() && self.active.contains(id);
         let Some(inputs) = run.inputs.clone().filter(|_| may_join) else { return };
-        let terms = (self.config.share_scans && can_share(run, &inputs)).then(|| Terms {
-            versions: inputs.versions.clone(),
-            priority: run.header.priority,
+        let function =
+            run.function().filter(|_| self.config.share_scans && can_share(run, &inputs));
+        let terms = function.map(|function| Terms {
+            sources: function.sources.clone(),
+            splitting: inputs.splitting,
             bundles: run.counts.total,
         });
         // The runs that are ending still have their seats, and would leave too few for the next.
@@ -235,13 +243,23 @@ impl Scheduler {
         let seat = lead.seat?;
         let group = &self.scans.0[&seat.group];
         let (bundle, readers) = group.scan.next_for(seat.index, self.expects_company(lead))?;
-        let extent = lead.inputs.as_ref()?.extent(bundle);
+        let inputs = lead.inputs.as_ref()?;
+        let extent = inputs.extent(bundle);
         let free = |run: &Run| match run.jobs.get(&bundle).and_then(Job::working) {
             Some(job) => job.free(extent),
             None => vec![Span { start: 0, end: extent }],
         };
         let runs = readers.filter_map(|index| group.runs[index].as_ref()).map(|id| &self.runs[id]);
-        let runs = runs.filter(|run| self.may_ride_along(run));
+        let reads_the_same =
+            |run: &Run| run.inputs.as_ref().is_some_and(|its| its.agree_on(inputs, bundle));
+        let mut runs =
+            runs.filter(|run| self.may_ride_along(run) && reads_the_same(run)).collect_vec();
+        // Less urgent runs ride along only while they are too few to double the task's time.
+        let is_urgent = |run: &&Run| run.header.priority >= lead.header.priority;
+        if 2 * runs.iter().copied().filter(is_urgent).count() < runs.len() {
+            runs.retain(is_urgent);
+        }
+        let runs = runs.into_iter();
         let wants = runs.flat_map(|run| free(run).into_iter().map(move |span| (run, span)));
         let wants = wants.collect_vec();
 
@@ -260,8 +278,9 @@ impl Scheduler {
     }
 }
 
+/// A function that sees a bundle whole, or a Python one, may need all of a slot's memory.
 fn can_share(run: &Run, inputs: &Inputs) -> bool {
-    inputs.splitting == Splitting::Rows
+    inputs.splitting != Splitting::Never
         && run.function().is_some_and(|spec| spec.function.language == Language::Sql)
         && !run.record.alone
         && run.record.probes.is_none()

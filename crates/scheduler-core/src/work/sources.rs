@@ -33,7 +33,7 @@ struct Source {
 /// One run's pinned input.
 #[derive(Clone)]
 pub(crate) struct Inputs {
-    pub versions: Vec<Version>,
+    versions: Vec<Version>,
     pub splitting: Splitting,
     sources: Vec<Arc<Source>>,
 }
@@ -95,6 +95,15 @@ impl Inputs {
 
     pub fn files(&self, bundle: BundleId) -> Vec<Vec<SourceFile>> {
         self.sources.iter().map(|source| source.files(bundle).cloned().collect()).collect()
+    }
+
+    /// Whether both read the very same files for this bundle, whatever else their versions hold.
+    pub fn agree_on(&self, other: &Self, bundle: BundleId) -> bool {
+        let same = |(ours, theirs): (&Arc<Source>, &Arc<Source>)| {
+            Arc::ptr_eq(ours, theirs) || ours.files(bundle).eq(theirs.files(bundle))
+        };
+        self.sources.len() == other.sources.len()
+            && self.sources.iter().zip(&other.sources).all(same)
     }
 
     pub fn extent(&self, bundle: BundleId) -> u64 {

@@ -35,6 +35,7 @@ impl Scheduler {
             ToScheduler::Hello(_) => unreachable!("handled above"),
             ToScheduler::Heartbeat(tasks) => {
                 tasks.into_iter().for_each(|progress| self.on_progress(id, progress));
+                self.judge_speed(id);
                 self.pace_heartbeats(id);
             }
             ToScheduler::Draining => {
@@ -43,7 +44,9 @@ impl Scheduler {
             }
             ToScheduler::Report(Report::Result(result)) => self.on_result(id, result),
             ToScheduler::Report(Report::Shrunk { task, end }) => self.on_shrunk(id, task, end),
-            ToScheduler::Report(Report::Uploading { task: _ }) => {}
+            ToScheduler::Report(Report::Uploading { task }) => {
+                self.fleet.on_uploading(id, task, self.now.tick)
+            }
             ToScheduler::Report(Report::Throttled { task }) => self.on_throttled(task),
             ToScheduler::Report(Report::Ended { attempt, ending }) => {
                 self.on_ended(id, &attempt, ending);
@@ -144,7 +147,9 @@ impl Scheduler {
         };
         if running_ms == 0 {
             let worker = &self.fleet.workers[&worker];
-            task.waiting = task.latest.is_none() && worker.tasks.len() > worker.slots as usize;
+            task.waiting = task.latest.is_none()
+                && !task.uploading
+                && worker.computing() > worker.slots as usize;
             return;
         }
         task.stop_waiting(now);
@@ -158,7 +163,11 @@ impl Scheduler {
             task.first = Some(sample);
         }
         let ran = running_ms.saturating_sub(before.running_ms);
-        if store_wait_ms.saturating_sub(before.store_wait_ms) > ran / 2 {
+        let has_waited = store_wait_ms.saturating_sub(before.store_wait_ms) > ran / 2;
+        if ran > 0 {
+            task.waits_for_store = has_waited || task.uploading;
+        }
+        if has_waited {
             for job in &task.jobs {
                 if let Some(run) = self.runs.get_mut(&job.run) {
                     run.record.store_wait_at = Some(now);

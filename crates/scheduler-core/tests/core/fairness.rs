@@ -1,7 +1,7 @@
 use rebundle_model::plan::Splitting;
 use rebundle_scheduler_core::{Config, Rare};
 
-use crate::harness::scenes::{dozen_names, own_small_run, small_run};
+use crate::harness::scenes::{dozen_names, own_small_run, small_run, uneven};
 use crate::harness::{Ask, World};
 
 #[test]
@@ -21,13 +21,65 @@ fn users_get_equal_slot_time_whatever_their_runs_and_tasks() {
 #[test]
 fn a_users_urgent_run_takes_the_slots_of_their_others() {
     let mut world = World::new(Config::default(), 2, 4, vec![3_000_000; 80]);
-    world.submit(Ask::new("slow"));
+    world.submit(Ask::new("slow").split(Splitting::Blocks));
     world.pass(3000);
     world.submit(Ask { priority: 5, ..Ask::new("urgent") });
     assert!(world.until(|world| world.status("urgent").counts.running == 8) < 2000);
     world.finish("urgent");
     assert_eq!(world.status("slow").counts.committed, 0);
     assert_eq!(world.status("slow").work.redone_ms, 0);
+}
+
+#[test]
+fn less_urgent_runs_share_an_urgent_ones_reads_only_while_they_are_few() {
+    for (others, sharers) in [(1, 2), (3, 1)] {
+        let mut world = World::new(Config::default(), 2, 4, vec![3_000_000; 80]);
+        (0..others).for_each(|run| _ = world.submit(Ask::new(&format!("slow-{run}"))));
+        world.pass(3000);
+        world.submit(Ask { priority: 5, ..Ask::new("urgent") });
+        assert!(world.until(|world| world.status("urgent").counts.running == 8) < 2000);
+        world.finish("urgent");
+        let tasks = world.leases.iter().map(|(_, task)| &task.jobs);
+        let urgent = tasks.filter(|jobs| jobs.iter().any(|job| job.run.as_str() == "urgent"));
+        assert_eq!(urgent.map(Vec::len).max(), Some(sharers));
+    }
+}
+
+/// The mean share of 8 slots that have a task queued, over the next `ms`.
+fn share_fetched_ahead(world: &mut World, ms: u64) -> f64 {
+    let (before, taken_back) = (world.leases.len(), world.count(Rare::TakenBack));
+    let mut queued = 0.0;
+    for _ in 0..ms / 10 {
+        world.pass(10);
+        let running = world.scheduler.runs(world.clock()).into_iter().map(|run| run.counts.running);
+        queued += running.sum::<u64>() as f64 / 8.0 - 1.0;
+    }
+    let wasted = world.count(Rare::TakenBack) - taken_back;
+    assert!(wasted * 20 < (world.leases.len() - before) as u64, "{wasted} were taken back");
+    queued / (ms / 10) as f64
+}
+
+#[test]
+fn users_in_different_scans_all_fetch_ahead_and_get_equal_slot_time() {
+    let config = Config { share_scans: false, ..Config::default() };
+    let mut world = World::new(config, 2, 4, uneven(3000, 20_000, 1));
+    let users = ["ada", "bo", "cy"];
+    users.into_iter().for_each(|user| _ = world.submit(Ask::new(user).by(user)));
+    world.pass(3000);
+    let ahead = share_fetched_ahead(&mut world, 30_000);
+    assert!(ahead > 0.9, "{ahead}");
+    let [a, b, c] = users.map(|run| world.status(run).work.slot_ms as f64);
+    assert!(a.max(b).max(c) / a.min(b).min(c) < 1.1, "{a} {b} {c}");
+}
+
+#[test]
+fn more_small_runs_than_slots_do_not_take_back_each_others_tasks() {
+    let mut world = World::new(Config::default(), 0, 0, vec![30_000; 32]);
+    dozen_names().for_each(|run| _ = world.submit(Ask::new(&run)));
+    world.pass(1000);
+    world.add_worker(4);
+    dozen_names().for_each(|run| _ = world.finish(&run));
+    assert!(world.leases.len() <= 34, "{} tasks", world.leases.len());
 }
 
 #[test]
@@ -74,7 +126,8 @@ fn a_small_run_gets_a_slot_from_tasks_that_some_of_their_sharers_have_left() {
 
 #[test]
 fn more_runs_than_slots_do_not_pre_empt_each_other() {
-    let mut world = World::new(Config::default(), 1, 4, vec![1_000_000; 70]);
+    let config = Config { share_scans: false, ..Config::default() };
+    let mut world = World::new(config, 1, 4, vec![1_000_000; 70]);
     let runs = ["a", "b", "c", "d", "e", "f", "g"];
     runs.into_iter()
         .for_each(|run| _ = world.submit(Ask::new(run).by(run).split(Splitting::Blocks)));

@@ -50,15 +50,16 @@ fn submits_that_do_not_overlap_wait_for_nothing_and_start_with_the_costliest_bun
 }
 
 #[test]
-fn only_row_wise_functions_share_and_at_most_sixteen_in_a_task() {
+fn only_functions_that_are_cut_alike_share_and_at_most_sixteen_in_a_task() {
     let mut world =
         World::new(Config { max_active: 30, ..Config::default() }, 0, 0, vec![1000; 10]);
     (0..20).for_each(|run| _ = world.submit(Ask::new(&format!("r{run}"))));
     ["x", "y"].into_iter().for_each(|run| _ = world.submit(Ask::new(run).split(Splitting::Blocks)));
+    ["m", "n"].into_iter().for_each(|run| _ = world.submit(Ask::new(run).split(Splitting::Never)));
     world.add_worker(2);
     world.pass(5000);
     let with = |jobs| world.leases.iter().filter(|(_, task)| task.jobs.len() == jobs).count();
-    assert_eq!((with(16), with(4), with(1), world.leases.len()), (10, 10, 20, 40));
+    assert_eq!([with(16), with(4), with(2), with(1), world.leases.len()], [10, 10, 10, 20, 50]);
 }
 
 #[test]
