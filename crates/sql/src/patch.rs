@@ -31,6 +31,7 @@ pub enum Patch {
     SpelledComparisons,
     SubquerySorts,
     Survey,
+    TryCasts,
     TwinSubqueries,
     UnclearCasts,
     UnorderedJoins,

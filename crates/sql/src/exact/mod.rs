@@ -27,6 +27,7 @@ mod subqueries;
 mod survey;
 mod ties;
 mod times;
+mod try_casts;
 mod twins;
 mod unordered;
 
@@ -67,6 +68,7 @@ use self::subqueries::{
 };
 use self::ties::{NameTies, check_outer_columns};
 use self::times::WholeTimes;
+use self::try_casts::KeepTryCasts;
 use self::unordered::UnorderedJoins;
 use crate::errors::{problem, unsupported};
 use crate::patch::{Patch, Patches};
@@ -169,6 +171,7 @@ fn after_coercion(patches: &Patches) -> Vec<Analyzer> {
             (Patch::CheckedOperators, Arc::new(CheckedOperators)),
             (Patch::DecimalLiterals, Arc::new(DecimalLiterals)),
             (Patch::WatchLimits, Arc::new(WatchLimits)),
+            (Patch::TryCasts, Arc::new(KeepTryCasts)),
         ]),
         rule(Patch::WideSums, Arc::new(WideSums)),
         rule(Patch::WideRanges, Arc::new(WideRanges)),

@@ -69,3 +69,22 @@ async fn nulls_stay_unequal_above_a_join_in_which_they_match() {
         expect(&[(&joined(kind), "1|2 null|3")]).await;
     }
 }
+
+#[tokio::test]
+async fn a_try_cast_is_null_in_any_comparison() {
+    const NARROW: &str = "TRY_CAST(gas - 1 AS DECIMAL(4, 2))";
+    const SECONDS: &str = "to_timestamp_seconds((gas - 100) * 1000000000)";
+    let kept = |condition: &str| format!("SELECT gas FROM blocks WHERE {condition}");
+    expect(&[
+        (&kept(&format!("{NARROW} NOT IN (1)")), "100"),
+        (&kept(&format!("{NARROW} NOT IN (1, 2, 3, 4, 5)")), "100"),
+        (&kept(&format!("{NARROW} IN (99, 199, 3, 4, 5)")), "100"),
+        (&kept(&format!("1 < {NARROW}")), "100"),
+        (&kept(&format!("{NARROW} BETWEEN 0 AND 1000")), "100"),
+        (&kept(&format!("{NARROW}::DECIMAL(20, 4) IS DISTINCT FROM 199")), "100 200 300"),
+        (&kept("TRY_CAST(gas::DECIMAL(9, 0) AS DECIMAL(2, 0)) > 1"), ""),
+        (&format!("SELECT d FROM (SELECT {NARROW} AS d FROM blocks) WHERE d > 1"), "99.00"),
+        (&kept(&format!("TRY_CAST({SECONDS} AS TIMESTAMPTZ) >= TIMESTAMPTZ '1970-01-01'")), "100"),
+    ])
+    .await;
+}

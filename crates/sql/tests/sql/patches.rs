@@ -99,6 +99,11 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "[100, 200, 300]",
         ),
         Patch::Survey => ("SELECT tx FROM txs EXCEPT ALL SELECT 0", REFUSED, "1"),
+        Patch::TryCasts => (
+            "SELECT TRY_CAST(gas AS DECIMAL(4, 2)) <> 1 FROM blocks",
+            "null null null",
+            "true true true",
+        ),
         Patch::TwinSubqueries => (
             "SELECT (SELECT sum(value) FROM range(3)) AS a, (SELECT sum(value) FROM range(5)) AS b",
             "3|10",
