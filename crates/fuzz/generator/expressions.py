@@ -105,6 +105,8 @@ class Expressions(ABC):
                 return sql(f"({{}} {no}BETWEEN {{}} AND {{}})", left, right(), right())
             case 3 | 4:
                 items = [right() if self.chance(0.1) else self.constant(other) for _ in range(5)]
+                # DuckDB reads `x IN ((y IN (SELECT ...)))` as `x IN (SELECT ...)`.
+                items = [sql("{}", it, duck="coalesce({})") for it in items]
                 items = [it.optional() for it in items[: self.rng.randint(1, 5)]]
                 return sql(f"({{}} {no}IN ({{}}))", left, listed(items))
         return sql(f"({{}} {self.rng.choice(COMPARISONS)} {{}})", left, right())
