@@ -169,10 +169,15 @@ fn column(error: &SchemaError) -> Problem {
                     .suggest(&field.name, names().filter(|name| *name != field.name)),
             }
         }
-        SchemaError::AmbiguousReference { field } => {
-            Problem::invalid(format!("more than one column is named `{}`", field.name))
-                .hint(format!("say which, as in `<table>.{}`, or rename one with AS", field.name))
-        }
+        SchemaError::AmbiguousReference { field } => Problem::invalid(format!(
+            "more than one column is named `{}`",
+            field.name
+        ))
+        .hint(format!(
+            "say which, as in `<table>.{}`, or rename one with AS; beside `unnest`, no output \
+                     may have the name of a column that another item reads",
+            field.name
+        )),
         // A call is named after its text, in which one subquery looks like another.
         SchemaError::DuplicateUnqualifiedField { name } if name.contains('(') => unsupported(
             "two aggregates or windows that differ only inside a subquery or a cast",
