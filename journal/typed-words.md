@@ -37,16 +37,33 @@ and rewrites only what depends on one.
 ## Smaller choices
 
 - **Unsigned minus unsigned fails below zero,** as in Solidity and for our other integers. A signed result
-  would fail less often, but it is stored without its type, and the next model would read it as 1e77.
+  would fail less often, but an Iceberg reader that expects a `uint256` would read it as 1e77.
 - **Column names hint at widths.** Tables do not record that `address` has 20 bytes. A name only adds a
   second constant to try, or refuses a width that looks like a slip.
 - **Hex text is matched by a list of spellings,** not by `lower(column)`, which would stop a scan from
   skipping rows.
 
-## What is left
+## Stored words
 
-A stored word has no type, so `min` of a stored `int256` goes by bytes unless it is put in `to_int256`.
-Recording the type beside the target's column would mend that.
+At first a stored word had no type, so in a table made from a table -5 sorted above 5. Now the check at
+submit records the type with the target's column, outside the Iceberg schema. It reaches the planner beside
+the tables and not as Arrow metadata, which scans would have to carry and operators compare.
+
+| A run gives another type, or none | |
+|---|---|
+| Refuse it | Breaks a Python patch of a decoded table, which 0.1.0 allowed |
+| Take the column's type | Negative words in a `uint256` column would sort wrongly |
+| Take the new type | Wrong for the bundles that the run leaves, and after a rollback |
+| **Forget the type, when the run opens** | Chosen. It is never wrong, but only a new table brings the type back |
+
+Where no type is known, an order by bytes is guarded:
+
+| Fail on | |
+|---|---|
+| Any word with its top bit set | Catches every `int256`, and fails on any column of hashes whose name we do not know, such as `pool_id` or `tx` |
+| **Such a word with six leading `ff`, or 16 bytes of `00` or `ff`** | Chosen. One hash in 2^48 fails. It misses only a column whose every negative number is below -2^208 and looks random |
+
+An unlimited approval is the word of -1, so it fails too, until it is put in `to_uint256`.
 
 ## A trap
 

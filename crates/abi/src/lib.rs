@@ -37,6 +37,7 @@ use rebundle_model::Problem;
 
 pub use constants::{keep_wide_numbers, tokenize};
 pub use dense::topic0_test;
+pub use typing::{OutputKinds, Targets};
 
 /// Adds every function to `context`. `abis` maps a name to the text of an ABI JSON file.
 ///
@@ -62,11 +63,15 @@ pub fn register(context: &SessionContext, abis: &BTreeMap<String, String>) -> Re
 
 /// Plans `statement` in a session that has the functions, and gives its words their types. The
 /// plan is not analysed yet.
-pub async fn plan(session: &SessionState, mut statement: Statement) -> Result<LogicalPlan> {
+pub async fn plan(
+    session: &SessionState,
+    mut statement: Statement,
+    targets: Targets<'_>,
+) -> Result<(LogicalPlan, OutputKinds)> {
     planner::mark(&mut statement);
     let plan = session.statement_to_plan(statement).await?;
     mixed::refuse_mixed_unions(&plan)?;
-    typing::resolve(plan)
+    typing::resolve(plan, targets)
 }
 
 fn refuse(problem: Problem) -> DataFusionError {

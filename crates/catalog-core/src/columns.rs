@@ -120,6 +120,27 @@ pub fn added(
     Err(Problem::invalid(message).hint(hint))
 }
 
+/// Forgets each 256-bit type of `target` that `output` does not share. A column's rows may come from
+/// any run into it, and no rollback brings a type back.
+pub fn keep_shared_numbers(target: &mut [Column], output: &[Column]) {
+    for column in target {
+        let new = named(output, &column.name);
+        keep_shared_number(column, new);
+    }
+}
+
+fn keep_shared_number(column: &mut Column, new: Option<&Column>) {
+    use ColumnType::{List, Struct};
+    column.number = column.number.filter(|_| new.is_some_and(|new| new.number == column.number));
+    match (&mut column.ty, new.map(|new| &new.ty)) {
+        (List(item), Some(List(new))) => keep_shared_number(item, Some(new)),
+        (List(item), _) => keep_shared_number(item, None),
+        (Struct(fields), Some(Struct(new))) => keep_shared_numbers(fields, new),
+        (Struct(fields), _) => keep_shared_numbers(fields, &[]),
+        _ => {}
+    }
+}
+
 /// Numbers `columns` and then what is nested in them, as Iceberg's own libraries do.
 pub fn assign_ids(columns: &mut [Column], last_id: &mut i32) {
     for column in columns.iter_mut() {

@@ -218,6 +218,8 @@ fn fit_target(
     };
     columns::same_block_column(name, &table.block_column, block_column)?;
     let mut added = columns::added(name, target.columns(), output, evolve_schema)?;
+    let current = target.schemas.last_mut().expect("a target has a schema");
+    columns::keep_shared_numbers(&mut current.columns, output);
     if !added.is_empty() {
         columns::assign_ids(&mut added, &mut target.last_field_id);
         let columns = [target.columns(), &added].concat();

@@ -30,7 +30,8 @@ const MAX_CELL_CHARS: usize = 200;
 pub type Row = Vec<Option<String>>;
 
 pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
-    let columns = columns(&sql.output, check)?;
+    let mut columns = columns(&sql.output, check)?;
+    sql.kinds.mark(&mut columns);
     let lock = sql.lock.clone()?;
     let (splitting, mut explain) = (sql.splitting, sql.explain());
     let function: Arc<dyn Function> = Arc::new(sql);

@@ -58,6 +58,24 @@ pub struct Column {
     pub name: String,
     #[serde(rename = "type")]
     pub ty: ColumnType,
+    /// Set while every run into this binary column has given numbers of that type.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub number: Option<Number>,
+}
+
+impl Column {
+    pub fn new(name: impl Into<String>, ty: ColumnType) -> Self {
+        Self { id: 0, name: name.into(), ty, number: None }
+    }
+}
+
+/// A type of number that Iceberg lacks, stored as a big-endian word of 32 bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Number {
+    Uint256,
+    Int256,
 }
 
 /// A column of an imported source.

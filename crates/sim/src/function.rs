@@ -107,10 +107,7 @@ impl Behaviour {
             Shape::OneMore => &[BLOCK_COLUMN, "amount", "fee"],
             Shape::NoBlockColumn => &["amount"],
         };
-        names
-            .iter()
-            .map(|&name| Column { id: 0, name: name.into(), ty: ColumnType::Long })
-            .collect()
+        names.iter().map(|&name| Column::new(name, ColumnType::Long)).collect()
     }
 
     pub fn allows_shrink(&self) -> bool {

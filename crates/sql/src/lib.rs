@@ -14,5 +14,6 @@ mod walk;
 pub use errors::{duplicate, problem};
 pub use exact::LISTING;
 pub use patch::Patch;
-pub use select::Select;
+pub use rebundle_abi::OutputKinds;
+pub use select::{Select, Table};
 pub use walk::any_node;

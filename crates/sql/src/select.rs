@@ -17,6 +17,8 @@ use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
+use rebundle_abi::OutputKinds;
+use rebundle_model::schema::Columns;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
 use crate::errors::{FILES_HINT, only_select, problem};
@@ -24,6 +26,12 @@ use crate::patch::Patches;
 use crate::{allowed, exact, size};
 
 const CATALOG: &str = "rebundle";
+
+/// A table that a query may read.
+pub struct Table {
+    pub rows: Arc<dyn TableProvider>,
+    pub columns: Columns,
+}
 
 /// One parsed query.
 pub struct Select {
@@ -126,8 +134,9 @@ impl Select {
     pub async fn plan(
         &self,
         session: &SessionState,
-        tables: &BTreeMap<TableName, Arc<dyn TableProvider>>,
-    ) -> Result<LogicalPlan, Problem> {
+        tables: &BTreeMap<TableName, Table>,
+    ) -> Result<(LogicalPlan, OutputKinds), Problem> {
+        let mut targets = rebundle_abi::Targets::new();
         let catalog = Arc::new(MemoryCatalogProvider::new());
         for (written, name) in &self.tables {
             let table = tables.get(name).ok_or_else(|| {
@@ -135,7 +144,10 @@ impl Select {
                     .hint("`rebundle tables` lists them")
                     .suggest(&name.to_string(), tables.keys().map(TableName::to_string))
             })?;
-            register(&catalog, written, table).map_err(problem)?;
+            register(&catalog, written, &table.rows).map_err(problem)?;
+            if let Columns::Target(columns) = &table.columns {
+                targets.insert(written, columns);
+            }
         }
         let catalogs = Arc::new(MemoryCatalogProviderList::new());
         catalogs.register_catalog(CATALOG.into(), catalog);
@@ -143,8 +155,9 @@ impl Select {
         session.register_catalog_list(catalogs);
 
         allowed::check_calls(&self.query, &session)?;
-        let plan =
-            rebundle_abi::plan(&session, statement_of(&self.query)).await.map_err(problem)?;
+        let (plan, kinds) = rebundle_abi::plan(&session, statement_of(&self.query), targets)
+            .await
+            .map_err(problem)?;
         // No allowed syntax writes, but this does not depend on that list.
         SQLOptions::new()
             .with_allow_ddl(false)
@@ -152,7 +165,7 @@ impl Select {
             .with_allow_statements(false)
             .verify_plan(&plan)
             .map_err(|_| only_select("the SQL writes a table"))?;
-        exact::plan(plan, &self.query, &self.patches)
+        Ok((exact::plan(plan, &self.query, &self.patches)?, kinds))
     }
 }
 

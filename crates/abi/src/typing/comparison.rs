@@ -6,6 +6,7 @@ use datafusion::logical_expr::Expr;
 use super::hex_text;
 use super::kind::{Convention, Kind};
 use super::operand::{Operand, binary};
+use super::order_guard::guard;
 use super::scope::{constant_bytes, constant_text};
 use crate::bytes::{is_bytes, is_text, list_item};
 use crate::integer::is_whole;
@@ -26,8 +27,20 @@ pub enum Test {
 
 /// Takes operands that are all compared with the first.
 pub fn compare(operands: &mut [Operand], test: Test) -> Result<()> {
-    if let Some(nested) = operands.iter().find(|it| it.ty.is_nested()) {
-        return if test == Test::Order { check_nested_order(nested) } else { Ok(()) };
+    let is_no_word = |it: &Operand| {
+        is_text(&it.ty) || constant_bytes(it.expr).is_some_and(|bytes| bytes.len() == ADDRESS)
+    };
+    let may_order_words = test == Test::Order && !operands.iter().any(is_no_word);
+    align(operands, test)?;
+    if may_order_words {
+        operands.iter_mut().for_each(guard);
+    }
+    Ok(())
+}
+
+fn align(operands: &mut [Operand], test: Test) -> Result<()> {
+    if operands.iter().any(|it| it.ty.is_nested()) {
+        return operands.iter().filter(|_| test == Test::Order).try_for_each(check_nested_order);
     }
     if operands.iter().any(|it| is_bytes(&it.ty)) {
         // `crate::mixed` refuses text.
@@ -56,10 +69,11 @@ pub fn order(mut operand: Operand) -> Result<()> {
         _ if operand.ty.is_nested() => check_nested_order(&operand)?,
         _ => {}
     }
+    guard(&mut operand);
     Ok(())
 }
 
-pub fn check_nested_order(operand: &Operand) -> Result<()> {
+fn check_nested_order(operand: &Operand) -> Result<()> {
     if !operand.kind.has_sign() {
         return Ok(());
     }
@@ -141,7 +155,7 @@ fn fit(value: &Operand, other: &mut Operand, test: Test) -> Result<()> {
         return Ok(());
     }
     let is_short = bytes.len() < WORD && bytes.len() != ADDRESS;
-    if matches!(value.kind, Kind::Untyped | Kind::Mixed | Kind::Fixed(WORD))
+    if matches!(value.kind, Kind::Untyped { .. } | Kind::Mixed | Kind::Fixed(WORD))
         && is_short
         && (test == Test::Order || bytes.iter().all(|byte| *byte == 0))
     {
@@ -167,7 +181,7 @@ fn refitted(kind: &Kind, bytes: &[u8]) -> Option<Vec<u8>> {
         (_, 0) => None,
         (Kind::Address | Kind::Named(Convention::Address), len) => match len {
             WORD if is_zero(&bytes[..WORD - ADDRESS]) => Some(bytes[WORD - ADDRESS..].to_vec()),
-            ..ADDRESS if is_zero(bytes) => Some(vec![0; ADDRESS]),
+            ..=MAX_NUMBER if is_zero(bytes) => Some(vec![0; ADDRESS]),
             _ => None,
         },
         (Kind::Named(Convention::Topic), ..=MAX_NUMBER | ADDRESS) => Some(padded(bytes)),
@@ -188,7 +202,7 @@ pub fn spellings(value: &Operand, constant: &Operand) -> Result<Option<Vec<Expr>
     let Some(bytes) = constant_bytes(constant.expr) else { return Ok(None) };
     let other = match value.kind {
         _ if constant.odd && bytes.len() >= SELECTOR => return constant.odd_digits(),
-        Kind::Untyped | Kind::Mixed => {
+        Kind::Untyped { .. } | Kind::Mixed => {
             (1..=MAX_NUMBER).contains(&bytes.len()).then(|| padded(bytes))
         }
         _ => refitted(&value.kind, bytes),

@@ -8,9 +8,10 @@ use datafusion::error::Result;
 use datafusion::logical_expr::expr::{InList, InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::{Cast, Expr, Operator, SortExpr, Subquery, TryCast, lit};
 
-use super::comparison::{Test, check_nested_order, compare, order, search, spellings};
+use super::comparison::{Test, compare, order, search, spellings};
 use super::kind::Kind;
 use super::operand::{Operand, binary, shown};
+use super::order_guard::guard;
 use super::scope::{Scope, constant_bytes, constant_text};
 use super::{hex_text, project};
 use crate::arithmetic::{Arithmetic, Operation};
@@ -71,6 +72,12 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
             cast(value, field.data_type(), scope)?;
         }
         Expr::AggregateFunction(call) => {
+            // With `DISTINCT`, a sort key must stay one of the arguments.
+            for argument in call.params.args.iter_mut().filter(|_| call.params.distinct) {
+                if call.params.order_by.iter().any(|key| key.expr == *argument) {
+                    guard(&mut Operand::new(argument, scope));
+                }
+            }
             sort(&mut call.params.order_by, scope)?;
             aggregate(call.func.name(), &mut call.params.args, scope)?;
         }
@@ -112,7 +119,7 @@ fn equal_to_any(value: &mut Expr, list: &mut [Expr], scope: &Scope) -> Result<Op
         true => constant_text(it.expr).is_some(),
         false => {
             constant_bytes(it.expr).is_some()
-                && matches!(all[0].kind, Kind::Named(_) | Kind::Untyped | Kind::Mixed)
+                && matches!(all[0].kind, Kind::Named(_) | Kind::Untyped { .. } | Kind::Mixed)
         }
     };
     if !all[1..].iter().all(|it| is_constant(it) || it.ty.is_null()) {
@@ -274,7 +281,7 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
             search(&Operand::new(list, scope), &mut Operand::new(item, scope))?;
         }
         ("array_min" | "array_max" | "array_sort", [list, ..]) => {
-            check_nested_order(&Operand::new(list, scope))?;
+            order(Operand::new(list, scope))?;
         }
         ("array_element", [list, Expr::Literal(ScalarValue::Int64(Some(0)), _)]) => {
             let list = shown(list);

@@ -1,8 +1,5 @@
 //! What is known of a value beyond its SQL type. A list has the kind of its items.
 
-use arrow::datatypes::{DataType, Field};
-use datafusion::common::utils::base_type;
-
 use crate::bytes::is_bytes;
 use crate::types::{ADDRESS, Scalar, Type, WORD};
 
@@ -25,8 +22,11 @@ pub enum Kind {
     Fixed(usize),
     /// A table's column whose name says what it holds on an EVM chain.
     Named(Convention),
-    /// Bytes that may be numbers, as in a table that a decoder wrote.
-    Untyped,
+    /// Bytes that may be numbers.
+    Untyped {
+        /// They are a table's, whose writer may have meant signed numbers.
+        stored: bool,
+    },
     /// Signed numbers in some rows, and something else in others.
     Mixed,
     /// Text that `hex` made, so it starts with `0x`.
@@ -62,27 +62,12 @@ impl Kind {
         }
     }
 
-    pub fn stored(field: &Field) -> Self {
-        match field.name().to_lowercase().as_str() {
-            _ if let DataType::Struct(fields) = base_type(field.data_type()) => Self::Struct(
-                fields.iter().map(|it| (it.name().clone(), Self::stored(it))).collect(),
-            ),
-            _ if !is_bytes(&base_type(field.data_type())) => Self::Unknown,
-            "topic1" | "topic2" | "topic3" | "topics" => Self::Named(Convention::Topic),
-            "topic0" | "hash" | "block_hash" | "transaction_hash" => Self::Named(Convention::Hash),
-            name if name == "address" || name.ends_with("_address") => {
-                Self::Named(Convention::Address)
-            }
-            _ => Self::Untyped,
-        }
-    }
-
     pub fn field(&self, name: &str) -> Self {
         match self {
             Self::Struct(fields) => {
                 fields.iter().find(|field| field.0 == name).map_or(Self::Unknown, |it| it.1.clone())
             }
-            Self::Mixed | Self::Untyped => self.clone(),
+            Self::Mixed | Self::Untyped { .. } => self.clone(),
             _ => Self::Unknown,
         }
     }
@@ -97,6 +82,14 @@ impl Kind {
         match self {
             Self::Struct(fields) => fields.iter().any(|field| field.1.has_sign()),
             _ => matches!(self, Self::Number { signed: true } | Self::Mixed),
+        }
+    }
+
+    /// Whether it may hold signed numbers, though nothing says so.
+    pub fn may_hide_sign(&self) -> bool {
+        match self {
+            Self::Struct(fields) => fields.iter().any(|field| field.1.may_hide_sign()),
+            _ => *self == Self::Untyped { stored: true },
         }
     }
 
@@ -125,7 +118,10 @@ impl Kind {
                 Struct(fields.into_iter().map(both).collect())
             }
             (a, b) if a.has_sign() || b.has_sign() => Mixed,
-            (Number { .. } | Untyped, _) | (_, Number { .. } | Untyped) => Untyped,
+            (a, b) if a.may_hide_sign() || b.may_hide_sign() => Untyped { stored: true },
+            (Number { .. } | Untyped { .. }, _) | (_, Number { .. } | Untyped { .. }) => {
+                Untyped { stored: false }
+            }
             (HexConstant { .. }, HexConstant { .. }) => HexConstant { capitals: true },
             (constant @ HexConstant { capitals: true }, _)
             | (_, constant @ HexConstant { capitals: true }) => constant,

@@ -8,14 +8,16 @@ mod expression;
 mod hex_text;
 mod kind;
 mod operand;
+mod order_guard;
 mod scope;
+mod stored;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema};
+use datafusion::common::{Column, DFSchema, TableReference};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -23,28 +25,37 @@ use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{
     Distinct, Expr, LogicalPlan, MaterializedCteId, MaterializedCtePlan, Projection, Union, Values,
 };
+use rebundle_model::schema;
 
 use self::comparison::{Test, compare};
 use self::kind::Kind;
 use self::operand::{Operand, shown};
 use self::scope::{Relation, Scope, constant_bytes, constant_text, find};
+pub use self::stored::OutputKinds;
 use crate::bytes::is_bytes;
 use crate::refusal;
 use crate::types::ADDRESS;
 
+/// The columns of the targets that a query reads, by the names that it gives those tables.
+pub type Targets<'a> = HashMap<&'a TableReference, &'a [schema::Column]>;
+
 /// Takes a plan that has not been analysed.
-pub fn resolve(plan: LogicalPlan) -> Result<LogicalPlan> {
-    Ok(Resolver::default().plan(plan, &[])?.0)
+pub fn resolve(plan: LogicalPlan, targets: Targets) -> Result<(LogicalPlan, OutputKinds)> {
+    let (plan, kinds) = Resolver { targets, ..Resolver::default() }.plan(plan, &[])?;
+    let names = plan.schema().fields().iter().map(|field| field.name().clone());
+    let output = OutputKinds(Kind::Struct(names.zip(kinds).collect()));
+    Ok((plan, output))
 }
 
 #[derive(Default)]
-struct Resolver {
+struct Resolver<'a> {
+    targets: Targets<'a>,
     materialized: HashMap<MaterializedCteId, Vec<Kind>>,
     /// The recursive queries that are being resolved, and the kinds of their first terms.
     recursive: Vec<(String, Vec<Kind>)>,
 }
 
-impl Resolver {
+impl Resolver<'_> {
     /// `outer` has the columns of the queries around it.
     fn plan(&mut self, plan: LogicalPlan, outer: &[Relation]) -> Result<(LogicalPlan, Vec<Kind>)> {
         let (plan, inputs) = self.inputs(plan, outer)?;
@@ -143,7 +154,11 @@ impl Resolver {
             LogicalPlan::TableScan(scan) => {
                 match self.recursive.iter().rfind(|(name, _)| name == scan.table_name.table()) {
                     Some((_, kinds)) => kinds.iter().map(lasting).collect(),
-                    None => schema.fields().iter().map(|field| Kind::stored(field)).collect(),
+                    None => {
+                        let columns = self.targets.get(&scan.table_name).copied();
+                        let kind = |field: &FieldRef| stored::kind(field, columns.unwrap_or(&[]));
+                        schema.fields().iter().map(kind).collect()
+                    }
                 }
             }
             LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) => {
@@ -183,8 +198,12 @@ fn resolve_keys(plan: &mut LogicalPlan, scope: &Scope) -> Result<()> {
         LogicalPlan::Sort(sort) => return expression::sort(&mut sort.expr, scope),
         LogicalPlan::Distinct(Distinct::On(on)) => {
             // Those that are its keys sort only the groups, and must stay as the keys are.
-            let order = on.sort_expr.as_deref_mut().unwrap_or_default();
-            let (keys, rest) = order.split_at_mut(on.on_expr.len().min(order.len()));
+            let Some(order) = &mut on.sort_expr else { return Ok(()) };
+            let count = on.on_expr.len().min(order.len());
+            // Repeated at the end, they change no order, and are guarded there.
+            let unclear = order[..count].iter().filter(|key| scope.kind(&key.expr).may_hide_sign());
+            order.extend(unclear.cloned().collect::<Vec<_>>());
+            let (keys, rest) = order.split_at_mut(count);
             if let Some(key) = keys.iter().find(|key| scope.kind(&key.expr).has_sign()) {
                 let cause =
                     format!("not supported: DISTINCT ON the signed word `{}`", shown(&key.expr));
@@ -298,7 +317,7 @@ fn unite(union: &mut Union, inputs: &[Relation]) -> Result<Vec<Kind>> {
 /// What a recursive term may take a column for, given the first term's kind.
 fn lasting(first: &Kind) -> Kind {
     match first {
-        Kind::Number { .. } | Kind::Mixed | Kind::Struct(_) | Kind::Untyped => first.clone(),
+        Kind::Number { .. } | Kind::Mixed | Kind::Struct(_) | Kind::Untyped { .. } => first.clone(),
         _ => Kind::Unknown,
     }
 }

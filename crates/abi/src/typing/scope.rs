@@ -7,6 +7,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
 
 use super::hex_text;
 use super::kind::{Convention, Kind};
+use super::order_guard::OrderGuard;
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{is_bytes, is_text};
 use crate::decode::Decode;
@@ -126,6 +127,9 @@ impl Scope<'_> {
                 _ => Kind::Number { signed: arithmetic.signed },
             };
         }
+        if let Some((_, [value])) = call_of::<OrderGuard>(expr) {
+            return self.kind(value);
+        }
         if let Some((slicer, arguments)) = call_of::<Slicer>(expr) {
             return match (slicer.slice, arguments) {
                 (Slice::Address, _) => Kind::Address,
@@ -136,7 +140,7 @@ impl Scope<'_> {
                     Slice::Substring,
                     [_, _, Expr::Literal(ScalarValue::Int64(Some(len @ 1..=32)), _)],
                 ) => Kind::Fixed(*len as usize),
-                (Slice::Substring, _) => Kind::Untyped,
+                (Slice::Substring, _) => Kind::Untyped { stored: false },
                 _ => Kind::Unknown,
             };
         }
@@ -169,7 +173,7 @@ impl Scope<'_> {
             ("hex", _) => Kind::HexText,
             ("lower" | "btrim" | "ltrim" | "rtrim", [text]) => self.kind(text),
             ("keccak256" | "event_topic", _) => Kind::Named(Convention::Hash),
-            ("unhex", _) => Kind::Untyped,
+            ("unhex", _) => Kind::Untyped { stored: false },
             ("call_selector", _) => Kind::Fixed(4),
             (name, arguments) => self.passed(name, arguments),
         }
@@ -199,7 +203,7 @@ impl Scope<'_> {
         if arguments.iter().any(|it| self.kind(it).has_sign()) {
             Kind::Mixed
         } else {
-            Kind::Untyped
+            Kind::Untyped { stored: arguments.iter().any(|it| self.kind(it).may_hide_sign()) }
         }
     }
 }

@@ -75,7 +75,7 @@ pub async fn frame(session: &SessionContext, sql: &str) -> Result<DataFrame, Dat
         let _ = visit_expressions_mut(query, rebundle_abi::keep_wide_numbers);
     }
     let state = session.state();
-    let plan = rebundle_abi::plan(&state, statement).await?;
+    let (plan, _) = rebundle_abi::plan(&state, statement, Default::default()).await?;
     Ok(DataFrame::new(state, plan))
 }
 

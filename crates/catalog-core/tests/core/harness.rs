@@ -32,7 +32,7 @@ pub fn id<T: FromStr<Err = Problem>>(text: &str) -> T {
 }
 
 pub fn column(name: &str, ty: ColumnType) -> Column {
-    Column { id: 0, name: name.into(), ty }
+    Column::new(name, ty)
 }
 
 pub fn columns() -> Vec<Column> {

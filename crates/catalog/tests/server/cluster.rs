@@ -118,7 +118,7 @@ impl Cluster {
             bundles: bundles.map(BundleId).collect(),
             kind: OpenKind::Function {
                 sources: Vec::new(),
-                columns: vec![Column { id: 0, name: "block_number".into(), ty: ColumnType::Long }],
+                columns: vec![Column::new("block_number", ColumnType::Long)],
                 block_column: "block_number".into(),
                 evolve_schema: false,
                 new_table: TableId(Uuid::new_v4()),

@@ -55,7 +55,7 @@ fn columns_of(fields: &Fields, parent: &str) -> Result<Vec<Column>, Problem> {
 }
 
 fn column_of(name: &str, ty: &DataType, path: &str) -> Result<Column, Problem> {
-    Ok(Column { id: 0, name: name.to_owned(), ty: column_type(ty, path)? })
+    Ok(Column::new(name, column_type(ty, path)?))
 }
 
 fn column_type(ty: &DataType, path: &str) -> Result<ColumnType, Problem> {

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use datafusion::catalog::TableProvider;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
@@ -13,7 +12,7 @@ use itertools::Itertools;
 use rebundle_model::plan::{self, Splitting};
 use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, UnixMillis};
-use rebundle_sql::{Select, any_node, duplicate, problem};
+use rebundle_sql::{OutputKinds, Select, Table, any_node, duplicate, problem};
 
 use super::class::classify;
 use super::direct::Direct;
@@ -29,6 +28,7 @@ const MAX_EXPLAIN_LINE_CHARS: usize = 2000;
 
 pub struct SqlFunction {
     pub output: SchemaRef,
+    pub kinds: OutputKinds,
     pub splitting: Splitting,
     /// The run's lock, or why its rows would differ from those of one query over whole tables.
     pub lock: Result<Option<String>, Problem>,
@@ -61,10 +61,13 @@ impl SqlFunction {
             let schema = rebundle_columnar::scan_schema(&pin.columns)?;
             schemas.push(Arc::clone(&schema));
             let table = SourceTable::new(index, schema, &pin.block_column);
-            tables.insert(pin.name.clone(), Arc::new(table) as Arc<dyn TableProvider>);
+            tables.insert(
+                pin.name.clone(),
+                Table { rows: Arc::new(table), columns: pin.columns.clone() },
+            );
         }
         let session = select.session(config(), runtime, &function.abis, now)?;
-        let plan = select.plan(&session, &tables).await?;
+        let (plan, kinds) = select.plan(&session, &tables).await?;
         let plan = session.optimize(&plan).map_err(problem)?;
         let output = Arc::clone(plan.schema().inner());
         check_names(&output, &function.text, &schemas)?;
@@ -89,6 +92,7 @@ impl SqlFunction {
         };
         Ok(Self {
             output,
+            kinds,
             splitting,
             lock,
             reads: columns_read(&plan, &schemas),

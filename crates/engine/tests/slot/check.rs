@@ -91,7 +91,7 @@ fn output_takes_the_targets_types_where_nothing_is_lost() {
     let world = World::new();
     let logs = world.table("logs", &[logs(&Shape::default())], 500);
     let mut slot = world.slot();
-    let column = |id, name: &str, ty| Column { id, name: name.into(), ty };
+    let column = |id, name: &str, ty| Column { id, ..Column::new(name, ty) };
     let target =
         vec![column(1, "block_number", ColumnType::Long), column(2, "x", ColumnType::Long)];
     let mut check = |text| slot.check(text, &[&logs], Some(target.clone()), 0);

@@ -3,7 +3,7 @@
 use rebundle_client::Client;
 use rebundle_model::api::tables::{IcebergLocation, Publish, TableDetail, TableSummary, Written};
 use rebundle_model::api::undo::{Restored, Stale};
-use rebundle_model::schema::Columns;
+use rebundle_model::schema::{Column, Columns};
 use rebundle_model::{TableName, layout, list_ranges};
 
 use crate::exit::Exit;
@@ -119,7 +119,11 @@ fn describe(detail: &TableDetail) -> String {
             columns.iter().map(|column| [column.name.clone(), column.ty.clone()]).collect()
         }
         Columns::Target(columns) => {
-            columns.iter().map(|column| [column.name.clone(), column.ty.to_string()]).collect()
+            let row = |column: &Column| match column.number {
+                Some(number) => [column.name.clone(), format!("{} ({number})", column.ty)],
+                None => [column.name.clone(), column.ty.to_string()],
+            };
+            columns.iter().map(row).collect()
         }
     };
     let mut sections = vec![facts, output::table(["COLUMN", "TYPE"], columns)];

@@ -39,6 +39,7 @@ mod shrinking;
 mod stale_nodes;
 mod store_faults;
 mod store_policy;
+mod stored_words;
 mod submit_order;
 mod tables;
 mod undo;

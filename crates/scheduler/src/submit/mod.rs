@@ -204,6 +204,8 @@ impl Submitter {
         // A Python function that gives no sample rows is taken to return just these.
         if let Some(columns) = &mut target_columns {
             columns.retain(|column| !request.null_if_missing.contains(&column.name));
+            // Only the function can say which of its words are numbers.
+            columns::keep_shared_numbers(columns, &[]);
         }
         let block_column = (request.block_column.as_deref())
             .or(target.map(|target| target.block_column.as_str()))

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use datafusion::catalog::{MemTable, TableProvider};
+use datafusion::catalog::MemTable;
 use datafusion::execution::SessionState;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::prelude::{DataFrame, SessionConfig, SessionContext};
 use itertools::Itertools;
+use rebundle_model::schema::Columns;
 use rebundle_model::{Problem, UnixMillis};
-use rebundle_sql::{Select, problem};
+use rebundle_sql::{Select, Table, problem};
 
 const TABLES: [(&str, &str); 4] = [
     ("blocks", "(VALUES (7, 100), (8, 200), (9, 300)) v(block_number, gas)"),
@@ -49,10 +50,11 @@ pub async fn rows(sql: &str) -> Result<String, Problem> {
         let frame = SessionContext::new().sql(&format!("SELECT * FROM {values}")).await.unwrap();
         let batches = frame.collect().await.unwrap();
         let table = MemTable::try_new(batches[0].schema(), vec![batches]).unwrap();
-        tables.insert(name.parse().unwrap(), Arc::new(table) as Arc<dyn TableProvider>);
+        let columns = Columns::Imported(Vec::new());
+        tables.insert(name.parse().unwrap(), Table { rows: Arc::new(table), columns });
     }
     let session = session(&select)?;
-    let plan = select.plan(&session, &tables).await?;
+    let (plan, _) = select.plan(&session, &tables).await?;
     let batches = DataFrame::new(session, plan).collect().await.map_err(problem)?;
     Ok(batches.iter().flat_map(text_rows).sorted().join(" "))
 }

@@ -7,13 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion::catalog::TableProvider;
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::prelude::{DataFrame, SessionConfig};
 use rebundle_client::Client;
 use rebundle_model::{Problem, UnixMillis};
-use rebundle_sql::{Select, problem};
+use rebundle_sql::{Select, Table, problem};
 
 pub use render::Preview;
 use table::WholeTable;
@@ -28,16 +27,18 @@ pub struct Answer(SendableRecordBatchStream);
 /// Reads one version of each table that `sql` names.
 pub async fn query(client: &Client, sql: &str, now: UnixMillis) -> anyhow::Result<Answer> {
     let select = Select::parse(sql)?;
-    let mut tables: BTreeMap<_, Arc<dyn TableProvider>> = BTreeMap::new();
+    let mut tables = BTreeMap::new();
     for name in select.tables() {
         let version = client.table_files(&name).await?;
-        tables.insert(name, Arc::new(WholeTable::new(&client.connection().store, version)?));
+        let columns = version.pin.columns.clone();
+        let rows = Arc::new(WholeTable::new(&client.connection().store, version)?);
+        tables.insert(name, Table { rows, columns });
     }
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(QUERY_MEMORY_BYTES, 1.0).build()?;
     let state = select.session(SessionConfig::new(), &runtime, &BTreeMap::new(), now)?;
     // A task of its own, since planning never yields to a timer.
     let planning = tokio::spawn(async move {
-        let plan = select.plan(&state, &tables).await?;
+        let (plan, _) = select.plan(&state, &tables).await?;
         DataFrame::new(state, plan).execute_stream().await.map_err(problem)
     });
     let rows = tokio::time::timeout(PLANNING_DEADLINE, planning).await.map_err(|_| {

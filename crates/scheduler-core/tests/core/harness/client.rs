@@ -165,7 +165,7 @@ impl World {
     pub fn checked(&mut self, ask: &Ask, call: CallId) -> Command {
         let Ok(Answer::Described(described)) = self.answer(call) else { panic!("no such source") };
         let bundles = ask.bundles.clone().unwrap_or(0..self.rows.len() as u64);
-        let column = |name: &str, ty| Column { id: 0, name: name.into(), ty };
+        let column = |name: &str, ty| Column::new(name, ty);
         let request = FunctionRun {
             rewrite: false,
             function: Function { language: Language::Sql, text: "copy".into(), abis: [].into() },

@@ -1,0 +1,106 @@
+//! A table remembers which of its words are numbers, and no order guesses where it does not.
+
+use rebundle_testkit::{Cluster, Output};
+use serde_json::Value;
+
+const UNCLEAR: &str = "its table does not say whether 0xffff";
+/// `w` is -5 to 4 in each bundle, and `u` is near 2^256 wherever `w` is negative.
+const WORDS: &str = "
+    SELECT block_number, w, to_uint256(unhex(hex(w))) AS u, to_int256(0) AS zero, [w] AS l,
+        named_struct('w', w) AS s, keccak256(w) AS id
+    FROM (SELECT block_number, to_int256(CAST(block_number AS BIGINT) % 1000 / 100 - 5) AS w
+        FROM (SELECT DISTINCT block_number / 1000 * 1000 + 100 * i AS block_number
+            FROM (SELECT block_number::BIGINT AS block_number, unnest(range(10)) AS i FROM source)))";
+
+fn run(cluster: &Cluster, sql: &str, options: &str) -> Output {
+    cluster.write("f.sql", sql);
+    cluster.run(&format!("run f.sql --per-bundle {options}"))
+}
+
+fn with_words() -> Cluster {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("source", 0..1);
+    run(&cluster, WORDS, "--into a").exits(0);
+    cluster
+}
+
+fn query(cluster: &Cluster, sql: &str) -> Output {
+    cluster.run(&format!("query --json \"{sql}\""))
+}
+
+fn answer(cluster: &Cluster, sql: &str) -> String {
+    let rows: Value = query(cluster, sql).exits(0).json();
+    rows[0]["x"].to_string().replace('"', "")
+}
+
+/// Each with its answer, if `w` is signed.
+const ORDERS: [(&str, &str); 12] = [
+    ("SELECT int256_to_text(min(w)) AS x FROM a", "-5"),
+    ("SELECT int256_to_text(max(l[1])) AS x FROM a", "4"),
+    ("SELECT int256_to_text(max(s['w'])) AS x FROM a", "4"),
+    ("SELECT int256_to_text(max(v)) AS x FROM (SELECT unnest(l) AS v FROM a)", "4"),
+    ("SELECT block_number AS x FROM a ORDER BY w DESC LIMIT 1", "900"),
+    ("SELECT count(*) AS x FROM a WHERE w < zero", "5"),
+    ("SELECT count(*) AS x FROM a WHERE zero BETWEEN w AND zero", "6"),
+    ("SELECT count(*) AS x FROM a WHERE greatest(w, zero) = zero", "6"),
+    ("SELECT count(*) AS x FROM a WHERE zero > ANY (SELECT w FROM a)", "10"),
+    ("SELECT count(*) AS x FROM a JOIN a b ON a.w < b.zero", "50"),
+    ("SELECT first_value(block_number) OVER (ORDER BY w) AS x FROM a LIMIT 1", "0"),
+    ("SELECT first_value(block_number ORDER BY w) AS x FROM a", "0"),
+];
+
+#[test]
+fn numbers_keep_their_types_from_table_to_table() {
+    let cluster = with_words();
+    let shown = cluster.ok("table a").stdout;
+    assert!(shown.contains("binary (int256)") && shown.contains("binary (uint256)"), "{shown}");
+    // Into a new table, into one that exists, from itself, and back again.
+    run(&cluster, "SELECT * FROM a", "--into b").exits(0);
+    run(&cluster, "SELECT * FROM b", "--into a").exits(0);
+    run(&cluster, "SELECT * FROM a", "--into a --id again").exits(0);
+    cluster.ok("rollback again");
+    for (sql, expected) in ORDERS {
+        assert_eq!(answer(&cluster, sql), expected, "{sql}");
+    }
+    assert_eq!(answer(&cluster, "SELECT block_number AS x FROM a ORDER BY u DESC LIMIT 1"), "400");
+
+    let totals = "SELECT min(block_number) AS block_number, min(w) AS low, sum(w) AS net FROM b";
+    run(&cluster, totals, "--into c").exits(0);
+    assert_eq!(answer(&cluster, "SELECT (low + net)::TEXT AS x FROM c WHERE net < 0"), "-10");
+}
+
+#[test]
+fn a_run_that_gives_another_type_makes_a_table_forget() {
+    let cluster = with_words();
+    run(&cluster, "SELECT * REPLACE (u AS w) FROM a", "--into a --id unsigned").exits(0);
+    query(&cluster, "SELECT max(w) FROM a").says(UNCLEAR);
+    cluster.ok("rollback unsigned");
+    query(&cluster, "SELECT max(w) FROM a").says(UNCLEAR);
+    assert_eq!(answer(&cluster, "SELECT max(to_int256(w))::TEXT AS x FROM a"), "4");
+    assert_eq!(answer(&cluster, "SELECT max(l[1])::TEXT AS x FROM a"), "4");
+}
+
+#[test]
+fn words_of_no_known_type_are_not_ordered_by_guess() {
+    let cluster = with_words();
+    cluster.write("f.py", "def transform(batch):\n    return batch\n");
+    cluster.ok("run f.py --from a --into a");
+    let others = [
+        "SELECT array_max(l) FROM a",
+        "SELECT block_number FROM a ORDER BY s",
+        "SELECT DISTINCT ON (w) block_number FROM a ORDER BY w LIMIT 1",
+        "SELECT array_agg(DISTINCT w ORDER BY w) FROM a",
+        "SELECT max(coalesce(w, to_uint256(0))) FROM a",
+    ];
+    for sql in ORDERS.map(|it| it.0).into_iter().chain(others) {
+        query(&cluster, sql).says(UNCLEAR);
+    }
+    let lowest = "SELECT min(block_number) AS block_number, min(w) AS low FROM a";
+    run(&cluster, lowest, "--into b").exits(1).says(UNCLEAR).says("to_int256(x)");
+
+    // Hashes have the top bit too, and words that are not negative have one order.
+    assert_eq!(answer(&cluster, "SELECT hex(max(id)) = max(hex(id)) AS x FROM a"), "true");
+    assert_eq!(answer(&cluster, "SELECT max(hex(id)) > '0x8' AS x FROM a"), "true");
+    let positive = "SELECT int256_to_text(max(w)) AS x FROM a WHERE block_number >= 500";
+    assert_eq!(answer(&cluster, positive), "4");
+}
