@@ -14,12 +14,14 @@ use super::huffman;
 use super::values::{ANY, Values};
 
 const SAMPLES: usize = 4;
-const SAMPLE_BYTES: usize = 1024;
+const SAMPLE_BYTES: usize = 512;
 /// No block that zstd makes of fewer bytes is much smaller.
 const FEW_BYTES: usize = 64;
 /// The shortest match that zstd's first level looks for, and about what it takes to store one.
 const MIN_MATCH: usize = 6;
 const MATCH_BITS: f64 = 18.0;
+/// Bytes that Huffman coding leaves this much of are not searched for short matches.
+const RANDOM: f64 = 0.98;
 /// Suffixes and their lengths already take more than padded words do under zstd, as other writers
 /// store them. So the bytes lost on them count for more.
 const SUFFIX_WEIGHT: f64 = 1.5;
@@ -135,7 +137,7 @@ impl Ratios {
         let huffman = (huffman::bits_per_byte(&counts) / 8.0).min(1.0);
         let commonest =
             f64::from(counts.into_iter().fold(0, u32::max)) / sample.len().max(1) as f64;
-        let matches = remove_matches(sample, &mut counts);
+        let matches = if huffman < RANDOM { remove_matches(sample, &mut counts) } else { 0 };
         if matches == 0 {
             return Self { huffman, zstd: huffman * (1.0 - repeated), commonest };
         }

@@ -21,7 +21,7 @@ const SLOTS: usize = 8;
 const MAX_LOAD: usize = 4;
 const MIN_BUCKETS: usize = 128;
 
-/// Its slots are filled in order, and compared all at once.
+/// Its slots are compared all at once. The newest is first.
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]
 struct Bucket([u32; SLOTS]);
@@ -34,8 +34,13 @@ impl Bucket {
     }
 
     #[inline(always)]
-    fn len(&self) -> usize {
-        self.0.iter().map(|slot| slot >> 31).sum::<u32>() as usize
+    fn is_full(&self) -> bool {
+        self.0[SLOTS - 1] != 0
+    }
+
+    #[inline(always)]
+    fn push(&mut self, slot: u32) {
+        self.0 = std::array::from_fn(|at| if at == 0 { slot } else { self.0[at - 1] });
     }
 }
 
@@ -114,13 +119,13 @@ fn buckets_for(entries: usize) -> usize {
 fn look_up<const WIDTH: usize>(dictionary: &mut Dictionary, values: Values<'_>) {
     let Dictionary { hasher, buckets, entries, indices } = dictionary;
     let (buckets, known) = (&mut buckets[..], entries.values());
-    let mut hashes = [0; VECTOR_LEN];
-    hash_all::<WIDTH>(hasher, buckets, values, &mut hashes);
-
     let start = indices.len();
     reserve(indices, values.len());
     indices.resize(start + values.len(), 0);
     let indices = &mut indices[start..];
+    let mut hashes = [0; VECTOR_LEN];
+    hash_all::<WIDTH>(hasher, buckets, values, &mut hashes);
+
     // A value whose tag is absent is compared with the last entry, which is as good as any.
     let last = known.len().saturating_sub(1) as u32;
     for (index, hash) in zip(&mut *indices, &hashes) {
@@ -128,11 +133,12 @@ fn look_up<const WIDTH: usize>(dictionary: &mut Dictionary, values: Values<'_>) 
         known.prefetch::<WIDTH>(*index as usize);
     }
 
-    let (mut misses, mut count) = ([0_u16; VECTOR_LEN], 0);
-    for (row, (value, index)) in zip(values.iter::<WIDTH>(), &*indices).enumerate() {
-        let is_miss = known.len() == 0 || known.get::<WIDTH>(*index as usize) != value;
+    let (mut misses, mut count) = ([0; VECTOR_LEN], 0);
+    for (row, index) in indices.iter().enumerate() {
         misses[count % VECTOR_LEN] = row as u16;
-        count += usize::from(is_miss);
+        let is_found = known.len() > 0
+            && is_equal::<WIDTH>(known.get::<WIDTH>(*index as usize), values.get::<WIDTH>(row));
+        count += usize::from(!is_found);
     }
 
     entries.reserve(count, count * WIDTH);
@@ -141,13 +147,23 @@ fn look_up<const WIDTH: usize>(dictionary: &mut Dictionary, values: Values<'_>) 
     }
 }
 
+/// At a known width it takes no call and no branch, which `==` does beyond 32 bytes.
+#[inline(always)]
+fn is_equal<const WIDTH: usize>(a: &[u8], b: &[u8]) -> bool {
+    if WIDTH <= 32 {
+        return a == b;
+    }
+    let same = |at: usize| a[at..].first_chunk::<32>() == b[at..].first_chunk();
+    (0..WIDTH).step_by(32).fold(true, |all, at| all & same(at.min(WIDTH - 32)))
+}
+
 /// Also starts to fetch their buckets.
 #[inline(always)]
 fn hash_all<const WIDTH: usize>(
     hasher: &RandomState,
     buckets: &[Bucket],
     values: Values,
-    hashes: &mut [u64; VECTOR_LEN],
+    hashes: &mut [u64],
 ) {
     let hasher = hasher.clone();
     for (slot, value) in zip(hashes, values.iter::<WIDTH>()) {
@@ -169,13 +185,16 @@ fn insert<const WIDTH: usize>(
         let bucket = &mut buckets[at];
         if bucket.find(tag(hash)) <= INDEX_MASK {
             for index in bucket.0.map(|slot| slot ^ tag(hash)) {
-                if index <= INDEX_MASK && known.get::<WIDTH>(index as usize) == value {
+                if index <= INDEX_MASK
+                    && is_equal::<WIDTH>(known.get::<WIDTH>(index as usize), value)
+                {
                     return index;
                 }
             }
         }
-        if let (used @ ..SLOTS, index) = (bucket.len(), known.len() as u32) {
-            bucket.0[used] = tag(hash) | index;
+        if !bucket.is_full() {
+            let index = known.len() as u32;
+            bucket.push(tag(hash) | index);
             if WIDTH == ANY {
                 entries.reserve(1, value.len());
             }
@@ -194,11 +213,10 @@ fn rehash<const WIDTH: usize>(dictionary: &mut Dictionary) {
         hash_all::<WIDTH>(hasher, buckets, values, &mut hashes);
         for hash in &hashes[..values.len()] {
             let mut at = home(*hash, buckets);
-            while buckets[at].len() >= SLOTS {
+            while buckets[at].is_full() {
                 at = (at + 1) & (buckets.len() - 1);
             }
-            let used = buckets[at].len();
-            buckets[at].0[used] = tag(*hash) | index;
+            buckets[at].push(tag(*hash) | index);
             index += 1;
         }
     }

@@ -165,22 +165,26 @@ impl Encoder {
         if is_repeating || min_entries.is_some_and(|min_entries| entries.len() < *min_entries) {
             return Ok(());
         }
-        let kept = entries.bytes().len() - entries.start::<ANY>(trial.entries)
-            + index_bytes(indices.len(), changes, entries.len());
+        let new_bytes = entries.bytes().len() - entries.start::<ANY>(trial.entries);
+        let index_bytes = index_bytes(indices.len(), changes, entries.len());
 
         let count = (SAMPLE_BYTES / self.longest_value.max(1)).clamp(1, SAMPLE_VALUES);
         let sampled = &indices[indices.len().saturating_sub(count)..];
         let sample = ValueBuffer::take(entries, sampled);
         let sample = sample.values();
         let mut fallback = Fallback::suited_to(sample, self.physical);
-        let cost = fallback.cost(changes as f64 / trial.values.max(1) as f64);
-        let dropped = cost * trial.bytes as f64 / sample.bytes().len().max(1) as f64;
-        if kept as f64 + MIN_SAVING * trial.values as f64 <= dropped && trial.values > 0 {
+        let (fixed, shrinking) = fallback.cost(changes as f64 / trial.values.max(1) as f64);
+        let scale = trial.bytes as f64 / sample.bytes().len().max(1) as f64;
+        // A dictionary saves values, which may compress, and adds indices, which hardly do.
+        let saved = scale * shrinking - new_bytes as f64;
+        let added = index_bytes as f64 + MIN_SAVING * trial.values as f64 - scale * fixed;
+        if trial.values > 0 && saved >= added && (saved < 0.0 || saved * fallback.ratio() >= added)
+        {
             return Ok(());
         }
 
         budget.min_entries.remove(self.column.path());
-        let mut sketch = HyperLogLog::new();
+        let mut sketch = HyperLogLog::new(self.longest_value);
         if is_first && sample.len() == trial.values {
             sample.vectors().for_each(|values| sketch.extend(values));
         } else {

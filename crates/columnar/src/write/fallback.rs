@@ -4,6 +4,7 @@ use parquet::basic::Encoding;
 
 use super::compress::Ratios;
 use super::delta::{DeltaBinaryPacked, DeltaByteArray};
+use super::huffman;
 use super::values::{Physical, Values, reserve};
 
 /// Deltas that are narrower than this are always kept.
@@ -81,11 +82,25 @@ impl Fallback {
 
     /// What to weigh against a dictionary, when this share of the values differ from the one before.
     /// zstd all but removes the others, and lengths, which take few values, shrink well too.
-    pub fn cost(&self, changing: f64) -> f64 {
+    /// The second part is the values' own bytes, which [`Self::ratio`] has yet to shrink.
+    pub fn cost(&self, changing: f64) -> (f64, f64) {
         match self {
-            Self::Int32(_) | Self::Int64(_) => self.len() as f64,
-            Self::Plain(bytes) => bytes.len() as f64 * changing,
-            Self::Bytes(deltas) => (deltas.suffixes.len() + deltas.length_bytes() / 4) as f64,
+            Self::Int32(_) | Self::Int64(_) => (0.0, self.len() as f64),
+            Self::Plain(bytes) => (0.0, bytes.len() as f64 * changing),
+            Self::Bytes(deltas) => {
+                (deltas.length_bytes() as f64 / 4.0, deltas.suffixes.len() as f64)
+            }
+        }
+    }
+
+    /// The share of the values' bytes that is left under Huffman coding, which ignores repeats.
+    pub fn ratio(&self) -> f64 {
+        match self {
+            Self::Int32(_) | Self::Int64(_) => 1.0,
+            Self::Plain(bytes) | Self::Bytes(DeltaByteArray { suffixes: bytes, .. }) => {
+                let sample = &bytes[..bytes.len().min(2048)];
+                huffman::bits_per_byte(&huffman::histogram([sample])) / 8.0
+            }
         }
     }
 

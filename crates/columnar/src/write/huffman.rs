@@ -1,14 +1,16 @@
 //! Huffman-coded literals of a zstd block (RFC 8878, 4.2). libzstd's stable API gives these only
 //! after a search for matches, which on hex text, digits and lengths costs most and finds nothing.
 
-use multiversion::multiversion;
+mod stream;
+
 use parquet::util::bit_util::BitWriter;
 
-const MAX_BITS: u8 = 11;
-/// So many codes fit in a word, beside the bits that are left of the last.
-const GROUP: usize = 5;
+use self::stream::{MAX_BITS, SPARE_BYTES, Table, put_stream};
+
 const STREAMS: usize = 4;
 const HEADER_BYTES: usize = 5;
+/// From this size on, a sample is counted first.
+const SAMPLED_BYTES: usize = 16 << 10;
 
 /// Up to this many weights are stored as they are. More need FSE coding.
 const MAX_PLAIN_WEIGHTS: usize = 128;
@@ -37,7 +39,8 @@ pub(super) fn bits_per_byte(counts: &Histogram) -> f64 {
     let total = counts.iter().sum::<u32>().max(1) as f32;
     let most = counts.iter().max().map_or(0.0, |most| *most as f32);
     let used = counts.iter().filter(|count| **count > 0).map(|count| *count as f32);
-    let entropy = used.map(|count| count * (total / count).log2()).sum::<f32>() / total;
+    // A sample looks more uneven than its whole, by 1 / (2 ln 2) bits for each byte that occurs.
+    let entropy = used.map(|count| count * (total / count).log2() + 0.72).sum::<f32>() / total;
     // A byte that makes up over half takes half of the codes, and the others get the rest.
     let (share, rest) = (most / total, (1.0 - most / total).max(f32::MIN_POSITIVE));
     let waste = if share > 0.5 { 1.0 + share * share.log2() + rest * rest.log2() } else { 0.0 };
@@ -47,32 +50,41 @@ pub(super) fn bits_per_byte(counts: &Histogram) -> f64 {
 /// Appends a literals section. If that would not be smaller than `bytes`, appends nothing.
 pub(super) fn encode(bytes: &[u8], out: &mut Vec<u8>) -> bool {
     let start = out.len();
-    let is_smaller = try_encode(bytes, out).is_some() && out.len() - start < bytes.len();
+    let mut attempt = |counts: &Histogram| {
+        out.truncate(start);
+        try_encode(bytes, counts, out).is_some()
+    };
+    // If no byte is rare in a sample, then it probably has them all.
+    let sample = (bytes.len() >= SAMPLED_BYTES)
+        .then(|| histogram(bytes.chunks_exact(bytes.len() / 16).map(|part| &part[..256])));
+    let is_done = sample.is_some_and(|counts| !counts.contains(&1) && attempt(&counts))
+        || attempt(&histogram([bytes]));
+    let is_smaller = is_done && out.len() - start + HEADER_BYTES < bytes.len();
     if !is_smaller {
         out.truncate(start);
     }
     is_smaller
 }
 
-fn try_encode(bytes: &[u8], out: &mut Vec<u8>) -> Option<()> {
-    let counts = histogram([bytes]);
-    let lengths = code_lengths(&counts).filter(|_| bytes.len() >= 16 * STREAMS)?;
-    let bits: usize = (0..256).map(|at| counts[at] as usize * usize::from(lengths[at])).sum();
+/// Fails if a byte occurs that has no count.
+fn try_encode(bytes: &[u8], counts: &Histogram, out: &mut Vec<u8>) -> Option<()> {
+    let lengths = code_lengths(counts).filter(|_| bytes.len() >= 16 * STREAMS)?;
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
     describe(&lengths, out)?;
 
-    let (codes, sizes) = (codes(&lengths), out.len());
-    let mut end = sizes + 2 * (STREAMS - 1);
-    out.resize(end + bits / 8 + STREAMS + size_of::<u64>(), 0);
-    for (index, stream) in bytes.chunks(bytes.len().div_ceil(STREAMS)).enumerate() {
-        let size = put_stream(stream, &codes, &lengths, &mut out[end..]);
+    let (table, sizes) = (Table::new(&lengths), out.len());
+    out.extend([0; 2 * (STREAMS - 1)]);
+    for (index, bytes) in bytes.chunks(bytes.len().div_ceil(STREAMS)).enumerate() {
+        let start = out.len();
+        out.resize(start + bytes.len() * usize::from(MAX_BITS) / 8 + SPARE_BYTES, 0);
+        let size = put_stream(bytes, &table, &mut out[start..])?;
+        out.truncate(start + size);
         if index < STREAMS - 1 {
             out[sizes + 2 * index..][..2].copy_from_slice(&(size as u16).to_le_bytes());
         }
-        end += size;
     }
-    out.truncate(end);
+    let end = out.len();
     // Compressed, in four streams, with sizes of 18 bits.
     let header = 0b1110 | (bytes.len() as u64) << 4 | ((end - start - HEADER_BYTES) as u64) << 22;
     out[start..][..HEADER_BYTES].copy_from_slice(&header.to_le_bytes()[..HEADER_BYTES]);
@@ -112,19 +124,6 @@ fn code_lengths(counts: &Histogram) -> Option<[u8; 256]> {
     }
 }
 
-/// Canonical codes: the longest come first, in the order of their bytes.
-fn codes(lengths: &[u8; 256]) -> [u16; 256] {
-    let (mut counts, mut next) = ([0; MAX_BITS as usize + 1], [0; MAX_BITS as usize + 1]);
-    lengths.iter().for_each(|length| counts[usize::from(*length)] += 1);
-    for length in (1..MAX_BITS as usize).rev() {
-        next[length] = (next[length + 1] + counts[length + 1]) / 2;
-    }
-    lengths.map(|length| {
-        next[usize::from(length)] += 1;
-        next[usize::from(length)] - 1
-    })
-}
-
 /// The tree, as the weight of each byte but the last that occurs.
 fn describe(lengths: &[u8; 256], out: &mut Vec<u8>) -> Option<()> {
     let (longest, last) = (lengths.iter().max()?, lengths.iter().rposition(|length| *length > 0)?);
@@ -159,27 +158,4 @@ fn fse_coded(weights: &[u8]) -> Vec<u8> {
     }
     out.put_value(states[1] | states[0] << STATE_BITS | 1 << (2 * STATE_BITS), 2 * STATE_BITS + 1);
     out.consume()
-}
-
-/// A stream is read from its end, where a set bit marks its start. Returns its size.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2"))]
-fn put_stream(bytes: &[u8], codes: &[u16; 256], lengths: &[u8; 256], out: &mut [u8]) -> usize {
-    let (mut word, mut used, mut end) = (0_u64, 0, 0);
-    let mut put = |group: &[u8]| {
-        let (mut joined, mut bits) = (0, 0);
-        for byte in group.iter().map(|byte| usize::from(*byte)) {
-            joined = joined << lengths[byte] | u64::from(codes[byte]);
-            bits += usize::from(lengths[byte]);
-        }
-        (word, used) = (word | joined << used, used + bits);
-        out[end..end + 8].copy_from_slice(&word.to_le_bytes());
-        (word, end, used) = (word >> (used & !7), end + used / 8, used % 8);
-    };
-    let (first, groups) = bytes.as_rchunks::<GROUP>();
-    for group in groups.iter().rev() {
-        put(group);
-    }
-    put(first);
-    out[end] = word as u8 | 1 << used;
-    end + 1
 }

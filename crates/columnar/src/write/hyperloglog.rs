@@ -1,15 +1,19 @@
 //! Counts distinct values roughly, in two kilobytes, to tell what a dictionary of them would take.
 
+use std::iter::zip;
+
 use foldhash::fast::FixedState;
 use multiversion::multiversion;
 use prefetch_index::prefetch_index;
 
-use super::packing::{changes, index_bytes};
+use super::packing::index_bytes;
 use super::pages::Size;
-use super::values::{ANY, VECTOR_LEN, Values, hash, specialised};
+use super::values::{VECTOR_LEN, Values, hash, specialised};
 
 /// The count is then out by about 3%.
 const REGISTERS: usize = 1024;
+const NARROW_BYTES: usize = 128;
+const SAMPLING_BITS: u32 = 3;
 /// Writing a chunk again is slow, so the count, and a size that rests on a guess, are taken high.
 const COUNT_MARGIN: f64 = 1.05;
 const GUESS_MARGIN: f64 = 1.15;
@@ -19,6 +23,8 @@ const MARGIN_BYTES: usize = 1024;
 pub(super) struct HyperLogLog {
     /// The least of the hashes that fall to each.
     registers: Box<[u16; REGISTERS]>,
+    /// Only hashes that end in so many zero bits are counted.
+    sampling_bits: u32,
     values: usize,
     bytes: usize,
     /// The values that differ from the one before.
@@ -27,8 +33,10 @@ pub(super) struct HyperLogLog {
 }
 
 impl HyperLogLog {
-    pub fn new() -> Self {
+    /// Sampling makes small counts rough, which matters only if values are wide.
+    pub fn new(longest_value: usize) -> Self {
         Self {
+            sampling_bits: if longest_value <= NARROW_BYTES { SAMPLING_BITS } else { 0 },
             registers: Box::new([u16::MAX; REGISTERS]),
             values: 0,
             bytes: 0,
@@ -37,31 +45,11 @@ impl HyperLogLog {
         }
     }
 
+    /// Takes up to [`VECTOR_LEN`] values.
     pub fn extend(&mut self, values: Values) {
         self.values += values.len();
         self.bytes += values.bytes().len();
-        // The registers have left the cache since the last batch. They return during the hashing.
-        (0..REGISTERS).step_by(32).for_each(|at| prefetch_index(&self.registers[..], at));
-        let mut hashes = [self.last_hash; 1 + VECTOR_LEN];
-        let mut hashes = &mut hashes[..=values.len()];
-        specialised!(values.width(), WIDTH => hash_all::<WIDTH>(values, &mut hashes[1..]));
-        let changes = changes(hashes) - 1;
-        (self.changes, self.last_hash) = (self.changes + changes, hashes[values.len()]);
-        // Each repeat would wait for the one before it to leave its register.
-        if 4 * changes < values.len() {
-            let (mut kept, mut before) = (1, hashes[0]);
-            for row in 1..hashes.len() {
-                let hash = hashes[row];
-                hashes[kept] = hash;
-                (kept, before) = (kept + usize::from(hash != before), hash);
-            }
-            hashes = &mut hashes[..kept];
-        }
-        let registers = &mut *self.registers;
-        for hash in &hashes[1..] {
-            let register = &mut registers[(hash >> (u32::BITS - REGISTERS.ilog2())) as usize];
-            *register = (*register).min((hash >> 6) as u16);
-        }
+        specialised!(values.width(), WIDTH => add::<WIDTH>(self, values));
     }
 
     fn distinct(&self) -> f64 {
@@ -70,13 +58,14 @@ impl HyperLogLog {
             |least: &u16| if *least == u16::MAX { 1 << 16 } else { 1 << (*least | 1).ilog2() };
         let sum: u32 = self.registers.iter().map(power).sum();
         let estimate = 0.72 * registers * registers * f64::from(1 << 16) / f64::from(sum);
-        match self.registers.iter().filter(|least| **least == u16::MAX).count() {
+        let sampled = match self.registers.iter().filter(|least| **least == u16::MAX).count() {
             // That overshoots for few values, where the unused registers tell more.
             unused @ 1.. if estimate < 2.5 * registers => {
                 registers * (registers / unused as f64).ln()
             }
             _ => estimate,
-        }
+        };
+        sampled * f64::from(1 << self.sampling_bits)
     }
 
     /// The share that a dictionary would save, given the size of the values' pages without one.
@@ -99,17 +88,33 @@ impl HyperLogLog {
     }
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+avx512dq+bmi2", "x86_64+avx2"))]
-fn hash_all<const WIDTH: usize>(values: Values<'_>, hashes: &mut [u32]) {
-    if WIDTH == ANY {
-        for (hash, value) in hashes.iter_mut().zip(values.iter::<ANY>()) {
-            *hash = quick_hash(value);
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+avx512dq+bmi2", "x86_64+avx2+bmi2"))]
+fn add<const WIDTH: usize>(sketch: &mut HyperLogLog, values: Values<'_>) {
+    // The registers have left the cache since the last batch. They return during the hashing.
+    let registers = &mut *sketch.registers;
+    (0..REGISTERS).step_by(32).for_each(|at| prefetch_index(&registers[..], at));
+    let mut hashes = [0; 1 + VECTOR_LEN];
+    hashes[0] = sketch.last_hash;
+    for (hash, value) in zip(&mut hashes[1..], values.iter::<WIDTH>()) {
+        *hash = quick_hash(value);
+    }
+    sketch.last_hash = hashes[values.len()];
+    let (before, hashes) = (&hashes[..values.len()], &hashes[1..=values.len()]);
+    let (unsampled, mut changes) = ((1 << sketch.sampling_bits) - 1, 0);
+    for (before, hashes) in zip(before.chunks(64), hashes.chunks(64)) {
+        let mut wanted = 0;
+        for (bit, (before, hash)) in zip(before, hashes).enumerate() {
+            changes += u64::from(before != hash);
+            wanted |= u64::from((before != hash) & (hash & unsampled == 0)) << bit;
         }
-    } else {
-        for (hash, value) in hashes.iter_mut().zip(values.bytes().as_chunks::<WIDTH>().0) {
-            *hash = quick_hash(value);
+        while wanted != 0 {
+            let hash = hashes[wanted.trailing_zeros() as usize];
+            let register = &mut registers[(hash >> (u32::BITS - REGISTERS.ilog2())) as usize];
+            *register = (*register).min((hash >> 6) as u16);
+            wanted &= wanted - 1;
         }
     }
+    sketch.changes += changes as usize;
 }
 
 /// Good enough to count by, and made of steps that the processor does to eight values at once.
@@ -126,7 +131,8 @@ fn quick_hash(value: &[u8]) -> u32 {
     };
     let stir = |half: u32, by: u32| (half ^ half >> 15).wrapping_mul(by);
     let halves = stir(folded as u32, 0x9E37_79B1) ^ stir((folded >> 32) as u32, 0x85EB_CA77);
-    stir(halves ^ 0x5BD1_E995, 0xC2B2_AE3D)
+    let mixed = stir(halves ^ 0x5BD1_E995, 0xC2B2_AE3D);
+    mixed ^ mixed >> 16
 }
 
 #[cfg(test)]
@@ -149,10 +155,13 @@ mod tests {
             for distinct in [1, 100, 3000, 20_000, 500_000] {
                 let all: Vec<_> = (0..distinct).map(value).collect();
                 let twice: ValueBuffer = all.iter().chain(&all).map(Vec::as_slice).collect();
-                let mut sketch = HyperLogLog::new();
-                twice.values().vectors().for_each(|values| sketch.extend(values));
-                let ratio = sketch.distinct() / distinct as f64;
-                assert!((0.9..1.1).contains(&ratio), "{ratio} for {distinct} of kind {kind}");
+                // Values are sampled only if they are said to be narrow.
+                for longest in [usize::MAX, 0].into_iter().take(1 + usize::from(distinct > 3000)) {
+                    let mut sketch = HyperLogLog::new(longest);
+                    twice.values().vectors().for_each(|values| sketch.extend(values));
+                    let ratio = sketch.distinct() / distinct as f64;
+                    assert!((0.9..1.1).contains(&ratio), "{ratio} for {distinct} of kind {kind}");
+                }
             }
         }
     }

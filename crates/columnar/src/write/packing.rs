@@ -86,7 +86,9 @@ pub(super) fn pack<T: Integer>(values: &[T], width: u8, out: &mut Vec<u8>) {
 }
 
 fn pack_bits<T: Integer, const BITS: usize>(values: &[T], out: &mut Vec<u8>) {
-    let group = |values: &[T; 8]| {
+    let (groups, start) = (values.as_chunks::<8>().0, out.len());
+    out.resize(start + groups.len() * BITS, 0);
+    for (packed, values) in out[start..].as_chunks_mut::<BITS>().0.iter_mut().zip(groups) {
         let mut words = [0_u64; 4];
         for (index, value) in values.iter().enumerate() {
             let (value, at) = ((*value).into() as u64, index * BITS);
@@ -95,9 +97,8 @@ fn pack_bits<T: Integer, const BITS: usize>(values: &[T], out: &mut Vec<u8>) {
                 words[at / 64 + 1] |= value >> (64 - at % 64);
             }
         }
-        *words.map(u64::to_le_bytes).as_flattened().first_chunk::<BITS>().expect("they are enough")
-    };
-    out.extend(values.as_chunks().0.iter().flat_map(group));
+        packed.copy_from_slice(&words.map(u64::to_le_bytes).as_flattened()[..BITS]);
+    }
 }
 
 fn pack_wide<T: Integer>(values: &[T], width: usize, out: &mut Vec<u8>) {

@@ -314,16 +314,17 @@ impl<'a> FromIterator<&'a [u8]> for ValueBuffer {
     }
 }
 
-/// Makes room without doubling: what a buffer leaves unused is taken from its row group's rows.
+/// Makes room. Growing copies a buffer, but what it leaves unused is taken from its row group's rows.
 pub(super) fn reserve<T>(buffer: &mut Vec<T>, more: usize) {
     if buffer.len() + more > buffer.capacity() {
-        buffer.reserve_exact(more + buffer.len() / 2);
+        buffer.reserve_exact(more + growth(buffer, more));
     }
 }
 
 /// The spare room that [`reserve`] would add.
 pub(super) fn growth<T>(buffer: &Vec<T>, more: usize) -> usize {
-    if buffer.len() + more > buffer.capacity() { buffer.capacity() / 2 } else { 0 }
+    let (len, few) = (buffer.len(), (256 << 10) / size_of::<T>());
+    if len + more > buffer.capacity() { (2 * len).min(few).max(len / 2) } else { 0 }
 }
 
 /// The same whether or not the value's width is known when compiling.
