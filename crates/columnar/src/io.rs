@@ -70,6 +70,13 @@ enum Speed {
     Slowest,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pressure {
+    Low,
+    Tight,
+    Full,
+}
+
 impl Pool {
     fn total(&self) -> usize {
         self.used.iter().sum()
@@ -80,9 +87,14 @@ impl Pool {
         (self.limits.total / 12).clamp(MIN_PART_BYTES, most)
     }
 
-    /// Whether it would be nearly full even with all uploads done.
-    fn is_tight(&self) -> bool {
-        self.total() - self.used[Use::Sending as usize] > self.limits.total / 4 * 3
+    /// By how full it would be even with all uploads done.
+    fn pressure(&self) -> Pressure {
+        let staying = self.total() - self.used[Use::Sending as usize];
+        match staying * 10 / self.limits.total.max(1) {
+            ..8 => Pressure::Low,
+            8 => Pressure::Tight,
+            _ => Pressure::Full,
+        }
     }
 
     fn has_room(&self) -> bool {
@@ -126,8 +138,16 @@ impl Io {
     }
 
     /// Waits until this much buffered output should go as a part.
-    pub(crate) async fn part_is_due(&self, bytes: usize) {
-        self.wait_for(|pool| bytes >= pool.part_bytes() || pool.is_tight()).await;
+    ///
+    /// A first part turns one request into four, so it is put off for longer.
+    pub(crate) async fn part_is_due(&self, bytes: usize, is_first: bool) {
+        let is_due = |pool: &Pool| match pool.pressure() {
+            Pressure::Full => true,
+            _ if is_first && pool.uploads == Speed::Fast => bytes >= pool.part_bytes() * 3 / 2,
+            Pressure::Tight => true,
+            Pressure::Low => bytes >= pool.part_bytes(),
+        };
+        self.wait_for(is_due).await;
     }
 
     async fn wait_for(&self, condition: impl Fn(&Pool) -> bool) {
@@ -198,10 +218,10 @@ impl Credit {
     pub fn resize(&mut self, bytes: usize) {
         let before = std::mem::replace(&mut self.bytes, bytes);
         self.pool.send_if_modified(|pool| {
-            let (was_tight, used) = (pool.is_tight(), self.purpose as usize);
+            let (pressure, used) = (pool.pressure(), self.purpose as usize);
             pool.used[used] = pool.used[used] + bytes - before;
             // Writers grow all the time, and that should wake nobody.
-            bytes < before || pool.is_tight() != was_tight
+            bytes < before || pool.pressure() != pressure
         });
     }
 

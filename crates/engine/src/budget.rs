@@ -33,9 +33,9 @@ impl Budget {
         if !streams {
             return Limits { total: self.scan() + writers + self.usable / 10, read_ahead: 0 };
         }
-        let total = (self.usable * 2 / 5 + writers).min(self.usable * 2 / 3);
+        let total = (self.usable * 2 / 5 + writers).min(self.usable * 5 / 9);
         // Writers that grow can wait for uploads, but not for input that they have yet to be fed.
-        Limits { total, read_ahead: (total - writers).min(self.usable / 4) }
+        Limits { total, read_ahead: total.saturating_sub(writers).min(self.usable / 4) }
     }
 
     /// Input that is kept to be read again. The rest of it goes to scratch.

@@ -24,6 +24,7 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Fields, Int64Type, Schema, SchemaRef};
+use futures::future::OptionFuture;
 use object_store::ObjectStore;
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::file::metadata::{
@@ -37,7 +38,7 @@ use rebundle_model::{BlockRange, Problem};
 use self::budget::EncodingBudget;
 use self::row_group::{RowGroup, open_pages_bytes};
 use self::upload::{Upload, Uploaded};
-use crate::{Error, conform, target_schema};
+use crate::{Error, Io, conform, target_schema};
 
 /// Parquet cannot cut a value in two, and readers hold a page at a time.
 const MAX_ROW_BYTES: usize = 64 << 20;
@@ -84,7 +85,7 @@ impl FileWriter {
     ) -> Result<Self, Error> {
         let schema = target_schema(&options.columns);
         let layout = ArrowSchemaConverter::new().convert(&schema).map_err(unwritable)?;
-        let mut upload = Upload::new(store, &key, options.memory / 4)?;
+        let mut upload = Upload::new(store, &key, options.memory)?;
         // Some is kept for the step that overfills a row group, and for compressing its pages.
         let memory =
             options.memory - (options.memory / 8).max(MIN_SPARE_BYTES).min(options.memory / 2);
@@ -103,6 +104,12 @@ impl FileWriter {
             torn: false,
             schema,
         })
+    }
+
+    /// Has its requests run there, and its uploads draw on that pool and not on its own memory.
+    pub fn with_io(mut self, io: Io) -> Self {
+        self.upload.set_io(io);
+        self
     }
 
     /// Adds rows, cast to the target's columns. Waits while the store is slow.
@@ -136,9 +143,8 @@ impl FileWriter {
             if group.is_full(room.max(self.memory / 2)) {
                 self.close_group()?;
             }
-            // Parts on their way use the room that the next row group has not yet filled.
             let used = self.group.as_ref().map_or(open_pages_bytes(self.memory), RowGroup::memory);
-            self.upload.send(self.memory.saturating_sub(used)).await?;
+            self.upload.send(used).await?;
         }
         self.torn = false;
         Ok(())
@@ -165,7 +171,7 @@ impl FileWriter {
     }
 
     fn update_budget(&mut self) {
-        let held = self.group.as_ref().map_or(0, RowGroup::memory) + self.upload.held_bytes();
+        let held = self.group.as_ref().map_or(0, RowGroup::memory) + self.upload.unsent_bytes();
         self.budget.free_memory = self.memory.saturating_sub(held);
         self.budget.file_bytes = self.bytes();
     }
@@ -216,7 +222,14 @@ impl FileWriter {
     }
 
     /// Stores the file. Without rows there is none.
-    pub async fn finish(mut self) -> Result<Option<DataFile>, Error> {
+    pub async fn finish(self) -> Result<Option<DataFile>, Error> {
+        OptionFuture::from(self.close()?).await.transpose()
+    }
+
+    /// Encodes the rest, and starts to send it. The future only waits for the store.
+    pub fn close(
+        mut self,
+    ) -> Result<Option<impl Future<Output = Result<DataFile, Error>> + Send>, Error> {
         self.check_whole()?;
         let Some(blocks) = self.seen else { return Ok(None) };
         self.close_group()?;
@@ -231,8 +244,11 @@ impl FileWriter {
         let (metadata, mut footer) = (ParquetMetaData::new(file, self.groups), Vec::new());
         ParquetMetaDataWriter::new(&mut footer, &metadata).finish().map_err(unwritable)?;
         self.upload.append(footer.into());
-        let Uploaded { key, bytes, checksum, etag } = self.upload.finish().await?;
-        Ok(Some(DataFile { key, bytes, rows: self.rows, checksum, etag, blocks }))
+        let (rows, uploaded) = (self.rows, self.upload.finish());
+        Ok(Some(async move {
+            let Uploaded { key, bytes, checksum, etag } = uploaded.await?;
+            Ok(DataFile { key, bytes, rows, checksum, etag, blocks })
+        }))
     }
 }
 

@@ -16,7 +16,6 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::FileWriter;
 use crate::io::{Credit, MIN_PART_BYTES, Use};
 use crate::{Error, Io, Limits};
 
@@ -27,8 +26,6 @@ pub(super) struct Upload {
     store: Arc<dyn ObjectStore>,
     path: Path,
     io: Io,
-    /// The writer's.
-    memory: usize,
     /// What has not been handed to the sender.
     unsent: Vec<Bytes>,
     unsent_bytes: usize,
@@ -61,19 +58,10 @@ pub(super) struct Uploaded {
     pub etag: String,
 }
 
-impl FileWriter {
-    /// Has its requests run there, and its memory count in that pool.
-    pub fn with_io(mut self, io: Io) -> Self {
-        (self.upload.credit, self.upload.io) = (io.credit(Use::Encoding, 0), io);
-        self.upload.memory = self.memory;
-        self
-    }
-}
-
 impl Upload {
-    /// It has a pool of the writer's memory to itself, unless it is given another.
-    pub fn new(store: Arc<dyn ObjectStore>, key: &str, quarter: usize) -> Result<Self, Error> {
-        let (io, memory) = (Io::default(), 4 * quarter);
+    /// It has a pool of `memory` to itself, unless it is given another.
+    pub fn new(store: Arc<dyn ObjectStore>, key: &str, memory: usize) -> Result<Self, Error> {
+        let io = Io::default();
         io.set_limits(Limits { total: memory, read_ahead: 0 });
         Ok(Self {
             store,
@@ -85,8 +73,11 @@ impl Upload {
             bytes: 0,
             checksum: Box::default(),
             io,
-            memory,
         })
+    }
+
+    pub fn set_io(&mut self, io: Io) {
+        (self.credit, self.io) = (io.credit(Use::Encoding, self.credit.bytes()), io);
     }
 
     /// The offset of the next byte.
@@ -106,16 +97,12 @@ impl Upload {
         self.unsent_bytes
     }
 
-    pub fn held_bytes(&self) -> usize {
-        self.unsent_bytes
-    }
-
     /// Passes on what makes a part, and waits while too much is not stored yet.
-    pub async fn send(&mut self, room: usize) -> Result<(), Error> {
+    pub async fn send(&mut self, open_group_bytes: usize) -> Result<(), Error> {
         if self.unsent_bytes >= MIN_PART_BYTES {
             self.hand_over(false);
         }
-        self.credit.resize(self.memory - room + self.unsent_bytes);
+        self.credit.resize(open_group_bytes + self.unsent_bytes);
         self.io.room().await;
         let Some(link) = &mut self.sender else { return Ok(()) };
         let handed_over = self.bytes - self.unsent_bytes as u64;
@@ -210,7 +197,7 @@ impl Sender {
                         continue;
                     }
                 }
-                () = io.part_is_due(bytes), if bytes > 0 => {}
+                () = io.part_is_due(bytes, parts == 0), if bytes > 0 => {}
                 else => std::future::pending().await,
             }
             let (payload, credits) = join(std::mem::take(&mut held));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::future::{BoxFuture, OptionFuture, Shared, maybe_done};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
@@ -203,16 +203,12 @@ impl Member {
     pub fn report(&mut self, piece: Piece, uploads: &TaskTracker) {
         let (lease, at, earlier) = (Arc::clone(&self.lease), self.at, self.reported());
         let digest = self.digester.as_mut().map(Digester::take);
-        let finish = OptionFuture::from(self.file.take().map(FileWriter::finish));
-        let mut finish = Box::pin(maybe_done(AssertUnwindSafe(finish).catch_unwind()));
-        // Its first step encodes the last row group, which is this thread's work.
-        finish.as_mut().now_or_never();
+        let close = AssertUnwindSafe(|| self.file.take().map_or(Ok(None), FileWriter::close));
+        let closed = std::panic::catch_unwind(close).map_err(|panic| Fault::panicked(&*panic));
         let report = async move {
             let stored = async {
                 earlier.await;
-                finish.as_mut().await;
-                let finished = finish.as_mut().take_output().expect("it is done");
-                Ok(finished.map_err(|panic| Fault::panicked(&*panic))?.transpose()?.flatten())
+                Ok(OptionFuture::from(closed??).await.transpose()?)
             };
             match lease.ended(at).run_until_cancelled(stored).await {
                 Some(Ok(file)) => lease.result(at, piece, file, digest),
