@@ -1,6 +1,6 @@
 //! The serving end of a link.
 
-use std::future::ready;
+use std::future::{pending, ready};
 use std::sync::Arc;
 
 use axum::extract::ws::Message;
@@ -67,7 +67,7 @@ impl Upgrade {
                     .try_filter(|message| ready(matches!(message, Message::Binary(_))))
                     .map_ok(Message::into_data)
                     .with(|chunk| ready(Ok::<_, axum::Error>(Message::Binary(chunk))));
-                serve(pump::spawn(bytes, witness))
+                serve(pump::spawn(bytes, witness, || pending().boxed()))
             })
     }
 }

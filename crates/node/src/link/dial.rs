@@ -1,6 +1,6 @@
 //! The calling end of a link: finds whichever node of a role is active.
 
-use std::future::ready;
+use std::future::{pending, ready};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,7 +8,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderValue, StatusCode};
 use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::future::select_all;
-use futures::{SinkExt, TryStreamExt};
+use futures::{FutureExt, SinkExt, TryStreamExt};
 use rebundle_model::api::nodes::Role;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
@@ -40,6 +40,7 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
 
 /// Keep one for the life of the process: it remembers the state versions that it has seen.
+#[derive(Clone)]
 pub struct Dialer {
     peer: Role,
     addresses: Vec<Url>,
@@ -99,15 +100,34 @@ impl Dialer {
         In: DeserializeOwned + Send + 'static,
     {
         sleep_until(self.not_before).await;
-        // Each address has its own loop, so that a paused node holds up no other.
-        let searches = self.addresses.iter().map(|address| Box::pin(self.until_active(address)));
-        let socket = select_all(searches).await.0?;
+        let (socket, found) = self.find_active().await?;
+        let mut others = self.clone();
+        let address = others.addresses.remove(found);
+        tracing::info!("linked to the {} at {}", self.peer, address.authority());
         self.not_before = tokio::time::Instant::now() + MIN_LINK_INTERVAL;
         let bytes = socket
             .try_filter(|message| ready(message.is_binary()))
             .map_ok(Message::into_data)
             .with(|chunk| ready(Ok::<_, Error>(Message::Binary(chunk))));
-        Ok(pump::spawn(bytes, self.witness.clone()))
+        Ok(pump::spawn(bytes, self.witness.clone(), move || {
+            others.clone().until_any_is_active().boxed()
+        }))
+    }
+
+    /// With the index of its address.
+    async fn find_active(&self) -> Result<(Socket, usize), Halt> {
+        // Each address has its own loop, so that a paused node holds up no other.
+        let searches = self.addresses.iter().map(|address| Box::pin(self.until_active(address)));
+        let (socket, index, _) = select_all(searches).await;
+        Ok((socket?, index))
+    }
+
+    async fn until_any_is_active(self) {
+        if self.addresses.is_empty() {
+            return pending().await;
+        }
+        // One that refuses the token is active too, and will say so again to the next call.
+        let _ = self.find_active().await;
     }
 
     async fn until_active(&self, address: &Url) -> Result<Socket, Halt> {
@@ -115,10 +135,7 @@ impl Dialer {
         let mut complain_at = Instant::now() + HANDSHAKE_TIMEOUT / 2;
         for delay in BACKOFF.build() {
             let trouble = match timeout(HANDSHAKE_TIMEOUT, self.handshake(address)).await {
-                Ok(Ok(socket)) => {
-                    tracing::info!("linked to the {peer} at {at}");
-                    return Ok(socket);
-                }
+                Ok(Ok(socket)) => return Ok(socket),
                 Ok(Err(Error::Http(response))) => match response.status() {
                     StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => {
                         return Err(Halt::new(

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use bytes::{Bytes, BytesMut};
+use futures::future::BoxFuture;
 use futures::{Sink, SinkExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -30,6 +31,8 @@ pub(super) const SOCKET_BUFFER_BYTES: usize = 4 << 10;
 const BEAT: Duration = Duration::from_millis(1500);
 /// Counted one by one, so that a pause of this process is not blamed on its peer.
 const SILENT_BEATS: u32 = 5;
+/// After this many, the calling end starts to look for a successor of its peer.
+const QUIET_BEATS: u32 = 2;
 /// Messages received but not yet taken. Beyond it, TCP holds the peer back.
 const INBOX_MESSAGES: usize = 64;
 
@@ -82,8 +85,13 @@ impl Outbox {
     }
 }
 
-/// Starts a task that serves the link until it closes.
-pub(super) fn spawn<Out, In, S, E>(socket: S, witness: Arc<Witness>) -> Link<Out, In>
+/// Starts a task that serves the link until it closes. While the peer is quiet it awaits
+/// `replaced`, which ends if another node turns out to have taken the peer's place.
+pub(super) fn spawn<Out, In, S, E>(
+    socket: S,
+    witness: Arc<Witness>,
+    replaced: impl Fn() -> BoxFuture<'static, ()> + Send + Sync + 'static,
+) -> Link<Out, In>
 where
     In: DeserializeOwned + Send + 'static,
     S: Stream<Item = Result<Bytes, E>> + Sink<Bytes, Error = E> + Send + 'static,
@@ -99,7 +107,7 @@ where
         let (sink, stream) = socket.split();
         let outcome = tokio::select! {
             outcome = write(sink, &outbox, &witness) => outcome,
-            outcome = read(stream, &deliver, &witness) => outcome,
+            outcome = read(stream, &deliver, &witness, replaced) => outcome,
             () = witness.term_over() => Ok(()),
             () = async { outbox.closed.cancelled().await; sleep(BEAT).await } => Ok(()),
         };
@@ -152,15 +160,21 @@ async fn read<In: DeserializeOwned, E>(
     mut stream: impl Stream<Item = Result<Bytes, E>> + Unpin,
     deliver: &mpsc::Sender<In>,
     witness: &Witness,
+    replaced: impl Fn() -> BoxFuture<'static, ()>,
 ) -> anyhow::Result<()>
 where
     E: std::error::Error + Send + Sync + 'static,
 {
     let mut codec = LengthDelimitedCodec::builder().max_frame_length(MAX_MESSAGE_BYTES).new_codec();
     let mut pending = BytesMut::new();
-    let mut silent = 0;
+    let (mut silent, mut search) = (0, None);
     loop {
-        match timeout(BEAT, stream.next()).await {
+        let found = async { search.get_or_insert_with(&replaced).await };
+        let next = tokio::select! {
+            next = timeout(BEAT, stream.next()) => next,
+            () = found, if silent >= QUIET_BEATS => bail!("another node has taken over"),
+        };
+        match next {
             Ok(Some(chunk)) => pending.extend_from_slice(&chunk?),
             Ok(None) => return Ok(()),
             Err(_) if silent + 1 == SILENT_BEATS => bail!("the peer is silent"),
@@ -169,7 +183,7 @@ where
                 continue;
             }
         }
-        silent = 0;
+        (silent, search) = (0, None);
         while let Some(frame) = codec.decode(&mut pending)? {
             match rmp_serde::from_slice(&frame).context("the peer may run another release")? {
                 Frame::Seen(seen) => witness.hear(seen).await?,

@@ -1,7 +1,7 @@
 //! Decides who tries to take over, and when. No promise rests on it.
 //!
 //! The active process rewrites one small object every second. A standby claims that object once
-//! it has stopped changing: soon if its holder's port is closed, otherwise after a long wait.
+//! it has stopped changing: soon if its holder is gone or does not answer, otherwise after a long wait.
 //! Silence is counted in the standby's own successful requests, never on a clock, so a store that
 //! is down, slow or full, or a machine that stalls as a whole, deposes nobody.
 
@@ -12,11 +12,10 @@ use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use rebundle_model::api::nodes::Role;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
-use url::Url;
 use uuid::Uuid;
 
+use super::probe::Probe;
 use super::{Ended, Term, home};
 use crate::Halt;
 use crate::checks::json;
@@ -25,6 +24,8 @@ pub(super) const RENEW_EVERY: Duration = Duration::from_secs(1);
 const POLL_EVERY: Duration = Duration::from_millis(500);
 /// Polls without a change, before a standby asks whether the holder's process is gone.
 const POLLS_IF_GONE: u32 = 3;
+/// Polls without a change or an answer to a probe. A late request to the store stops only the first.
+const POLLS_IF_FROZEN: u32 = 5;
 /// Polls without a change, before a holder that may be alive loses the lease.
 const POLLS_IF_SILENT: u32 = 16;
 /// A request that hangs on a dead connection must not use up the holder's time.
@@ -77,18 +78,23 @@ impl Lease {
 
     pub async fn wait_for_vacancy(&mut self, own_url: &str) -> Result<Sighting, Halt> {
         let (mut last, mut unchanged) = (None, 0);
-        let mut pause = Duration::ZERO;
+        let (mut pause, mut probing) = (Duration::ZERO, None::<Probe>);
         loop {
             sleep(std::mem::replace(&mut pause, POLL_EVERY)).await;
             let Some(seen) = self.look().await? else { continue };
             let Some(holder) = &seen.record.holder else { return Ok(seen) };
             let same = last.replace(seen.record.serial) == Some(seen.record.serial);
             unchanged = if same { unchanged + 1 } else { 0 };
+            probing.take_if(|probe| probe.url() != holder.url);
+            let probe = probing.get_or_insert_with(|| Probe::new(&holder.url));
+            probe.poll();
             if unchanged < POLLS_IF_GONE {
                 continue;
             }
             // We listen at `own_url`, so a holder that did is our predecessor.
-            if unchanged >= POLLS_IF_SILENT || holder.url == own_url || refuses(&holder.url).await {
+            let is_gone = holder.url == own_url || probe.is_refused;
+            let is_frozen = probe.silent_polls.min(Some(unchanged)) >= Some(POLLS_IF_FROZEN);
+            if is_gone || is_frozen || unchanged >= POLLS_IF_SILENT {
                 tracing::info!(
                     from = holder.url,
                     "the active {} is silent; taking over",
@@ -219,16 +225,6 @@ impl Held {
             }
         }
     }
-}
-
-/// True if the machine at `url` says that nothing listens there. A paused process still accepts.
-async fn refuses(url: &str) -> bool {
-    let Ok(url) = Url::parse(url) else { return false };
-    let (Some(host), Some(port)) = (url.host_str(), url.port_or_known_default()) else {
-        return false;
-    };
-    let attempt = timeout(POLL_EVERY / 4, TcpStream::connect(format!("{host}:{port}"))).await;
-    matches!(attempt, Ok(Err(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused)
 }
 
 #[cfg(test)]

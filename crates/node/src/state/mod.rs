@@ -14,6 +14,7 @@ mod damage;
 mod home;
 mod lease;
 mod migrate;
+mod probe;
 mod read;
 mod term;
 mod writer;

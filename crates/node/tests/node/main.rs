@@ -9,4 +9,5 @@ mod links;
 mod migration;
 mod settings;
 mod state;
+mod takeover;
 mod users;
