@@ -1,6 +1,6 @@
 //! Prints how good the scheduler's decisions are in virtual time, and what they cost in real time.
 //!
-//! `cargo bench -p rebundle-scheduler-core [-- hot|straggler|sharing|small|pacing|lookups|scale]`
+//! `cargo bench -p rebundle-scheduler-core [-- hot|straggler|tail|sharing|small|pacing|lookups|scale]`
 
 #[allow(dead_code, unused_imports, reason = "the tests use the rest")]
 #[path = "../tests/core/harness/mod.rs"]
@@ -17,9 +17,10 @@ use rebundle_model::plan::Splitting;
 use rebundle_scheduler_core::{Config, Rare};
 
 fn main() {
-    let parts: [(&str, fn()); 7] = [
+    let parts: [(&str, fn()); 8] = [
         ("hot", hot_bundles),
         ("straggler", stragglers),
+        ("tail", tails),
         ("sharing", sharing),
         ("small", small_runs),
         ("pacing", pacing),
@@ -45,6 +46,13 @@ fn stragglers() {
     for cause in [Straggler::SlowStore, Straggler::Costly] {
         let runs: Vec<_> = (10..15).map(|seed| scenes::straggler(cause, seed)).collect();
         println!("one bundle late on 400 slots, {cause:?}: (ms, its attempts) {runs:?}");
+    }
+}
+
+fn tails() {
+    for is_one_slow in [false, true] {
+        let runs: Vec<_> = (10..13).map(|seed| scenes::tail(is_one_slow, seed)).collect();
+        println!("the dozen, a slow machine {is_one_slow}: (ms, the last 5%'s part) {runs:.2?}");
     }
 }
 

@@ -14,3 +14,4 @@ mod settling;
 mod sharing;
 mod shrinking;
 mod submitting;
+mod tails;

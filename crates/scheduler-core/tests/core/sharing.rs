@@ -4,8 +4,8 @@ use rebundle_model::plan::Splitting;
 use rebundle_model::worker_link::Ending;
 use rebundle_scheduler_core::{Config, Rare};
 
-use crate::harness::scenes::{dozen, dozen_checked_ahead, quick_dozen};
-use crate::harness::{Ask, World, failure};
+use crate::harness::scenes::{dozen, dozen_checked_ahead, dozen_names, quick_dozen};
+use crate::harness::{Ask, ROW_BYTES, World, failure};
 
 fn three_runs() -> World {
     let mut world = World::new(Config::default(), 0, 0, vec![10_000; 100]);
@@ -138,4 +138,24 @@ fn jobs_that_must_go_alone_are_not_put_together_again_by_a_backup() {
     ["a", "b"].into_iter().for_each(|run| _ = world.finish(run));
     let sharers: Vec<_> = world.leases.iter().map(|(_, task)| task.jobs.len()).collect();
     assert_eq!(sharers, [2, 2, 1, 1]);
+}
+
+#[test]
+fn runs_over_different_versions_share_the_bundles_whose_files_are_the_same() {
+    let mut world = World::new(Config::default(), 0, 0, vec![10_000; 100]);
+    for (bundle, run) in dozen_names().enumerate() {
+        world.submit(Ask::new(&run));
+        world.pass(100);
+        world.import_again(bundle as u64);
+    }
+    world.add_worker(4);
+    dozen_names().for_each(|run| _ = world.finish(&run));
+    // Each of the first eleven bundles has an old file and a new one.
+    assert_eq!(world.bytes_read(), 111 * 10_000 * ROW_BYTES);
+    for (_, task) in &world.leases {
+        for job in &task.jobs {
+            let imports_seen: u64 = job.run.as_str()["run-".len()..].parse().unwrap();
+            assert_eq!(task.inputs[0][0].etag != "etag", task.bundle.0 < imports_seen, "{job}");
+        }
+    }
 }

@@ -75,7 +75,7 @@ impl World {
             key: format!("logs/{bundle}.parquet"),
             bytes: rows * ROW_BYTES,
             rows: *rows,
-            etag: "etag".into(),
+            etag: if self.rewritten.contains(&bundle) { "new" } else { "etag" }.into(),
             blocks: BundleId(bundle).blocks(),
         };
         Listing {
@@ -99,6 +99,13 @@ impl World {
             data_bucket: "data".into(),
         };
         self.edit(Peer(0), edit);
+    }
+
+    /// Makes a new version of `logs`, in which this bundle has another file.
+    pub fn import_again(&mut self, bundle: u64) {
+        self.rewritten.push(bundle);
+        self.import();
+        self.pass(100);
     }
 
     pub fn call(&mut self, command: Command) -> CallId {

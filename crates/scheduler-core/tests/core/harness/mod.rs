@@ -72,6 +72,8 @@ pub struct World {
     pub around_step: Box<Wrapper>,
     /// The rows in each bundle of `logs`.
     rows: Vec<u64>,
+    /// The bundles whose files have been imported again.
+    rewritten: Vec<u64>,
     catalog: Catalog,
     epoch: Epoch,
     serial: u64,
@@ -104,6 +106,7 @@ impl World {
             alarms: Vec::new(),
             around_step: Box::new(|step| step()),
             rows,
+            rewritten: Vec::new(),
             catalog: Catalog::recover(catalog_config, &Store::new()).unwrap(),
             epoch: Epoch(1),
             serial: 0,

@@ -218,3 +218,25 @@ pub fn slow_lookups(cause: SlowLookups, faults: Faults) -> (u64, World) {
     dozen_names().for_each(|run| _ = world.finish(&run));
     (12 * 6000 * 1000 / world.now, world)
 }
+
+/// The dozen on 88 slots and 1,000 bundles of 100 MB, ten of them hot. With `is_one_slow`, one of the
+/// eleven machines has a line of 100 Mbit/s. Returns the time, and its part after 95% were committed.
+pub fn tail(is_one_slow: bool, seed: u64) -> (u64, f64) {
+    let mut rows = uneven(1000, 100_000, seed);
+    (0..10).for_each(|hot| rows[hot * 97] *= 40);
+    let mut world = World::new(Config::default(), 0, 0, rows);
+    dozen_names().for_each(|run| _ = world.submit(Ask::new(&run)));
+    world.pass(5000);
+    (0..11).for_each(|_| world.add_worker(8));
+    if is_one_slow {
+        let slow = &mut world.workers[seed as usize % 11];
+        (slow.slowdown, slow.upload_ms) = (15.0, 1.3);
+    }
+    let start = world.now;
+    while dozen_names().map(|run| world.status(&run).counts.committed).sum::<u64>() < 11_400 {
+        world.pass(100);
+    }
+    let nearly_done = world.now;
+    dozen_names().for_each(|run| _ = world.finish(&run));
+    (world.now - start, (world.now - nearly_done) as f64 / (world.now - start) as f64)
+}

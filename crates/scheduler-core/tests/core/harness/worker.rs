@@ -57,7 +57,10 @@ struct Held {
     rows_per_position: f64,
     splitting: Splitting,
     started: Option<u64>,
-    lead_in_left: f64,
+    /// What it has yet to wait, for its first input or for its files to be uploaded.
+    wait_left: f64,
+    is_uploading: bool,
+    upload_wait: f64,
     position: f64,
     /// When the span that is not reported yet was begun.
     checkpoint: u64,
@@ -68,6 +71,8 @@ pub struct Worker {
     pub link: Option<LinkId>,
     pub slots: usize,
     pub slowdown: f64,
+    /// How long each row takes to upload before its result.
+    pub upload_ms: f64,
     pub paused: bool,
     pub wake: u64,
     pub bytes_read: u64,
@@ -86,6 +91,7 @@ impl Worker {
             link: None,
             slots,
             slowdown: 1.0,
+            upload_ms: 0.0,
             paused: false,
             wake: u64::MAX,
             bytes_read: 0,
@@ -126,7 +132,9 @@ impl Worker {
                     position: task.span.start as f64,
                     splitting,
                     started: None,
-                    lead_in_left: 0.0,
+                    wait_left: 0.0,
+                    is_uploading: false,
+                    upload_wait: 0.0,
                     checkpoint: 0,
                     task,
                 });
@@ -178,21 +186,32 @@ impl Worker {
         }
         for mut held in std::mem::take(&mut self.held) {
             if held.started.is_some() {
-                let waited = held.lead_in_left.min(elapsed);
-                held.lead_in_left -= waited;
-                held.position += (elapsed - waited) / self.ms_per_position(&held, functions);
+                let waited = held.wait_left.min(elapsed);
+                held.wait_left -= waited;
+                if held.is_uploading {
+                    held.upload_wait += waited;
+                } else {
+                    held.position += (elapsed - waited) / self.ms_per_position(&held, functions);
+                }
                 let reached = (held.position as u64).min(held.task.span.end);
                 let is_due =
                     held.splitting != Splitting::Never && now >= held.checkpoint + CHECKPOINT_MS;
                 if reached == held.task.span.end || (is_due && reached > held.task.span.start) {
-                    self.report(&mut held, reached, now, functions);
+                    if !std::mem::replace(&mut held.is_uploading, true) {
+                        let positions = reached.saturating_sub(held.task.span.start) as f64;
+                        held.wait_left = positions * held.rows_per_position * self.upload_ms;
+                    }
+                    if held.wait_left == 0.0 {
+                        held.is_uploading = false;
+                        self.report(&mut held, reached, now, functions);
+                    }
                 }
             }
             self.held.extend((!held.task.jobs.is_empty()).then_some(held));
         }
         for held in self.held.iter_mut().take(self.slots).filter(|held| held.started.is_none()) {
             (held.started, held.checkpoint) = (Some(now), now);
-            held.lead_in_left = (functions.lead_in_ms)(held.task.bundle.0) as f64;
+            held.wait_left = (functions.lead_in_ms)(held.task.bundle.0) as f64;
         }
         if now >= self.heartbeat {
             self.heartbeat = now + HEARTBEAT_MS;
@@ -200,14 +219,15 @@ impl Worker {
                 task: held.task.id,
                 position: held.position as u64,
                 running_ms: held.started.map_or(0, |started| now - started),
-                store_wait_ms: 0,
+                store_wait_ms: held.upload_wait as u64,
             };
             self.outbox.push(ToScheduler::Heartbeat(self.held.iter().map(progress).collect()));
         }
         let finishes = self.held.iter().take(self.slots).map(|held| {
             let left =
                 (held.task.span.end as f64 - held.position) * self.ms_per_position(held, functions);
-            now + ((held.lead_in_left + left).ceil() as u64).max(1)
+            let left = if held.is_uploading { 0.0 } else { left };
+            now + ((held.wait_left + left).ceil() as u64).max(1)
         });
         finishes.fold(self.heartbeat, u64::min)
     }

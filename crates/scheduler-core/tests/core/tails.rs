@@ -1,0 +1,29 @@
+//! The end of a run, when some bundles are hot and some machines slow.
+
+use rebundle_scheduler_core::{Config, Rare};
+
+use crate::harness::scenes::tail;
+use crate::harness::{Ask, World};
+
+#[test]
+fn the_last_bundles_take_no_longer_than_their_share_even_with_a_slow_machine() {
+    let (healthy_ms, last_part) = tail(false, 1);
+    assert!(last_part < 0.1, "{last_part}");
+    let (ms, last_part) = tail(true, 1);
+    // Ten machines do the work of eleven.
+    assert!(last_part < 0.1 && ms < healthy_ms * 115 / 100, "{last_part}, {ms}, {healthy_ms}");
+}
+
+#[test]
+fn a_long_task_that_waits_for_an_upload_is_backed_up_as_soon_as_a_short_one() {
+    let mut rows = vec![1000; 10];
+    rows[0] = 400_000;
+    let mut world = World::new(Config::default(), 1, 1, rows);
+    world.submit(Ask::new("stuck"));
+    world.pass(3900);
+    world.workers[0].upload_ms = 1.0;
+    world.add_worker(1);
+    world.until(|world| world.count(Rare::Backup) > 0);
+    assert!(world.now < 9000, "{} ms", world.now);
+    assert!(world.finish("stuck") < 16_000);
+}
