@@ -378,10 +378,20 @@ pub enum Area {
 }
 
 impl Area {
-    /// What its keys start with. A run's is not a whole path segment.
-    pub fn prefix(&self) -> String {
+    /// Each of its keys starts with one of these. A run's are not whole path segments.
+    pub fn prefixes(&self) -> Vec<String> {
+        let within = |table, rest: &str| layout::folders(table).map(|it| it + rest).collect();
         match self {
-            Self::Run(table, run) => format!("{}/{run}.", layout::data(*table)),
+            Self::Run(table, run) => within(*table, &format!("/data/{run}.")),
+            Self::Table(table) => within(*table, "/"),
+            Self::Listings(_) | Self::Uploads(_) => vec![self.prefix()],
+        }
+    }
+
+    /// The one that is in no shard, which also names its record.
+    pub(crate) fn prefix(&self) -> String {
+        match self {
+            Self::Run(table, run) => format!("{}/data/{run}.", layout::table(*table)),
             Self::Listings(table) => format!("{}/", layout::listings(*table)),
             Self::Table(table) => format!("{}/", layout::table(*table)),
             Self::Uploads(table) => format!("{}/", layout::uploads(table)),

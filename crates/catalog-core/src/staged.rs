@@ -106,22 +106,23 @@ pub fn flaw(table: TableId, job: &JobId, manifest: &Manifest) -> Option<String> 
             digest.rows
         ));
     }
-    let prefix = format!("{}/", layout::job(table, job));
+    let [prefix, old_prefix] = [layout::job, layout::unsharded_job].map(|it| it(table, job) + "/");
     let bundle = job.bundle.blocks();
     let is_plain = |path: &str| path.split('/').all(|part| !matches!(part, "" | "." | ".."));
     let mut seen = BTreeSet::new();
     files.iter().find_map(|DataFile { key, blocks, rows, .. }| {
-        let flaw = if !key.strip_prefix(&prefix).is_some_and(is_plain) {
-            format!("is not under {prefix}")
-        } else if blocks.start < bundle.start || blocks.end > bundle.end {
-            format!("has blocks {blocks}, outside the bundle {bundle}")
-        } else if *rows == 0 || blocks.start >= blocks.end {
-            "has no rows".into()
-        } else if !seen.insert(key) {
-            "is listed twice".into()
-        } else {
-            return None;
-        };
+        let flaw =
+            if !key.strip_prefix(&prefix).or(key.strip_prefix(&old_prefix)).is_some_and(is_plain) {
+                format!("is not under {prefix}")
+            } else if blocks.start < bundle.start || blocks.end > bundle.end {
+                format!("has blocks {blocks}, outside the bundle {bundle}")
+            } else if *rows == 0 || blocks.start >= blocks.end {
+                "has no rows".into()
+            } else if !seen.insert(key) {
+                "is listed twice".into()
+            } else {
+                return None;
+            };
         Some(format!("staged file {key} {flaw}"))
     })
 }

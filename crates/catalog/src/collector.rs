@@ -20,7 +20,7 @@ use crate::{Shared, multipart, stored};
 
 /// Keeps each transaction and each read of the state short, since commits wait behind them.
 const RECORDS_AT_ONCE: usize = 1000;
-const LISTINGS_AT_ONCE: usize = 16;
+const LISTINGS_AT_ONCE: usize = 64;
 /// One each to be listed, judged and deleted. More would only queue reads ahead of commits'.
 const BATCHES_AT_ONCE: usize = 3;
 
@@ -72,7 +72,8 @@ impl Collector {
         }
         for sweeps in sweeps.chunks(RECORDS_AT_ONCE) {
             if matches!(reach, Reach::Due) {
-                self.sweep(sweeps.iter().map(|it| it.area.prefix()).collect(), collected).await?;
+                self.sweep(sweeps.iter().flat_map(|it| it.area.prefixes()).collect(), collected)
+                    .await?;
             }
             self.shared.inbox.command(Command::Swept(sweeps.to_vec())).await?;
         }

@@ -11,18 +11,34 @@ use crate::{AttemptId, JobId, Problem, TableId, TableName};
 /// What the keys of every table start with.
 pub const TABLES: &str = "tables/";
 
-/// Everything that belongs to a table, and its Iceberg location.
+/// Data files are spread over this many prefixes, `tables/0/` to `tables/f/`. S3 limits requests
+/// for each prefix, and what it has learnt to divide here serves every later table and run.
+const SHARDS: u64 = 16;
+
+/// A table's Iceberg location. It holds its metadata and listings, and data of stored format 1.
 pub fn table(table: TableId) -> String {
     format!("{TABLES}{table}")
 }
 
-/// Holds one folder for each job that ever staged a file.
-pub fn data(table_id: TableId) -> String {
-    format!("{}/data", table(table_id))
+fn shard(table: TableId, shard: u64) -> String {
+    format!("{TABLES}{shard:x}/{table}")
 }
 
+/// The folders that hold all that belongs to a table.
+pub fn folders(table_id: TableId) -> impl Iterator<Item = String> {
+    (0..SHARDS).map(move |it| shard(table_id, it)).chain([table(table_id)])
+}
+
+/// Where a job's files are staged.
 pub fn job(table: TableId, job: &JobId) -> String {
-    format!("{}/{job}", data(table))
+    // Bundles that run together are often neighbours, or the same one of several tables.
+    let spread = (job.bundle.0 % SHARDS + u64::from(table.0.as_bytes()[0])) % SHARDS;
+    format!("{}/data/{job}", shard(table, spread))
+}
+
+/// Where stored format 1 staged them. A run that began then may still commit such files.
+pub fn unsharded_job(table_id: TableId, job: &JobId) -> String {
+    format!("{}/data/{job}", table(table_id))
 }
 
 /// The only prefix that an attempt may write under.
@@ -30,7 +46,7 @@ pub fn attempt(table: TableId, attempt: &AttemptId) -> String {
     format!("{}/{}", job(table, &attempt.job), attempt.task)
 }
 
-/// What an object in a table's location is.
+/// What an object in one of a table's folders is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Place {
     Job(JobId),
@@ -38,9 +54,14 @@ pub enum Place {
     Other,
 }
 
-/// The table whose location holds this key, and what the key is there.
+/// The table whose folders hold this key, and what the key is there.
 pub fn place(key: &str) -> Option<(TableId, Place)> {
-    let (table, rest) = key.strip_prefix(TABLES)?.split_once('/')?;
+    let (table, rest) = match key.strip_prefix(TABLES)?.split_once('/')? {
+        (shard, rest) if matches!(shard.as_bytes(), [b'0'..=b'9' | b'a'..=b'f']) => {
+            rest.split_once('/')?
+        }
+        unsharded => unsharded,
+    };
     let known = || match rest.split_once('/')? {
         ("data", rest) => rest.split_once('/')?.0.parse().ok().map(Place::Job),
         ("listings", name) => {
@@ -59,7 +80,7 @@ pub fn job_of(key: &str) -> Option<JobId> {
     }
 }
 
-/// Whether a key lies in some table's location, where the cluster deletes what it no longer needs.
+/// Whether a key lies in some table's folders, where the cluster deletes what it no longer needs.
 pub fn is_managed(key: &str) -> bool {
     place(key).is_some()
 }

@@ -29,6 +29,8 @@ pub enum Seen {
     ReplyOutlivedItsScheduler,
     UploadFailed,
     UploadLost,
+    UploadOutlastedItsTurn,
+    LateCopyRecreatedFile,
     UploadDamaged,
     #[strum(serialize = "false_404")]
     False404,

@@ -29,6 +29,33 @@ fn without_grace_open_jobs_and_other_runs_keep_their_files() {
 }
 
 #[test]
+fn keys_spread_over_sixteen_prefixes_and_those_of_format_1_are_committed_and_collected() {
+    let mut catalog = without_grace();
+    catalog.write("wide", "swaps", 0..16, 1);
+    let mut shards: Vec<_> = catalog.bucket.keys().map(|key| &key[..9]).collect();
+    shards.dedup();
+    assert_eq!((shards.len(), shards[0], shards[15]), (16, "tables/0/", "tables/f/"));
+
+    catalog.open("old", "swaps", 0..1);
+    let mut unshard = |attempt| {
+        let file = catalog.upload("old.0.0", attempt, 1);
+        let key = format!("tables/{}", &file.key[9..]);
+        let found = catalog.bucket.remove(&file.key).unwrap();
+        catalog.bucket.insert(key.clone(), found);
+        DataFile { key, ..file }
+    };
+    let (winner, loser) = (unshard(1), unshard(2));
+    let commit = Commit { job: id("old.0.0"), manifest: Manifest::Files(vec![winner.clone()]) };
+    assert_eq!(catalog.commit(&commit), committed(17));
+    catalog.close("old");
+    catalog.collect();
+    assert!(catalog.bucket.contains_key(&winner.key) && !catalog.bucket.contains_key(&loser.key));
+    catalog.write("new", "swaps", 0..1, 2);
+    catalog.collect();
+    assert!(!catalog.bucket.contains_key(&winner.key) && catalog.bucket.len() == 16);
+}
+
+#[test]
 fn an_outcome_that_is_not_durable_condemns_nothing() {
     let mut catalog = without_grace();
     catalog.open("fix", "swaps", 0..1);
@@ -109,7 +136,7 @@ fn old_listings_go_but_imported_files_and_strangers_never_do() {
         &layout::listing(table, TableVersion(1)),
         &layout::listing(table, TableVersion(2)),
         &format!("{}/1.metadata.json", layout::metadata(table)),
-        &format!("{}/opened-since.0.0/1-1/0.parquet", layout::data(table)),
+        &format!("{}/data/opened-since.0.0/1-1/0.parquet", layout::table(table)),
         "tables/ffffffff-ffff-ffff-ffff-ffffffffffff/data/created-since.0.0/1-1/0.parquet",
         "tables/mine/0.parquet",
         "logs/0.parquet",

@@ -365,10 +365,13 @@ impl Harness {
         self.command(Command::WithdrawOffers(lapsed)).unwrap();
         let mut looked_at = 0;
         for sweep in collect::due_sweeps(&self.state, self.now.wall).unwrap() {
-            let prefix = sweep.area.prefix();
+            let prefixes = sweep.area.prefixes();
             let all = self.bucket.keys().cloned().collect::<Vec<_>>();
-            let keys: Vec<_> =
-                all.iter().map(String::as_str).filter(|it| it.starts_with(&prefix)).collect();
+            let keys: Vec<_> = all
+                .iter()
+                .map(String::as_str)
+                .filter(|key| prefixes.iter().any(|it| key.starts_with(it)))
+                .collect();
             looked_at += keys.len();
             let verdicts = collect::garbage(&self.state, self.config.sabotaged, &keys).unwrap();
             for (key, _) in keys.iter().zip(verdicts).filter(|(_, garbage)| *garbage) {

@@ -85,12 +85,16 @@ impl Cluster {
         snapshots.map(|it| it["summary"]["rebundle.run"].as_str().unwrap().to_owned()).collect()
     }
 
-    /// The keys in a table's location, from there on.
+    /// The keys in a table's folders, from there on.
     async fn objects(&self, table: TableId) -> Vec<String> {
-        let folder = layout::table(table);
-        let listed = self.bucket.list(Some(&folder.as_str().into()));
-        let keys = listed.map_ok(|it| it.location.as_ref()[folder.len() + 1..].to_owned());
-        keys.try_collect().await.unwrap()
+        let mut keys = Vec::new();
+        for folder in layout::folders(table) {
+            let listed = self.bucket.list(Some(&folder.as_str().into()));
+            let found = listed.map_ok(|it| it.location.as_ref()[folder.len() + 1..].to_owned());
+            keys.extend(found.try_collect::<Vec<_>>().await.unwrap());
+        }
+        keys.sort();
+        keys
     }
 
     /// The same, with what differs from one write of Iceberg metadata to the next as `*`.

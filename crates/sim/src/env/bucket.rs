@@ -37,6 +37,8 @@ pub enum Object {
 pub struct Bucket {
     pub objects: BTreeMap<String, Object>,
     pub down_until: u64,
+    /// Second copies of uploads that are still on their way, and when each arrives.
+    late_copies: Vec<(u64, String, Rows)>,
 }
 
 impl Bucket {
@@ -47,6 +49,18 @@ impl Bucket {
 }
 
 impl Env<'_> {
+    /// Each creates its file only if there is none, as after it has been collected.
+    pub fn deliver_late_copies(&mut self) {
+        let now = self.now;
+        let due: Vec<_> = self.bucket.late_copies.extract_if(.., |(at, ..)| *at <= now).collect();
+        for (_, key, rows) in due {
+            if !self.bucket.objects.contains_key(&key) {
+                self.hit(Seen::LateCopyRecreatedFile);
+                self.bucket.objects.insert(key, Object::Rows(rows));
+            }
+        }
+    }
+
     /// Whether one request gets through.
     pub fn bucket_answers(&mut self) -> bool {
         self.bucket.down_until <= self.now && !self.dice.chance(self.rates.store_error)
@@ -64,6 +78,10 @@ impl Env<'_> {
             etag: ETAG.into(),
             blocks: rows.attempt.job.bundle.blocks(),
         };
+        if self.dice.chance(self.rates.store_error) {
+            let arrives = self.now + self.dice.spread(100..=30_000);
+            self.bucket.late_copies.push((arrives, key.clone(), rows.clone()));
+        }
         let is_acknowledged = self.bucket_answers();
         let object = if !is_acknowledged {
             self.hit(Seen::UploadFailed);

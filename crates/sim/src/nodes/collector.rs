@@ -25,6 +25,7 @@ const READABLE: &str = "the records can be read";
 
 /// Returns what to tell the core.
 pub fn take(env: &mut Env, pid: Pid, step: Step) -> Verdict<Vec<Command>> {
+    env.deliver_late_copies();
     let config = env.scenario.catalog;
     let records = env.catalog_state.seen_by(pid);
     match step {
@@ -32,7 +33,8 @@ pub fn take(env: &mut Env, pid: Pid, step: Step) -> Verdict<Vec<Command>> {
             let now = env.clock(pid).wall;
             let tables = collect::expiring_tables(records, now, config.retention).expect(READABLE);
             for sweep in collect::due_sweeps(records, now).expect(READABLE) {
-                let keys = env.bucket.list(&sweep.area.prefix());
+                let keys =
+                    sweep.area.prefixes().iter().flat_map(|it| env.bucket.list(it)).collect();
                 later(env, pid, Step::Judge(Some(sweep), keys));
             }
             // After the storm the sweeps alone must find everything.

@@ -33,6 +33,8 @@ pub struct Slot {
     plans: BTreeMap<RunId, (Arc<RunPlan>, Behaviour)>,
     /// The first one runs.
     tasks: VecDeque<Work>,
+    /// Tasks that are computed, and whose last files are not stored yet.
+    uploads: Vec<Upload>,
     is_hung: bool,
     pulse: u64,
 }
@@ -49,14 +51,30 @@ struct Work {
     stall_ms: Option<u64>,
 }
 
+struct Upload {
+    until: u64,
+    progress: Progress,
+    /// Its last results and its endings.
+    reports: Vec<FromSlot>,
+}
+
 impl Slot {
     pub fn new(slowness: u64) -> Self {
         let (output, plans, tasks) = Default::default();
-        Self { output, exit: None, slowness, plans, tasks, is_hung: false, pulse: 0 }
+        Self {
+            output,
+            exit: None,
+            slowness,
+            plans,
+            tasks,
+            uploads: Vec::new(),
+            is_hung: false,
+            pulse: 0,
+        }
     }
 
     pub fn is_busy(&self) -> bool {
-        !self.tasks.is_empty()
+        !self.tasks.is_empty() || !self.uploads.is_empty()
     }
 
     pub fn hear(&mut self, env: &mut Env, message: ToSlot) -> Verdict {
@@ -83,7 +101,10 @@ impl Slot {
             }
             ToSlot::Split(task) | ToSlot::Revoke(AttemptId { task, .. }) if is_stuck(task) => {}
             ToSlot::Split(task) => self.split(env, task),
-            ToSlot::Revoke(attempt) => self.end(attempt, Ending::Released),
+            ToSlot::Revoke(attempt) => {
+                self.abandon_upload(&attempt);
+                self.end(attempt, Ending::Released);
+            }
             ToSlot::OnlyDigest(AttemptId { task, job }) => {
                 let work = self.tasks.iter_mut().filter(|work| work.task.id == task);
                 work.for_each(|work| work.task.stop_uploading(&job));
@@ -91,7 +112,8 @@ impl Slot {
             ToSlot::Recall(task) => self.release(|it| it.task.id == task && it.stall_ms.is_none()),
             ToSlot::Drain if self.is_hung => {}
             ToSlot::Drain => {
-                if self.is_busy() {
+                self.finish_uploads(u64::MAX);
+                if !self.tasks.is_empty() {
                     self.report(env)?;
                 }
                 self.release(|_| true);
@@ -108,6 +130,10 @@ impl Slot {
     }
 
     fn split(&mut self, env: &mut Env, task: TaskId) {
+        if let Some(upload) = self.uploads.iter().find(|upload| upload.progress.task == task) {
+            let end = upload.progress.position;
+            self.output.push(FromSlot::Report(Report::Shrunk { task, end }));
+        }
         let Some(work) = self.tasks.iter_mut().find(|work| work.task.id == task) else { return };
         let (unread, end) = (work.position as u64 + 1, &mut work.task.span.end);
         if unread < *end && env.dice.chance(0.9) {
@@ -126,6 +152,23 @@ impl Slot {
         }
     }
 
+    fn abandon_upload(&mut self, attempt: &AttemptId) {
+        let is_its = |message: &mut FromSlot| match message {
+            FromSlot::Report(Report::Result(result)) => result.attempt == *attempt,
+            FromSlot::Report(Report::Ended { attempt: ended, .. }) => ended == attempt,
+            _ => false,
+        };
+        if self.uploads.iter_mut().any(|it| it.reports.extract_if(.., is_its).count() > 0) {
+            let (attempt, ending) = (attempt.clone(), Ending::Released);
+            self.output.push(FromSlot::Report(Report::Ended { attempt, ending }));
+        }
+    }
+
+    fn finish_uploads(&mut self, now: u64) {
+        let done = self.uploads.extract_if(.., |it| it.until <= now || it.reports.is_empty());
+        self.output.extend(done.flat_map(|upload| upload.reports));
+    }
+
     fn ms_per_position(&self, work: &Work) -> f64 {
         let costs = work.task.jobs.iter().map(|job| self.plans[&job.run].1.cost_ms(job.bundle));
         (self.slowness * costs.sum::<u64>()) as f64 / work.extent as f64
@@ -133,7 +176,9 @@ impl Slot {
 
     /// When to call [`Self::work`].
     pub fn next_work_ms(&self) -> Option<u64> {
-        let work = self.tasks.front().filter(|_| !self.is_hung)?;
+        let Some(work) = self.tasks.front().filter(|_| !self.is_hung) else {
+            return (!self.uploads.is_empty()).then_some(STRIDE_MS);
+        };
         let left_ms = (work.task.span.end as f64 - work.position) * self.ms_per_position(work);
         Some(match work.stall_ms {
             None => 1,
@@ -143,7 +188,15 @@ impl Slot {
     }
 
     pub fn work(&mut self, env: &mut Env) -> Verdict {
-        let Some(ms) = self.next_work_ms() else { return Ok(()) };
+        self.finish_uploads(env.now);
+        let Some(ms) = self.next_work_ms().filter(|_| !self.is_hung) else { return Ok(()) };
+        if let Some(&Upload { progress, .. }) =
+            self.uploads.last().filter(|_| self.tasks.is_empty())
+        {
+            self.pulse += 1;
+            self.output.push(FromSlot::Progress { progress, pulse: self.pulse });
+            return Ok(());
+        }
         let positions = ms as f64 / self.ms_per_position(&self.tasks[0]);
         let work = &mut self.tasks[0];
         work.running_ms += ms;
@@ -170,7 +223,15 @@ impl Slot {
         }
         let is_running = self.tasks.front().is_some_and(|work| work.task.id == task);
         if is_due && is_running && !self.is_hung && self.exit.is_none() {
+            let said = self.output.len();
             self.report(env)?;
+            let is_late = env.dice.chance(env.rates.stalled_task);
+            if position == span.end && self.output.len() > said && is_late {
+                env.hit(Seen::UploadOutlastedItsTurn);
+                let until = env.now + env.dice.spread(50..=5000);
+                self.uploads.push(Upload { until, progress, reports: self.output.split_off(said) });
+                self.output.push(FromSlot::Report(Report::Uploading { task }));
+            }
         }
         Ok(())
     }
