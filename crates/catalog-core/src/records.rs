@@ -380,11 +380,11 @@ pub enum Area {
 impl Area {
     /// Each of its keys starts with one of these. A run's are not whole path segments.
     pub fn prefixes(&self) -> Vec<String> {
-        let within = |table, rest: &str| layout::folders(table).map(|it| it + rest).collect();
         match self {
-            Self::Run(table, run) => within(*table, &format!("/data/{run}.")),
-            Self::Table(table) => within(*table, "/"),
-            Self::Listings(_) | Self::Uploads(_) => vec![self.prefix()],
+            Self::Run(table, run) => {
+                layout::data_folders(*table).map(|folder| format!("{folder}/{run}.")).collect()
+            }
+            Self::Listings(_) | Self::Table(_) | Self::Uploads(_) => vec![self.prefix()],
         }
     }
 

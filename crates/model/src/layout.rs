@@ -11,34 +11,34 @@ use crate::{AttemptId, JobId, Problem, TableId, TableName};
 /// What the keys of every table start with.
 pub const TABLES: &str = "tables/";
 
-/// Data files are spread over this many prefixes, `tables/0/` to `tables/f/`. S3 limits requests
-/// for each prefix, and what it has learnt to divide here serves every later table and run.
+/// A table's data files are spread over this many prefixes, `0/data/` to `f/data/`. S3 limits the
+/// requests to each prefix, and what it has learnt to divide here serves every later run.
 const SHARDS: u64 = 16;
 
-/// A table's Iceberg location. It holds its metadata and listings, and data of stored format 1.
+/// Everything that belongs to a table, and its Iceberg location. Some readers look nowhere else.
 pub fn table(table: TableId) -> String {
     format!("{TABLES}{table}")
 }
 
-fn shard(table: TableId, shard: u64) -> String {
-    format!("{TABLES}{shard:x}/{table}")
+fn data(table_id: TableId, shard: Option<u64>) -> String {
+    match shard {
+        Some(shard) => format!("{}/{shard:x}/data", table(table_id)),
+        None => format!("{}/data", table(table_id)),
+    }
 }
 
-/// The folders that hold all that belongs to a table.
-pub fn folders(table_id: TableId) -> impl Iterator<Item = String> {
-    (0..SHARDS).map(move |it| shard(table_id, it)).chain([table(table_id)])
+/// Together they hold one folder for each job that ever staged a file.
+pub fn data_folders(table: TableId) -> impl Iterator<Item = String> {
+    (0..SHARDS).map(Some).chain([None]).map(move |shard| data(table, shard))
 }
 
-/// Where a job's files are staged.
 pub fn job(table: TableId, job: &JobId) -> String {
-    // Bundles that run together are often neighbours, or the same one of several tables.
-    let spread = (job.bundle.0 % SHARDS + u64::from(table.0.as_bytes()[0])) % SHARDS;
-    format!("{}/data/{job}", shard(table, spread))
+    format!("{}/{job}", data(table, Some(job.bundle.0 % SHARDS)))
 }
 
-/// Where stored format 1 staged them. A run that began then may still commit such files.
-pub fn unsharded_job(table_id: TableId, job: &JobId) -> String {
-    format!("{}/data/{job}", table(table_id))
+/// Where stored format 1 staged a job's files. A run that began then may still commit them.
+pub fn unsharded_job(table: TableId, job: &JobId) -> String {
+    format!("{}/{job}", data(table, None))
 }
 
 /// The only prefix that an attempt may write under.
@@ -46,7 +46,7 @@ pub fn attempt(table: TableId, attempt: &AttemptId) -> String {
     format!("{}/{}", job(table, &attempt.job), attempt.task)
 }
 
-/// What an object in one of a table's folders is.
+/// What an object in a table's location is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Place {
     Job(JobId),
@@ -54,13 +54,12 @@ pub enum Place {
     Other,
 }
 
-/// The table whose folders hold this key, and what the key is there.
+/// The table whose location holds this key, and what the key is there.
 pub fn place(key: &str) -> Option<(TableId, Place)> {
-    let (table, rest) = match key.strip_prefix(TABLES)?.split_once('/')? {
-        (shard, rest) if matches!(shard.as_bytes(), [b'0'..=b'9' | b'a'..=b'f']) => {
-            rest.split_once('/')?
-        }
-        unsharded => unsharded,
+    let (table, rest) = key.strip_prefix(TABLES)?.split_once('/')?;
+    let rest = match rest.as_bytes() {
+        [b'0'..=b'9' | b'a'..=b'f', b'/', ..] if rest[2..].starts_with("data/") => &rest[2..],
+        _ => rest,
     };
     let known = || match rest.split_once('/')? {
         ("data", rest) => rest.split_once('/')?.0.parse().ok().map(Place::Job),
@@ -80,7 +79,7 @@ pub fn job_of(key: &str) -> Option<JobId> {
     }
 }
 
-/// Whether a key lies in some table's folders, where the cluster deletes what it no longer needs.
+/// Whether a key lies in some table's location, where the cluster deletes what it no longer needs.
 pub fn is_managed(key: &str) -> bool {
     place(key).is_some()
 }

@@ -32,14 +32,16 @@ fn without_grace_open_jobs_and_other_runs_keep_their_files() {
 fn keys_spread_over_sixteen_prefixes_and_those_of_format_1_are_committed_and_collected() {
     let mut catalog = without_grace();
     catalog.write("wide", "swaps", 0..16, 1);
-    let mut shards: Vec<_> = catalog.bucket.keys().map(|key| &key[..9]).collect();
+    let location = layout::table(catalog.table("swaps").id);
+    let shard = location.len()..location.len() + 3;
+    let mut shards: Vec<_> = catalog.bucket.keys().map(|key| &key[shard.clone()]).collect();
     shards.dedup();
-    assert_eq!((shards.len(), shards[0], shards[15]), (16, "tables/0/", "tables/f/"));
+    assert_eq!((shards.len(), shards[0], shards[15]), (16, "/0/", "/f/"));
 
     catalog.open("old", "swaps", 0..1);
     let mut unshard = |attempt| {
         let file = catalog.upload("old.0.0", attempt, 1);
-        let key = format!("tables/{}", &file.key[9..]);
+        let key = format!("{location}/{}", &file.key[shard.end..]);
         let found = catalog.bucket.remove(&file.key).unwrap();
         catalog.bucket.insert(key.clone(), found);
         DataFile { key, ..file }

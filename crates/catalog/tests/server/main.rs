@@ -85,14 +85,13 @@ impl Cluster {
         snapshots.map(|it| it["summary"]["rebundle.run"].as_str().unwrap().to_owned()).collect()
     }
 
-    /// The keys in a table's folders, from there on.
+    /// The keys in a table's location, from there on and without their shard.
     async fn objects(&self, table: TableId) -> Vec<String> {
-        let mut keys = Vec::new();
-        for folder in layout::folders(table) {
-            let listed = self.bucket.list(Some(&folder.as_str().into()));
-            let found = listed.map_ok(|it| it.location.as_ref()[folder.len() + 1..].to_owned());
-            keys.extend(found.try_collect::<Vec<_>>().await.unwrap());
-        }
+        let folder = layout::table(table);
+        let listed = self.bucket.list(Some(&folder.as_str().into()));
+        let rest = |key: &str| key[key.find("/data/").unwrap_or(folder.len()) + 1..].to_owned();
+        let mut keys: Vec<_> =
+            listed.map_ok(|it| rest(it.location.as_ref())).try_collect().await.unwrap();
         keys.sort();
         keys
     }
