@@ -162,14 +162,18 @@ fn put_suffixes<const WIDTH: usize>(page: &mut DeltaByteArray, values: Values<'_
     let mut copied = 0;
     if WIDTH != ANY && shared > 0 {
         // A copy of varying length is a call and a mispredicted branch, so each takes a whole width.
-        let (mut out, mut end) = ([[0; WIDTH]; VECTOR_LEN], 0);
-        let out = out.as_flattened_mut();
-        for (row, prefix) in prefixes[..last].iter().enumerate() {
-            let (pair, prefix) = (&all[row * WIDTH..][..2 * WIDTH], *prefix as usize);
-            out[end..end + WIDTH].copy_from_slice(&pair[prefix..prefix + WIDTH]);
-            end += WIDTH - prefix;
+        let mut out = [[0; WIDTH]; 128];
+        for (prefixes, start) in prefixes[..last].chunks(out.len()).zip((0..).step_by(out.len())) {
+            let (out, mut end) = (out.as_flattened_mut(), 0);
+            for (prefix, pair) in
+                zip(prefixes, all[start * WIDTH..].windows(2 * WIDTH).step_by(WIDTH))
+            {
+                let prefix = (*prefix as usize).min(WIDTH);
+                out[end..end + WIDTH].copy_from_slice(&pair[prefix..prefix + WIDTH]);
+                end += WIDTH - prefix;
+            }
+            page.suffixes.extend_from_slice(&out[..end]);
         }
-        page.suffixes.extend_from_slice(&out[..end]);
         copied = last * WIDTH + prefixes[last] as usize;
     } else if shared > 0 {
         for (row, prefix) in prefixes.iter().enumerate().filter(|(_, prefix)| **prefix > 0) {
