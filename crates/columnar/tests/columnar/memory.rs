@@ -151,3 +151,18 @@ async fn dictionaries_that_all_grow_at_once_stay_in_the_budget() {
     }
     assert!(heaps.iter().all(|share| *share < 1.0), "{heaps:.2?}");
 }
+
+/// The budget leaves out the footer, and what each column takes to try a dictionary.
+#[tokio::test(start_paused = true)]
+async fn five_hundred_columns_take_little_more_than_the_budget() {
+    let (mut random, rows) = (Random::new(0), 30_000);
+    let mut column = |at| {
+        let numbers = random.bytes(8 * rows);
+        let numbers = numbers.as_chunks().0.iter().map(|number| i64::from_le_bytes(*number) >> 24);
+        (format!("c{at}"), Arc::new(Int64Array::from_iter_values(numbers)) as ArrayRef)
+    };
+    let block = ("block".to_owned(), hashes(rows as u32)["block"].clone());
+    let batch = RecordBatch::try_from_iter((0..500).map(&mut column).chain([block])).unwrap();
+    let heap = writer_heap(&batch, 32 << 20).await;
+    assert!(heap < 40 << 20, "{heap}");
+}
