@@ -146,9 +146,10 @@ impl<'t, 'a> Ledger<'t, 'a> {
                     JobAnswer::Recorded(Outcome::Abandoned) => {
                         self.txn.rare(Rare::CommitAfterClose);
                     }
-                    JobAnswer::Recorded(_) | JobAnswer::Open | JobAnswer::Doubted => {
-                        self.txn.rare(Rare::CommitRepeated)
-                    }
+                    JobAnswer::Recorded(_)
+                    | JobAnswer::Open
+                    | JobAnswer::Deferred
+                    | JobAnswer::Doubted => self.txn.rare(Rare::CommitRepeated),
                 }
                 return Ok(answer);
             }

@@ -67,6 +67,8 @@ struct JobsRequest {
     asks: Vec<JobId>,
     /// Positions in `commits` of those that may swap, each with the files that must be sound.
     admitted: Vec<(usize, Vec<DataFile>)>,
+    /// Positions of those that the limit on swaps keeps out.
+    deferred: Vec<usize>,
 }
 
 enum Later {
@@ -174,7 +176,8 @@ impl Catalog {
                 ReplyBody::Jobs(jobs.map(|job| (job, JobAnswer::Rejected(too_many()))).collect())
             }
             RequestBody::Jobs { commits, asks } => {
-                return self.admit(at, JobsRequest { peer, id, commits, asks, admitted: vec![] });
+                let (admitted, deferred) = (Vec::new(), Vec::new());
+                return self.admit(at, JobsRequest { peer, id, commits, asks, admitted, deferred });
             }
         };
         self.actions.push(Action::Reply(peer, Reply { id, body: refusal, lookup_ms: 0 }));
@@ -195,7 +198,7 @@ impl Catalog {
         };
         request.admitted = admitted;
         let (allowed, wait) = self.faults.swaps(at.now.tick, request.admitted.len());
-        request.admitted.truncate(allowed);
+        request.deferred = request.admitted.drain(allowed..).map(|(index, _)| index).collect();
         self.later(at.now.tick + wait, Later::Check(request));
     }
 
@@ -217,7 +220,7 @@ impl Catalog {
         sightings: Vec<Sighting>,
         lookup_ms: u64,
     ) {
-        let JobsRequest { peer, id, commits, asks, admitted } = request;
+        let JobsRequest { peer, id, commits, asks, admitted, deferred } = request;
         let mut sightings = sightings.into_iter().chain(std::iter::repeat(Sighting::StoreError));
         let mut checked = BTreeMap::new();
         self.suspects.forget_old(at.now.tick);
@@ -230,7 +233,11 @@ impl Catalog {
             let mut ledger = Ledger::load(txn, sabotaged, &commits, &asks)?;
             let mut answers = Vec::new();
             for (index, commit) in commits.iter().enumerate() {
-                answers.push((commit.job.clone(), ledger.commit(commit, checked.get(&index))?));
+                let answer = match ledger.commit(commit, checked.get(&index))? {
+                    JobAnswer::Open if deferred.contains(&index) => JobAnswer::Deferred,
+                    answer => answer,
+                };
+                answers.push((commit.job.clone(), answer));
             }
             for job in &asks {
                 answers.push((job.clone(), ledger.ask(job)?));

@@ -90,8 +90,9 @@ async fn commit(cluster: &mut Cluster, commits: &[Commit]) -> Vec<Duration> {
         };
         let (commits, started) = sent.remove(&answers[0].0).expect("a reply has a request");
         latencies.push(started.elapsed());
-        if answers.iter().any(|(_, answer)| matches!(answer, JobAnswer::Open | JobAnswer::Doubted))
-        {
+        if answers.iter().any(|(_, answer)| {
+            matches!(answer, JobAnswer::Open | JobAnswer::Deferred | JobAnswer::Doubted)
+        }) {
             println!("  a file could not be checked in time; sending its request again");
             requests.push_back(commits);
         } else {

@@ -130,8 +130,11 @@ pub enum ReplyBody {
 #[must_use]
 pub enum JobAnswer {
     Recorded(Outcome),
-    /// Settles nothing: the commit may be lost, still on its way, or waiting for the store.
+    /// Settles nothing. To an ask: the commit may be lost, or still on its way. To a commit: the
+    /// store has not vouched for its files.
     Open,
+    /// Still open, as the catalog is at its limit of swaps.
+    Deferred,
     /// Still open, as a file was not found, and not yet for long enough to be sure. That is the
     /// job's own trouble, and no sign of a busy catalog.
     Doubted,

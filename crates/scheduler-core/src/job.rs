@@ -88,7 +88,6 @@ pub(crate) const WHOLE_SLOT: u64 = 720_720;
 #[derive(Debug)]
 pub(crate) struct Sealed {
     pub manifest: Manifest,
-    pub unresolved_since: Option<Tick>,
 }
 
 #[derive(Debug)]

@@ -141,10 +141,7 @@ impl Scheduler {
             Then::Refuse(run, problem) => self.refuse(&run, problem),
             Then::Answer(call, run) => self.answer_with_status(call, &run),
             Then::Acknowledge(worker, attempt, start) => self.acknowledge(worker, attempt, start),
-            Then::Commit(job) => {
-                self.catalog.jobs.recording -= 1;
-                self.catalog.jobs.push_sealed(job);
-            }
+            Then::Commit(job) => self.catalog.queue.recorded(job),
             Then::Lease(job) => self.on_generation_recorded(&job),
             Then::ShowVerdict(job) => self.show_verdict(&job),
             Then::ShowEnd(run) => self.show_end(&run),

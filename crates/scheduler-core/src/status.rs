@@ -7,6 +7,7 @@ use rebundle_model::api::runs::{BundleDetail, BundleStatus, RunState, RunStatus,
 use rebundle_model::time::{Now, millis};
 use rebundle_model::{BundleId, Problem, RunId, Tick};
 
+use crate::commits::Limit;
 use crate::run::Run;
 use crate::{Scheduler, stored};
 
@@ -44,17 +45,15 @@ impl Scheduler {
     }
 
     pub fn pressure(&self, now: Now) -> CatalogPressure {
-        let (pace, jobs) = (&self.catalog.pace, &self.catalog.jobs);
+        let (pace, queue) = (&self.catalog.pace, &self.catalog.queue);
+        let (unresolved, oldest) = queue.unresolved();
         CatalogPressure {
             requests_sent: pace.requests_sent,
             requests_refused: pace.requests_refused,
             requests_per_minute: pace.requests_per_minute(),
-            backlog: jobs.backlog,
-            unresolved: jobs.unresolved.len() as u64,
-            oldest_unresolved_ms: jobs
-                .unresolved
-                .first()
-                .map_or(0, |(since, _)| millis(now.tick - *since)),
+            backlog: queue.backlog(),
+            unresolved,
+            oldest_unresolved_ms: oldest.map_or(0, |since| millis(now.tick - since)),
         }
     }
 
@@ -84,6 +83,8 @@ impl Scheduler {
         let is_recent = |at: Option<Tick>| at.is_some_and(|at| now - at < STORE_WAIT_SHOWN);
         if run.queue_position.is_some() {
             Some(WaitingFor::Admission)
+        } else if run.sealed > 0 && self.catalog.quota.limit(now) == Some(Limit::Store) {
+            Some(WaitingFor::Store)
         } else if run.awaits_only_outcomes() || self.is_held_back_by_catalog(run) {
             Some(WaitingFor::Catalog)
         } else if run.unsealed() == 0 || !run.is_working() {
@@ -100,8 +101,8 @@ impl Scheduler {
     }
 
     fn is_held_back_by_catalog(&self, run: &Run) -> bool {
-        let jobs = &self.catalog.jobs;
-        run.sealed > 0 && (jobs.swaps_are_limited(self.now.tick) || !self.backlog_has_room(run))
+        run.sealed > 0
+            && (self.catalog.quota.is_limited(self.now.tick) || !self.backlog_has_room(run))
     }
 
     fn seconds_left(&self, now: Tick, run: &Run) -> Option<f64> {
@@ -111,7 +112,7 @@ impl Scheduler {
             // Runs take turns, so this one ends when each has had as many turns as it needs.
             let others = self.active.iter().map(|other| unsettled(&self.runs[other]));
             let turns: u64 = others.map(|left| left.min(unsettled(run))).sum();
-            return Some(turns as f64 / self.catalog.jobs.settling.per_second(now)?);
+            return Some(turns as f64 / self.catalog.quota.settling.per_second(now)?);
         }
         let to_settle = || Some(run.sealed as f64 / run.settling.per_second(now)?);
         if unsettled(run) == run.sealed {

@@ -80,7 +80,7 @@ fn commits_past_the_swap_limit_wait_and_are_then_open_but_resends_are_free() {
         assert_eq!(catalog.job_answers(), []);
         catalog.wait(Duration::from_secs(1));
         let mut expected = vec![committed(1); swaps];
-        expected.resize(5, JobAnswer::Open);
+        expected.resize(5, JobAnswer::Deferred);
         assert_eq!(catalog.job_answers(), expected);
     }
 }

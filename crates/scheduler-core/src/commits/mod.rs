@@ -6,6 +6,7 @@
 mod batches;
 mod control;
 mod pace;
+mod queue;
 mod settle;
 
 use std::time::Duration;
@@ -14,14 +15,17 @@ use rebundle_model::Tick;
 use rebundle_model::catalog_link::{Reply, ReplyBody, Request, RequestBody, RequestId};
 
 use crate::{Action, Rare, Scheduler};
-use batches::Batches;
+pub(crate) use batches::Limit;
+use batches::Quota;
 use control::Control;
 use pace::Pace;
+use queue::CommitQueue;
 
 pub(crate) struct CatalogLink {
     pub connected: bool,
     pub pace: Pace,
-    pub jobs: Batches,
+    pub queue: CommitQueue,
+    pub quota: Quota,
     pub control: Control,
     /// Under a tight pace the two kinds of request take turns, so that neither starves.
     control_went_last: bool,
@@ -32,7 +36,8 @@ impl CatalogLink {
         Self {
             connected: false,
             pace: Pace::default(),
-            jobs: Batches::new(now),
+            queue: CommitQueue::default(),
+            quota: Quota::new(now),
             control: Control::default(),
             control_went_last: false,
         }
@@ -41,14 +46,14 @@ impl CatalogLink {
 
 impl Scheduler {
     pub(crate) fn talk_to_catalog(&mut self) {
-        let jobs = &self.catalog.jobs;
-        let may_hurry = jobs.backlog > 0 && !jobs.swaps_are_limited(self.now.tick);
+        let queue = &self.catalog.queue;
+        let may_hurry = queue.backlog() > 0 && !self.catalog.quota.is_limited(self.now.tick);
         let mut ending = self.runs.values().filter(|run| run.awaits_only_outcomes()).peekable();
         let hurry = may_hurry && ending.peek().is_some();
         // Hurrying for each of many runs that end together would spend a limited catalog's
         // slack just before the last of them needs it.
         let is_last =
-            || jobs.recording == 0 && self.active.iter().all(|id| self.runs[id].unsealed() == 0);
+            || !queue.is_recording() && self.active.iter().all(|id| self.runs[id].unsealed() == 0);
         let at_once = hurry && (ending.any(|run| run.is_small()) || is_last());
         self.time_out_batches(hurry);
         self.time_out_control();
@@ -84,12 +89,7 @@ impl Scheduler {
         match body {
             ReplyBody::Jobs(answers) => {
                 self.on_job_answers(id, answers);
-                self.catalog.pace.answered(
-                    now,
-                    id,
-                    lookups,
-                    self.catalog.jobs.swaps_are_limited(now),
-                );
+                self.catalog.pace.answered(now, id, lookups, self.catalog.quota.is_limited(now));
             }
             ReplyBody::Control(answers) => {
                 self.catalog.pace.answered(now, id, lookups, false);

@@ -3,7 +3,7 @@
 //! Silence, a refusal and `open` all leave a job unresolved, under the same ID and with the same
 //! manifest. Outcomes are matched by job ID, so one that comes late or twice changes nothing twice.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::BundleState;
@@ -40,12 +40,11 @@ impl Scheduler {
 
     /// Returns whether the job is still unsettled.
     pub(super) fn mark_unresolved(&mut self, id: &JobId) -> bool {
-        let now = self.now.tick;
-        let Some((_, sealed)) = self.sealed_mut(id) else { return false };
-        if sealed.unresolved_since.is_none() {
-            sealed.unresolved_since = Some(now);
+        if self.sealed_mut(id).is_none() {
+            return false;
+        }
+        if self.catalog.queue.mark_unresolved(id, self.now.tick) {
             self.out.count(Rare::Unresolved);
-            self.catalog.jobs.unresolved.insert((now, id.clone()));
             let run = self.runs.get_mut(&id.run).expect("it has a sealed job");
             run.show(id.bundle, BundleState::Unresolved);
             let is_counted = std::mem::replace(&mut run.job_mut(id.bundle).was_unresolved, true);
@@ -61,39 +60,43 @@ impl Scheduler {
             self.runs[id].jobs.iter().filter(|(_, job)| matches!(job.stage, Stage::Sealed(_)));
         for job in sealed.map(|(bundle, job)| job.id(id, *bundle)).collect_vec() {
             self.out.count(Rare::SealRecovered);
-            self.catalog.jobs.backlog += 1;
+            self.catalog.queue.recover(job.clone());
             self.mark_unresolved(&job);
-            self.catalog.jobs.asks.push_back(job);
         }
     }
 
     pub(super) fn on_job_answers(&mut self, request: RequestId, answers: Vec<(JobId, JobAnswer)>) {
-        let batch = self.catalog.jobs.awaited.remove(&request);
-        let mut doubted = BTreeSet::new();
+        let batch = self.catalog.queue.stop_awaiting(request);
+        let mut reasons = BTreeMap::new();
         for (job, answer) in answers {
             match answer {
                 JobAnswer::Recorded(outcome) => self.settle(&job, outcome, batch.is_none()),
-                JobAnswer::Open if sabotaged!(self.config, OpenTakenAsFailure) => {
+                JobAnswer::Open | JobAnswer::Deferred
+                    if sabotaged!(self.config, OpenTakenAsFailure) =>
+                {
                     self.settle(&job, Outcome::Failed { reason: "open".into() }, false);
                 }
                 JobAnswer::Open => {}
-                JobAnswer::Doubted => drop(doubted.insert(job)),
+                JobAnswer::Deferred | JobAnswer::Doubted => drop(reasons.insert(job, answer)),
                 JobAnswer::Rejected(reason) => self.on_rejected(&job, &reason),
             }
         }
         // What a late reply leaves open has been asked about again since.
         let Some(batch) = batch else { return };
-        let (sent, mut left_open) = (batch.commits.len(), 0);
+        let (sent, mut deferred, mut unchecked) = (batch.commits.len(), 0, 0);
         for job in batch.commits {
             if self.mark_unresolved(&job) {
                 self.out.count(Rare::CommitAnsweredOpen);
-                if doubted.contains(&job) {
+                match reasons.get(&job) {
                     // Only time settles it, so other jobs go first.
-                    self.catalog.jobs.push_sealed(job);
-                } else {
-                    left_open += 1;
-                    self.resend(job);
+                    Some(JobAnswer::Doubted) => {
+                        self.catalog.queue.commit_last(job);
+                        continue;
+                    }
+                    Some(_) => deferred += 1,
+                    None => unchecked += 1,
                 }
+                self.resend(job);
             }
         }
         for job in batch.asks {
@@ -102,15 +105,15 @@ impl Scheduler {
                 self.resend(job);
             }
         }
-        self.catalog.jobs.adjust_quota(self.now.tick, sent, left_open);
+        self.catalog.quota.adjust(self.now.tick, sent, deferred, unchecked);
     }
 
     /// The commit may be lost, or still on its way. Either way the same one is safe to send.
     fn resend(&mut self, job: JobId) {
         if self.sealed_mut(&job).is_some_and(|(sent, _)| *sent.commits < MAX_SENDS_AT_THE_FRONT) {
-            self.catalog.jobs.resends.push_back(job);
+            self.catalog.queue.commit_again(job);
         } else {
-            self.catalog.jobs.push_sealed(job);
+            self.catalog.queue.commit_last(job);
         }
     }
 
@@ -126,17 +129,14 @@ impl Scheduler {
         let Some((_, sealed)) = self.sealed_mut(id) else {
             return self.out.count(Rare::RepeatedOutcome);
         };
-        let unresolved_since = sealed.unresolved_since;
         let unchanged = matches!(sealed.manifest, Manifest::Unchanged(_));
         if is_late {
             self.out.count(Rare::SettledByLateReply);
         }
         let run = self.runs.get_mut(&id.run).expect("it has a sealed job");
         run.sealed -= 1;
-        self.catalog.jobs.backlog -= 1;
-        self.catalog.jobs.settling.add(now, 1.0);
-        if let Some(since) = unresolved_since {
-            self.catalog.jobs.unresolved.remove(&(since, id.clone()));
+        self.catalog.quota.settling.add(now, 1.0);
+        if let Some(since) = self.catalog.queue.settle(id) {
             let (cost, waited) = (&mut run.header.cost, millis(now - since));
             cost.work.longest_unresolved_ms = cost.work.longest_unresolved_ms.max(waited);
             cost.unresolved_waits.add(waited);

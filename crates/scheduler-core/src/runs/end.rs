@@ -131,7 +131,7 @@ impl Scheduler {
         self.ended.insert(id.clone(), run.header);
         self.sources.keep_only_for(self.active.iter().map(|id| &self.runs[id]));
         if self.runs.is_empty() {
-            self.catalog.jobs.forget_quota();
+            self.catalog.quota.forget();
         }
         self.out.act(Action::Ended(id.clone()));
         self.release(id);

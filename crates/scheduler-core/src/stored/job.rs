@@ -117,9 +117,7 @@ impl From<JobRecord> for Job {
                     ..Working::default()
                 }))
             }
-            StageRecord::Sealed { manifest } => {
-                Stage::Sealed(Box::new(Sealed { manifest, unresolved_since: None }))
-            }
+            StageRecord::Sealed { manifest } => Stage::Sealed(Box::new(Sealed { manifest })),
             StageRecord::Settled(verdict) => Stage::Settled(match verdict {
                 VerdictRecord::Committed { rows, unchanged } => {
                     Verdict::Committed { rows, unchanged }

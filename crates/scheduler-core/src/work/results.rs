@@ -120,20 +120,19 @@ impl Scheduler {
     }
 
     pub(crate) fn seal(&mut self, id: &RunId, bundle: BundleId, manifest: Manifest) {
-        let sealed = Sealed { manifest, unresolved_since: None };
+        let sealed = Sealed { manifest };
         self.finish_working(id, bundle, Stage::Sealed(Box::new(sealed)));
         let run = self.runs.get_mut(id).expect("only an unfinished run seals");
         run.sealed += 1;
         run.show(bundle, BundleState::Committing);
-        self.catalog.jobs.backlog += 1;
         let job = run.job_id(bundle);
+        self.catalog.queue.seal(job.clone());
         if sabotaged!(self.config, CommitBeforeDurable) {
-            self.catalog.jobs.push_sealed(job);
+            self.catalog.queue.recorded(job);
         } else {
             // Were the commit to land and the manifest be lost, the next scheduler would seal
             // other files under the same job ID.
             self.out.when_durable(Then::Commit(job));
-            self.catalog.jobs.recording += 1;
         }
         self.review_probes(id);
     }

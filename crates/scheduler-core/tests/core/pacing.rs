@@ -184,3 +184,17 @@ fn jobs_of_many_files_never_make_a_request_that_the_link_cannot_carry() {
     world.pass(400_000);
     assert_eq!(world.status("slow").counts.committed, 600, "{:?}", world.status("slow").counts);
 }
+
+#[test]
+fn status_tells_a_limit_on_swaps_from_a_store_that_fails_the_catalogs_lookups() {
+    for (store_fails, cause) in [(false, WaitingFor::Catalog), (true, WaitingFor::Store)] {
+        let mut world = World::new(Config::default(), 1, 4, vec![1000; 200]);
+        world.lookups_fail = store_fails;
+        world.set_faults(Faults { jobs_per_minute: (!store_fails).then_some(350), ..Faults::NONE });
+        world.submit(Ask::new("held"));
+        world.pass(5000);
+        assert_eq!(world.status("held").waiting_for, Some(cause));
+        world.lookups_fail = false;
+        world.finish("held");
+    }
+}

@@ -169,7 +169,7 @@ impl Oracle {
                 let durable = self.outcome(job);
                 let is_true = match answer {
                     JobAnswer::Recorded(outcome) => durable == Some(outcome),
-                    JobAnswer::Open | JobAnswer::Doubted => true,
+                    JobAnswer::Open | JobAnswer::Deferred | JobAnswer::Doubted => true,
                     // No scheduler here breaks the protocol.
                     JobAnswer::Rejected(_) => false,
                 };

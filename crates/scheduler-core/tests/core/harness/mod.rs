@@ -65,6 +65,7 @@ pub struct World {
     /// How long the catalog takes to look up some files, given the time and their number.
     pub lookup_ms: Box<dyn FnMut(u64, u64) -> u64>,
     pub is_missing: Box<dyn Fn(&str) -> bool>,
+    pub lookups_fail: bool,
     pub listing_is_gone: bool,
     pub leases: Vec<(u64, Task)>,
     pub alarms: Vec<String>,
@@ -101,6 +102,7 @@ impl World {
             lose_replies: 0,
             lookup_ms: Box::new(|_, files| 2 + files / 8),
             is_missing: Box::new(|_| false),
+            lookups_fail: false,
             listing_is_gone: false,
             leases: Vec::new(),
             alarms: Vec::new(),
@@ -369,7 +371,13 @@ impl World {
                 catalog::Action::CheckFiles(check, keys) => {
                     let found = Sighting::Found { bytes: 1, etag: "etag".into() };
                     let sight = |key: &String| {
-                        if (self.is_missing)(key) { Sighting::NotFound } else { found.clone() }
+                        if self.lookups_fail {
+                            Sighting::StoreError
+                        } else if (self.is_missing)(key) {
+                            Sighting::NotFound
+                        } else {
+                            found.clone()
+                        }
                     };
                     let checked =
                         catalog::Event::FilesChecked(check, keys.iter().map(sight).collect());

@@ -1,0 +1,150 @@
+//! Owns every sealed job until its outcome is known.
+//!
+//! Each is in exactly one place: waiting for its manifest to be durable, waiting to be committed,
+//! waiting to be asked about, or in one awaited request. A job that a late reply has settled
+//! meanwhile is dropped from its line when its turn comes.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
+
+use itertools::Itertools;
+use rebundle_model::catalog_link::RequestId;
+use rebundle_model::{JobId, RunId, Tick};
+
+#[derive(Default)]
+pub(crate) struct CommitQueue {
+    /// With the time since which each has been unresolved, if it is.
+    jobs: BTreeMap<JobId, Option<Tick>>,
+    by_unresolved_since: BTreeSet<(Tick, JobId)>,
+    recording: BTreeSet<JobId>,
+    /// Runs take turns, so that they share a limit on swaps evenly.
+    unsent: BTreeMap<RunId, VecDeque<JobId>>,
+    last_turn: Option<RunId>,
+    /// These have had their turn, and are unresolved, so they go first.
+    resends: VecDeque<JobId>,
+    asks: VecDeque<JobId>,
+    awaited: BTreeMap<RequestId, Batch>,
+}
+
+pub(super) struct Batch {
+    pub sent: Tick,
+    pub commits: Vec<JobId>,
+    pub asks: Vec<JobId>,
+}
+
+impl CommitQueue {
+    /// It is not sent before [`Self::recorded`].
+    pub fn seal(&mut self, job: JobId) {
+        self.jobs.insert(job.clone(), None);
+        self.recording.insert(job);
+    }
+
+    /// Its manifest is durable.
+    pub fn recorded(&mut self, job: JobId) {
+        self.recording.remove(&job);
+        self.commit_last(job);
+    }
+
+    /// For a job that an earlier scheduler sealed, and may have sent.
+    pub(super) fn recover(&mut self, job: JobId) {
+        self.jobs.insert(job.clone(), None);
+        self.ask(job);
+    }
+
+    /// Returns whether that is news.
+    pub(super) fn mark_unresolved(&mut self, job: &JobId, now: Tick) -> bool {
+        let Some(since @ None) = self.jobs.get_mut(job) else { return false };
+        *since = Some(now);
+        self.by_unresolved_since.insert((now, job.clone()))
+    }
+
+    /// Returns since when it was unresolved, if it was.
+    pub(super) fn settle(&mut self, job: &JobId) -> Option<Tick> {
+        let since = self.jobs.remove(job).expect("a job is settled once")?;
+        self.by_unresolved_since.remove(&(since, job.clone()));
+        Some(since)
+    }
+
+    pub(super) fn commit_last(&mut self, job: JobId) {
+        self.unsent.entry(job.run.clone()).or_default().push_back(job);
+    }
+
+    pub(super) fn commit_again(&mut self, job: JobId) {
+        self.resends.push_back(job);
+    }
+
+    pub(super) fn ask(&mut self, job: JobId) {
+        self.asks.push_back(job);
+    }
+
+    pub(super) fn pop_commit(&mut self) -> Option<JobId> {
+        if let Some(job) = self.resends.pop_front() {
+            return Some(job);
+        }
+        let after = self.last_turn.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
+        let later = self.unsent.range::<RunId, _>((after, Bound::Unbounded));
+        let run = later.chain(&self.unsent).next()?.0.clone();
+        let line = self.unsent.get_mut(&run)?;
+        let job = line.pop_front();
+        if line.is_empty() {
+            self.unsent.remove(&run);
+        }
+        self.last_turn = Some(run);
+        job
+    }
+
+    pub(super) fn pop_ask(&mut self) -> Option<JobId> {
+        self.asks.pop_front()
+    }
+
+    pub(super) fn sent(&mut self, id: RequestId, batch: Batch) {
+        self.awaited.insert(id, batch);
+    }
+
+    /// The caller must put each of its unsettled jobs back in a line.
+    pub(super) fn stop_awaiting(&mut self, id: RequestId) -> Option<Batch> {
+        self.awaited.remove(&id)
+    }
+
+    pub(super) fn awaited(&self) -> &BTreeMap<RequestId, Batch> {
+        &self.awaited
+    }
+
+    /// How many sealed jobs have no outcome.
+    pub fn backlog(&self) -> u64 {
+        self.jobs.len() as u64
+    }
+
+    /// How many are unresolved, and since when the oldest has been.
+    pub fn unresolved(&self) -> (u64, Option<Tick>) {
+        let oldest = self.by_unresolved_since.first().map(|(since, _)| *since);
+        (self.by_unresolved_since.len() as u64, oldest)
+    }
+
+    pub(super) fn is_recording(&self) -> bool {
+        !self.recording.is_empty()
+    }
+
+    pub(super) fn commits(&self) -> impl Iterator<Item = &JobId> {
+        self.resends.iter().chain(self.unsent.values().flatten())
+    }
+
+    pub(super) fn waiting_commits(&self) -> usize {
+        self.resends.len() + self.unsent_count()
+    }
+
+    pub(super) fn waiting_asks(&self) -> usize {
+        self.asks.len()
+    }
+
+    /// Whether nothing is unresolved, and all that is not in its first line is in one request.
+    pub(super) fn is_all_behind_one_request(&self) -> bool {
+        let Ok(before) = self.awaited.values().exactly_one() else { return false };
+        self.jobs.len() == before.commits.len() + self.unsent_count()
+            && self.by_unresolved_since.is_empty()
+    }
+
+    fn unsent_count(&self) -> usize {
+        self.unsent.values().map(VecDeque::len).sum()
+    }
+}
