@@ -73,3 +73,14 @@ was is not known.
 
 Still true: a limit on swaps that appears in the middle of a fast run leaves up to eight full
 requests unresolved, until the catalog has worked through them.
+
+## Why a job is open
+
+The scheduler took two `open` answers in a request for a limit on swaps, so a store that failed the
+catalog's lookups showed as "waiting for the catalog". The catalog now answers `Deferred` past its limit.
+Both causes still shrink the requests, which is right for a throttling store too.
+
+Sealed jobs moved into `CommitQueue`, from which the backlog and the unresolved jobs are derived. The
+wait for a pause in submits stays, and now also holds back a full quota: see
+[sharing-scans.md](sharing-scans.md#a-burst-of-submits). The rules for a last batch and for resends were
+kept without measuring them again.

@@ -43,8 +43,22 @@ about 200 ms is left, so nothing is lost. The ranges run from row-wise to unspli
 Wrong guess: that recent slot time would favour the newcomer. With more users than slots, users who
 were waiting, or whose long task had not reported yet, had none either, and won the freed slot.
 
-Slots held are evened out, not tasks started. Otherwise long tasks buy a larger share. For the same
-reason tasks are queued ahead only among one user's runs or one scan's.
+Slots held are evened out, not tasks started. Otherwise long tasks buy a larger share.
+
+## Fetching ahead among users
+
+Tasks were queued ahead only among one user's runs or one scan's, and never beside Python, which cost a
+mix half its speed on a distant store. Now the decision for a slot is made one task early: a slot counts
+for the last task that was promised it. Three users on 8 slots in virtual time have over 90% of slots
+with a task queued, where they had none, and slot times within 10%.
+
+That alone gave a user with tasks of 2 s three quarters of the slots beside one with tasks of 50 ms,
+since a worker moves a queued task to the slot that frees first. So a task over three times as long as
+another scan's is not queued. It has the least to gain.
+
+Each small run was due one slot at least, so twelve in one scan were due 12 of 4, and every round took
+back every queued task: 110 tasks for 32 bundles on real processes. The least is now for each scan, and
+the model leases at most 34.
 
 ## A small run behind `max_active`
 
@@ -164,6 +178,12 @@ side on 24 cores at a load average of 70 to 100. Three seeds:
 Idle, it took 0.3 to 1.3 s. In virtual time, on 112 slots, it went from 2.9 s to 1.3, and the dozen
 from 78.07 s to 78.27, against 78.01 alone. The change was not
 tried on many machines, where the one wave that is left still waits for the store.
+
+That depended on slots falling free. When the dozen's tasks happened to start together, the model's
+small run took 3.2 s. So it may now also cut its user's splittable tasks, and takes 1.5 s, against 1 s for
+one of its tasks. Beside one other user, 20 bundles on 8 slots take 1.2 s against 0.65 idle. **Beside
+twelve users they take 4.1 s**, since a thirteenth of the cluster is one slot. Giving small runs more
+than their user's share would let a stream of them starve everyone else.
 
 ## Tasks that start as they are taken back
 

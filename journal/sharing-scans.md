@@ -50,8 +50,55 @@ to 20 s, a busy machine), three trials read 1.26, 1.31 and 1.43 times one run's 
 - **That leaving a shared task is a run's own fault.** A slot that dies takes every run with it, so
   three deaths would have ended sharing for all. Going down together now counts an eighth (aa833c4).
 
+## A burst of submits
+
+The benchmark's dozen read 1.65 times its source, and a faster data path makes that worse. A run must
+read every bundle after it joins. So the dozen ends one full pass after its last run is accepted, and
+whatever is read before then is read twice. The model showed that this moment came 0.8 s after the last
+submit: a describe and an open for each used up the limited catalog's burst of six requests, and the
+last submit then waited three or four turns of 171 ms.
+
+`quick_dozen` is the benchmark in virtual time, with a lone run at 1.7 s and twelve together at 4.4 s.
+Means of eight seeds. Each row but the first and last switches one step off in a draft of 7fe9d21, and
+those versions were never committed.
+
+| Submitted over 450 ms | All accepted, ms | Done, ms | Bytes | Over 1,200 ms: done, bytes |
+|---|---|---|---|---|
+| Before | 1,232 | 5,290 | 1.53 | 5,770, 1.81 |
+| All four steps below, and gathering for 90 ms | 586 | 4,979 | 1.17 | 5,678, 1.59 |
+| Overlapping submits do not gather their calls | 1,083 | 5,412 | 1.42 | 5,840, 1.66 |
+| They gather for 30, 50, 70 or 120 ms | 1,083, 740, 570, 736 | 5,539, 5,190, 4,975, 5,079 | 1.34, 1.21, 1.16, 1.19 | |
+| A scan that expects company still takes the costliest first | 586 | 5,079 | 1.19 | 5,739, 1.65 |
+| It still fetches ahead | 586 | 5,028 | 1.18 | 5,664, 1.66 |
+| Commits still go as soon as a quota is full | 586 | 4,971 | 1.17 | 5,634, 1.64 |
+| A hot task that has just begun is cut, not restarted | 586 | 4,979 | 1.17 | 5,922, 1.59 |
+| **As it is**, with [hot bundles split ahead](splitting.md#the-tail) | 600 | 4,853 | 1.22 | |
+
+The draft took any two describes for a burst, which made dry runs in a row wait. Now a burst begins
+when one submit is opened while another is expected. Gathering costs twelve simultaneous submits 76 ms.
+
+Not built:
+
+- **Waiting for the late runs.** It saves bytes but no time: the last run's pass is needed either way,
+  and the functions' work before it is not done again.
+- **Describing from a cache.** It would halve the requests, but must guess that the target is new,
+  which is wrong for every rerun.
+
+## By files, not by version
+
+Runs shared only one version of a source, so twelve with an import between each read it twelve times.
+Now they share a scan if their tables and columns are the same, and a task if that bundle's files are.
+Twelve runs over 100 bundles, with one file replaced between each two, read 1.11 times the source,
+which is every distinct file once. Filing bundles by their files was not needed: the set of runs is a
+guess that orders the bundles, and the lease checks it.
+
 ## Who does not share
 
-A run with under an eighth of another's bundles, or with another priority, reads alone. A task for
-twelve is several times slower than a task for one, and the small or urgent run would pay that to
-save the others almost nothing.
+A run with under an eighth of another's bundles reads alone. A task for twelve is several times slower
+than a task for one, and the small run would pay that to save the others almost nothing. For the same
+reason, runs of lower priority join a task only while they are at most half of it.
+
+Block-local SQL shares among itself. **Sharing between kinds was not built**, so a mix still reads once
+for its row-wise SQL, once for its block-local SQL over each set of sources, and once for each Python run.
+Row-wise positions are rows and block-local ones are blocks, and a run's stored results are in one or the
+other. Several interpreters do not fit in 512 MiB.

@@ -108,3 +108,32 @@ average of 60 on 24 cores. Medians of seven, for two seeds:
 
 The extra slot time is spent only on slots that were idle. A function that reads one narrow column of
 such a bundle now writes eight files where it wrote one.
+
+## The tail
+
+On real machines the last 5% of bundles took a third of the dozen's time, and splits and backups did
+not help. Reading the rules against a model with a slow line gave three causes.
+
+- **Hot bundles were split only once slots fell idle.** A 40x bundle is longer than the whole run, so
+  most of it was still to do when the last ordinary bundle was out.
+- **A backup waited four times the whole task's expected time.** For a hot piece that is minutes, though
+  it waited only for one upload, when nothing was left to split. A slow machine's results also marked
+  their bundles as hot, which multiplied the wait again.
+- **The slow machine's idle slots got the pieces** as readily as any others.
+
+`cargo bench -p rebundle-scheduler-core -- tail`: the dozen on 11 machines of 8 slots, one at 100 Mbit/s,
+in virtual time, three seeds. Rules were switched off in a draft of b461794.
+
+| | The last 5% | Seconds | With no slow machine |
+|---|---|---|---|
+| None of the three mended | 19 to 30% | 79.5, 79.6, 74.0 | 14 to 22%; 70.7, 67.3, 64.5 |
+| Only hot bundles split ahead | 3 to 10% | 85.8, 76.0, 73.9 | |
+| And a wait for the store is backed up after 3 s | 2 to 5% | 78.9, 76.0, 73.9 | |
+| Slow workers known and backups, but no splitting ahead | 16 to 26% | 77.9, 75.0, 70.9 | |
+| **All three** | 2% | 78.8, 74.9, 71.8 | 2 to 3%; 72.1, 68.5, 65.1 |
+
+Wrong guess: that the last 5% measured idle slots. In the model most of it was slots busy with hot
+bundles. Splitting ahead moves that work earlier and costs 1 to 2% here, since the run then ends on
+ordinary bundles, which stay whole. It gains 2% on a dozen of 5 s. We kept it because the model's splits
+are free and real ones are not, and because 95% committed now means nearly done. Leaving the pieces one
+to five ordinary bundles longer changed nothing. None of this was tried on many machines.

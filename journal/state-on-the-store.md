@@ -75,6 +75,16 @@ until `/ready` answered:
 A machine that vanishes refuses nothing, so it takes as long as a pause. So does a lone node that
 restarts behind a proxy under another URL.
 
+Eight seconds missed the later aim of 5. A shorter wait alone would not do: on S3, 1% of renewals are
+1 to 3 s late, which would depose a healthy node every few minutes. So the standby also probes the
+holder's port at each poll, which a running server answers whatever the store does. After 2.5 s with
+neither a renewal nor an answer, it takes over. A holder that answers, as a proxy in front of it would,
+or that the standby has never reached, still gets 8 s.
+
+Links were the other wait: 7.5 s of silence before a worker looked elsewhere. Closing them sooner would
+drop healthy links under load. Instead, after 3 s the caller looks for another active node, and leaves
+only if it finds one.
+
 ## A store that has gone back
 
 Two memories catch it. The lease carries a serial that only rises, which the active process and its
