@@ -12,38 +12,59 @@ use serde_json::{Value, json};
 
 use super::{Clients, SHARED};
 use crate::function::Function;
-use crate::record::{DONE, OVERLOADED, Request, UNKNOWN, Work};
+use crate::record::{Change, DONE, OVERLOADED, Request, UNKNOWN, Work};
+
+/// What happens while a submit is on its way.
+#[derive(Clone, Copy, PartialEq)]
+enum Meanwhile {
+    Fix,
+    Cancel,
+    Drop,
+    Publish,
+}
 
 impl Clients<'_> {
     pub(super) fn latecomer(&self, rng: &mut ChaCha8Rng) {
+        use Meanwhile::{Cancel, Drop, Fix, Publish};
         while self.recorder.pause(rng.random_range(0..1000)) {
-            let (table, withdraws) = (SHARED.choose(rng).unwrap(), rng.random_bool(0.3));
-            match rng.random_bool(0.5) {
-                true => self.hold_up(rng, table, withdraws),
-                false => self.interrupt(rng, table, withdraws),
+            let table = SHARED.choose(rng).unwrap();
+            match *[Fix, Fix, Fix, Fix, Fix, Cancel, Cancel, Drop, Publish].choose(rng).unwrap() {
+                it @ (Drop | Publish) => self.lose_the_table(rng, it),
+                it if rng.random_bool(0.5) => self.hold_up(rng, table, it),
+                it => self.interrupt(rng, table, it),
             }
         }
     }
 
     /// Each way of being late, once.
     pub(super) fn arrive_late(&self, rng: &mut ChaCha8Rng) {
-        self.hold_up(rng, SHARED[1], false);
-        self.hold_up(rng, SHARED[1], true);
-        self.interrupt(rng, SHARED[1], false);
+        self.hold_up(rng, SHARED[1], Meanwhile::Fix);
+        self.hold_up(rng, SHARED[1], Meanwhile::Cancel);
+        self.interrupt(rng, SHARED[1], Meanwhile::Fix);
+        self.lose_the_table(rng, Meanwhile::Publish);
     }
 
-    /// Reserves a place, and lets the submit arrive only once its fix has been accepted.
-    fn hold_up(&self, rng: &mut ChaCha8Rng, table: &str, withdraws: bool) {
+    fn lose_the_table(&self, rng: &mut ChaCha8Rng, meanwhile: Meanwhile) {
+        if let Some(name) = self.fill_with_a_draft(rng) {
+            self.hold_up(rng, &name, meanwhile);
+        }
+    }
+
+    /// Reserves a place, and lets the submit arrive only after something else has happened.
+    fn hold_up(&self, rng: &mut ChaCha8Rng, table: &str, meanwhile: Meanwhile) {
         let (run, function) = (self.fresh_id(), Function::random(rng, self.source, table, false));
         let path = format!("reservations/{run}");
         let reserve = Request::Reserve(run.clone());
         let Some((DONE, seq)) = self.over_http(&reserve, (Method::POST, &path), None) else {
             return;
         };
-        if withdraws {
-            self.recorder.until_known(&Request::Cancel(run.clone()));
-        } else {
-            self.fix(rng, table);
+        let change = |change| self.recorder.send(Request::Change { name: table.into(), change });
+        match meanwhile {
+            Meanwhile::Fix => self.fix(rng, table),
+            Meanwhile::Cancel => drop(self.recorder.until_known(&Request::Cancel(run.clone()))),
+            Meanwhile::Drop if change(Change::Drop).code == DONE => {}
+            Meanwhile::Publish if change(Change::Publish).code == DONE => {}
+            Meanwhile::Drop | Meanwhile::Publish => return,
         }
         let (path, body) = (format!("runs/{run}?seq={seq}"), body(&run, &function));
         let submit =
@@ -55,11 +76,11 @@ impl Clients<'_> {
     }
 
     /// Presses Ctrl-C at any point of a submit, and never repeats it.
-    fn interrupt(&self, rng: &mut ChaCha8Rng, table: &str, withdraws: bool) {
+    fn interrupt(&self, rng: &mut ChaCha8Rng, table: &str, meanwhile: Meanwhile) {
         let (run, work) = (self.fresh_id(), Work::Function(self.function(rng, table)));
         let patience = Duration::from_millis(50 << rng.random_range(0..6));
         self.recorder.send_for(Request::Submit { run: run.clone(), work, follow: false }, patience);
-        if !withdraws {
+        if meanwhile == Meanwhile::Fix {
             self.fix(rng, table);
         }
         // After this, the run either exists or never will.

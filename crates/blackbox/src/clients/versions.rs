@@ -46,16 +46,20 @@ impl Clients<'_> {
 
     pub(super) fn change_a_target(&self, rng: &mut ChaCha8Rng) {
         use Change::{Drop, Publish, Restore};
-        let name = self.recorder.fresh_name("moves");
-        for table in [name.clone(), draft(&name)] {
-            self.insist(Work::Function(self.function(rng, &table)));
-            if self.recorder.until_known(&Request::Export(table)).code != DONE {
-                return;
-            }
-        }
+        let Some(name) = self.fill_with_a_draft(rng) else { return };
         let stories: [&[_]; 2] =
             [&[Publish, Drop, Restore, Restore], &[Drop, Restore, Publish, Restore]];
         self.tell(&name, stories.choose(rng).unwrap());
+    }
+
+    /// The name of a new table, which has a [`draft`].
+    pub(super) fn fill_with_a_draft(&self, rng: &mut ChaCha8Rng) -> Option<String> {
+        let name = self.recorder.fresh_name("moves");
+        let is_filled = [name.clone(), draft(&name)].into_iter().all(|table| {
+            self.insist(Work::Function(self.function(rng, &table)));
+            self.recorder.until_known(&Request::Export(table)).code == DONE
+        });
+        is_filled.then_some(name)
     }
 
     fn tell(&self, name: &str, changes: &[Change]) {

@@ -10,11 +10,12 @@ use rebundle_model::worker_link::Failure;
 
 use super::{Forge, done, statuses};
 
-pub const FORGERIES: [(&str, Forge, Promise); 19] = [
+pub const FORGERIES: [(&str, Forge, Promise); 20] = [
     ("a late submit that is numbered on arrival", number_on_arrival, Promise::RunOrder),
     ("an interrupted submit that overtakes its fix", overtake_a_fix, Promise::RunOrder),
     ("a withdrawn submit that becomes a run", withdraw_a_run, Promise::RunOrder),
     ("a withdrawn submit that is accepted", accept_a_withdrawn_submit, Promise::Contract),
+    ("a late submit that overwrites a publish", outlive_a_publish, Promise::RunOrder),
     ("a refused run that commits", |it| refused(it).counts.committed = 1, Promise::Shrinking),
     ("a refusal for other rows", |it| refused(it).rows_refused = Some(999), Promise::Shrinking),
     ("rows before that are miscounted", |it| refused(it).rows_before = Some(1), Promise::Shrinking),
@@ -66,6 +67,13 @@ fn overtake_a_fix(record: &mut Record) {
             call.code = INTERRUPTED;
         }
     }
+}
+
+/// The table of a late run that exists is published over, just after that run was reserved.
+fn outlive_a_publish(record: &mut Record) {
+    let reserve = first(record, |it| matches!(it.request, Request::Reserve(_))).clone();
+    let request = Request::Change { name: "t1".into(), change: Change::Publish };
+    record.calls.push(Call { begin: reserve.end + 1, end: reserve.end + 2, request, ..reserve });
 }
 
 fn withdraw_a_run(record: &mut Record) {
