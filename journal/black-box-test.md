@@ -104,6 +104,32 @@ is restored.
 The record still cannot show temporary keys, a restore with runs at work, a rollback to files that
 are gone, or a job that fails more than once.
 
+## The sixth check
+
+Format 2 brought new rules for order, shrinking, undoing and imports. 041ef7c and 732ff1d check them.
+
+**A submit has its place by the time that its command ends,** in whatever way. So a run whose submit was
+interrupted or exited 4 must be older than any that began afterwards, though nobody saw it accepted. To be
+sure of a late one, a client reserves over HTTP and sends the `PUT` only after a fix, a cancel or a publish.
+
+**A table of its own makes a rule exact.** On shared tables the rows before a run are unknown. The client
+that shrinks fills a table first, so every refusal and both counts have one right answer. The client that
+appends and restores ends its story at the first lost answer, since a `restore` cannot be repeated.
+
+**What an undo leaves alone needs its own check.** The reads explain a table by its commits, so a rollback
+that called every bundle `superseded` and changed nothing passed them.
+
+By hand, twice: 0.1.0 was killed with four runs of 300 bundles half committed under faults. The upgrade was
+killed eight times, three of them between its steps. Every job kept its ID and outcome, and resumes, rollbacks
+and restores gave exact rows. 0.1.0 refused the folder after the first step.
+
+Rereading the caveats found two faults, both mended: a late submit overwrote a `publish` and undid a `drop`,
+and `min` of a stored `int256` gave the largest. The random faults found none. The one wrong count was the
+oracle's: it took 19 zero bytes to match nothing, and they now mean the zero address.
+
+The record still cannot show updates in place, stale marks, partial bundles, `publish` without
+`--allow-shrink`, or a guarded run that races another. Its cluster keeps the state in the data bucket.
+
 ## Lost files and large joins, by hand
 
 At c4ac944, on a development build: `up` with two schedulers and two catalogs, under the standard
@@ -242,6 +268,9 @@ function lacks the new columns. It now has `--null-if-missing`.
 | 74351ba: 40,148 calls and 192 faults | 1014 to 1016 | 15 minutes | 0 |
 | c4ac944, side by side and once each: 54,203 calls and 338 faults | 1101 to 1105 | 25 minutes | 0 |
 | 647c184, side by side and once each: 56,183 calls and 254 faults | 1201 to 1204 | 20 minutes | 0 |
+| 623e95c, before the sixth check | 1 | 1 minute | 38. All that were shown came from the oracle's constants of a wrong width |
+| 6c7670d, with its draft | 1, 2001, 2002 | 4 minutes | 5, from two outdated checks: a run refused for shrinking is closed at once, and a conflict fails a sealed bundle. The records pass with those corrected |
+| 7da76f0, side by side and once each: 17,794 calls and 167 faults | 2003 to 2006 | 13 minutes | 0 |
 
 The nine at c723dce ran side by side, once each. So did seeds 501 to 504, on a development build,
 while the same machine compiled the project and ran its tests.

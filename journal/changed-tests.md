@@ -29,3 +29,21 @@ deleted or switched off.
 | A function in UTF-16 is refused | Only without a byte-order mark (4b7c16a) | Yes. With one it is now read, and must equal the clean file | Unchanged |
 | The writer's memory | Its body became a function, with four more inputs | Yes. The bound is the same | Unchanged |
 | The wide benchmark's comparison of rows | Decimals and doubles are compared as integers (b155baa) | Yes, for today's queries, where only sums of integers have those types. It would hide a wrong fraction | Unchanged |
+
+## The third review
+
+Of the changes from aba2809 to 7da76f0. Most only add a flag that a new rule asks for, or follow a rename.
+
+| Test | Change | As strict? | Now |
+|---|---|---|---|
+| The black-box checker's rollbacks | Any `superseded` bundle passed, and any conflict on a table that had a rollback | No. A rollback that did nothing passed | Each needs its cause, and has a forgery |
+| The black-box clients | Every run, import and publish overrides its guard | No. No guard was exercised | Two new clients leave the flags out, but for `publish` |
+| The oracle's questions | All have `--per-bundle` | Yes for rows. Their refusal is left to `cross_bundle.rs` | Unchanged |
+| Deployments and node fixtures | `--allow-shared-state` | As before, but they do not run the default layout | Unchanged |
+| The rollback model, and the simulator's oracle | Rewritten for stacked rollbacks and reserved numbers | Yes. Each conflict and `superseded` needs its cause | Unchanged |
+| The simulator's crowds | Slower functions, and a later last submit (7fe9d21) | The oracle is the same, but the workload was changed to keep the scene crowded | Unchanged |
+| A store that refuses a slot | The attempt fails, and is not released | Yes, and it requires the cause | Unchanged |
+| Python's cuts | Work within a block is accepted, and state is not refused | Yes, by the new rule. Work across blocks is still refused, but no longer tried with one rare pair of rows | Unchanged |
+| A batch's size in the oracle | One block may pass 16,384 rows | Yes. It also requires block order | Unchanged |
+| `unhex('abc')` is null | It became `unhex(lower('abc'))` | Yes. The constant is now refused | Unchanged |
+| An export's holes | The copy has the source's holes | Stricter | Unchanged |
