@@ -271,6 +271,10 @@ function lacks the new columns. It now has `--null-if-missing`.
 | 623e95c, before the sixth check | 1 | 1 minute | 38. All that were shown came from the oracle's constants of a wrong width |
 | 6c7670d, with its draft | 1, 2001, 2002 | 4 minutes | 5, from two outdated checks: a run refused for shrinking is closed at once, and a conflict fails a sealed bundle. The records pass with those corrected |
 | 7da76f0, side by side and once each: 17,794 calls and 167 faults | 2003 to 2006 | 13 minutes | 0 |
+| 5bb52bb, the last two with reruns of equal rows: 11,398 calls and 83 faults | 2007 to 2010 | 6 minutes | 0 |
+
+Seed 1 passed at 7da76f0, in 438 s at a load of about 100. At 5bb52bb and a load of 200 it twice met the
+limit of 480 s, with no verdict.
 
 The nine at c723dce ran side by side, once each. So did seeds 501 to 504, on a development build,
 while the same machine compiled the project and ran its tests.

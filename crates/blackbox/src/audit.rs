@@ -12,7 +12,7 @@ use rebundle_model::api::tables::TableSummary;
 use rebundle_model::{JobId, layout};
 use rebundle_testkit::{DEADLINE, Deployment};
 
-use crate::clients::{AGAIN, MENDED, SHARED, TABLES, WIDE};
+use crate::clients::{AGAIN, MENDED, SAME, SHARED, TABLES, WIDE};
 use crate::oracle::Oracle;
 use crate::record::{Answer, Call, DONE, Inventory, Request, Time};
 use crate::recorder::Recorder;
@@ -36,7 +36,9 @@ pub fn read_everything(recorder: &Recorder<'_>, oracle: Option<&Oracle>) {
     }
     SHARED.into_iter().for_each(|table| recorder.read_by_hint(table));
     let targets: BTreeSet<_> = runs.statuses().iter().map(|run| run.table.name()).collect();
-    let kept = targets.into_iter().filter(|it| it.starts_with(WIDE) || it.starts_with(MENDED));
+    let kept = targets
+        .into_iter()
+        .filter(|it| [WIDE, MENDED, SAME].iter().any(|kind| it.starts_with(kind)));
     for table in kept.chain([AGAIN]).chain(TABLES) {
         for read in [Request::Export, Request::Query, Request::Verify] {
             recorder.send(read(table.into()));

@@ -26,6 +26,9 @@ pub fn outcomes(record: &Record) -> BTreeMap<&'static str, u64> {
             (_, INTERRUPTED, _) => "interrupted",
             (_, _, Answer::Withdrawn) => "withdrawn",
             (Request::Reserve(_), DONE, _) => "sent late",
+            (Request::Status(_), ..) if call.statuses().iter().any(|it| it.unchanged > 1) => {
+                "unchanged"
+            }
             (Request::Wait(_), ..) if is_refused => "refused for shrinking",
             (Request::Status(_), ..) if call.statuses().iter().any(|it| it.held_back > 0) => {
                 "held back"

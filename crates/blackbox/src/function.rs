@@ -50,6 +50,8 @@ pub struct Function {
     pub widens: bool,
     /// Without `--allow-shrink`: the only run whose rows its table holds.
     pub guards: Option<RunId>,
+    /// The run whose text it has, and whose ID its rows bear.
+    pub repeats: Option<RunId>,
 }
 
 impl Function {
@@ -76,6 +78,7 @@ impl Function {
             weight: *[0, 0, 2, 24].choose(rng).unwrap(),
             widens: false,
             guards: None,
+            repeats: None,
         }
     }
 
@@ -110,6 +113,7 @@ impl Function {
 
     /// The name and text of its file.
     pub fn file(&self, run: &RunId) -> (String, String) {
+        let run = self.repeats.as_ref().unwrap_or(run);
         match self.shape {
             Shape::PythonRows => (format!("{run}.py"), self.python(run, PYTHON_ROWS)),
             Shape::PythonBundleSum => (format!("{run}.py"), self.python(run, PYTHON_SUM)),

@@ -111,6 +111,7 @@ fn adds_up(call: &Call, status: &RunStatus, found: &mut Found) {
         format!("{} shows {} {} with {:?}", at(call), status.run, status.state, status.counts);
     let sum: u64 = counts.iter().map(|(_, count)| count).sum();
     require!(found, Contract, sum == total, "{shown}, which do not add up");
+    require!(found, Contract, status.unchanged <= committed, "{shown}, and more unchanged");
     let in_doubt = committing + unresolved;
     require!(found, SettledCommits, !status.state.has_ended() || in_doubt == 0, "{shown}");
     let (done, complete) = (status.state == RunState::Done, committed + superseded == total);

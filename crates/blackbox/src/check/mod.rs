@@ -25,6 +25,7 @@ use std::ops::Range;
 use rebundle_model::RunId;
 use rebundle_model::api::runs::{BundleState, BundleStatus, RunState, RunStatus};
 
+use crate::function::Function;
 use crate::record::{Call, Content, DONE, Inventory, Record, Request, Time, Work};
 use crate::source::Row;
 
@@ -184,7 +185,8 @@ impl<'a> History<'a> {
     /// The run that was submitted with this one's function, and whose ID its rows bear.
     fn origin(&self, run: &RunId) -> &Run<'a> {
         match self.runs[run].work {
-            Work::Redo { earlier, .. } => self.origin(earlier),
+            Work::Redo { earlier, .. }
+            | Work::Function(Function { repeats: Some(earlier), .. }) => self.origin(earlier),
             _ => &self.runs[run],
         }
     }

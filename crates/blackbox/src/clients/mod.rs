@@ -40,6 +40,8 @@ const DERIVED: &str = "derived";
 pub const WIDE: &str = "wide";
 /// How the names of tables that are damaged and repaired begin.
 pub const MENDED: &str = "mended";
+/// How the names of tables that get the same rows twice begin.
+pub const SAME: &str = "same";
 pub const TABLES: [&str; 6] = [SHARED[0], SHARED[1], SHARED[2], LIVE, BASE, DERIVED];
 
 /// Runs that meddlers and watchers choose among.
@@ -73,7 +75,7 @@ pub struct Clients<'a> {
 
 impl<'a> Clients<'a> {
     /// Each with the number of its copies.
-    pub const ALL: [(Client<'a>, usize); 23] = [
+    pub const ALL: [(Client<'a>, usize); 24] = [
         (Self::analyst, 4),
         (Self::examiner, 2),
         (Self::meddler, 2),
@@ -97,6 +99,7 @@ impl<'a> Clients<'a> {
         (Self::shrinker, 1),
         (Self::undoer, 1),
         (Self::renamer, 1),
+        (Self::repeater, 1),
     ];
 
     /// Imports the sources.
@@ -110,10 +113,11 @@ impl<'a> Clients<'a> {
 
     /// One episode of each client that is late, shrinks or undoes, side by side.
     pub fn think_twice(&self, rng: &mut ChaCha8Rng) {
-        let episodes: [Client<'a>; 5] = [
+        let episodes: [Client<'a>; 6] = [
             Self::arrive_late,
             Self::shrink_a_table,
             Self::undo_runs,
+            Self::repeat_a_run,
             Self::change_a_source,
             Self::change_a_target,
         ];

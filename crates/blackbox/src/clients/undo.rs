@@ -1,10 +1,11 @@
-//! Clients that nearly lose a table's rows, and that take runs back. Each episode has its own table.
+//! Clients that nearly lose a table's rows, and that repeat runs or take them back.
+//! Each episode has its own table.
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::Clients;
+use super::{Clients, SAME};
 use crate::function::{Function, Shape};
 use crate::record::{DONE, Request, Work};
 
@@ -41,6 +42,28 @@ impl Clients<'_> {
             self.recorder.send(Request::Export(table.clone()));
         }
         self.recorder.until_known(&Request::Drop(table));
+    }
+
+    pub(super) fn repeater(&self, rng: &mut ChaCha8Rng) {
+        while self.recorder.pause(rng.random_range(0..2000)) {
+            self.repeat_a_run(rng);
+        }
+    }
+
+    /// Makes the same rows again, so that the first run's files are kept, and then undoes that run.
+    /// Only Python can, since the rows of SQL hold the time of their submit.
+    pub(super) fn repeat_a_run(&self, rng: &mut ChaCha8Rng) {
+        if self.oracle.is_none() {
+            return;
+        }
+        let table = self.recorder.fresh_name(SAME);
+        let function =
+            Function { shape: Shape::PythonRows, weight: 0, ..self.function(rng, &table) };
+        let first = self.insist(Work::Function(function.clone()));
+        self.insist(Work::Function(Function { repeats: Some(first.clone()), ..function }));
+        self.recorder.send(Request::Export(table.clone()));
+        self.insist(Work::Rollback(first));
+        self.read_every_way(rng, &table);
     }
 
     pub(super) fn undoer(&self, rng: &mut ChaCha8Rng) {

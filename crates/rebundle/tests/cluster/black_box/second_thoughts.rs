@@ -10,12 +10,13 @@ use rebundle_model::worker_link::Failure;
 
 use super::{Forge, done, statuses};
 
-pub const FORGERIES: [(&str, Forge, Promise); 20] = [
+pub const FORGERIES: [(&str, Forge, Promise); 21] = [
     ("a late submit that is numbered on arrival", number_on_arrival, Promise::RunOrder),
     ("an interrupted submit that overtakes its fix", overtake_a_fix, Promise::RunOrder),
     ("a withdrawn submit that becomes a run", withdraw_a_run, Promise::RunOrder),
     ("a withdrawn submit that is accepted", accept_a_withdrawn_submit, Promise::Contract),
     ("a late submit that overwrites a publish", outlive_a_publish, Promise::RunOrder),
+    ("more unchanged than committed", |it| done(it).unchanged = 999, Promise::Contract),
     ("a refused run that commits", |it| refused(it).counts.committed = 1, Promise::Shrinking),
     ("a refusal for other rows", |it| refused(it).rows_refused = Some(999), Promise::Shrinking),
     ("rows before that are miscounted", |it| refused(it).rows_before = Some(1), Promise::Shrinking),
