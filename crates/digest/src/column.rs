@@ -121,6 +121,17 @@ impl ColumnHash {
 
     fn add_views(&self, views: &[u128], buffers: &[Buffer], to: Terms) {
         let key = self.short_key();
+        // Most columns have values of one length in one buffer, and then no row needs a mask.
+        let (first, shape) = (views[0], |view: u128| (view as u32, (view >> 64) as u32));
+        let (length, buffer) = shape(first);
+        if matches!(length, 20 | 32) && views.iter().all(|view| shape(*view) == shape(first)) {
+            let data = buffers[buffer as usize].as_slice();
+            let value = |view: &u128, length| &data[(view >> 96) as usize..][..length];
+            return match length {
+                20 => to.add(views.iter(), |view| key.hash_all(value(view, 20))),
+                _ => to.add(views.iter(), |view| key.hash_all(value(view, 32))),
+            };
+        }
         to.add(views.iter(), |view| {
             let length = *view as u32;
             if length <= MAX_INLINE_VIEW_LEN {

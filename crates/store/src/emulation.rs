@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -31,6 +32,9 @@ pub struct Emulation {
     /// The most MB a second that one connection to the store carries
     #[arg(long = "store-rate", value_name = "MB", default_value_t = 0)]
     pub megabytes_per_second: u32,
+    /// The most MB a second that the whole store carries, in and out together
+    #[arg(long = "store-total", value_name = "MB", default_value_t = 0)]
+    pub total_megabytes_per_second: u32,
     /// The share of requests that are 1 to 3 s late. A tenth as many are 10 to 15 s late
     #[arg(long = "store-late", value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     pub late_share: f64,
@@ -54,12 +58,15 @@ pub struct Emulator {
     first_byte: Duration,
     /// Token buckets, for each prefix and for whether it is read.
     tokens: Mutex<HashMap<(String, bool), (f64, Instant)>>,
+    /// When the whole store will have carried what it has been given.
+    free_at: Arc<Mutex<Instant>>,
     pub throttled: Counter,
 }
 
 impl Emulator {
     pub fn new(settings: Emulation, first_byte: Duration) -> Self {
-        Self { settings, first_byte, tokens: Mutex::default(), throttled: Counter::default() }
+        let (tokens, throttled) = Default::default();
+        Self { settings, first_byte, tokens, free_at: Arc::new(Instant::now().into()), throttled }
     }
 
     pub async fn serve<F: Future<Output = Response>>(
@@ -120,15 +127,22 @@ impl Emulator {
         let mut until_stall =
             (rand::random::<f64>() < self.settings.stall_share).then_some(length / 2);
         let rate = f64::from(self.settings.megabytes_per_second) * 1e6;
-        if length == 0 || (rate == 0.0 && until_stall.is_none()) {
+        let total = f64::from(self.settings.total_megabytes_per_second) * 1e6;
+        if length == 0 || (rate == 0.0 && total == 0.0 && until_stall.is_none()) {
             return body;
         }
-        let mut due = Instant::now();
+        let (mut due, free_at) = (Instant::now(), Arc::clone(&self.free_at));
         let pieces = body.into_data_stream().flat_map(move |chunk| {
             let Ok(mut chunk) = chunk else { return stream::iter(vec![(due, chunk)]) };
             if rate > 0.0 {
                 let on_the_wire = Duration::from_secs_f64(chunk.len() as f64 / rate);
                 due = due.max(Instant::now() - SLACK) + on_the_wire;
+            }
+            if total > 0.0 {
+                let on_the_wire = Duration::from_secs_f64(chunk.len() as f64 / total);
+                let mut free_at = free_at.lock();
+                *free_at = (*free_at).max(Instant::now() - SLACK) + on_the_wire;
+                due = due.max(*free_at);
             }
             let mut pieces = Vec::new();
             if let Some(left) = until_stall.take_if(|left| *left < chunk.len()) {

@@ -42,6 +42,7 @@ mod store_policy;
 mod stored_words;
 mod submit_order;
 mod tables;
+mod unchanged;
 mod undo;
 mod up;
 mod upgrades;

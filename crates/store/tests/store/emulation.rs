@@ -22,6 +22,16 @@ async fn get(store: &AmazonS3, key: &str) -> reqwest::Response {
 }
 
 #[tokio::test]
+async fn connections_share_the_stores_total_rate() {
+    let emulation = Emulation { total_megabytes_per_second: 10, ..Emulation::default() };
+    let (store, _server, _dir) = start(Duration::ZERO, emulation).await;
+    let put = async |key: &str| store.put(&key.into(), vec![7; 2_000_000].into()).await.unwrap();
+    let began = Instant::now();
+    tokio::join!(put("a"), put("b"), put("c"));
+    assert!(began.elapsed() >= Duration::from_millis(590));
+}
+
+#[tokio::test]
 async fn a_request_takes_the_first_bytes_time_and_its_bodys() {
     let emulation = Emulation { megabytes_per_second: 10, ..Emulation::default() };
     let (store, _server, _dir) = start(Duration::from_millis(100), emulation).await;
