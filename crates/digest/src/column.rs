@@ -61,13 +61,8 @@ impl ColumnHash {
             }
             DataType::FixedSizeBinary(_) => {
                 let array = array.as_fixed_size_binary();
-                let (width, data) = (array.value_length().as_usize(), array.value_data());
-                let key = self.short_key();
-                match width {
-                    STRIDE => to.add(data.as_chunks().0[rows].iter(), |it| key.hash(it, STRIDE)),
-                    20 => to.add(data.as_chunks::<20>().0[rows].iter(), |it| key.hash_all(it)),
-                    _ => to.add(rows, |row| self.bytes(key, &data[row * width..], width)),
-                }
+                let width = array.value_length().as_usize();
+                self.add_fixed(&array.value_data()[start * width..], width, to);
             }
             DataType::Binary => {
                 let array = array.as_binary::<i32>();
@@ -112,11 +107,29 @@ impl ColumnHash {
         }
     }
 
-    fn add_offsets(&self, offsets: &[i32], data: &[u8], to: Terms) {
+    /// Words and addresses need no mask.
+    fn add_fixed(&self, data: &[u8], width: usize, to: Terms) {
         let key = self.short_key();
-        to.add(offsets.array_windows(), |[start, end]| {
-            self.bytes(key, &data[start.as_usize()..], (end - start).as_usize())
-        });
+        match width {
+            32 => to.add(data.as_chunks::<32>().0.iter(), |it| key.hash_all(it)),
+            20 => to.add(data.as_chunks::<20>().0.iter(), |it| key.hash_all(it)),
+            _ => to.add(0.., |row: usize| self.bytes(key, &data[row * width..], width)),
+        }
+    }
+
+    fn add_offsets(&self, offsets: &[i32], data: &[u8], to: Terms) {
+        let (key, offsets) = (self.short_key(), &offsets[..=to.to.len()]);
+        let length = offsets[1] - offsets[0];
+        let odd =
+            offsets.array_windows().fold(0, |odd, [start, end]| odd | ((end - start) ^ length));
+        if odd == 0 && length > 0 {
+            return self.add_fixed(&data[offsets[0].as_usize()..], length.as_usize(), to);
+        }
+        to.add(
+            offsets.array_windows(),
+            #[inline(always)]
+            |[start, end]| self.bytes(key, &data[start.as_usize()..], (end - start).as_usize()),
+        );
     }
 
     fn add_views(&self, views: &[u128], buffers: &[Buffer], to: Terms) {
@@ -132,16 +145,20 @@ impl ColumnHash {
                 _ => to.add(views.iter(), |view| key.hash_all(value(view, 32))),
             };
         }
-        to.add(views.iter(), |view| {
-            let length = *view as u32;
-            if length <= MAX_INLINE_VIEW_LEN {
-                let value = (view >> 32) & ((1 << (8 * length)) - 1);
-                key.hash_words([value as u64, (value >> 64) as u64, 0, 0], length as usize)
-            } else {
-                let (buffer, offset) = ((view >> 64) as u32 as usize, (view >> 96) as usize);
-                self.bytes(key, &buffers[buffer][offset..], length as usize)
-            }
-        });
+        to.add(
+            views.iter(),
+            #[inline(always)]
+            |view| {
+                let length = *view as u32;
+                if length <= MAX_INLINE_VIEW_LEN {
+                    let value = (view >> 32) & ((1 << (8 * length)) - 1);
+                    key.hash_words([value as u64, (value >> 64) as u64, 0, 0], length as usize)
+                } else {
+                    let (buffer, offset) = ((view >> 64) as u32 as usize, (view >> 96) as usize);
+                    self.bytes(key, &buffers[buffer][offset..], length as usize)
+                }
+            },
+        );
     }
 
     /// A list is hashed as the bytes of its items' hashes.

@@ -94,8 +94,10 @@ fn two_rows_that_trade_any_one_value_differ() {
 
 #[test]
 fn equal_values_have_one_digest_in_every_layout() {
-    for width in [1, 8, 12, 13, 20, 31, 32, 33, 64, 1024, 1025, 3000] {
-        let values = (1..50).map(|row| (row % 9 != 0).then(|| vec![row; width]));
+    let widths = [1, 8, 12, 13, 20, 31, 32, 33, 64, 1024, 1025, 3000];
+    for (width, null_every) in widths.into_iter().flat_map(|width| [(width, 9), (width, 99)]) {
+        let value = |row| (0..width).map(|at| row + (at % 70) as u8).collect::<Vec<_>>();
+        let values = (1..50).map(|row| (row % null_every != 0).then(|| value(row)));
         let fixed = FixedSizeBinaryArray::try_from_sparse_iter_with_size(values, width as i32);
         let fixed: ArrayRef = Arc::new(fixed.unwrap());
         let binary = cast(&fixed, &DataType::Binary).unwrap();
@@ -110,6 +112,16 @@ fn equal_values_have_one_digest_in_every_layout() {
                 assert_eq!(found, digest(&plain), "at width {width}");
             }
         }
+    }
+}
+
+#[test]
+fn a_value_counts_the_same_among_others_of_any_length() {
+    let values: Vec<Vec<u8>> = [20, 32, 0, 5, 40].map(|length| (1..=length).collect()).into();
+    let binary: ArrayRef = Arc::new(BinaryArray::from_iter_values(values));
+    for array in [cast(&binary, &DataType::BinaryView).unwrap(), binary] {
+        let all = batch([("x", array)]);
+        assert_eq!((0..5).map(|row| digest(&all.slice(row, 1))).sum::<RowDigest>(), digest(&all));
     }
 }
 
@@ -192,6 +204,12 @@ fn an_order_counts_only_where_it_is_asked_for() {
     assert_eq!(ordered(&sorted.slice(0, 2)) + ordered(&sorted.slice(2, 2)), ordered(&sorted));
 }
 
+/// If this changed by accident, every stored digest would stop matching.
+#[test]
+fn the_digest_is_the_same_in_every_release() {
+    assert_eq!(digest(&every_type(3000)).sum.to_string(), "a9ec2b157c3a9ec50bd4b3bb11c3e679");
+}
+
 #[test]
 #[ignore = "a measurement"]
 fn cost_of_a_row_of_transfers() {
@@ -203,7 +221,9 @@ fn cost_of_a_row_of_transfers() {
     let views =
         |width| cast(&cast(&fixed(width), &DataType::Binary).unwrap(), &DataType::BinaryView);
     let dense = |width| Ok(fixed(width));
-    let layouts: [(_, &dyn Fn(_) -> _); 2] = [("dense", &dense), ("views", &views)];
+    let offsets = |width| cast(&fixed(width), &DataType::Binary);
+    let layouts: [(_, &dyn Fn(_) -> _); 3] =
+        [("fixed", &dense), ("offsets", &offsets), ("views", &views)];
     for (layout, bytes) in layouts {
         let (long, bytes) = (longs(&[1; ROWS]), |width| bytes(width).unwrap());
         let rows = batch([
