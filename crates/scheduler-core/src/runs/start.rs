@@ -44,6 +44,7 @@ impl Scheduler {
             self.on_result(worker, result);
         }
         self.join_scan(id);
+        self.put_sample_first(id);
     }
 
     pub(crate) fn on_listing(

@@ -26,6 +26,9 @@ const FIRST_UNCHANGED: f64 = 3.5;
 /// However slow the function, computing twice then adds at most an eighth to it.
 const UNCHANGED_PER_CHANGED: f64 = 7.0;
 
+/// Enough to tell that few bundles change, even if one of them does.
+const SAMPLE_BUNDLES: usize = 16;
+
 pub(crate) struct Comparison {
     held: BTreeMap<BundleId, HeldRows>,
     /// `held` is complete below this bundle.
@@ -72,6 +75,19 @@ impl Run {
         self.comparison.next_page.filter(|_| compares)
     }
 
+    /// Ordinary bundles from across its range, which soon tell how much it changes.
+    pub fn sample(&self) -> Vec<BundleId> {
+        let held = self.comparison.held.iter().filter(|(_, held)| held.bytes > 0);
+        let mut held: Vec<_> = held.map(|(bundle, _)| *bundle).collect();
+        let stretch = held.len() / SAMPLE_BUNDLES;
+        let Some(inputs) = self.inputs.as_ref().filter(|_| stretch > 1) else { return Vec::new() };
+        // By their input, so that runs which share a scan choose alike.
+        let median = |bundles: &mut [BundleId]| {
+            *bundles.select_nth_unstable_by_key(stretch / 2, |it| (inputs.weight(*it), *it)).1
+        };
+        held.chunks_exact_mut(stretch).take(SAMPLE_BUNDLES).map(median).collect()
+    }
+
     /// The rows that the job may keep. A later generation follows one that could not.
     fn held_for(&self, job: &JobId) -> Option<&HeldRows> {
         self.comparison.held.get(&job.bundle).filter(|_| job.generation == 0)
@@ -95,8 +111,9 @@ impl Scheduler {
         if run.next_digests(&self.config) == Some(from) {
             run.comparison.held.extend(page.bundles);
             run.comparison.next_page = page.next;
-            if let Some(next) = page.next {
-                self.catalog.control.fetch_digests(id.clone(), next);
+            match page.next {
+                Some(next) => self.catalog.control.fetch_digests(id.clone(), next),
+                None => self.put_sample_first(id),
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Granting and dropping leases. A dropped lease frees its span and nothing more: the attempt may
 //! still report, and is then judged like any other.
 
+use rebundle_model::digest::Comparing;
 use rebundle_model::time::millis;
 use rebundle_model::worker_link::{self, ToWorker};
 use rebundle_model::{AttemptId, BundleId, JobId, RunId, Span, TaskId, WorkerId};
@@ -93,6 +94,14 @@ impl Scheduler {
         let working = self.runs[run].jobs.get(&bundle).and_then(Job::working);
         for lease in working.map(|job| job.leases.clone()).unwrap_or_default() {
             self.revoke(lease.task, &job);
+        }
+    }
+
+    /// Otherwise the hot bundles would take every slot, and be uploaded before anything was learnt.
+    pub(crate) fn put_sample_first(&mut self, id: &RunId) {
+        let run = &self.runs[id];
+        if let Some(seat) = run.seat.filter(|_| self.config.comparing == Comparing::Learn) {
+            run.sample().into_iter().for_each(|it| self.scans.raise_cost(seat, it, u64::MAX));
         }
     }
 
