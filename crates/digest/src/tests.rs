@@ -98,7 +98,7 @@ fn equal_values_have_one_digest_in_every_layout() {
     for (width, null_every) in widths.into_iter().flat_map(|width| [(width, 9), (width, 99)]) {
         let value = |row| (0..width).map(|at| row + (at % 70) as u8).collect::<Vec<_>>();
         let values = (1..50).map(|row| (row % null_every != 0).then(|| value(row)));
-        let fixed = FixedSizeBinaryArray::try_from_sparse_iter_with_size(values, width as i32);
+        let fixed = FixedSizeBinaryArray::try_from_sparse_iter_with_size(values, width);
         let fixed: ArrayRef = Arc::new(fixed.unwrap());
         let binary = cast(&fixed, &DataType::Binary).unwrap();
         let text = cast(&binary, &DataType::Utf8).unwrap();

@@ -28,6 +28,8 @@ const UNCHANGED_PER_CHANGED: f64 = 7.0;
 
 /// Enough to tell that few bundles change, even if one of them does.
 const SAMPLE_BUNDLES: usize = 16;
+/// An upload's fixed cost, in bytes. An input's weight has that of a task.
+const UPLOAD_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Comparison {
     held: BTreeMap<BundleId, HeldRows>,
@@ -139,7 +141,10 @@ impl Scheduler {
         if let Some(held) = held.filter(|held| held.bytes > 0 && !is_repeat) {
             let input = run.inputs.as_ref().map_or(0, |inputs| inputs.weight(id.bundle));
             let paid = run.comparison.pays_to_digest_first();
-            run.comparison.observe(is_unchanged, if is_unchanged { held.bytes } else { input });
+            run.comparison.observe(
+                is_unchanged,
+                if is_unchanged { held.bytes + UPLOAD_BYTES } else { input },
+            );
             if !paid && run.comparison.pays_to_digest_first() {
                 self.stop_uploads(&id.run);
             }
