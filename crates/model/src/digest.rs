@@ -49,8 +49,6 @@ pub enum Comparing {
     WriteFirst,
     /// Only digests each bundle, and computes it again where the rows differ.
     DigestFirst,
-    /// Encodes every bundle into memory, without a bound, and uploads it where the rows differ.
-    Hold,
     /// Makes no digests, and rewrites every bundle.
     Off,
 }

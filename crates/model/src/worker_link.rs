@@ -47,8 +47,6 @@ pub struct Digests {
     pub key: DigestKey,
     /// The jobs that upload nothing, since their rows are likely to be those of the table.
     pub only: Vec<JobId>,
-    /// The jobs that hold their output back, each with the digest that spares its upload.
-    pub held: Vec<(JobId, RowDigest)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,12 +8,10 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::future::{BoxFuture, OptionFuture, Shared};
 use futures::{FutureExt, TryStreamExt};
-use object_store::memory::InMemory;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rebundle_columnar::{FileWriter, Io, WriteOptions, scan_schema};
 use rebundle_digest::Digester;
-use rebundle_model::digest::RowDigest;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{Ending, Failure};
 use rebundle_model::{Problem, layout};
@@ -61,8 +59,6 @@ pub struct Member {
     file: Option<FileWriter>,
     /// Has the rows since the last result.
     digester: Option<Digester>,
-    /// The digest of the table's rows, and where output waits until it is known to differ.
-    held: Option<(RowDigest, Arc<dyn ObjectStore>)>,
     /// Ready once every result so far has been reported, or never will be.
     reported: Shared<BoxFuture<'static, ()>>,
 }
@@ -103,9 +99,6 @@ impl Member {
         let (spent, charged) = (Duration::ZERO, Duration::ZERO);
         let inputs = (0..run.function.reads().len()).collect();
         let ordered_by = run.orders_rows.then_some(run.plan.block_column.as_str());
-        let mut held = lease.task.digests.iter().flat_map(|digests| &digests.held);
-        let held = held.find(|(job, _)| *job == lease.task.jobs[at] && lease.task.span.start == 0);
-        let held = held.map(|(_, digest)| (*digest, Arc::new(InMemory::new()) as _));
         let digester = (lease.task.digests.as_ref())
             .map(|digests| Digester::new(digests.key, &run.plan.columns, ordered_by));
         Self {
@@ -119,7 +112,6 @@ impl Member {
             output,
             file: None,
             digester,
-            held,
             reported: async {}.boxed().shared(),
         }
     }
@@ -197,8 +189,7 @@ impl Member {
             blocks: self.lease.task.bundle.blocks(),
             memory: self.output.memory,
         };
-        let store = self.held.as_ref().map_or(&self.output.store, |(_, memory)| memory);
-        let (store, key) = (Arc::clone(store), format!("{folder}/{since}.parquet"));
+        let (store, key) = (Arc::clone(&self.output.store), format!("{folder}/{since}.parquet"));
         Ok(FileWriter::new(store, key, &options)?.with_io(self.output.io.clone()))
     }
 
@@ -212,30 +203,12 @@ impl Member {
     pub fn report(&mut self, piece: Piece, uploads: &TaskTracker) {
         let (lease, at, earlier) = (Arc::clone(&self.lease), self.at, self.reported());
         let digest = self.digester.as_mut().map(Digester::take);
-        let (held, store) = (self.held.clone(), Arc::clone(&self.output.store));
         let close = AssertUnwindSafe(|| self.file.take().map_or(Ok(None), FileWriter::close));
         let closed = std::panic::catch_unwind(close).map_err(|panic| Fault::panicked(&*panic));
         let report = async move {
             let stored = async {
                 earlier.await;
-                let file = OptionFuture::from(closed??).await.transpose()?;
-                let (Some((same, memory)), Some(mut file)) = (held, file.clone()) else {
-                    return Ok(file);
-                };
-                let send = async {
-                    let path = file.key.as_str().into();
-                    let bytes = memory.get(&path).await?.bytes().await?;
-                    memory.delete(&path).await?;
-                    if digest == Some(same) {
-                        return Ok(None);
-                    }
-                    rebundle_s3::create(&*store, &path, bytes.into()).await
-                };
-                let etag = send.await.map_err(|error| Fault::Store(error.to_string()))?;
-                Ok(etag.map(|etag| {
-                    file.etag = etag;
-                    file
-                }))
+                Ok(OptionFuture::from(closed??).await.transpose()?)
             };
             match lease.ended(at).run_until_cancelled(stored).await {
                 Some(Ok(file)) => lease.result(at, piece, file, digest),

@@ -99,7 +99,7 @@ impl Run {
         let is_likely = match config.comparing {
             Comparing::Learn => self.comparison.pays_to_digest_first(),
             Comparing::DigestFirst => true,
-            Comparing::WriteFirst | Comparing::Hold | Comparing::Off => false,
+            Comparing::WriteFirst | Comparing::Off => false,
         };
         is_likely
             && self.held_for(job).is_some_and(|held| held.bytes > 0)
@@ -125,14 +125,8 @@ impl Scheduler {
         let mut opens = jobs.iter().filter_map(|job| self.runs[&job.run].header.opened.as_ref());
         let key = opens.find_map(|opened| opened.digest_key)?;
         let only = jobs.iter().filter(|job| self.runs[&job.run].only_digests(job, &self.config));
-        let held = jobs.iter().filter(|_| self.config.comparing == Comparing::Hold);
-        let held =
-            held.filter_map(|job| Some((job.clone(), self.runs[&job.run].held_for(job)?.digest)));
-        (self.config.comparing != Comparing::Off).then(|| Digests {
-            key,
-            only: only.cloned().collect(),
-            held: held.collect(),
-        })
+        (self.config.comparing != Comparing::Off)
+            .then(|| Digests { key, only: only.cloned().collect() })
     }
 
     /// For a job whose results tile its input. Returns whether they still do: if its rows have
