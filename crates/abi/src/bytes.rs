@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BinaryViewArray, BooleanArray, FixedSizeBinaryArray,
-    NullBufferBuilder, StringArray, StringViewArray, UInt64Array,
+    NullBufferBuilder, StringArray, UInt64Array,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, nullif, take};
@@ -84,6 +84,7 @@ macro_rules! in_layout {
         }
     };
 }
+pub(crate) use in_layout;
 
 impl ByteColumn {
     /// Text that is not hex gives `invalid`.
@@ -174,18 +175,25 @@ fn parse_each<'a>(
 /// Text whose rows `write` appends to one buffer.
 pub fn texts(
     rows: usize,
+    bytes: usize,
     nulls: Option<NullBuffer>,
     mut write: impl FnMut(usize, &mut Vec<u8>),
-) -> Result<StringViewArray> {
-    let (mut text, mut offsets) = (Vec::with_capacity(48 * rows), Vec::with_capacity(rows + 1));
+) -> Result<StringArray> {
+    let (mut text, mut offsets) = (Vec::with_capacity(bytes), Vec::with_capacity(rows + 1));
     offsets.push(0);
-    for row in 0..rows {
+    offsets.extend((0..rows).map(|row| {
         if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
             write(row, &mut text);
         }
-        offsets.push(fits_offsets(text.len())?);
-    }
-    Ok((&StringArray::try_new(OffsetBuffer::new(offsets.into()), text.into(), nulls)?).into())
+        text.len() as i32
+    }));
+    fits_offsets(text.len())?;
+    Ok(StringArray::try_new(OffsetBuffer::new(offsets.into()), text.into(), nulls)?)
+}
+
+/// Text as it is for a dense reader, and behind views for any other.
+pub fn text_type(is_dense: bool) -> DataType {
+    if is_dense { DataType::Utf8 } else { DataType::Utf8View }
 }
 
 fn fits_offsets(bytes: usize) -> Result<i32> {

@@ -10,6 +10,8 @@ use datafusion::logical_expr::{Expr, lit};
 use crate::columns;
 use crate::decode::{Bound, Output};
 use crate::decoder::Framing;
+use crate::equality::Equal;
+pub use crate::equality::equality;
 use crate::fit::Word;
 use crate::helpers::{self, Helper};
 use crate::numbers::Convert;
@@ -74,7 +76,10 @@ pub fn parse_hex(text: Expr) -> Expr {
 pub fn takes_dense(expr: &Expr) -> bool {
     let Expr::ScalarFunction(call) = expr else { return false };
     let function = call.func.inner();
-    function.is::<Bound>() || function.is::<Convert>() || function.is::<Helper>()
+    function.is::<Bound>()
+        || function.is::<Convert>()
+        || function.is::<Helper>()
+        || function.is::<Equal>()
 }
 
 /// If `expr` reads an address or a word, the same as a fixed-width array.
@@ -88,6 +93,16 @@ pub fn fixed_width(expr: &Expr) -> Option<Expr> {
     is_bytes.then(|| {
         Bound::new(Arc::clone(decoder), Output::FixedWidth(*index)).call(call.args.clone())
     })
+}
+
+/// If `expr` makes hex or digits, the same without views.
+pub fn text(expr: &Expr) -> Option<Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let function = call.func.inner();
+    let dense = function.downcast_ref().and_then(Helper::dense);
+    Some(
+        dense.or_else(|| function.downcast_ref().and_then(Convert::dense))?.call(call.args.clone()),
+    )
 }
 
 /// If `expr` reads a field, the same for rows in which all of `known` are true.

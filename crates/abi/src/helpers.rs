@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alloy_primitives::keccak256;
-use arrow::array::{ArrayRef, AsArray, BinaryViewArray, StringViewArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StringArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::ScalarValue;
@@ -17,11 +17,12 @@ use crate::bytes::ByteColumn;
 use crate::decode::any_arguments;
 use crate::decoder::Framing;
 use crate::signature::{Abis, Kind};
+use crate::types::{ADDRESS, WORD};
 use crate::{bytes, refuse};
 
 pub fn functions(abis: &Arc<Abis>) -> impl Iterator<Item = ScalarUDF> {
     [
-        ("hex", Operation::Hex),
+        ("hex", Operation::Hex { is_dense: false }),
         ("unhex", Operation::Unhex),
         ("keccak256", Operation::Keccak),
         ("event_topic", Operation::Selector(Kind::Event, Arc::clone(abis))),
@@ -37,7 +38,9 @@ pub fn parse_hex() -> ScalarUDF {
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 enum Operation {
-    Hex,
+    Hex {
+        is_dense: bool,
+    },
     Unhex,
     /// As a decoding reads text, and never written in SQL.
     ParseHex,
@@ -52,6 +55,15 @@ pub struct Helper {
     signature: Signature,
 }
 
+impl Helper {
+    /// If it gives text, the same without views.
+    pub fn dense(&self) -> Option<ScalarUDF> {
+        let (operation, signature) = (Operation::Hex { is_dense: true }, any_arguments());
+        matches!(self.operation, Operation::Hex { .. })
+            .then(|| Self { name: self.name, operation, signature }.into())
+    }
+}
+
 impl ScalarUDFImpl for Helper {
     fn name(&self) -> &str {
         self.name
@@ -63,7 +75,7 @@ impl ScalarUDFImpl for Helper {
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
         Ok(match self.operation {
-            Operation::Hex => DataType::Utf8View,
+            Operation::Hex { is_dense } => bytes::text_type(is_dense),
             Operation::ParseHex => crate::dense::PARSED_HEX,
             Operation::Unhex | Operation::Keccak | Operation::Selector(..) => DataType::BinaryView,
         })
@@ -85,7 +97,9 @@ impl ScalarUDFImpl for Helper {
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let column = args.args[0].to_array(args.number_rows)?;
         let result: ArrayRef = match &self.operation {
-            Operation::Hex => Arc::new(hex(&ByteColumn::of(&column, None)?)?),
+            Operation::Hex { .. } => {
+                cast(&hex(&ByteColumn::of(&column, None)?)?, args.return_type())?
+            }
             Operation::ParseHex => Arc::new(bytes::parse_hex(&column, Some(bytes::UNFIT))?),
             Operation::Unhex => Arc::new(bytes::convert(&column, None)?),
             Operation::Keccak => {
@@ -106,14 +120,23 @@ impl ScalarUDFImpl for Helper {
     }
 }
 
-fn hex(bytes: &ByteColumn) -> Result<StringViewArray> {
+fn hex(column: &ByteColumn) -> Result<StringArray> {
+    let dense = cast(column.array(), &DataType::Binary)?;
+    let dense = dense.as_binary::<i32>();
+    let place = |row: usize| (dense.offsets()[row] - dense.offsets()[0]) as usize;
+    // One long call spends its time in the vector loop, where one for each value would not.
+    let digits =
+        const_hex::encode(&dense.value_data()[dense.offsets()[0] as usize..][..place(dense.len())]);
     let write = |row, text: &mut Vec<u8>| {
-        let (value, start) = (bytes.value(row), text.len() + 2);
+        let digits = &digits.as_bytes()[2 * place(row)..2 * place(row + 1)];
         text.extend_from_slice(b"0x");
-        text.resize(start + 2 * value.len(), 0);
-        const_hex::encode_to_slice(value, &mut text[start..]).expect("the room was just made");
+        match (digits.as_array::<{ 2 * ADDRESS }>(), digits.as_array::<{ 2 * WORD }>()) {
+            (Some(address), _) => text.extend_from_slice(address),
+            (_, Some(word)) => text.extend_from_slice(word),
+            _ => text.extend_from_slice(digits),
+        }
     };
-    bytes::texts(bytes.array().len(), bytes.array().nulls().cloned(), write)
+    bytes::texts(dense.len(), digits.len() + 2 * dense.len(), dense.nulls().cloned(), write)
 }
 
 /// What a signature's logs or calls start with. An anonymous event has nothing.

@@ -42,7 +42,7 @@ pub fn conversion(signed: bool, target: Target) -> ScalarUDF {
         (false, Target::Double) => "uint256_to_double",
         (true, Target::Double) => "int256_to_double",
     };
-    Convert { name, signed, target, signature: any_arguments() }.into()
+    Convert { name, signed, target, is_dense: false, signature: any_arguments() }.into()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,10 +57,17 @@ pub struct Convert {
     name: &'static str,
     pub signed: bool,
     pub target: Target,
+    is_dense: bool,
     signature: Signature,
 }
 
 impl Convert {
+    /// If it gives text, the same without views.
+    pub fn dense(&self) -> Option<ScalarUDF> {
+        let dense = || Self { is_dense: true, signature: any_arguments(), ..*self }.into();
+        (self.target == Target::Text).then(dense)
+    }
+
     fn result_type(&self, args: &ReturnFieldArgs) -> Result<DataType, Problem> {
         let name = self.name;
         let ty = args.arg_fields[0].data_type();
@@ -70,7 +77,7 @@ impl Convert {
                 .hint("integers of up to 63 bits are decoded as numbers already; use CAST"));
         }
         match (self.target, &args.scalar_arguments[1..]) {
-            (Target::Text, []) => Ok(DataType::Utf8View),
+            (Target::Text, []) => Ok(bytes::text_type(self.is_dense)),
             (Target::Double, []) => Ok(DataType::Float64),
             (Target::Decimal, []) => Ok(DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0)),
             (Target::Decimal, [Some(ScalarValue::Int64(Some(scale @ 0..=38)))]) => {
@@ -101,7 +108,7 @@ impl Convert {
         Ok(match self.target {
             Target::Text => {
                 let write = |row: usize, text: &mut _| write_text(&words[row], self.signed, text);
-                Arc::new(bytes::texts(words.len(), nulls, write)?)
+                cast(&bytes::texts(words.len(), WORD * words.len(), nulls, write)?, ty)?
             }
             Target::Decimal => decimals(words, nulls, ty, |_, word| to_decimal(word, self.signed)),
             Target::Double => {

@@ -61,15 +61,10 @@ impl Rows {
             }
             ByteColumn::Dense(_) if valid.0.count_set_bits() == 0 => valid.0.clone(),
             ByteColumn::Dense(array) => {
-                let lengths = array.offsets().array_windows().map(|[start, end]| end - start);
-                // Nearly always all pass, which takes much less time to see than which do.
-                match lengths.fold(true, |all, len| all & test(len as usize)) {
-                    true => valid.0.clone(),
-                    false => {
-                        let passes = |row| test(array.value_length(row) as usize);
-                        &BooleanBuffer::collect_bool(array.len(), passes) & &valid.0
-                    }
-                }
+                let (starts, ends) = (&array.offsets()[..array.len()], &array.offsets()[1..]);
+                let passes =
+                    starts.iter().zip(ends).map(|(start, end)| test((end - start) as usize));
+                &pack(&passes.collect::<Vec<_>>()) & &valid.0
             }
             ByteColumn::Fixed(array) if test(array.value_length() as usize) => valid.0.clone(),
             ByteColumn::Fixed(array) => BooleanBuffer::new_unset(array.len()),
@@ -80,17 +75,16 @@ impl Rows {
     /// Those that pass `test`.
     #[inline]
     pub fn keep(&self, mut test: impl FnMut(usize) -> bool) -> Self {
-        let chunks = self.0.bit_chunks();
-        let kept = chunks.iter_padded().enumerate().map(|(chunk, mut bits)| {
-            let mut kept = 0;
+        let mut words: Vec<u64> = self.0.bit_chunks().iter_padded().collect();
+        for (word, first) in words.iter_mut().zip((0..).step_by(64)) {
+            let mut bits = *word;
             while bits != 0 {
                 let bit = bits.trailing_zeros();
-                kept |= u64::from(test(chunk * 64 + bit as usize)) << bit;
+                *word &= !(u64::from(!test(first + bit as usize)) << bit);
                 bits &= bits - 1;
             }
-            kept
-        });
-        Self::from_chunks(kept, self.0.len())
+        }
+        Self::from_chunks(words.into_iter(), self.0.len())
     }
 
     /// One value for every row of the batch: a member's from `value`, and otherwise `blank`.
@@ -109,4 +103,16 @@ impl Rows {
     fn from_chunks(chunks: impl Iterator<Item = u64>, len: usize) -> Self {
         Self(BooleanBuffer::new(chunks.map(u64::to_le).collect::<Vec<_>>().into(), 0, len))
     }
+}
+
+/// Comparing into bytes and then packing those both run as vectors. Setting bit by bit does not.
+fn pack(flags: &[bool]) -> BooleanBuffer {
+    let byte = |eight: &[bool]| eight.iter().rfold(0, |byte, flag| byte << 1 | u8::from(*flag));
+    // The product has the lowest bit of each of eight bytes in its highest byte.
+    let whole = |eight: &[bool; 8]| {
+        (u64::from_le_bytes(eight.map(u8::from)).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+    };
+    let (eights, rest) = flags.as_chunks();
+    let bytes: Vec<_> = eights.iter().map(whole).chain([byte(rest)]).collect();
+    BooleanBuffer::new(bytes.into(), 0, flags.len())
 }

@@ -9,10 +9,12 @@ use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use parquet::errors::Result;
+use prefetch_index::prefetch_index;
 
 use super::page::invalid;
 
 const LENGTH_BYTES: usize = 4;
+const LOOK_AHEAD_BYTES: usize = 2048;
 /// In place of a value's index.
 pub(super) const NULL: u32 = u32::MAX;
 
@@ -44,6 +46,8 @@ impl Plain {
         } else {
             let (mut starts, mut at) = (Vec::with_capacity(count.min(bytes.len()) + 1), 0);
             for _ in 0..count {
+                // Each length says where the next is, so the processor cannot look ahead itself.
+                prefetch_index(&bytes, at + LOOK_AHEAD_BYTES);
                 starts.push(at as u32);
                 let next = length(&bytes[at..]).map(|length| at + LENGTH_BYTES + length);
                 at = next

@@ -26,7 +26,7 @@ use itertools::Itertools;
 use rebundle_abi::dense::FieldReader;
 use rebundle_columnar::is_true;
 
-use super::pipeline::{Pipeline, Step, column, columns_used, position};
+use super::pipeline::{Pipeline, Step, column, columns_used, is_cheap, position};
 use crate::batches::assemble;
 use crate::{Batches, Fault};
 
@@ -37,7 +37,6 @@ pub struct Direct(Vec<Stage>);
 /// A [`Step`], bound to the types of its input.
 #[derive(Debug)]
 struct Stage {
-    /// Conditions that cannot fail and cost less than picking out rows would.
     cheap: Vec<Evaluator>,
     /// The others, in the order written. Each sees only the rows that passed so far.
     costly: Vec<Evaluator>,
@@ -245,19 +244,5 @@ impl Evaluator {
         Ok(answers
             .as_boolean_opt()
             .map_or_else(|| BooleanBuffer::new_unset(answers.len()), is_true))
-    }
-}
-
-fn is_cheap(condition: &Expr) -> bool {
-    use datafusion::logical_expr::Operator::*;
-    let plain = |expr: &Expr| matches!(expr, Expr::Column(_) | Expr::Literal(..));
-    match condition {
-        Expr::IsNull(inner) | Expr::IsNotNull(inner) => plain(inner),
-        Expr::BinaryExpr(binary) => {
-            matches!(binary.op, Eq | NotEq | Lt | LtEq | Gt | GtEq)
-                && plain(&binary.left)
-                && plain(&binary.right)
-        }
-        other => plain(other),
     }
 }

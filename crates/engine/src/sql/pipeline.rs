@@ -25,7 +25,7 @@ pub struct Pipeline {
 #[derive(Clone)]
 pub struct Step {
     pub input: SchemaRef,
-    /// In the order written.
+    /// The cheap ones, and then the others in the order written.
     pub conditions: Vec<Expr>,
     pub outputs: Vec<Expr>,
 }
@@ -64,13 +64,14 @@ fn collect(plan: &LogicalPlan) -> Result<Vec<Pipeline>> {
             return Ok(vec![Pipeline { scan: Arc::clone(scan.schema().inner()), steps: vec![] }]);
         }
     };
-    let (conditions, below) = match under_aliases(input) {
+    let (mut conditions, below) = match under_aliases(input) {
         LogicalPlan::Filter(filter) => (
             positional(split_conjunction(&filter.predicate), filter.input.schema())?,
             &*filter.input,
         ),
         other => (Vec::new(), other),
     };
+    conditions.sort_by_key(|condition| !is_cheap(condition));
     let step = Step { input: Arc::clone(below.schema().inner()), conditions, outputs };
     let mut branches = collect(below)?;
     branches.iter_mut().for_each(|branch| branch.steps.push(step.clone()));
@@ -148,5 +149,20 @@ fn under_aliases(plan: &LogicalPlan) -> &LogicalPlan {
     match plan {
         LogicalPlan::SubqueryAlias(alias) => under_aliases(&alias.input),
         other => other,
+    }
+}
+
+/// Whether it cannot fail, and costs less than picking out rows would.
+pub fn is_cheap(condition: &Expr) -> bool {
+    use datafusion::logical_expr::Operator::*;
+    let plain = |expr: &Expr| matches!(expr, Expr::Column(_) | Expr::Literal(..));
+    match condition {
+        Expr::IsNull(inner) | Expr::IsNotNull(inner) => plain(inner),
+        Expr::BinaryExpr(binary) => {
+            matches!(binary.op, Eq | NotEq | Lt | LtEq | Gt | GtEq)
+                && plain(&binary.left)
+                && plain(&binary.right)
+        }
+        other => plain(other),
     }
 }

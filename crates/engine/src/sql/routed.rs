@@ -154,6 +154,14 @@ fn lower(expr: Expr, may_be_dense: bool, planned: &Schema, actual: &Schema) -> R
             cast(expr, planned.clone())
         });
     }
+    let is_dense_bytes = |operand: &Expr| match operand {
+        Expr::Column(column) => {
+            let ty = actual.field(position(column)).data_type();
+            matches!(ty, DataType::Binary | DataType::FixedSizeBinary(_))
+        }
+        other => dense::fixed_width(other).is_some(),
+    };
+    let expr = dense::equality(&expr, is_dense_bytes).unwrap_or(expr);
     let takes_dense =
         matches!(expr, Expr::IsNull(_) | Expr::IsNotNull(_)) || dense::takes_dense(&expr);
     let operand = |operand| lower(operand, takes_dense, planned, actual).map(Transformed::yes);
@@ -161,6 +169,6 @@ fn lower(expr: Expr, may_be_dense: bool, planned: &Schema, actual: &Schema) -> R
     Ok(match dense::fixed_width(&expr) {
         Some(fixed) if may_be_dense => fixed,
         Some(fixed) => cast(fixed, DataType::BinaryView),
-        None => expr,
+        None => dense::text(&expr).filter(|_| may_be_dense).unwrap_or(expr),
     })
 }

@@ -16,7 +16,7 @@ const ROWS: usize = 3000;
 const TYPES: [&str; 9] =
     ["address", "uint256", "int256", "uint160", "int24", "uint48", "bool", "bytes32", "bytes4"];
 /// `_` stands for a decoding, `@` for another, and `LOGS` for the source.
-const QUERIES: [&str; 10] = [
+const QUERIES: [&str; 11] = [
     "SELECT block_number, address, e.a AS a, e.b AS b, e.c AS c, e.d AS d \
      FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL",
     "SELECT block_number, topic0, data, e.a AS a, e.c AS c FROM (SELECT *, _ AS e FROM LOGS)",
@@ -26,13 +26,16 @@ const QUERIES: [&str; 10] = [
      WHERE e IS NOT NULL AND e.v > 3 AND uint256_to_double(e.v) < 1e40 AND e.a IS NOT NULL",
     "SELECT block_number, e FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL",
     "SELECT block_number, hex(address) AS a, e.v AS v FROM (SELECT *, _ AS e FROM LOGS) \
-     WHERE e IS NOT NULL AND hex(address) IN (CONTRACT1, CONTRACT2)",
+     WHERE e IS NOT NULL AND hex(address) IN ('CONTRACT1', 'CONTRACT2')",
     "SELECT block_number, CASE WHEN e IS NOT NULL THEN e.v ELSE f.v END AS v, length(hex(data)) AS n \
      FROM (SELECT *, _ AS e, @ AS f FROM LOGS) WHERE e IS NOT NULL OR f IS NOT NULL",
     "SELECT block_number, 1 AS n, e.v AS v FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL UNION ALL \
      SELECT block_number, 2, f.v FROM (SELECT *, @ AS f FROM LOGS) WHERE f IS NOT NULL AND block_number % 3 > 0",
     "SELECT block_number, f.v AS v, e IS NULL AS other FROM (SELECT *, _ AS e, @ AS f FROM LOGS) WHERE f IS NOT NULL",
     "SELECT block_number, topic3 IS NULL AS short, hex(topic1) AS t FROM LOGS WHERE topic1 = topic2",
+    "SELECT block_number, e.a = e.a AS same, e.v <> f.v AS other, address IN (CONTRACT1, CONTRACT2) AS known, \
+     address NOT IN (CONTRACT1, NULL) AS never, CONTRACT2 <> address AS rest, topic1 = topic3 AS t \
+     FROM (SELECT *, _ AS e, @ AS f FROM LOGS)",
 ];
 
 struct Event {
@@ -141,7 +144,7 @@ fn routed_functions_alone_and_together_equal_the_general_path() {
                 let signature = &events.choose(random).unwrap().signature;
                 format!("decode_event('{signature}', topic0, topic1, topic2, topic3, data)")
             };
-            let contract = |n: u8| format!("'0x{}'", hex(&[n; 20]));
+            let contract = |n: u8| format!("0x{}", hex(&[n; 20]));
             (query.replace(" _ ", &format!(" {} ", decode())).replace('@', &decode()))
                 .replace("CONTRACT1", &contract(1))
                 .replace("CONTRACT2", &contract(2))

@@ -3,6 +3,8 @@
 //! Before adding one, see whether it compares values (`exact/order.rs`), can overflow
 //! (`exact/limits.rs`) or casts (`exact/casts.rs`).
 
+use std::collections::HashSet;
+
 use datafusion::execution::SessionStateBuilder;
 
 const ANY_TYPE: &str = "\
@@ -57,8 +59,8 @@ pub fn is_table_function(name: &str) -> bool {
 }
 
 pub fn keep_listed(state: &mut SessionStateBuilder) {
-    let is_scalar = |name: &str| SCALARS.iter().any(|list| is_in(list, name));
-    state.scalar_functions().get_or_insert_default().retain(|it| is_scalar(it.name()));
+    let scalars: HashSet<_> = SCALARS.iter().flat_map(|list| list.split_whitespace()).collect();
+    state.scalar_functions().get_or_insert_default().retain(|it| scalars.contains(it.name()));
     state.aggregate_functions().get_or_insert_default().retain(|it| is_in(AGGREGATES, it.name()));
     state.window_functions().get_or_insert_default().retain(|it| is_in(WINDOWS, it.name()));
     state.table_functions().get_or_insert_default().retain(|name, _| is_in(TABLES, name));
