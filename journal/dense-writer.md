@@ -65,3 +65,4 @@ Against Polars with zstd level 1, the 18 tables are from 0.97 to 1.07 of its siz
 - Signed words still go through zstd, at about four times the cost of unsigned ones.
 - Long decimals are PLAIN, and so need Huffman coding or zstd. DELTA_BYTE_ARRAY would drop their padding, but was not tried with other readers.
 - Dates, times and short decimals have bounds in each row group's footer, but not in Iceberg's manifests.
+- A writer of 500 columns peaked at 36 MB with a budget of 32 MiB. The footer, which grows with row groups times columns, is outside the budget.

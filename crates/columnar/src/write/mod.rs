@@ -85,10 +85,10 @@ impl FileWriter {
     ) -> Result<Self, Error> {
         let schema = target_schema(&options.columns);
         let layout = ArrowSchemaConverter::new().convert(&schema).map_err(unwritable)?;
-        let mut upload = Upload::new(store, &key, options.memory)?;
         // Some is kept for the step that overfills a row group, and for compressing its pages.
         let memory =
             options.memory - (options.memory / 8).max(MIN_SPARE_BYTES).min(options.memory / 2);
+        let mut upload = Upload::new(store, &key, memory)?;
         upload.append("PAR1".into());
         Ok(Self {
             block_column: schema.index_of(&options.block_column).map_err(unwritable)?,
