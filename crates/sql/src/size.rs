@@ -7,6 +7,9 @@ use std::ops::ControlFlow;
 use std::panic::resume_unwind;
 use std::{ptr, thread};
 
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::error::DataFusionError;
+use datafusion::logical_expr::{self, Projection};
 use datafusion::sql::sqlparser::ast::BinaryOperator::{And, Gt, GtEq, Lt, LtEq, Or};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Query, Select, SetExpr, Statement, TableFactor, Value, VisitMut,
@@ -65,6 +68,28 @@ pub fn parsing<T: Send>(
 /// Also regroups long chains of `AND` and `OR`, which keeps the order of their terms.
 pub fn check(query: &mut Statement) -> Result<(), Problem> {
     query.visit(&mut Measure::default()).break_value().map_or(Ok(()), Err)
+}
+
+/// A condition that moves below `projection` has each column replaced by what that is made of. So
+/// it doubles at each of many `SELECT v * v AS v`, which the text does not show.
+pub fn check_inlining(
+    conditions: &[&logical_expr::Expr],
+    projection: &Projection,
+) -> Result<(), DataFusionError> {
+    let mut terms = 0;
+    for (column, uses) in conditions.iter().flat_map(|it| it.column_refs_counts()) {
+        let Some(place) = projection.schema.maybe_index_of_column(column) else { continue };
+        projection.expr[place].apply(|_| {
+            terms += uses as u64;
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
+    if terms <= MAX_TERMS {
+        return Ok(());
+    }
+    let message = format!("a condition has over {MAX_TERMS} terms, with its columns written out");
+    let hint = "write those columns into a table with one run, and filter it with another";
+    Err(DataFusionError::External(Box::new(Problem::invalid(message).hint(hint))))
 }
 
 #[derive(Clone, Copy, Default)]

@@ -13,6 +13,8 @@ use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
+use crate::size;
+
 /// Stands in for DataFusion's rule of the same name.
 #[derive(Debug, Default)]
 pub struct PushSafeFilters(PushDownFilter);
@@ -36,6 +38,9 @@ impl OptimizerRule for PushSafeFilters {
         while let LogicalPlan::Filter(filter) = below {
             conditions.splice(..0, split_conjunction(&filter.predicate));
             below = &filter.input;
+        }
+        if let LogicalPlan::Projection(projection) = below {
+            size::check_inlining(&conditions, projection)?;
         }
         let (held, free): (Vec<_>, Vec<_>) =
             conditions.into_iter().partition(|condition| stays_above(condition, below));

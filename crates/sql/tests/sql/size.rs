@@ -77,3 +77,18 @@ async fn a_long_chain_of_and_or_or_keeps_its_meaning() {
         );
     }
 }
+
+#[test]
+fn a_condition_that_doubles_below_each_select_is_refused() {
+    let filtered = |depth| {
+        let squares = stacked(depth, "SELECT (gas * gas) % 1009 AS gas FROM @");
+        let (with, last) = squares.rsplit_once(" FROM ").unwrap();
+        let sql = format!("{with} SELECT gas FROM {last} WHERE gas > 0");
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let slot = std::thread::Builder::new().stack_size(64 << 20);
+        slot.spawn(move || runtime.block_on(answer(&sql))).unwrap().join().unwrap()
+    };
+    let squared = [100, 200, 300].map(|gas| (0..8).fold(gas, |gas, _| gas * gas % 1009));
+    assert_eq!(filtered(8), squared.iter().map(i32::to_string).sorted().join(" "));
+    assert!(filtered(40).starts_with("error: a condition has over 250000 terms"));
+}
