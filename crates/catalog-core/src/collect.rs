@@ -68,7 +68,9 @@ pub fn garbage(
         tables.iter().zip(purges).filter_map(|(id, at)| at.and(Some(id))).collect();
     let tables = records.find_many(tables.iter().map(|id| keys::table(*id)))?;
     let oldest: BTreeMap<_, _> = tables.iter().flatten().map(|it| (it.id, it.oldest)).collect();
-    let jobs = places.iter().flatten().filter_map(|(_, place)| match place {
+    // A purged table's files all go, so their jobs are not worth a read each.
+    let judged_by_job = places.iter().flatten().filter(|(table, _)| !purged.contains(table));
+    let jobs = judged_by_job.filter_map(|(_, place)| match place {
         Place::Job(job) => Some(job),
         Place::Listing(_) | Place::Other => None,
     });

@@ -20,10 +20,13 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
     let Some(mut table) = txn.find(&keys::table(id))? else {
         return Ok(Answer::Expired { versions: 0, more: false });
     };
+    // A purge that has begun goes on, even if the clock goes back.
+    if txn.find(&keys::purged(id))?.is_some() {
+        return purge(txn, table);
+    }
     let uses = txn.all(keys::uses(id))?;
     let is_over = table.retired.as_ref().is_some_and(|it| it.at + retention <= txn.now);
-    // A purge that has begun goes on, even if the clock goes back.
-    if (is_over && uses.is_empty()) || txn.find(&keys::purged(id))?.is_some() {
+    if is_over && uses.is_empty() {
         return purge(txn, table);
     }
 
@@ -98,9 +101,13 @@ fn purge(txn: &mut Txn, mut table: Table) -> Result<Answer> {
     let end = TableVersion(table.version.0 + 1);
     let versions = end.0 - table.oldest.0;
     table.oldest = end;
-    let more = match txn.first(keys::all_held_uploads(table.id), 1)?.pop() {
+    let cursor = txn.find(&keys::purge_cursor(table.id))?;
+    // Uploads are released first, so with a cursor there are none to scan for.
+    let held =
+        if cursor.is_none() { txn.first(keys::all_held_uploads(table.id), 1)?.pop() } else { None };
+    let more = match held {
         Some(held) => uploads::release_version(txn, &table, held).map(|()| true)?,
-        None => delete_contents(txn, table.id)?,
+        None => delete_contents(txn, table.id, cursor)?,
     };
     if more {
         txn.put(keys::table(table.id), &table);
@@ -111,9 +118,9 @@ fn purge(txn: &mut Txn, mut table: Table) -> Result<Answer> {
 }
 
 /// Deletes the next batch, and says whether there may be more.
-fn delete_contents(txn: &mut Txn, table: TableId) -> Result<bool> {
+fn delete_contents(txn: &mut Txn, table: TableId, from: Option<String>) -> Result<bool> {
     let cursor = keys::purge_cursor(table);
-    let rest = keys::contents(table).starting_at(txn.find(&cursor)?);
+    let rest = keys::contents(table).starting_at(from);
     let last = txn.delete_first(rest, RECORDS_AT_ONCE)?;
     match &last {
         Some(last) => txn.put(cursor, last),
