@@ -24,11 +24,11 @@ The wait is 2 s or three times the moving average, whichever is longer, so a sto
 is soon asked only once. The client does not show how much of a body has left. So a large upload gets
 time for its size at the measured rate, and only one has a copy out at a time.
 
-A slot computes on the thread that also serves its sockets. A timer that fired after a long
-computation would take an unread reply for a stall, so the wait is counted in eight short sleeps.
+A process may be busy or paused. A timer that fired after that
+would take an unread reply for a stall, so the wait is counted in eight short sleeps.
 
 A read that stalls half way is failed, and the client asks for the rest. It does that only within its
-30 s for retries, so a stall after a read's first 10 s, or in a listing's body, still costs 30 s.
+30 s for retries, so scans [resume by themselves](distant-store.md#late-requests).
 
 Making data PUTs conditional had a cost that we did not foresee: the client then no longer repeats
 them when a connection breaks. A test on MinIO showed it. The transport now marks that as repeatable.

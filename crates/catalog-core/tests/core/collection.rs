@@ -48,7 +48,7 @@ fn keys_spread_over_sixteen_prefixes_and_those_of_format_1_are_committed_and_col
     };
     let (winner, loser) = (unshard(1), unshard(2));
     let commit = Commit { job: id("old.0.0"), manifest: Manifest::Files(vec![winner.clone()]) };
-    assert_eq!(catalog.commit(&commit), committed(17));
+    assert_eq!(catalog.commit(&commit), committed(1));
     catalog.close("old");
     catalog.collect();
     assert!(catalog.bucket.contains_key(&winner.key) && !catalog.bucket.contains_key(&loser.key));

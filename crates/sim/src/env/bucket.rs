@@ -51,7 +51,8 @@ impl Bucket {
 impl Env<'_> {
     /// Each creates its file only if there is none, as after it has been collected.
     pub fn deliver_late_copies(&mut self) {
-        let now = self.now;
+        // Weeks may pass after the storm, which no request outlives.
+        let now = if self.is_stormy() { self.now } else { u64::MAX };
         let due: Vec<_> = self.bucket.late_copies.extract_if(.., |(at, ..)| *at <= now).collect();
         for (_, key, rows) in due {
             if !self.bucket.objects.contains_key(&key) {
