@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 /// The least that S3 takes.
 pub(crate) const MIN_PART_BYTES: usize = 5 << 20;
@@ -21,6 +22,10 @@ const SLOW_AFTER: Duration = Duration::from_secs(1);
 const SLOW_BYTES_PER_SECOND: f64 = 20e6;
 /// A smaller transfer is quick on any line.
 const TELLING_BYTES: usize = 1 << 20;
+
+/// A scan's own share hides the latency of a store that has ever answered this soon. To read further
+/// ahead there would only fetch more that a split then gives away.
+const NEAR: Duration = Duration::from_millis(10);
 
 /// In bytes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,6 +50,7 @@ struct Pool {
     used: [usize; 4],
     /// The scans that have requests left to make. Only the oldest borrows.
     borrowers: BTreeSet<u64>,
+    is_near: bool,
     reads: Speed,
     uploads: Speed,
 }
@@ -182,9 +188,10 @@ impl Io {
         transfer: impl Future<Output = T>,
     ) -> T {
         let allowed = SLOW_AFTER + Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
-        let mut transfer = pin!(transfer);
+        let (mut transfer, began) = (pin!(transfer), Instant::now());
         let in_time = tokio::time::timeout(allowed, &mut transfer).await;
         self.pool.send_if_modified(|pool| {
+            pool.is_near |= matches!(purpose, Use::Input) && began.elapsed() < NEAR;
             let speed =
                 if matches!(purpose, Use::Input) { &mut pool.reads } else { &mut pool.uploads };
             let next = match (*speed, in_time.is_ok()) {
@@ -252,6 +259,7 @@ impl Borrower {
         let can_lend = |pool: &Pool| {
             let most = self.read_ahead.min(pool.limits.read_ahead);
             pool.reads == Speed::Fast
+                && !pool.is_near
                 && pool.borrowers.first() == Some(&self.place)
                 && pool.used[Use::Input as usize] + bytes <= most
                 && pool.total() + bytes <= pool.limits.total / 4 * 3

@@ -145,7 +145,8 @@ impl Planner {
         let (options, fetched) = (self.options.clone(), self.fetched.clone());
         let object = Arc::new(Object { store, key: key.clone(), bytes, etag, fetched });
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
-            let (footer, tail) = Footer::fetch(&object, tail_bytes).await?;
+            let fetch = Footer::fetch(&object, tail_bytes);
+            let (footer, tail) = options.io.timed(Use::Input, tail_bytes as usize, fetch).await?;
             if footer.rows() != rows {
                 let reason = format!("it has {} rows, not {rows}", footer.rows());
                 return Err(Error::Changed { key: object.key.clone(), reason });

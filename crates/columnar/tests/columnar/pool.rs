@@ -56,7 +56,7 @@ async fn twelve_writers_stay_within_their_pool() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_scan_borrows_to_hide_latency_but_not_on_a_slow_line() {
+async fn a_scan_borrows_to_hide_latency_but_not_on_a_slow_line_or_a_near_store() {
     let read = async |latency, read_ahead| {
         let (input, options) =
             import_hashes(&Watched::with_latency(latency), 4_000_000, 50_000).await;
@@ -71,6 +71,9 @@ async fn a_scan_borrows_to_hide_latency_but_not_on_a_slow_line() {
     };
     let ((alone, _), (borrowing, heap)) = (read(LATENCY, 0).await, read(LATENCY, 32 * MIB).await);
     assert!(borrowing < alone / 3 && heap < 48 * MIB, "{alone:?}, then {borrowing:?} in {heap}");
-    let (_, heap) = read(Duration::from_secs(5), 32 * MIB).await;
-    assert!(heap < 16 * MIB, "{heap}");
+    println!("{alone:?}, then {borrowing:?}");
+    for latency in [Duration::from_secs(5), Duration::from_millis(1)] {
+        let (_, heap) = read(latency, 32 * MIB).await;
+        assert!(heap < 16 * MIB, "{heap}");
+    }
 }
