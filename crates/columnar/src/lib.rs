@@ -17,7 +17,8 @@ pub use read::{
     ColumnPredicate, Footer, Input, Keep, Prune, Route, Scan, ScanBatch, ScanOptions, is_true,
 };
 pub use types::{
-    Content, LITTLE_ENDIAN, check_fits, conform, dense_type, little_endian_columns, output_columns,
-    output_columns_with_block, scan_schema, target_schema, to_text, unify,
+    Content, LITTLE_ENDIAN, check_fits, conform, conform_keeping_layouts, dense_type,
+    little_endian_columns, output_columns, output_columns_with_block, scan_schema, target_schema,
+    to_text, unify,
 };
 pub use write::{FileWriter, WriteOptions};

@@ -11,14 +11,13 @@ mod keys;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use aes::Aes128Enc;
 use aes::cipher::BlockEncrypt;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Fields, Int64Type, Schema, SchemaRef};
-use rebundle_columnar::{conform, target_schema};
+use arrow::datatypes::{DataType, Int64Type, SchemaRef};
+use rebundle_columnar::{conform_keeping_layouts, target_schema};
 use rebundle_model::Problem;
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::layout::Digest;
@@ -79,7 +78,7 @@ impl Digester {
 
     /// Adds rows, as the target would store them. Returns them so cast, for the writer.
     pub fn add(&mut self, batch: &RecordBatch) -> Result<RecordBatch, Problem> {
-        let batch = conform(batch, &self.schema_for(batch))?;
+        let batch = conform_keeping_layouts(batch, &self.schema)?;
         let mut hashes = [0; TILE_ROWS];
         let mut blocks = [aes::Block::default(); TILE_ROWS];
         for start in (0..batch.num_rows()).step_by(TILE_ROWS) {
@@ -104,22 +103,6 @@ impl Digester {
     /// The digest of the rows that were added since the last one was taken.
     pub fn take(&mut self) -> RowDigest {
         std::mem::replace(&mut self.digest, RowDigest::EMPTY)
-    }
-
-    /// The target's schema, but with the batch's own layouts of text and binary.
-    fn schema_for(&self, batch: &RecordBatch) -> SchemaRef {
-        use DataType::*;
-        let given = batch.schema_ref().fields();
-        let fields = self.schema.fields().iter().enumerate().map(|(index, field)| {
-            let in_order = given.get(index).filter(|given| given.name() == field.name());
-            let given = in_order.or_else(|| Some(given.find(field.name())?.1));
-            match (given.map(|given| given.data_type()), field.data_type()) {
-                (Some(ty @ (Binary | FixedSizeBinary(1..))), BinaryView)
-                | (Some(ty @ Utf8), Utf8View) => Field::new(field.name(), ty.clone(), true).into(),
-                _ => field.clone(),
-            }
-        });
-        Arc::new(Schema::new(fields.collect::<Fields>()))
     }
 }
 

@@ -1,10 +1,11 @@
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::array::*;
 use arrow::buffer::NullBuffer;
 use arrow::compute::take_record_batch;
-use arrow::datatypes::Int32Type;
+use arrow::datatypes::{Field, Int32Type};
 use rebundle_columnar::output_columns;
 
 use super::*;

@@ -10,7 +10,8 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{cast, is_null, nullif};
 use arrow::datatypes::{
-    DataType, Decimal128Type, FieldRef, Fields, Int64Type, SchemaRef, UInt32Type, UInt64Type,
+    DataType, Decimal128Type, Field, FieldRef, Fields, Int64Type, Schema, SchemaRef, UInt32Type,
+    UInt64Type,
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
@@ -63,6 +64,25 @@ pub fn conform(batch: &RecordBatch, target: &SchemaRef) -> Result<RecordBatch, P
     };
     let columns = wanted.iter().enumerate().map(column).collect::<Result<_, _>>()?;
     RecordBatch::try_new(target.clone(), columns).map_err(|error| differs(error.to_string()))
+}
+
+/// As [`conform`], but text and binary keep the batch's own layouts, which need no cast.
+pub fn conform_keeping_layouts(
+    batch: &RecordBatch,
+    target: &Schema,
+) -> Result<RecordBatch, Problem> {
+    use DataType::*;
+    let given = batch.schema_ref().fields();
+    let fields = target.fields().iter().enumerate().map(|(index, field)| {
+        let in_order = given.get(index).filter(|given| given.name() == field.name());
+        let given = in_order.or_else(|| Some(given.find(field.name())?.1));
+        match (given.map(|given| given.data_type()), field.data_type()) {
+            (Some(ty @ (Binary | FixedSizeBinary(1..))), BinaryView)
+            | (Some(ty @ Utf8), Utf8View) => Field::new(field.name(), ty.clone(), true).into(),
+            _ => field.clone(),
+        }
+    });
+    conform(batch, &Arc::new(Schema::new(fields.collect::<Fields>())))
 }
 
 fn differs(what: String) -> Problem {

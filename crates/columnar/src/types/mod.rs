@@ -7,7 +7,7 @@ mod target;
 mod text;
 
 pub(crate) use cast::cast_exact;
-pub use cast::conform;
+pub use cast::{conform, conform_keeping_layouts};
 pub use clickhouse::{Content, LITTLE_ENDIAN, little_endian_columns};
 pub(crate) use clickhouse::{cast_stored, reversed};
 pub(crate) use source::scan_type;

@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Fields, Int64Type, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use futures::future::OptionFuture;
 use object_store::ObjectStore;
 use parquet::arrow::ArrowSchemaConverter;
@@ -38,7 +38,7 @@ use rebundle_model::{BlockRange, Problem};
 use self::budget::EncodingBudget;
 use self::row_group::{RowGroup, open_pages_bytes};
 use self::upload::{Upload, Uploaded};
-use crate::{Error, Io, conform, target_schema};
+use crate::{Error, Io, conform_keeping_layouts, target_schema};
 
 /// Parquet cannot cut a value in two, and readers hold a page at a time.
 const MAX_ROW_BYTES: usize = 64 << 20;
@@ -119,7 +119,7 @@ impl FileWriter {
         }
         self.check_whole()?;
         self.torn = true;
-        let batch = conform(batch, &self.schema_for(batch))?;
+        let batch = conform_keeping_layouts(batch, &self.schema)?;
         self.note_blocks(&batch)?;
         self.rows += batch.num_rows() as u64;
         let mut start = 0;
@@ -148,22 +148,6 @@ impl FileWriter {
         }
         self.torn = false;
         Ok(())
-    }
-
-    /// The target's schema, but with the batch's own layouts of text and binary, which need no cast.
-    fn schema_for(&self, batch: &RecordBatch) -> SchemaRef {
-        use DataType::*;
-        let given = batch.schema_ref().fields();
-        let fields = self.schema.fields().iter().enumerate().map(|(index, field)| {
-            let in_order = given.get(index).filter(|given| given.name() == field.name());
-            let given = in_order.or_else(|| Some(given.find(field.name())?.1));
-            match (given.map(|given| given.data_type()), field.data_type()) {
-                (Some(ty @ (Binary | FixedSizeBinary(1..))), BinaryView)
-                | (Some(ty @ Utf8), Utf8View) => Field::new(field.name(), ty.clone(), true).into(),
-                _ => field.clone(),
-            }
-        });
-        Arc::new(Schema::new(fields.collect::<Fields>()))
     }
 
     fn check_whole(&self) -> Result<(), Problem> {
