@@ -14,6 +14,20 @@ Every API needs a token, keys must never reach the page, and local use should ne
 
 The link grew from 32 characters of session to 220. A browser keeps storage for each address, so the session alone would not have followed a takeover. The page learns the schedulers' addresses while it can, and links to them during an outage.
 
+## Showing an outage
+
+A trial with frozen processes found the page looking healthy with no catalog, and blaming the scheduler for a frozen store. All that it knew came from the active scheduler's memory, through requests that wait for the store.
+
+| Option | Finding |
+|---|---|
+| The browser asks each node, as `rebundle nodes` does | Not built. It needs CORS on every node and a looser content policy, and only schedulers can open a session. |
+| Infer it from the runs' waits | Not built. An idle cluster has no waits, and a standby is in none. |
+| **`/health`: the scheduler asks the others** | It does not wait for the state, so it answers without the store and on a standby. One round of probes serves every page for a second. The page asks it apart from the views, whose requests hang in an outage. |
+
+Without the store an analyst's token cannot be checked, so analysts get that refusal, which names the store, in place of the list of nodes.
+
+"16609430h 29m left" came from dividing by a rate that fades exponentially. A rate now ends after 30 seconds without progress, for the command line too. The page says `stalled` only where it knows the cause, since one long bundle also makes no progress.
+
 ## The map
 
 A status with all 42,000 bundles is several megabytes, and asks the catalog which were replaced. The page polls each second, so it reads `/map`, which has only ranges of equal state.

@@ -18,7 +18,7 @@ use uuid::Uuid;
 
 use crate::{Halt, Settings};
 
-const IDENTITY: &str = "identity.json";
+pub(crate) const IDENTITY: &str = "identity.json";
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A store of several machines can answer 404 for a moment while one of them restarts.
 const LOOKS_BEFORE_EMPTY: u32 = 3;

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// What happened this long ago counts for about a third.
 const MEMORY_SECONDS: f64 = 10.0;
+/// After this long with nothing added, a rate only fades, and an estimate from it grows without end.
+const STALLED_AFTER: Duration = Duration::from_secs(30);
 
 /// A sum in which old amounts fade.
 #[derive(Clone, Copy, Debug)]
@@ -32,9 +34,11 @@ impl Meter {
         self.sum * fade(now - self.updated)
     }
 
+    /// None before the first amount, and during a stall.
     pub fn per_second(&self, now: Tick) -> Option<f64> {
         let seconds = MEMORY_SECONDS * (1.0 - fade(now - self.started));
-        Some(self.recent(now) / seconds).filter(|rate| rate.is_normal())
+        Some(self.recent(now) / seconds)
+            .filter(|rate| rate.is_normal() && now - self.updated < STALLED_AFTER)
     }
 }
 
@@ -62,5 +66,21 @@ impl Histogram {
             above -= count;
         }
         0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stalled_meter_has_no_rate_until_it_moves_again() {
+        let at = |seconds| Tick::default() + Duration::from_secs(seconds);
+        let mut meter = Meter::new(at(0));
+        meter.add(at(1), 5.0);
+        assert!(meter.per_second(at(20)).is_some());
+        assert_eq!(meter.per_second(at(31)), None);
+        meter.add(at(300), 5.0);
+        assert!(meter.per_second(at(301)).is_some());
     }
 }

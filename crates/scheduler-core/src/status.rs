@@ -45,12 +45,14 @@ impl Scheduler {
     }
 
     pub fn pressure(&self, now: Now) -> CatalogPressure {
-        let (pace, queue) = (&self.catalog.pace, &self.catalog.queue);
+        let (pace, queue, quota) = (&self.catalog.pace, &self.catalog.queue, &self.catalog.quota);
         let (unresolved, oldest) = queue.unresolved();
         CatalogPressure {
             requests_sent: pace.requests_sent,
             requests_refused: pace.requests_refused,
             requests_per_minute: pace.requests_per_minute(),
+            jobs_per_minute: (quota.limit(now.tick) == Some(Limit::Swaps))
+                .then(|| quota.settling.per_second(now.tick).map_or(0.0, |rate| rate * 60.0)),
             backlog: queue.backlog(),
             unresolved,
             oldest_unresolved_ms: oldest.map_or(0, |since| millis(now.tick - since)),
@@ -58,7 +60,13 @@ impl Scheduler {
     }
 
     fn status_of(&self, now: Tick, run: &Run) -> Option<RunStatus> {
-        let stored = run.header.status().filter(|_| run.is_visible())?;
+        let mut stored = run.header.status().filter(|_| run.is_visible())?;
+        if run.counts.unresolved > 0
+            && let Some(since) = self.catalog.queue.oldest_unresolved_of(run.id())
+        {
+            let longest = &mut stored.work.longest_unresolved_ms;
+            *longest = millis(now - since).max(*longest);
+        }
         let queued = run.queue_position.is_some();
         Some(RunStatus {
             state: if queued { RunState::Queued } else { RunState::Running },

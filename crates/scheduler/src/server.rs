@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use rebundle_model::api::nodes::Role;
-use rebundle_node::http::Catalogs;
+use rebundle_node::http::{Catalogs, Probes};
 use rebundle_node::{Halt, Node, NodeArgs, Settings, State, logs, now};
 use rebundle_scheduler_core::{Config, Scheduler, stored};
 use rebundle_slot::Launcher;
 
-use crate::api::{self, App};
+use crate::api::{self, App, Health};
 use crate::driver::Core;
 use crate::listings::Listings;
 use crate::runs::Runs;
@@ -34,6 +34,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let dialer = node.dialer(Role::Catalog)?;
     let targets = Targets::new(node.settings())?;
     let sessions = Sessions::new(node.settings().token.as_ref().expect("the dialer needs it too"));
+    let probes = Arc::new(Probes::new(node.settings())?);
+    // The page is served here too, so that a reload after a takeover finds the active scheduler.
+    let health = Health::new(probes.clone(), None);
+    node.stand_by(api::standby_router(health, sessions.clone()).merge(web::routes()));
 
     let state = node.take_over().await?;
     let scheduler = recover(node.settings(), &state).await.map_err(|error| state.explain(error))?;
@@ -52,7 +56,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         url: node.url().into(),
         schedulers: node.settings().schedulers.clone(),
     });
-    node.activate(api::router(app).merge(links::worker_routes(core.clone())).merge(web::routes()));
+    let users = api::router(app, Health::new(probes, Some(core.clone())));
+    node.activate(users.merge(links::worker_routes(core.clone())).merge(web::routes()));
 
     Err(tokio::select! {
         ended = state.ended() => ended,

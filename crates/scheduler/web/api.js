@@ -23,21 +23,35 @@ async function request(method, path, authorization, query = "") {
   return body;
 }
 
-const session = () => `Session ${localStorage.getItem(SESSION)}`;
+const session = (id = localStorage.getItem(SESSION)) => `Session ${id}`;
 
 export const get = (...path) => request("GET", path, session());
 
 export const newestRuns = (count) => request("GET", ["runs"], session(), `?newest=${count}`);
 
 // The revision keeps a request that arrives late from undoing a later one.
-export const order = ({ run, revision }, verb) =>
-  request("POST", ["runs", run, verb], session(), `?revision=${revision}`);
+export async function order({ run, revision }, verb) {
+  try {
+    await request("POST", ["runs", run, verb], session(), `?revision=${revision}`);
+  } catch (problem) {
+    if (problem.kind !== "unavailable") throw problem;
+    const message = `It is not known whether the ${verb} of ${run} took effect: ${problem.message}`;
+    throw new Problem({ message, hint: "the run's state will tell, and it is safe to ask again" });
+  }
+}
 
-export const keepSession = (id) => localStorage.setItem(SESSION, id);
+// Other tabs share the storage, so a link's session is tried before it replaces theirs.
+export async function adoptSession(id) {
+  await request("GET", ["whoami"], session(id.replace(/\W/g, "-")));
+  localStorage.setItem(SESSION, id);
+}
 
-// Opens this page at another scheduler, which has storage of its own.
-export const linkTo = (scheduler) => new URL(`/#session=${localStorage.getItem(SESSION)}`, scheduler).href;
+// Opens this view at another scheduler, which has storage of its own.
+export const linkTo = (scheduler) =>
+  new URL(`/#session=${localStorage.getItem(SESSION)}${location.hash.slice(1)}`, scheduler).href;
 
 export async function signIn(token) {
-  keepSession((await request("POST", ["sessions"], `Bearer ${token}`)).session);
+  localStorage.setItem(SESSION, (await request("POST", ["sessions"], `Bearer ${token}`)).session);
 }
+
+export const signOut = () => localStorage.removeItem(SESSION);

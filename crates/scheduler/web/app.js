@@ -1,21 +1,24 @@
 // Picks the view that the address names, and keeps it current.
 
-import { get, keepSession, linkTo, signIn } from "./api.js";
+import { adoptSession, get, linkTo, signIn, signOut } from "./api.js";
 import { clusterView } from "./cluster.js";
-import { h, update } from "./dom.js";
+import { h, link, update } from "./dom.js";
+import { alarms, isActive, otherSchedulers, watchHealth } from "./health.js";
 import { runView, runsView } from "./runs.js";
 import { tableView, tablesView } from "./tables.js";
 
 const REFRESH_MILLIS = 1000;
+// An answer that takes longer may still come, but what is shown is no longer current.
+const LATE_MILLIS = 5000;
 const main = document.querySelector("main");
-const trouble = document.querySelector("#trouble");
 
 let latest = 0;
 let timer;
 // The address that `main` shows.
 let shown;
-// Learnt while this scheduler answers, for when it does not.
-let schedulers;
+let user;
+// A link's session, until a scheduler has said whether it is good.
+let offered;
 
 function view(section, name, detail) {
   if (section === "cluster") return clusterView();
@@ -23,10 +26,27 @@ function view(section, name, detail) {
   return name ? runView(name, detail, act) : runsView();
 }
 
-// Carries out what a button asks for. A refusal must outlast the next refresh, so it is a dialog.
+// Fills one of the places around `main`, or hides it.
+function show(id, ...content) {
+  const place = document.getElementById(id);
+  place.hidden = content.length === 0;
+  update(place, [h("span", {}, content)]);
+}
+
+// Carries out what a button asks for. What went wrong stays until the next click or view.
 async function act(request) {
-  await request.catch((problem) => alert(problem.message));
+  show("outcome");
+  await request.catch((problem) => show("outcome", problem.message));
   refresh();
+}
+
+function showUser(name) {
+  user = name;
+  const onclick = () => {
+    signOut();
+    refresh();
+  };
+  show("user", ...(name ? [`${name} · `, h("a", { href: "#/runs", onclick }, "Sign out")] : []));
 }
 
 function signInView() {
@@ -45,51 +65,83 @@ function signInView() {
   );
 }
 
-function outOfDate({ message }) {
-  const others = (schedulers ?? []).filter((url) => new URL(url).origin !== location.origin);
-  const links = others.map((url) => [" ", h("a", { href: linkTo(url) }, url)]);
+function showOutOfDate(cause) {
+  if (shown !== location.hash) main.replaceChildren();
   const what = main.hasChildNodes() ? "is out of date" : "cannot be loaded";
-  return h("span", {}, `This page ${what}: ${message}.`, others.length > 0 && [" After a takeover, try", links]);
+  const links = otherSchedulers().map(({ url }) => [" ", h("a", { href: linkTo(url) }, url)]);
+  if (!isActive("store")) cause = "the store did not answer the scheduler";
+  show("trouble", `This page ${what}: ${cause}.`, links.length > 0 && [" After a takeover, try", links]);
+}
+
+// Takes the session out of an address like `#session=ID/runs/fix`. A link that is bad signs nobody out.
+async function openLink() {
+  const [, session, place] = location.hash.match(/^#session=([^/]*)(.*)/) ?? [];
+  if (session != null) {
+    offered = session;
+    history.replaceState(null, "", `#${place || "/runs"}`);
+  }
+  if (offered == null) return;
+  await adoptSession(offered).catch((problem) => {
+    if (problem.kind === "unavailable") throw problem;
+    show("outcome", "This link does not work: it is cut short, has expired or was revoked. `rebundle web` prints a new one.");
+  });
+  user = offered = undefined;
+}
+
+async function load() {
+  await openLink();
+  const [section = "runs", ...rest] = location.hash.split("/").slice(1);
+  for (const tab of document.querySelectorAll("nav a")) {
+    tab.ariaCurrent = String(tab.hash === `#/${section}`);
+  }
+  if (!user) showUser((await get("whoami")).user);
+  return view(section, ...rest.map(decodeURIComponent));
 }
 
 async function refresh() {
   clearTimeout(timer);
   const turn = ++latest;
-  const [, session] = location.hash.match(/^#session=(\w+)$/) ?? [];
-  if (session) {
-    keepSession(session);
-    history.replaceState(null, "", "#/runs");
-  }
-  const [section = "runs", ...rest] = location.hash.split("/").slice(1);
-  for (const tab of document.querySelectorAll("nav a")) {
-    tab.ariaCurrent = String(tab.hash === `#/${section}`);
-  }
-
+  timer = setTimeout(showOutOfDate, LATE_MILLIS, "the scheduler or its store is slow to answer");
   let content, problem;
   try {
-    schedulers ??= await get("schedulers");
-    content = await view(section, ...rest.map(decodeURIComponent));
+    content = await load();
   } catch (error) {
     problem = error;
   }
   if (turn !== latest) return;
+  clearTimeout(timer);
 
-  // During an outage the last answer stays, marked as old.
-  trouble.hidden = problem?.kind !== "unavailable";
-  if (problem?.kind === "unauthenticated") {
-    main.replaceChildren(signInView());
+  if (problem?.kind === "unavailable") {
+    // During an outage the last answer stays, marked as old. With none to lose, go where there is one.
+    const active = otherSchedulers().find(({ state }) => state === "active");
+    if (active && user && !shown) return location.replace(linkTo(active.url));
+    showOutOfDate(problem.message);
+  } else if (problem?.kind === "unauthenticated") {
+    show("trouble");
+    showUser(undefined);
+    if (!main.querySelector("form")) main.replaceChildren(signInView());
     return;
-  } else if (!trouble.hidden) {
-    if (shown !== location.hash) main.replaceChildren();
-    update(trouble, [outOfDate(problem)]);
   } else {
+    show("trouble");
     shown = location.hash;
     update(main, [content ?? h("p", { role: "alert" }, problem.message)]);
   }
   if (!document.hidden) timer = setTimeout(refresh, REFRESH_MILLIS);
 }
 
-addEventListener("hashchange", refresh);
-// Someone who switches away to copy their token must find the form as they left it.
-document.addEventListener("visibilitychange", () => main.querySelector("form") || refresh());
+addEventListener("hashchange", () => {
+  show("outcome");
+  refresh();
+});
+// Another tab has signed in or out.
+addEventListener("storage", () => {
+  user = undefined;
+  refresh();
+});
+document.addEventListener("visibilitychange", refresh);
 refresh();
+watchHealth(() => {
+  const lines = alarms().map((alarm) => h("div", {}, alarm, " ", link("See the nodes", "cluster")));
+  show("health", ...lines);
+  if (!main.querySelector("form")) refresh();
+});

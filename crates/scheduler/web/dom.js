@@ -24,11 +24,13 @@ export function facts(pairs) {
 
 const ROWS_SHOWN = 500;
 
-// `columns` maps a heading to a function from an item to its cell.
-export function table(items, columns, whenEmpty) {
+// `columns` maps a heading to a function from an item to its cell. `idOf` lets a row keep the focus
+// as others come and go.
+export function table(items, columns, whenEmpty, idOf) {
   if (items.length === 0) return h("p", {}, faint(whenEmpty));
   const headings = Object.keys(columns).map((name) => h("th", {}, name));
-  const row = (item) => h("tr", {}, Object.values(columns).map((cell) => h("td", {}, cell(item))));
+  const cells = (item) => Object.values(columns).map((cell) => h("td", {}, cell(item)));
+  const row = (item) => h("tr", idOf ? { id: idOf(item) } : {}, cells(item));
   const rows = items.slice(0, ROWS_SHOWN).map(row);
   const hidden = items.length - rows.length;
   return h(
@@ -39,20 +41,44 @@ export function table(items, columns, whenEmpty) {
   );
 }
 
-// Changes only what differs, so that a refresh keeps selections, scrolling and half-made clicks.
+// A command to paste into a shell. Browsers offer the clipboard only over HTTPS and on loopback.
+export const command = (text) =>
+  h(
+    "div",
+    { className: "command" },
+    h("pre", {}, text),
+    navigator.clipboard && h("button", { onclick: () => navigator.clipboard.writeText(text) }, "Copy"),
+  );
+
+// Changes only what differs, so that a refresh keeps the focus, selections, scrolling and half-made clicks.
 export function update(parent, children) {
+  const focused = document.activeElement;
+  patchChildren(parent, children);
+  if (focused !== document.activeElement && focused.isConnected) focused.focus({ preventScroll: true });
+}
+
+// A child with an ID is matched by it, and any other by its place.
+function patchChildren(parent, children) {
+  const byId = new Map([...parent.children].map((old) => [old.id, old]));
+  const wanted = new Set(children.map((child) => child.id));
+  for (const [id, old] of byId) if (id && !wanted.has(id)) old.remove();
   children.forEach((child, place) => {
-    const old = parent.childNodes[place];
-    if (!old) {
-      parent.append(child);
-    } else if (child instanceof HTMLCanvasElement) {
-      old.replaceWith(child);
-    } else if (old instanceof Element && old.cloneNode().isEqualNode(child.cloneNode())) {
-      old.onclick = child.onclick;
-      update(old, [...child.childNodes]);
-    } else if (!old.isEqualNode(child)) {
-      old.replaceWith(child);
-    }
+    const here = parent.childNodes[place] ?? null;
+    const old = child.id ? byId.get(child.id) : !here?.id && here;
+    if (old !== here || !old) parent.insertBefore(old || child, here);
+    if (old) patch(old, child);
   });
   while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+function patch(old, fresh) {
+  if (old instanceof HTMLDetailsElement) fresh.open = old.open;
+  if (old instanceof HTMLCanvasElement) {
+    fresh.drawOn(old);
+  } else if (old instanceof Element && old.cloneNode().isEqualNode(fresh.cloneNode())) {
+    Object.assign(old, { onclick: fresh.onclick, onkeydown: fresh.onkeydown });
+    patchChildren(old, [...fresh.childNodes]);
+  } else if (!old.isEqualNode(fresh)) {
+    old.replaceWith(fresh);
+  }
 }

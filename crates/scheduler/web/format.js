@@ -4,9 +4,14 @@ export const BUNDLE_BLOCKS = 1000;
 
 export const number = (value) => value.toLocaleString("en-US", { maximumFractionDigits: 1 });
 
+export const counted = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
+
 export const blocks = ({ start, end }) => `${start}:${end}`;
 
-export const bundlesIn = ({ start, end }) => (end - start) / BUNDLE_BLOCKS;
+export const bundleOf = (block) => block - (block % BUNDLE_BLOCKS);
+
+// Those that the range has any block of.
+export const bundlesIn = ({ start, end }) => Math.ceil((end - bundleOf(start)) / BUNDLE_BLOCKS);
 
 export const time = (millis) => new Date(millis).toLocaleString();
 

@@ -1,71 +1,54 @@
 // The list of runs, one run, and one of its bundles.
 
+import { advice } from "./advice.js";
 import { get, newestRuns, order } from "./api.js";
 import { badge, facts, faint, h, link, table } from "./dom.js";
-import { blocks, duration, number, size, time } from "./format.js";
+import { blocks, bundleOf, counted, duration, number, size, time } from "./format.js";
+import { isActive } from "./health.js";
 import { bundleMap } from "./map.js";
+import { STATES, attention, bar, hasEnded, left, rate, rowChange, settled, stateOf, waiting } from "./progress.js";
 
-const STATES = ["committed", "superseded", "committing", "unresolved", "running", "failed", "pending"];
 const LINKS_SHOWN = 20;
 // The list is fetched every second, so it must not grow with the cluster's history.
 const RUNS_SHOWN = 200;
 
-const hasEnded = (run) => !["queued", "running"].includes(run.state);
-const settled = ({ counts }) => `${number(counts.committed + counts.superseded)} of ${number(counts.total)}`;
-const rate = (run) => (run.bundles_per_second == null ? null : `${number(run.bundles_per_second)}/s`);
-const left = (run) => (run.seconds_left == null ? null : duration(run.seconds_left * 1000));
-const took = (run) => (run.ended_at == null ? null : duration(run.ended_at - run.submitted_at));
-
-function waiting(run) {
-  if (run.stopping) return "stopping once its commits are settled";
-  if (run.queue_position) return `place ${run.queue_position} in the queue`;
-  return run.waiting_for && `waiting for ${run.waiting_for}`;
-}
-
-function progress({ counts }) {
-  const part = (state) => {
-    const span = h("span", { className: state, title: `${number(counts[state])} ${state}` });
-    span.style.flexGrow = counts[state];
-    return span;
-  };
-  return h("div", { className: "bar" }, STATES.filter((state) => counts[state] > 0).map(part));
-}
-
-function attention({ counts }) {
-  const present = ["unresolved", "failed"].filter((state) => counts[state] > 0);
-  return present.map((state) => [badge(state, `${number(counts[state])} ${state}`), " "]);
-}
+const elapsed = (run) => (run.ended_at == null ? null : duration(run.ended_at - run.submitted_at));
+const lines = (...each) => each.map((line) => h("div", { className: "line" }, line));
+const named = (name, section) => Object.assign(link(name, section, name), { title: name });
 
 export async function runsView() {
   const runs = await newestRuns(RUNS_SHOWN);
+  const timing = (run) => elapsed(run) ?? (left(run) && `${left(run)} left`);
   const columns = {
-    Run: (run) => link(run.run, "runs", run.run),
-    State: (run) => badge(run.state),
-    Owner: (run) => run.user,
-    Table: (run) => link(run.table, "tables", run.table),
-    Progress: progress,
-    Bundles: settled,
-    Rate: rate,
-    Time: (run) => took(run) ?? (left(run) && `${left(run)} left`),
-    "": (run) => [attention(run), faint(waiting(run))],
+    Run: (run) => lines(named(run.run, "runs"), faint(run.user)),
+    State: (run) => lines(stateOf(run), faint(timing(run))),
+    Table: (run) => lines(named(run.table, "tables"), faint(rowChange(run))),
+    Progress: (run) =>
+      lines(
+        h("div", { className: "progress" }, bar(run), h("span", {}, settled(run))),
+        [attention(run), faint(waiting(run) ?? rate(run))],
+      ),
   };
   // A long run must not slip off the list behind newer, finished ones.
   runs.sort((a, b) => hasEnded(a) - hasEnded(b));
   const older = runs.length >= RUNS_SHOWN && h("p", {}, faint("`rebundle runs --all` lists older ones too."));
-  return h("div", {}, h("h1", {}, "Runs"), table(runs, columns, "No runs yet. `rebundle run` starts one."), older);
+  const list = table(runs, columns, "No runs yet. `rebundle run` starts one.", ({ run }) => `run-${run}`);
+  return h("div", { id: "runs" }, h("h1", {}, "Runs"), list, older);
 }
 
 function bundleLinks(id, ranges) {
-  const shown = ranges.slice(0, LINKS_SHOWN).map((range) => [link(blocks(range), "runs", id, range.start), " "]);
-  return [shown, ranges.length > LINKS_SHOWN && faint(`and ${number(ranges.length - LINKS_SHOWN)} more`)];
+  const links = ranges.map((range) => [link(blocks(range), "runs", id, range.start), " "]);
+  const rest = links.splice(LINKS_SHOWN);
+  return [links, rest.length > 0 && h("details", {}, h("summary", {}, `and ${number(rest.length)} more`), rest)];
 }
 
 const failure = ({ cause, detail }) => [h("strong", {}, cause), detail && h("pre", {}, detail)];
 
 function bundlePanel(bundle) {
+  if (bundle.refusal) return h("p", { id: "bundle", role: "alert" }, bundle.refusal);
   return h(
     "section",
-    { className: "panel", id: "bundle" },
+    { className: "panel", id: "bundle", ariaLive: "polite" },
     h("h2", {}, `Bundle at block ${bundle.first_block}`),
     facts({
       State: badge(bundle.state),
@@ -87,12 +70,22 @@ function printed({ entries, dropped_bytes }) {
 }
 
 function control(run, act) {
-  if (run.resumable || run.stopping) {
-    return h("button", { onclick: () => act(order(run, "resume")) }, "Resume");
-  }
+  // The second click of a double click would land on the button that has taken this one's place.
+  const button = (label, action) =>
+    h("button", { id: "control", onclick: ({ detail }) => detail < 2 && action() }, label);
+  if (run.resumable || run.stopping) return button("Resume", () => act(order(run, "resume")));
   const question = `Cancel ${run.run}? What it has committed stays, and it can be resumed.`;
-  const onclick = () => confirm(question) && act(order(run, "cancel"));
-  return !hasEnded(run) && h("button", { onclick }, "Cancel");
+  return !hasEnded(run) && button("Cancel", () => confirm(question) && act(order(run, "cancel")));
+}
+
+// A bundle that the run lacks is told in the bundle's place, and the rest of the page stays.
+async function bundleWith(id, block) {
+  const digits = block.replace(/[_, ]/g, "");
+  if (!/^\d{1,15}$/.test(digits)) return { refusal: `"${block}" is not a block number.` };
+  return get("runs", id, "bundles", bundleOf(Number(digits))).catch((problem) => {
+    if (problem.kind !== "not_found" && problem.kind !== "invalid") throw problem;
+    return { refusal: problem.message };
+  });
 }
 
 export async function runView(id, block, act) {
@@ -100,36 +93,51 @@ export async function runView(id, block, act) {
     get("runs", id),
     get("runs", id, "map"),
     get("runs", id, "logs"),
-    block && get("runs", id, "bundles", block),
+    block && bundleWith(id, block),
   ]);
-  const choose = (block) => location.assign(link("", "runs", id, block).href);
+  const undone = hasEnded(run) && isActive("catalog") && (await get("undone", id).catch(() => null));
+  const choose = (block) => location.replace(link("", "runs", id, block).href);
+  const seek = h("input", { id: "seek", placeholder: "Open a block's bundle", ariaLabel: "Block", inputMode: "numeric" });
+  seek.onkeydown = ({ key, target }) => {
+    if (key === "Enter") choose(target.value.trim());
+  };
   const unresolved = stretches.filter(({ state }) => state === "unresolved").map(({ blocks }) => blocks);
   const errorPanel = (group) =>
     h("section", { className: "panel failed" }, failure(group.failure), h("div", {}, bundleLinks(id, group.bundles)));
+  const section = (id, heading, content) => h("section", { id }, h("h2", {}, heading), content);
+  const ifAny = (count, text) => (count > 0 ? `${counted(count, "bundle")} ${text}` : null);
+  const makesRows = !run.restores;
   return h(
     "div",
-    {},
-    h("div", { className: "title" }, h("h1", {}, id), badge(run.state), faint(waiting(run)), control(run, act)),
+    { id: `page-${id}` },
+    h("div", { className: "title" }, h("h1", {}, id), stateOf(run), faint(waiting(run)), control(run, act)),
     facts({
       Owner: run.user,
       Table: link(run.table, "tables", run.table),
       Bundles: settled(run),
-      Rows: number(run.rows),
+      Rows: rowChange(run),
+      Unchanged: ifAny(run.unchanged, "kept the old files"),
+      Skipped: ifAny(run.skipped, "with gaps"),
+      "Held back": ifAny(run.held_back, "until it has made a tenth of the old rows"),
       Rate: rate(run),
       Left: left(run),
-      Took: took(run),
+      [run.revision > 0 ? "Submit to end, with stops" : "Took"]: elapsed(run),
       Submitted: time(run.submitted_at),
-      Written: size(run.work.bytes_written),
-      "Work redone": duration(run.work.redone_ms),
+      Written: makesRows ? size(run.work.bytes_written) : null,
+      "Work redone": makesRows ? duration(run.work.redone_ms) : null,
       "Longest unresolved": duration(run.work.longest_unresolved_ms),
-      Function: h("code", { title: run.digest }, run.digest.slice(0, 12)),
+      Function: makesRows ? h("code", { title: run.digest }, run.digest.slice(0, 12)) : null,
     }),
-    h("h2", {}, "Bundles"),
-    h("div", { className: "legend" }, STATES.map((state) => badge(state, `${number(run.counts[state])} ${state}`))),
-    bundleMap(stretches, bundle?.first_block, choose),
-    bundle ? bundlePanel(bundle) : h("p", {}, faint("Click a bundle for its job, attempts and error.")),
-    unresolved.length > 0 && [h("h2", {}, "Unresolved"), h("div", { id: "unresolved" }, bundleLinks(id, unresolved))],
-    run.errors.length > 0 && [h("h2", {}, "Errors"), run.errors.map(errorPanel)],
-    logs.entries.length > 0 && [h("h2", {}, "Printed"), printed(logs)],
+    undone && h("p", { id: "undone", className: "panel" }, h("strong", {}, "Undone: "), undone.reason),
+    run.errors.length > 0 && section("errors", "Errors", run.errors.map(errorPanel)),
+    !undone && advice(run, stretches),
+    section("bundles", "Bundles", [
+      h("div", { className: "legend" }, STATES.map((state) => badge(state, `${number(run.counts[state])} ${state}`))),
+      bundleMap(stretches, bundle?.first_block, choose),
+      h("p", {}, seek, faint("Or click a bundle, or use the arrow keys on the map.")),
+      bundle ? bundlePanel(bundle) : null,
+    ]),
+    unresolved.length > 0 && section("unresolved", "Unresolved", bundleLinks(id, unresolved)),
+    logs.entries.length > 0 && section("printed", "Printed", printed(logs)),
   );
 }

@@ -1,8 +1,8 @@
 // The list of tables, and which run wrote each range of one.
 
 import { get } from "./api.js";
-import { facts, h, link, table } from "./dom.js";
-import { blocks, bundlesIn, number, size, typeName } from "./format.js";
+import { facts, faint, h, link, table } from "./dom.js";
+import { blocks, bundleOf, bundlesIn, number, size, typeName } from "./format.js";
 
 const kind = ({ columns }) => (columns.imported ? "imported" : "target");
 
@@ -15,7 +15,7 @@ export async function tablesView() {
     Size: ({ bytes }) => size(bytes),
   };
   const none = "No tables yet. `rebundle import` makes a source.";
-  return h("div", {}, h("h1", {}, "Tables"), table(await get("tables"), columns, none));
+  return h("div", {}, h("h1", {}, "Tables"), table(await get("tables"), columns, none, ({ name }) => `table-${name}`));
 }
 
 export async function tableView(name) {
@@ -26,6 +26,8 @@ export async function tableView(name) {
     Run: ({ run }) => link(run, "runs", run),
     Owner: ({ user }) => user,
     Function: ({ digest }) => h("code", { title: digest }, digest.slice(0, 12)),
+    Inputs: ({ inputs }) => inputs.map(({ table, version }) => [link(table, "tables", table), faint(` version ${version} `)]),
+    "": ({ restored_by }) => restored_by && [faint("put back by "), link(restored_by, "runs", restored_by)],
   };
   const columns = { Column: ({ name }) => name, Type: ({ type }) => h("code", {}, typeName(type)) };
   return h(
@@ -44,6 +46,10 @@ export async function tableView(name) {
     detail.stale.length > 0 && [
       h("h2", {}, "Stale"),
       table(detail.stale, { Blocks: (stale) => blocks(stale.blocks), Because: ({ reason }) => reason }),
+    ],
+    detail.partial.length > 0 && [
+      h("h2", {}, "Partial bundles"),
+      table(detail.partial, { Bundle: ({ start }) => String(bundleOf(start)), "Has only blocks": blocks }),
     ],
     h("h2", {}, "Gaps"),
     table(detail.gaps, { Blocks: blocks, Bundles: (gap) => number(bundlesIn(gap)) }, "None."),

@@ -54,6 +54,15 @@ impl Browser {
         self.insist("execute/sync", json!({ "script": format!("return {expression}"), "args": [] }))
     }
 
+    /// Waits until a JavaScript expression is true in the page.
+    #[track_caller]
+    pub fn until(&self, condition: &str) {
+        eventually(condition, || {
+            let holds = self.evaluate(condition) == true;
+            if holds { Ok(()) } else { Err(self.evaluate("document.body.innerText")) }
+        });
+    }
+
     #[track_caller]
     pub fn until_it_shows(&self, text: &str) {
         eventually(&format!("the page shows {text:?}"), || {
@@ -68,16 +77,45 @@ impl Browser {
 
     /// Clicks this many pixels from an element's top left corner.
     pub fn click_at(&self, selector: &str, x: i64, y: i64) {
-        let area =
-            self.evaluate(&format!("document.querySelector({selector:?}).getBoundingClientRect()"));
+        self.drag("mouse", selector, (x, y), 0);
+    }
+
+    /// Puts a finger down this many pixels from an element's top left corner, and slides it `up`.
+    pub fn touch(&self, selector: &str, at: (i64, i64), up: i64) {
+        self.drag("touch", selector, at, up);
+    }
+
+    fn drag(&self, pointer: &str, selector: &str, (x, y): (i64, i64), up: i64) {
+        let element = format!("document.querySelector({selector:?})");
+        self.evaluate(&format!("{element}.scrollIntoView({{ block: 'center' }})"));
+        let area = self.evaluate(&format!("{element}.getBoundingClientRect()"));
         let at = |side: &str, offset| area[side].as_f64().unwrap() as i64 + offset;
-        let steps = json!([
-            { "type": "pointerMove", "x": at("left", x), "y": at("top", y) },
-            { "type": "pointerDown", "button": 0 },
-            { "type": "pointerUp", "button": 0 },
-        ]);
-        let mouse = json!({ "type": "pointer", "id": "mouse", "actions": steps });
-        self.insist("actions", json!({ "actions": [mouse] }));
+        let to = |y| json!({ "type": "pointerMove", "x": at("left", x), "y": at("top", y) });
+        let button = |action| json!({ "type": action, "button": 0 });
+        let steps = [to(y), button("pointerDown"), to(y - up), button("pointerUp")];
+        let kind = json!({ "pointerType": pointer });
+        let input =
+            json!({ "type": "pointer", "id": pointer, "parameters": kind, "actions": steps });
+        self.insist("actions", json!({ "actions": [input] }));
+    }
+
+    /// Presses each of these keys, wherever the focus is.
+    pub fn press(&self, keys: &str) {
+        let stroke = |key| ["keyDown", "keyUp"].map(|step| json!({ "type": step, "value": key }));
+        let steps: Vec<_> = keys.chars().flat_map(stroke).collect();
+        let input = json!({ "type": "key", "id": "keyboard", "actions": steps });
+        self.insist("actions", json!({ "actions": [input] }));
+    }
+
+    /// Gives the page a touch screen of 390 by 844 pixels.
+    pub fn act_as_a_phone(&self) {
+        let screen = json!({ "width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": true });
+        let command = json!({ "cmd": "Emulation.setDeviceMetricsOverride", "params": screen });
+        self.insist("goog/cdp/execute", command);
+    }
+
+    pub fn reload(&self) {
+        self.insist("refresh", json!({}));
     }
 
     pub fn type_into(&self, selector: &str, text: &str) {

@@ -3,6 +3,7 @@
 //! | Request | Served by | Answer |
 //! |---|---|---|
 //! | `GET /api/v1/node` | each scheduler and catalog, standbys too | [`NodeStatus`] |
+//! | `GET /api/v1/health` | each scheduler, standbys too | [`ClusterHealth`] |
 //! | `GET /api/v1/workers` | the scheduler | a list of [`NodeStatus`] |
 //! | `GET /api/v1/pressure` | the scheduler | [`CatalogPressure`] |
 //! | `GET`, `PUT /api/v1/faults` | the catalog | [`Faults`] |
@@ -38,6 +39,35 @@ pub struct NodeStatus {
     pub jobs: Vec<JobId>,
 }
 
+/// What one scheduler found when it asked the other nodes, a moment ago.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterHealth {
+    /// The stores, catalogs and schedulers that its settings name.
+    pub servers: Vec<ServerHealth>,
+    /// Those that are neither draining nor silent. Null from a standby.
+    pub active_workers: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ServerHealth {
+    pub role: Role,
+    pub url: String,
+    pub state: ServerState,
+    /// Null for a store, and for a silent node.
+    pub host: Option<String>,
+    pub pid: Option<u32>,
+    /// Why it counts as silent.
+    pub cause: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerState {
+    Active,
+    Standby,
+    Silent,
+}
+
 /// The active scheduler's view of the catalog, since its term began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CatalogPressure {
@@ -45,6 +75,8 @@ pub struct CatalogPressure {
     pub requests_refused: u64,
     /// The pace that the scheduler has found. None while nothing pushes back.
     pub requests_per_minute: Option<f64>,
+    /// The rate at which the catalog is settling jobs, while it limits its swaps.
+    pub jobs_per_minute: Option<f64>,
     /// Sealed jobs with no outcome yet.
     pub backlog: u64,
     pub unresolved: u64,

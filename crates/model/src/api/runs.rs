@@ -227,6 +227,9 @@ pub struct RunStatus {
     pub table: TableName,
     pub seq: RunSeq,
     pub digest: String,
+    /// It is a rollback or a restore: it puts earlier rows back, and makes none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub restores: bool,
     pub counts: Counts,
     /// Committed bundles that kept their files, because their rows were equal.
     #[serde(default)]
@@ -255,6 +258,7 @@ pub struct RunStatus {
     /// 1 is next.
     pub queue_position: Option<u64>,
     pub waiting_for: Option<WaitingFor>,
+    /// This and `seconds_left` are null after half a minute without progress.
     pub bundles_per_second: Option<f64>,
     pub seconds_left: Option<f64>,
     /// Failed bundles, grouped by cause.

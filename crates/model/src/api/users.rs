@@ -42,6 +42,12 @@ pub struct WebSession {
     pub link: Secret,
 }
 
+/// The answer to a scheduler's `GET /api/v1/whoami`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WhoAmI {
+    pub user: UserName,
+}
+
 /// A table's name, or the start of one and then `*`: `swaps`, `dex_*`, `team.*`. Alone, `*` is
 /// every table of every namespace.
 #[derive(Clone, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]

@@ -3,68 +3,42 @@
 //! They carry the user's token, so the catalog decides what is allowed. Only the check of a submit
 //! reads with the node's.
 
-use std::fs;
 use std::time::Duration;
 
-use anyhow::Context;
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
-use axum::http::{HeaderMap, HeaderName, Method};
+use axum::http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::{HeaderMap, Method};
 use axum::response::{IntoResponse, Response};
 use futures::future::select_ok;
-use rebundle_model::api::nodes::NodeStatus;
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
 use rebundle_model::connection::Secret;
 use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableName};
-use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 
+use super::peer::{Peer, bearer, only};
 use crate::Settings;
 
-const PROBE_DEADLINE: Duration = Duration::from_secs(3);
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
 /// Collection may walk the whole store.
 const FORWARD_DEADLINE: Duration = Duration::from_secs(15 * 60);
 
-pub struct Catalogs(Vec<Catalog>);
-
-struct Catalog {
-    url: String,
-    http: reqwest::Client,
-}
-
-impl Catalog {
-    fn request(&self, method: Method, path: &str, caller: &HeaderMap) -> RequestBuilder {
-        let url = format!("{}{path}", self.url.trim_end_matches('/'));
-        self.http.request(method, url).headers(only(caller, &[AUTHORIZATION]))
-    }
-
-    async fn if_active(&self, caller: &HeaderMap) -> Result<&Self, ()> {
-        let probe = self.request(Method::GET, "/api/v1/node", caller).timeout(PROBE_DEADLINE);
-        let status: NodeStatus = probe.send().await.map_err(drop)?.json().await.map_err(drop)?;
-        status.active.then_some(self).ok_or(())
-    }
-}
+pub struct Catalogs(Vec<Peer>);
 
 impl Catalogs {
     pub fn new(settings: &Settings) -> anyhow::Result<Self> {
-        let read = |path| fs::read_to_string(path).context("cannot read `tls.ca_certificate`");
-        let ca = settings.tls.ca_certificate.as_ref().map(read).transpose()?;
-        let catalog = |url: &String| {
-            Ok(Catalog {
-                url: url.clone(),
-                http: rebundle_client::http_client(url, ca.as_deref())?,
-            })
-        };
         anyhow::ensure!(!settings.catalogs.is_empty(), "the setting `catalogs` names no catalog");
-        settings.catalogs.iter().map(catalog).collect::<anyhow::Result<_>>().map(Self)
+        Peer::all(settings, &settings.catalogs).map(Self)
     }
 
     /// Asks them all at once, so that a paused one costs nothing.
-    async fn active(&self, caller: &HeaderMap) -> Result<&Catalog, Problem> {
-        let probes = self.0.iter().map(|catalog| Box::pin(catalog.if_active(caller)));
+    async fn active(&self, caller: &HeaderMap) -> Result<&Peer, Problem> {
+        let probes = self.0.iter().map(|catalog| {
+            Box::pin(async move {
+                catalog.status(caller).await.map_err(drop)?.active.then_some(catalog).ok_or(())
+            })
+        });
         select_ok(probes).await.map(|(active, _)| active).map_err(|()| {
             Problem::unavailable("no catalog is active").hint("try again in a few seconds")
         })
@@ -90,8 +64,7 @@ impl Catalogs {
 
     /// Outdated if the table has gone since it was described.
     pub async fn coverage(&self, table: &TableName, token: &Secret) -> Result<Coverage, Problem> {
-        let bearer = format!("Bearer {}", token.expose()).parse();
-        let caller = HeaderMap::from_iter(bearer.map(|bearer| (AUTHORIZATION, bearer)));
+        let caller = bearer(token);
         let answer = self.call(Method::GET, &format!("tables/{table}/coverage"), &caller).await;
         answer.map_err(|problem| match problem {
             Problem { kind: ProblemKind::NotFound, .. } => Problem::outdated(table),
@@ -128,10 +101,6 @@ impl Catalogs {
             Err(answer.json().await.map_err(no_answer)?)
         }
     }
-}
-
-fn only(headers: &HeaderMap, names: &[HeaderName]) -> HeaderMap {
-    names.iter().filter_map(|name| Some((name.clone(), headers.get(name)?.clone()))).collect()
 }
 
 fn no_answer(error: reqwest::Error) -> Problem {

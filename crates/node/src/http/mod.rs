@@ -5,6 +5,8 @@ pub(crate) mod body;
 mod catalogs;
 mod extract;
 pub(crate) mod listener;
+mod peer;
+mod probes;
 
 use axum::http::StatusCode;
 use axum::http::header::WWW_AUTHENTICATE;
@@ -15,6 +17,7 @@ pub use self::answers::{Answers, Credit, Encoded};
 pub use self::body::{BodyCredit, MAX_BODY_BYTES, body_limit};
 pub use self::catalogs::Catalogs;
 pub use self::extract::{Json, Path, Query, Revision};
+pub use self::probes::Probes;
 use crate::Ended;
 
 pub type ApiResult<T> = Result<Json<T>, ApiError>;

@@ -1,5 +1,8 @@
 //! The web page, in a real browser.
 
+mod outages;
+mod reading;
+
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};

@@ -121,6 +121,11 @@ impl CommitQueue {
         (self.by_unresolved_since.len() as u64, oldest)
     }
 
+    /// Since when a run's oldest unresolved job has been.
+    pub fn oldest_unresolved_of(&self, run: &RunId) -> Option<Tick> {
+        self.by_unresolved_since.iter().find(|(_, job)| job.run == *run).map(|(since, _)| *since)
+    }
+
     pub(super) fn is_recording(&self) -> bool {
         !self.recording.is_empty()
     }

@@ -72,6 +72,7 @@ impl Scheduler {
             user,
             target,
             digest,
+            restores: !matches!(spec.purpose, Purpose::Function(_)),
             fingerprint,
             submit: RequestId { epoch: self.epoch, serial: self.next_serial() },
             reserved: seq,

@@ -24,6 +24,9 @@ pub(crate) struct Header {
     pub user: UserName,
     pub target: TableName,
     pub digest: String,
+    /// It is a rollback or a restore. Format 1 did not say.
+    #[serde(default)]
+    pub restores: bool,
     /// SHA-256 of the submit's body, which a repeated submit must match.
     pub fingerprint: String,
     /// Also the recorded order of submits.
@@ -185,6 +188,7 @@ impl Header {
             table: self.target.clone(),
             seq: self.opened.as_ref()?.seq,
             digest: self.digest.clone(),
+            restores: self.restores,
             counts: summary.map(|summary| summary.counts.into()).unwrap_or_default(),
             unchanged: summary.map_or(0, |summary| summary.unchanged),
             skipped: self.skipped,

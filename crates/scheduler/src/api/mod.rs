@@ -3,7 +3,9 @@
 //! Two layers hold for every route. Only the operator's and analysts' tokens get in. And no answer
 //! from this process's memory gets out until the store has confirmed that it is still the active
 //! scheduler and that all it wrote before is durable, so a deposed one acknowledges nothing.
+//! Only [`health`] is spared the second.
 
+mod health;
 mod nodes;
 mod runs;
 
@@ -24,6 +26,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 
+pub use self::health::Health;
 use crate::driver::Core;
 use crate::runs::Runs;
 use crate::submit::Submitter;
@@ -80,8 +83,9 @@ impl Modify for BearerToken {
     }
 }
 
-pub fn router(app: Arc<App>) -> Router {
-    let (own, description) = described_routes().split_for_parts();
+pub fn router(app: Arc<App>, health: Health) -> Router {
+    let (own, mut description) = described_routes().split_for_parts();
+    description.merge(health::routes().into_openapi());
     let mut router = own
         .route_layer(from_fn_with_state(app.clone(), only_while_active))
         .route("/api/v1/openapi.json", get(Json(description)));
@@ -90,10 +94,19 @@ pub fn router(app: Arc<App>) -> Router {
             .route(&format!("/api/v1/{collection}"), any(forward))
             .route(&format!("/api/v1/{collection}/{{*rest}}"), any(forward));
     }
+    let sessions = app.sessions.clone();
+    for_users(router.with_state(app), sessions.clone()).merge(standby_router(health, sessions))
+}
+
+/// The part that every scheduler serves.
+pub fn standby_router(health: Health, sessions: Sessions) -> Router {
+    for_users(health::routes().with_state(health).into(), sessions)
+}
+
+fn for_users(router: Router, sessions: Sessions) -> Router {
     router
         .route_layer(from_fn(only_users))
-        .route_layer(from_fn_with_state(app.sessions.clone(), sessions::resolve))
-        .with_state(app)
+        .route_layer(from_fn_with_state(sessions, sessions::resolve))
 }
 
 fn described_routes() -> OpenApiRouter<Arc<App>> {

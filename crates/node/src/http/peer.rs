@@ -1,0 +1,50 @@
+//! Another catalog's or scheduler's HTTP API.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, HeaderName, Method};
+use rebundle_model::api::nodes::NodeStatus;
+use rebundle_model::connection::Secret;
+use reqwest::RequestBuilder;
+
+use crate::Settings;
+
+pub const PROBE_DEADLINE: Duration = Duration::from_secs(3);
+
+pub struct Peer {
+    pub url: String,
+    http: reqwest::Client,
+}
+
+impl Peer {
+    pub fn all(settings: &Settings, urls: &[String]) -> anyhow::Result<Vec<Self>> {
+        let read = |path| fs::read_to_string(path).context("cannot read `tls.ca_certificate`");
+        let ca = settings.tls.ca_certificate.as_ref().map(read).transpose()?;
+        let peer = |url: &String| {
+            Ok(Self { url: url.clone(), http: rebundle_client::http_client(url, ca.as_deref())? })
+        };
+        urls.iter().map(peer).collect()
+    }
+
+    pub fn request(&self, method: Method, path: &str, caller: &HeaderMap) -> RequestBuilder {
+        let url = format!("{}{path}", self.url.trim_end_matches('/'));
+        self.http.request(method, url).headers(only(caller, &[AUTHORIZATION]))
+    }
+
+    pub async fn status(&self, caller: &HeaderMap) -> reqwest::Result<NodeStatus> {
+        let probe = self.request(Method::GET, "/api/v1/node", caller).timeout(PROBE_DEADLINE);
+        probe.send().await?.error_for_status()?.json().await
+    }
+}
+
+pub fn bearer(token: &Secret) -> HeaderMap {
+    let bearer = format!("Bearer {}", token.expose()).parse();
+    HeaderMap::from_iter(bearer.map(|bearer| (AUTHORIZATION, bearer)))
+}
+
+pub fn only(headers: &HeaderMap, names: &[HeaderName]) -> HeaderMap {
+    names.iter().filter_map(|name| Some((name.clone(), headers.get(name)?.clone()))).collect()
+}

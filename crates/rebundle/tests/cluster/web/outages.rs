@@ -1,0 +1,130 @@
+//! The page does not look healthy when the cluster is not.
+
+use rebundle_model::api::nodes::Role;
+use rebundle_model::api::runs::RunState;
+use rebundle_testkit::Signal;
+
+use super::signed_in;
+use crate::with_numbers;
+
+#[test]
+fn a_browser_names_frozen_catalogs_and_a_frozen_standby() {
+    let cluster = with_numbers("--schedulers 2 --catalogs 2", 2);
+    let standby = cluster.node(Role::Scheduler, |node| !node.active);
+    cluster.node(Role::Catalog, |node| !node.active);
+    let (catalogs, browser) = (cluster.nodes(Role::Catalog), signed_in(&cluster));
+    browser.click("a[href='#/cluster']");
+    browser.until("document.body.innerText.split('\\tstandby').length == 3");
+    browser.until("document.querySelector('#health').hidden");
+
+    cluster.with_workers_paused(|| {
+        cluster.ok("run double.sql --into t --id r --detach");
+        catalogs.iter().chain([&standby]).for_each(|node| cluster.signal(node.pid, Signal::STOP));
+    });
+    browser.until_it_shows("No catalog is active");
+    browser.until_it_shows("1 scheduler of 2 does not answer");
+    browser.until("document.body.innerText.split('\\tdoes not answer').length == 4");
+    browser.click("a[href='#/runs']");
+    browser.until_it_shows("stalled");
+    browser.until_it_shows("no catalog is active");
+
+    catalogs.iter().chain([&standby]).for_each(|node| cluster.signal(node.pid, Signal::CONT));
+    browser.until_it_shows("done");
+    browser.until("document.querySelector('#health').hidden");
+}
+
+#[test]
+fn a_browser_blames_a_frozen_store_on_the_store() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("user add ann --write '*' --out ann.json");
+    let (operators, analysts) = (signed_in(&cluster), rebundle_testkit::Browser::start());
+    analysts.open(cluster.ok("web --cluster ann.json").stdout.trim());
+    operators.click("a[href='#/cluster']");
+    operators.until_it_shows("store\tactive");
+    analysts.until_it_shows("No runs yet");
+
+    let store = cluster.active(Role::Store);
+    cluster.signal(store, Signal::STOP);
+    operators.until_it_shows("The store does not answer");
+    operators.until_it_shows("store\tdoes not answer");
+    // Without the store, nobody can tell whether an analyst has been revoked.
+    analysts.until_it_shows("cannot reach the store");
+    cluster.signal(store, Signal::CONT);
+}
+
+#[test]
+fn a_browser_names_a_catalog_that_limits_swaps() {
+    let cluster = with_numbers("", 150);
+    cluster.ok("faults --jobs-per-minute 60");
+    cluster.ok("run double.sql --into t --id r --detach");
+    let browser = signed_in(&cluster);
+    browser.click("a[href='#/cluster']");
+    browser.until("/limited by the catalog, at about \\d+ bundles/.test(document.body.innerText)");
+}
+
+#[test]
+fn a_browser_sees_the_longest_unresolved_wait_rise_before_it_settles() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("faults --drop-reply 1");
+    cluster.ok("run double.sql --into t --id r --detach");
+    let browser = signed_in(&cluster);
+    browser.click("a[href='#/runs/r']");
+    browser.until("document.body.innerText.match(/Longest unresolved\\s+([\\d.]+)s/)?.[1] > 4");
+    assert_eq!(cluster.status("r").counts.unresolved, 1);
+}
+
+#[test]
+fn a_browser_calls_a_run_without_workers_stalled() {
+    let cluster = with_numbers("--workers 1 --lease 2s", 2);
+    let browser = signed_in(&cluster);
+    cluster.with_workers_paused(|| {
+        cluster.ok("run double.sql --into t --id r --detach");
+        browser.until_it_shows("stalled");
+        browser.until_it_shows("no worker is connected");
+        browser.until("!document.body.innerText.includes(' left')");
+    });
+    browser.until_it_shows("done");
+    browser.until("document.querySelector('#health').hidden");
+}
+
+#[test]
+fn a_browser_that_reloads_after_a_takeover_shows_the_same_run() {
+    let cluster = with_numbers("--schedulers 2", 2);
+    cluster.ok("run double.sql --into t --id r");
+    let browser = signed_in(&cluster);
+    browser.click("a[href='#/runs/r']");
+    browser.until_it_shows("2 committed");
+    let old = cluster.node(Role::Scheduler, |node| node.active);
+    cluster.signal(old.pid, Signal::STOP);
+    let new = cluster.node(Role::Scheduler, |node| node.active && node.pid != old.pid);
+    cluster.signal(old.pid, Signal::KILL);
+    cluster.node(Role::Scheduler, |node| node.url == old.url && node.pid != old.pid);
+
+    // A restarted node serves the page once its stores have passed their checks.
+    browser.until("fetch('/').then((answer) => answer.ok, () => false)");
+    browser.reload();
+    browser.until(&format!("location.href == '{}/#/runs/r'", new.url.unwrap()));
+    browser.until_it_shows("2 committed");
+}
+
+#[test]
+fn a_browser_says_that_a_cancel_with_no_reply_may_have_worked() {
+    let cluster = with_numbers("", 2);
+    let browser = signed_in(&cluster);
+    cluster.with_workers_paused(|| {
+        cluster.ok("run double.sql --into t --id r --detach");
+        browser.click("a[href='#/runs/r']");
+        browser.evaluate(
+            "void (window.fetch = ((real) => async (url, options) => {
+                const answer = await real(url, options);
+                if (options.method == 'POST') throw new TypeError('cut');
+                return answer;
+            })(fetch))",
+        );
+        browser.click("#control");
+        browser.accept_dialog();
+        browser.until_it_shows("It is not known whether the cancel of r took effect");
+        browser.until_it_shows("Resume");
+        assert_eq!(cluster.status("r").state, RunState::Cancelled);
+    });
+}

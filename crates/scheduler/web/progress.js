@@ -1,0 +1,65 @@
+// How far a run has come, and what is in its way.
+
+import { badge, h } from "./dom.js";
+import { counted, duration, number } from "./format.js";
+import { outage } from "./health.js";
+
+export const STATES = ["committed", "superseded", "committing", "unresolved", "running", "failed", "pending"];
+
+const WAITS = {
+  admission: "waiting for its turn",
+  slots: "waiting for free slots",
+  catalog: "waiting for the catalog",
+  store: "waiting for the store",
+  store_throttling: "waiting for the store, which is throttling requests",
+};
+
+export const hasEnded = (run) => !["queued", "running"].includes(run.state);
+
+function stall({ state, stopping, restores, counts, held_back }) {
+  const needsWorkers = !stopping && !restores && counts.pending + counts.running > held_back;
+  return state === "running" && outage({ needsWorkers });
+}
+
+export const stateOf = (run) => badge(stall(run) ? "stalled" : run.state);
+
+export const settled = ({ counts }) => `${number(counts.committed + counts.superseded)} of ${number(counts.total)}`;
+
+export const rate = (run) =>
+  run.bundles_per_second == null || stall(run) ? null : `${number(run.bundles_per_second)} bundles/s`;
+
+export const left = (run) => (run.seconds_left == null || stall(run) ? null : duration(run.seconds_left * 1000));
+
+export function waiting(run) {
+  if (stall(run)) return stall(run);
+  if (run.stopping) return "stopping once its commits are settled";
+  if (run.queue_position) return `place ${run.queue_position} in the queue`;
+  return WAITS[run.waiting_for];
+}
+
+export function rowChange({ restores, rows, rows_before, rows_refused, counts }) {
+  if (restores) return "puts earlier rows back";
+  if (rows_before == null) return counted(rows, "row");
+  const before = `${counted(rows_before, "row")} before`;
+  if (rows_refused != null) return `${before}, would leave ${number(rows_refused)}`;
+  return `${before}, ${number(rows)} ${counts.committed === counts.total ? "after" : "committed"}`;
+}
+
+export function bar({ counts }) {
+  const part = (state) => {
+    const span = h("span", { className: state, title: `${number(counts[state])} ${state}` });
+    span.style.flexGrow = counts[state];
+    return span;
+  };
+  return h("div", { className: "bar" }, STATES.filter((state) => counts[state] > 0).map(part));
+}
+
+export function attention({ counts, held_back, rows_refused }) {
+  const notes = [
+    counts.unresolved > 0 && badge("unresolved", `${number(counts.unresolved)} unresolved`),
+    counts.failed > 0 && badge("failed", `${number(counts.failed)} failed`),
+    held_back > 0 && badge("pending", `${number(held_back)} held back`),
+    rows_refused != null && badge("failed", "would lose nine tenths of the rows"),
+  ];
+  return notes.filter(Boolean).map((note) => [note, " "]);
+}
