@@ -39,7 +39,8 @@ A purge deleted the first 1,000 records of its table, again and again, and each 
 the tombstones so far. It now stores where it stopped. A test counts the tombstones that scans pass.
 
 That alone left 40,000 files at 18 times the CPU of 5,000 (5.75 and 0.32 s). Each batch also made two
-scans that could find nothing, and each file of a purged table cost a read of its job. Both are gone.
+scans that could find nothing, and each file of a purged table cost a read of its job. Both are gone, which
+gave 3.35 and 0.18 s. The ratio is still 19, and its cause was not found.
 
 ## Reservations
 

@@ -38,7 +38,7 @@ catalog remembers such runs, and refuses the other's open instead of letting it 
 
 ## What is left
 
-- A submit that is refused leaves its reservation, a record of about 100 bytes.
+- A submit that is refused leaves its reservation, about 100 bytes, until it [lapses](limits.md).
 - A cancel that is itself held up can withdraw a later submit of the same ID. That submit is told so.
 
 ## Drops and publishes
