@@ -45,17 +45,15 @@ impl ChunkBytes {
         Self { object, arrived, requested, unrequested: 0..0, window: None, remaining: bytes }
     }
 
-    /// A chunk that is too large to hold at once.
+    /// A chunk that is too large to hold at once. Nothing is fetched until it is needed.
     pub fn in_windows(io: &Io, object: Arc<Object>, range: Range<u64>, window: u64) -> Self {
         let (arrived, requested, remaining) =
             (VecDeque::new(), VecDeque::new(), range.end - range.start);
         let window = Some((window, io.clone()));
-        let mut chunk = Self { object, arrived, requested, unrequested: range, window, remaining };
-        chunk.request();
-        chunk
+        Self { object, arrived, requested, unrequested: range, window, remaining }
     }
 
-    fn request(&mut self) {
+    pub fn request(&mut self) {
         let Some((window, io)) = &self.window else { return };
         while (self.requested.len() as u64) < WINDOWS && !self.unrequested.is_empty() {
             let start = self.unrequested.start;
@@ -74,6 +72,7 @@ impl ChunkBytes {
 
     /// Waits until the next `count` bytes are here.
     pub async fn wait_for(&mut self, count: usize) -> Result<(), Error> {
+        self.request();
         let mut here: usize = self.arrived.iter().map(Bytes::len).sum();
         while here < count {
             let Some(next) = self.requested.front_mut() else {

@@ -20,6 +20,7 @@ use super::leaf::Leaf;
 use super::pages::Pages;
 use super::plan::OpenFile;
 use super::selection::Selection;
+use super::spill::SpillFile;
 use super::steps::Steps;
 use crate::Error;
 use crate::types::{dense_type, reversed, scan_type};
@@ -33,6 +34,8 @@ pub(super) struct Limits {
     pub step_rows: usize,
     /// Decoded bytes for each Parquet column.
     pub leaf_bytes: usize,
+    /// Whether [`ColumnReader::spill`] is to come.
+    pub spills: bool,
 }
 
 /// Rows are numbered within the row group. Dropping one of its futures loses nothing.
@@ -53,7 +56,7 @@ pub(super) struct ColumnReader {
 
 enum Decoder {
     ByteArray(Box<ByteArrayDecoder>),
-    Steps(Steps),
+    Steps(Box<Steps>),
 }
 
 /// One route's rows that have been decoded and not yet taken.
@@ -139,7 +142,8 @@ impl ColumnReader {
         let layout = footer.metadata().file_metadata().schema_descr();
         let root = layout.get_column_root_idx(leaf_range.start);
         let ty = scan_type(footer.schema().field(root).data_type());
-        let is_bytes = layout.column(leaf_range.start).physical_type() == Type::BYTE_ARRAY
+        let is_bytes = !limits.spills
+            && layout.column(leaf_range.start).physical_type() == Type::BYTE_ARRAY
             && matches!(ty, DataType::BinaryView | DataType::Utf8View);
         let metadata = footer.metadata().row_group(group);
         let pages = leaf_range.clone().zip(chunks);
@@ -149,7 +153,7 @@ impl ColumnReader {
             Decoder::ByteArray(Box::new(ByteArrayDecoder::new(pages, ty, limits)))
         } else {
             let leaves = pages.map(|pages| Leaf::new(pages, has_nanoseconds(&ty))).collect();
-            Decoder::Steps(Steps::new(file, group, leaf_range, leaves, limits))
+            Decoder::Steps(Box::new(Steps::new(file, group, leaf_range, leaves, limits)))
         };
         let (outputs, passed) = (Vec::new(), Vec::new());
         let (file, convert) = (file.clone(), std::convert::identity);
@@ -177,6 +181,12 @@ impl ColumnReader {
             arrays: VecDeque::new(),
             open: Gather::default(),
         });
+    }
+
+    /// Decodes all of the column now, and then reads it from `file`.
+    pub async fn spill(&mut self, file: &Arc<SpillFile>) -> Result<(), Error> {
+        let Decoder::Steps(steps) = &mut self.decoder else { panic!("it was not made to spill") };
+        steps.spill(file).await
     }
 
     /// Passes over the rows before `row`, and waits for some of those up to `end`.

@@ -6,11 +6,14 @@ use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
+use futures::future::try_join_all;
 use rebundle_model::Span;
 
 use super::column::{ColumnReader, Limits};
-use super::plan::{Held, OpenFile, Planned, Tests};
+use super::plan::{Held, OpenFile, Planned, SPILLED_AT_ONCE, Tests};
 use super::selection::Selection;
+use super::spill::SpillFile;
+use super::steps::unspilled;
 use super::{Route, ScanBatch, ScanOptions};
 use crate::Error;
 use crate::types::{cast_stored, scan_type};
@@ -31,6 +34,8 @@ pub(super) struct GroupReader {
     /// For each route, whether any row could take it.
     open_routes: Vec<bool>,
     selection: Selection,
+    /// Set until the readers have spilled.
+    must_spill: bool,
     /// The scan's columns that the file has. The one that last cut a batch short is first.
     readers: Vec<ColumnReader>,
     _credit: Arc<Held>,
@@ -39,7 +44,11 @@ pub(super) struct GroupReader {
 impl GroupReader {
     pub fn new(Planned { file, group, chunks, credit }: Planned, options: &ScanOptions) -> Self {
         let leaf_bytes = (options.memory / 4 / chunks.len().max(1)).min(MAX_LEAF_BYTES);
-        let limits = Limits { step_rows: options.batch_rows.clamp(1, STEP_ROWS), leaf_bytes };
+        let limits = Limits {
+            step_rows: options.batch_rows.clamp(1, STEP_ROWS),
+            leaf_bytes,
+            spills: group.spills,
+        };
         let mut chunks = chunks.into_iter();
         let reader = |leaves| {
             let reader = ColumnReader::new(&file, group.index, leaves, &mut chunks, limits);
@@ -57,13 +66,30 @@ impl GroupReader {
         }
         let (rows, first_row, open_routes) = (group.rows, group.first_row, group.open_routes);
         let selection = Selection::default();
-        Self { rows, first_row, file, tests, open_routes, selection, readers, _credit: credit }
+        Self {
+            rows,
+            first_row,
+            file,
+            tests,
+            open_routes,
+            selection,
+            must_spill: limits.spills,
+            readers,
+            _credit: credit,
+        }
     }
 
     /// Passes at least one position, and none from `end` on.
     pub async fn next(&mut self, end: u64, options: &ScanOptions) -> Result<Vec<ScanBatch>, Error> {
         let (start, most) =
             ((self.rows.start - self.first_row) as usize, options.batch_rows.max(1));
+        if self.must_spill {
+            let file = SpillFile::create().map_err(|error| unspilled(&self.file, error))?;
+            for readers in self.readers.chunks_mut(SPILLED_AT_ONCE) {
+                try_join_all(readers.iter_mut().map(|reader| reader.spill(&file))).await?;
+            }
+            self.must_spill = false;
+        }
         if start >= self.selection.rows.end {
             self.selection = self.select(start, most).await?;
         }

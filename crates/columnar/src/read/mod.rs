@@ -21,6 +21,7 @@ mod plan;
 mod predicate;
 mod runs;
 mod selection;
+mod spill;
 mod steps;
 
 use std::sync::Arc;

@@ -31,6 +31,11 @@ const MAX_JOINED_BYTES: u64 = 4 << 20;
 /// Credit for even the smallest request, which bounds how many are open.
 const MIN_CREDIT_BYTES: u64 = 256 << 10;
 const MIN_WINDOW_BYTES: u64 = 4 << 10;
+/// What an open column is taken to hold: writers aim at 1 MiB for a dictionary, and for a page.
+const OPEN_COLUMN_BYTES: u64 = 2 << 20;
+/// The columns that are decoded side by side for spilling, and the fewest that are worth it.
+pub(super) const SPILLED_AT_ONCE: usize = 4;
+const MIN_SPILLED_COLUMNS: usize = 32;
 
 /// A file whose footer has been read.
 pub(super) struct OpenFile {
@@ -54,6 +59,8 @@ pub(super) struct Selected {
     pub open_routes: Vec<bool>,
     /// The leaves of each tested column, and then those of the scan's columns that the file has.
     pub columns: Vec<Range<usize>>,
+    /// Whether its columns are too many to decode side by side.
+    pub spills: bool,
     /// Where each of those leaves lies in the file.
     chunks: Vec<Range<u64>>,
 }
@@ -204,9 +211,22 @@ impl Planner {
             let tested = tests.keys().map(|column| file.footer.leaves(column));
             let columns: Vec<_> = tested.chain(present).collect();
             let leaves = columns.iter().cloned().flatten();
+            let open =
+                |leaf| (group.column(leaf).uncompressed_size() as u64).min(OPEN_COLUMN_BYTES);
+            let spills = columns.len() >= MIN_SPILLED_COLUMNS
+                && leaves.clone().map(open).sum::<u64>() > 2 * self.share(1);
             let chunks = leaves.map(|leaf| chunk_range(group.column(leaf))).collect();
             let (tests, open_routes) = (tests.into_values().collect(), open_routes.clone());
-            selected.push(Selected { index, first_row, rows, tests, open_routes, columns, chunks });
+            selected.push(Selected {
+                index,
+                first_row,
+                rows,
+                tests,
+                open_routes,
+                columns,
+                spills,
+                chunks,
+            });
         }
         Ok(selected)
     }
@@ -216,7 +236,7 @@ impl Planner {
         let chunks = groups.iter().flat_map(|group| &group.chunks);
         let ranges = joined(chunks.filter(|chunk| chunk.start < tail_start).cloned().collect());
         let bytes: u64 = ranges.iter().map(length).sum();
-        let in_windows = bytes > self.share(4);
+        let in_windows = bytes > self.share(4) || groups.iter().any(|group| group.spills);
         let credit = bytes.max(MIN_CREDIT_BYTES * ranges.len() as u64) + file.tail.len() as u64;
         let (credit, io) = (credit.min(self.share(4)) as usize, &self.options.io);
         let credit = Arc::new(tokio::select! {
@@ -241,7 +261,9 @@ impl Planner {
                 // Each column's windows last for about the same number of rows.
                 let share = (self.share(4) as f64 * size as f64 / bytes as f64) as u64;
                 let window = (share / (WINDOWS + 1)).max(MIN_WINDOW_BYTES);
-                ChunkBytes::in_windows(io, object, chunk.clone(), window)
+                let mut chunk = ChunkBytes::in_windows(io, object, chunk.clone(), window);
+                chunk.request();
+                chunk
             } else {
                 let (start, fetch) =
                     &fetches[fetches.partition_point(|(at, _)| *at <= chunk.start) - 1];
@@ -254,7 +276,16 @@ impl Planner {
             }
         };
         for group in groups {
-            let chunks = group.chunks.iter().map(chunk_bytes).collect();
+            let leaves = group.columns.iter().map(Range::len).max().unwrap_or(1);
+            let open = ((SPILLED_AT_ONCE + group.tests.len()) * leaves) as u64;
+            let window = (self.share(4) / open / (WINDOWS + 1)).max(MIN_WINDOW_BYTES);
+            let later = |chunk: &Range<u64>| {
+                ChunkBytes::in_windows(io, file.object.clone(), chunk.clone(), window)
+            };
+            let chunks = match group.spills {
+                true => group.chunks.iter().map(later).collect(),
+                false => group.chunks.iter().map(chunk_bytes).collect(),
+            };
             let planned = Planned { file: file.clone(), group, chunks, credit: credit.clone() };
             let _ = self.groups.send(Ok(Some(planned)));
         }

@@ -1,10 +1,12 @@
 //! Decodes a column of any type with the `parquet` crate's reader, which takes steps of one size.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::{DataType, Fields};
+use arrow::error::ArrowError;
 use parquet::arrow::array_reader::RowGroups;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
@@ -17,6 +19,7 @@ use super::footer::guarded;
 use super::leaf::Leaf;
 use super::page::invalid;
 use super::plan::OpenFile;
+use super::spill::{SpillFile, Spilled};
 use crate::Error;
 
 pub(super) struct Steps {
@@ -31,6 +34,8 @@ pub(super) struct Steps {
     decoded: Option<ArrayRef>,
     /// Rows of the row group after that.
     rows_left: usize,
+    /// Steps that were decoded ahead, and come next.
+    spilled: VecDeque<Spilled>,
 }
 
 impl Steps {
@@ -42,8 +47,18 @@ impl Steps {
         limits: Limits,
     ) -> Self {
         let rows_left = file.footer.metadata().row_group(group).num_rows() as usize;
-        let file = file.clone();
-        Self { file, group, leaf_range, leaves, limits, reader: None, decoded: None, rows_left }
+        let (file, spilled) = (file.clone(), VecDeque::new());
+        Self {
+            file,
+            group,
+            leaf_range,
+            leaves,
+            limits,
+            reader: None,
+            decoded: None,
+            rows_left,
+            spilled,
+        }
     }
 
     /// Counts `skip` down to nothing, and says how many of the rows after those can be taken.
@@ -56,11 +71,24 @@ impl Steps {
         }
         loop {
             match self.decoded.as_ref().map_or(0, |decoded| decoded.len()) {
+                0 if let Some(spilled) = self.spilled.pop_front() => {
+                    self.decoded = Some(spilled.read().map_err(|it| unspilled(&self.file, it))?);
+                }
                 0 => self.decoded = Some(self.decode_step().await?),
                 rows if *skip == 0 => return Ok(rows),
                 rows => *skip -= self.take(rows.min(*skip)).len(),
             }
         }
+    }
+
+    /// Decodes every step into `file`, and lets go of the pages.
+    pub async fn spill(&mut self, file: &Arc<SpillFile>) -> Result<(), Error> {
+        while self.rows_left > 0 {
+            let step = self.decode_step().await?;
+            self.spilled.push_back(file.push(step).map_err(|it| unspilled(&self.file, it))?);
+        }
+        (self.reader, self.leaves) = (None, Vec::new());
+        Ok(())
     }
 
     pub fn take(&mut self, rows: usize) -> ArrayRef {
@@ -127,6 +155,11 @@ impl Steps {
         }
         step
     }
+}
+
+pub(super) fn unspilled(file: &OpenFile, error: ArrowError) -> Error {
+    let reason = format!("its columns are too many to hold, and scratch disk failed: {error}");
+    Error::TooLarge { key: file.object.key.clone(), reason }
 }
 
 impl RowGroups for Steps {

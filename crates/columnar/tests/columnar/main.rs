@@ -10,4 +10,5 @@ mod size;
 mod store;
 mod support;
 mod types;
+mod wide;
 mod writer;
