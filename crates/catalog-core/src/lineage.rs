@@ -215,6 +215,19 @@ impl Reader<'_> {
     }
 }
 
+/// A table whose rows come partly from a function that was meant to be replaced is no fit successor.
+pub(crate) fn refuse_to_publish_a_mixture(records: &dyn Records, table: &Table) -> Result<()> {
+    let writers = Writers::load(records, table.id)?;
+    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
+    let whole = makers(&writers, &held);
+    let found = leftovers(&writers, &whole).into_iter().find(|it| it.matters_beside(&whole));
+    found.map_or(Ok(()), |it| {
+        let (name, blocks, reason) = (&table.name, list_ranges(it.bundles.ranges()), it.reason(&writers));
+        Err(Problem::conflict(format!("`{name}` is half rewritten in blocks {blocks}: {reason}"))
+            .hint("run a function over those `--blocks`, or pass `--allow-shrink` to publish it as it is"))
+    })
+}
+
 /// Bundles that a run or a rollback set out to replace, and did not.
 struct Leftover {
     /// The run that should hold them, or the one that should not.

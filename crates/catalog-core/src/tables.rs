@@ -13,7 +13,7 @@ use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::uploads::{self, Listed};
-use crate::{Result, keys, read, reservations, revisions, runs};
+use crate::{Result, keys, lineage, read, reservations, revisions, runs};
 
 const FILES_PER_RECORD: usize = 500;
 /// In a refusal to drop or publish.
@@ -135,6 +135,7 @@ pub fn publish(
         }
         if !allow_shrink {
             refuse_to_shrink(txn, &table, &replaced)?;
+            lineage::refuse_to_publish_a_mixture(txn, &table)?;
         }
         replaced.retired =
             Some(Retired { at: txn.now, successor: Some(target.newest_run.clone()) });

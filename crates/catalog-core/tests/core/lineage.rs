@@ -180,3 +180,21 @@ fn a_run_is_not_rolled_back_from_under_an_update() {
     catalog.roll_back("update");
     assert_eq!(catalog.rows("swaps"), [(0, 1), (1, 1)]);
 }
+
+#[test]
+fn a_half_rewritten_table_replaces_no_other_unless_that_is_meant() {
+    let mut catalog = Harness::new();
+    catalog.write("old", "live", 0..2, 1);
+    catalog.write("bug", "next", 0..2, 1);
+    catalog.open("fix", "next", 0..2);
+    assert_eq!(catalog.land("fix", 0), committed(7));
+    catalog.close("fix");
+    let publish = || Edit::Publish { table: id("next"), name: id("live"), allow_shrink: false };
+    let problem = catalog.edit(publish()).unwrap_err();
+    assert!(
+        problem.message.starts_with("`next` is half rewritten in blocks 1000:2000"),
+        "{problem}"
+    );
+    catalog.write("rest", "next", 1..2, 2);
+    catalog.edit(publish()).unwrap();
+}

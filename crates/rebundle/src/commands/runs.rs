@@ -7,6 +7,7 @@ use rebundle_model::api::runs::{
 };
 use rebundle_model::{JobId, RunId};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 
 use super::follow::{self, FollowArgs, describe_counts, describe_errors, describe_progress};
 use crate::exit::Exit;
@@ -45,10 +46,18 @@ pub async fn status(global: &Global, args: StatusArgs) -> anyhow::Result<()> {
     global.show(&status, describe)
 }
 
+const UNDONE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
+
 pub async fn wait(global: &Global, args: WaitArgs) -> anyhow::Result<()> {
     let client = global.client()?;
     let status = (client.status(&args.run, StatusQuery::default()).await)
         .map_err(|error| Exit::asking(error, &format!("rebundle wait {}", args.run)))?;
+    // The exit code is the run's own, even where the catalog cannot be asked.
+    if status.state.has_ended()
+        && let Ok(Ok(Some(undone))) = timeout(UNDONE_PATIENCE, client.undone(&args.run)).await
+    {
+        note(format_args!("Since run {} ended, {}", args.run, undone.reason));
+    }
     follow::to_the_end(global, client, status, &args.follow, signal(SignalKind::interrupt())?).await
 }
 
