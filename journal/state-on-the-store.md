@@ -85,6 +85,10 @@ Links were the other wait: 7.5 s of silence before a worker looked elsewhere. Cl
 drop healthy links under load. Instead, after 3 s the caller looks for another active node, and leaves
 only if it finds one.
 
+With both, the takeover benchmark (`14000 2`, a development build, a load average over 100) had commits
+again 4.1 to 4.4 s after each of four pauses, where it had 8.1 to 9.7 s. Its store had no tail. A test
+holds a renewal back for 5 s, and nobody takes over.
+
 ## A store that has gone back
 
 Two memories catch it. The lease carries a serial that only rises, which the active process and its
