@@ -35,7 +35,7 @@ fn real_logs_decode_to_exactly_the_expected_transfers_under_the_standard_faults(
     cluster.ok(STANDARD_FAULTS);
     cluster.write("transfers.sql", include_str!("../../../../examples/erc20_transfers.sql"));
     for (chain, transfers) in [("ethereum", 472), ("base", 25), ("arbitrum", 10)] {
-        cluster.ok(&format!("import logs '{}'", real.join(chain).join("logs").display()));
+        cluster.ok(&format!("import logs '{}' --replace", real.join(chain).join("logs").display()));
         cluster.ok(&format!("run transfers.sql --into {chain}.transfers --skip-gaps"));
         let rows = cluster.rows(&format!("{chain}.transfers"), &COLUMNS);
         assert_eq!(rows.len(), transfers, "{chain}");
