@@ -53,12 +53,12 @@ impl Budget {
         if row_wise { self.usable / 2 } else { self.usable / 5 }
     }
 
-    pub fn writer(self, row_wise: bool, members: usize) -> usize {
-        (self.writers(row_wise) / members.max(1)).min(MAX_WRITER)
+    pub fn writer(self, row_wise: bool, consumers: usize) -> usize {
+        (self.writers(row_wise) / consumers.max(1)).min(MAX_WRITER)
     }
 
     /// How many functions can share a scan.
-    pub fn members(self, row_wise: bool) -> usize {
+    pub fn consumers(self, row_wise: bool) -> usize {
         (self.writers(row_wise) / MIN_WRITER).max(1)
     }
 }

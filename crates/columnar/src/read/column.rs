@@ -21,7 +21,7 @@ use super::pages::Pages;
 use super::plan::OpenFile;
 use super::selection::Selection;
 use super::spill::SpillFile;
-use super::steps::Steps;
+use super::stock::StockDecoder;
 use crate::Error;
 use crate::types::{dense_type, reversed, scan_type};
 
@@ -44,7 +44,7 @@ pub(super) struct ColumnReader {
     decoder: Decoder,
     /// Its place among the file's columns.
     root: usize,
-    /// Applied to what [`Steps`] gives.
+    /// Applied to what [`StockDecoder`] gives.
     convert: fn(ArrayRef) -> ArrayRef,
     /// The next row to decode, and how many the decoder must pass over to reach it.
     row: usize,
@@ -56,7 +56,7 @@ pub(super) struct ColumnReader {
 
 enum Decoder {
     ByteArray(Box<ByteArrayDecoder>),
-    Steps(Box<Steps>),
+    Stock(Box<StockDecoder>),
 }
 
 /// One route's rows that have been decoded and not yet taken.
@@ -153,7 +153,7 @@ impl ColumnReader {
             Decoder::ByteArray(Box::new(ByteArrayDecoder::new(pages, ty, limits)))
         } else {
             let leaves = pages.map(|pages| Leaf::new(pages, has_nanoseconds(&ty))).collect();
-            Decoder::Steps(Box::new(Steps::new(file, group, leaf_range, leaves, limits)))
+            Decoder::Stock(Box::new(StockDecoder::new(file, group, leaf_range, leaves, limits)))
         };
         let (outputs, passed) = (Vec::new(), Vec::new());
         let (file, convert) = (file.clone(), std::convert::identity);
@@ -185,8 +185,8 @@ impl ColumnReader {
 
     /// Decodes all of the column now, and then reads it from `file`.
     pub async fn spill(&mut self, file: &Arc<SpillFile>) -> Result<(), Error> {
-        let Decoder::Steps(steps) = &mut self.decoder else { panic!("it was not made to spill") };
-        steps.spill(file).await
+        let Decoder::Stock(stock) = &mut self.decoder else { panic!("it was not made to spill") };
+        stock.spill(file).await
     }
 
     /// Passes over the rows before `row`, and waits for some of those up to `end`.
@@ -194,7 +194,7 @@ impl ColumnReader {
         self.skip += row - std::mem::replace(&mut self.row, row);
         let ready = match &mut self.decoder {
             Decoder::ByteArray(decoder) => decoder.ready(&mut self.skip).await?,
-            Decoder::Steps(steps) => steps.ready(&mut self.skip).await?,
+            Decoder::Stock(stock) => stock.ready(&mut self.skip).await?,
         };
         Ok(ready.min(end - row))
     }
@@ -222,8 +222,8 @@ impl ColumnReader {
             let rows = first..first + self.ready(first, ahead.clamp(until, rest.end)).await?;
             self.row += guarded(&self.file.object.key, || match &mut self.decoder {
                 Decoder::ByteArray(it) => it.route(rows, until, selection, &mut self.outputs),
-                Decoder::Steps(steps) => {
-                    let array = (self.convert)(steps.take(rows.len()));
+                Decoder::Stock(stock) => {
+                    let array = (self.convert)(stock.take(rows.len()));
                     let select = |it: &mut Output| it.select(&array, selection, rows.clone());
                     self.outputs.iter_mut().try_for_each(select).map(|()| array.len())
                 }
@@ -248,7 +248,7 @@ impl ColumnReader {
             let count = self.ready(self.row.max(rows.start), rows.end).await?;
             let passed = guarded(&self.file.object.key, || match &mut self.decoder {
                 Decoder::ByteArray(decoder) => decoder.test(count, predicates),
-                Decoder::Steps(steps) => each(predicates, &(self.convert)(steps.take(count))),
+                Decoder::Stock(stock) => each(predicates, &(self.convert)(stock.take(count))),
             })?;
             self.passed.iter_mut().zip(passed).for_each(|(all, more)| all.append_buffer(&more));
             self.row += count;

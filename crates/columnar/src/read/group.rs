@@ -13,7 +13,7 @@ use super::column::{ColumnReader, Limits};
 use super::plan::{Held, OpenFile, Planned, SPILLED_AT_ONCE, Tests};
 use super::selection::Selection;
 use super::spill::SpillFile;
-use super::steps::unspilled;
+use super::stock::unspilled;
 use super::{Route, ScanBatch, ScanOptions};
 use crate::Error;
 use crate::types::{cast_stored, scan_type};

@@ -22,7 +22,7 @@ mod predicate;
 mod runs;
 mod selection;
 mod spill;
-mod steps;
+mod stock;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

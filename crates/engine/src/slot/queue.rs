@@ -57,8 +57,8 @@ pub async fn work(
                 Request::Plan(plan) => runs.add(plan),
                 Request::Forget(run) => drop(runs.0.remove(&run)),
                 Request::Run(lease) => {
-                    let members = runs.load(&lease, &languages).await;
-                    if let Some(task) = runner.prepare(lease, members).await {
+                    let consumers = runs.load(&lease, &languages).await;
+                    if let Some(task) = runner.prepare(lease, consumers).await {
                         ready.send(task).ok().context("the runner has stopped")?;
                     }
                 }
@@ -95,7 +95,7 @@ impl Runs {
 
     /// The function of each job, by its place in the task. A job that has none is ended.
     async fn load(&mut self, lease: &Lease, languages: &Languages) -> Vec<(usize, Arc<Loaded>)> {
-        let mut members = Vec::new();
+        let mut consumers = Vec::new();
         for (at, job) in lease.task.jobs.iter().enumerate() {
             let Some((plan, loaded)) = self.0.get_mut(&job.run) else {
                 lease.end(at, Ending::Released);
@@ -107,9 +107,9 @@ impl Runs {
                     Err(problem) => lease.end(at, ending(problem.into(), false)),
                 }
             }
-            members.extend(loaded.iter().map(|loaded| (at, Arc::clone(loaded))));
+            consumers.extend(loaded.iter().map(|loaded| (at, Arc::clone(loaded))));
         }
-        members
+        consumers
     }
 }
 

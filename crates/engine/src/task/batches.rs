@@ -18,7 +18,7 @@ use rebundle_model::BlockRange;
 use rebundle_model::plan::Splitting;
 
 use super::census::{Census, block_numbers, divide, leading, only, sorted};
-use super::crew::{Crew, Load, OUTPUT_BYTES};
+use super::shared_scan::{Load, OUTPUT_BYTES, SharedScan};
 use super::shelves::{Scans, Shelves};
 use super::source::{Reader, Source};
 use super::spool::Spool;
@@ -57,11 +57,15 @@ impl Start {
     }
 }
 
-pub async fn feed(crew: &mut Crew<'_>, source: &Source, start: Start) -> Result<(), Halt> {
-    let (lease, is_splittable) = (crew.lease, start.is_splittable);
-    let opened = lease.stop.run_until_cancelled(open(crew, source, start)).await;
+pub async fn feed(
+    shared_scan: &mut SharedScan<'_>,
+    source: &Source,
+    start: Start,
+) -> Result<(), Halt> {
+    let (lease, is_splittable) = (shared_scan.lease, start.is_splittable);
+    let opened = lease.stop.run_until_cancelled(open(shared_scan, source, start)).await;
     let Some((shelves, sections)) = opened.transpose()? else { return Ok(()) };
-    let mut feeder = Feeder { crew, source, shelves };
+    let mut feeder = Feeder { shared_scan, source, shelves };
     let mut sections = sections.into_iter();
     let outcome = async {
         if is_splittable && !feeder.while_stateless(&mut sections).await? {
@@ -72,18 +76,18 @@ pub async fn feed(crew: &mut Crew<'_>, source: &Source, start: Start) -> Result<
     let outcome = outcome.await;
     if outcome.is_err() {
         // The open file may have rows from past the last position that was reached.
-        crew.discard();
+        shared_scan.discard();
     }
     outcome
 }
 
 /// The rows of the task's sections, and those sections.
 async fn open(
-    crew: &Crew<'_>,
+    shared_scan: &SharedScan<'_>,
     source: &Source,
     Start { first, batch_rows, .. }: Start,
 ) -> Result<(Shelves, Vec<BlockRange>), Fault> {
-    let (lease, runner) = (crew.lease, crew.runner);
+    let (lease, runner) = (shared_scan.lease, shared_scan.runner);
     let bundle = lease.task.bundle.blocks();
     let sections = |census: &Census| {
         let rows = census.rows(bundle).div_ceil(MIN_SECTIONS).max(MIN_SECTION_ROWS);
@@ -113,7 +117,7 @@ async fn open(
 }
 
 struct Feeder<'a, 'b> {
-    crew: &'a mut Crew<'b>,
+    shared_scan: &'a mut SharedScan<'b>,
     source: &'a Source,
     shelves: Shelves,
 }
@@ -124,7 +128,7 @@ impl Feeder<'_, '_> {
         &mut self,
         sections: &mut impl Iterator<Item = BlockRange>,
     ) -> Result<bool, Halt> {
-        let (lease, bundle) = (self.crew.lease, self.crew.lease.task.bundle.blocks());
+        let (lease, bundle) = (self.shared_scan.lease, self.shared_scan.lease.task.bundle.blocks());
         let (mut fed, mut next_look) = (lease.unclaimed().start, Instant::now());
         let end = bundle.end - bundle.start;
         loop {
@@ -135,18 +139,18 @@ impl Feeder<'_, '_> {
                 if let Some(section) = section.filter(|it| it.start - bundle.start < claimed.end)
                     && !self.section(section).await?
                 {
-                    self.crew.discard();
+                    self.shared_scan.discard();
                     return Ok(false);
                 }
                 fed = claimed.end;
             }
             if fed < end && (claimed.is_none() || Instant::now() >= next_look) {
                 let asked = Instant::now();
-                if let Some(place) = self.crew.kept().await? {
+                if let Some(place) = self.shared_scan.kept().await? {
                     return match lease.claim(end) {
                         Some(rest) if rest.end == end => Ok(true),
                         _ if lease.stop.is_cancelled() => {
-                            self.crew.discard();
+                            self.shared_scan.discard();
                             Ok(false)
                         }
                         _ => Err(split_with_state(&place).into()),
@@ -156,7 +160,7 @@ impl Feeder<'_, '_> {
             } else if fed < end {
                 continue;
             }
-            self.crew.reach(fed);
+            self.shared_scan.reach(fed);
             if claimed.is_none() || fed == end {
                 return Ok(false);
             }
@@ -168,25 +172,25 @@ impl Feeder<'_, '_> {
         &mut self,
         sections: impl Iterator<Item = BlockRange>,
     ) -> Result<(), Halt> {
-        let lease = self.crew.lease;
+        let lease = self.shared_scan.lease;
         for section in sections {
             if !self.section(section).await? {
-                self.crew.discard();
+                self.shared_scan.discard();
                 return Ok(());
             }
         }
         // Nothing is left to claim of a task that could be split, and one position of any other.
         lease.claim(lease.task.span.end);
         match lease.unclaimed() {
-            rest if rest.is_empty() => self.crew.reach(rest.end),
-            _ => self.crew.discard(),
+            rest if rest.is_empty() => self.shared_scan.reach(rest.end),
+            _ => self.shared_scan.discard(),
         }
         Ok(())
     }
 
     /// False if the task was stopped first.
     async fn section(&mut self, blocks: BlockRange) -> Result<bool, Halt> {
-        let (lease, column) = (self.crew.lease, &self.source.block_column);
+        let (lease, column) = (self.shared_scan.lease, &self.source.block_column);
         let Some(parts) = lease.stop.run_until_cancelled(self.parts(blocks)).await else {
             return Ok(false);
         };
@@ -202,11 +206,12 @@ impl Feeder<'_, '_> {
                 let call = leading(rest, most_rows, |block| census.rows_in(block));
                 let rows = census.rows(call);
                 let inputs = [Input::of(vec![all.slice(fed, rows as usize)])];
-                self.crew.feed(&inputs, Load::Fixed).await?;
+                self.shared_scan.feed(&inputs, Load::Fixed).await?;
                 if lease.ended(0).is_cancelled() {
                     return Ok(false);
                 }
-                most_rows = rows * OUTPUT_BYTES as u64 / self.crew.output_bytes.max(1) as u64;
+                most_rows =
+                    rows * OUTPUT_BYTES as u64 / self.shared_scan.output_bytes.max(1) as u64;
                 (rest.start, fed) = (call.end, fed + rows as usize);
             }
         }
@@ -216,7 +221,7 @@ impl Feeder<'_, '_> {
     /// A section's rows, in parts that fit in memory unless they are one block.
     async fn parts(&mut self, blocks: BlockRange) -> Result<Vec<(BlockRange, Input)>, Fault> {
         let (input, _) = self.shelves.take(blocks).await?;
-        let (column, runner) = (&self.source.block_column, self.crew.runner);
+        let (column, runner) = (&self.source.block_column, self.shared_scan.runner);
         let (mut held, mut bytes, mut batches) = (Vec::new(), 0, input.open());
         while bytes <= INPUT_BYTES {
             let Some(batch) = batches.try_next().await? else {

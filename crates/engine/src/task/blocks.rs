@@ -5,7 +5,7 @@
 
 use rebundle_model::{BlockRange, Span};
 
-use super::crew::{Crew, Load};
+use super::shared_scan::{Load, SharedScan};
 use super::shelves::{Scans, Shelves};
 use super::source::Source;
 use super::{Halt, Lease};
@@ -20,11 +20,15 @@ fn blocks(lease: &Lease, span: Span) -> BlockRange {
     BlockRange { start: first + span.start, end: first + span.end }
 }
 
-pub async fn feed(crew: &mut Crew<'_>, sources: &[Source], scans: Vec<Scans>) -> Result<(), Halt> {
-    let (lease, runner) = (crew.lease, crew.runner);
+pub async fn feed(
+    shared_scan: &mut SharedScan<'_>,
+    sources: &[Source],
+    scans: Vec<Scans>,
+) -> Result<(), Halt> {
+    let (lease, runner) = (shared_scan.lease, shared_scan.runner);
     let memory = runner.budget.spool() / sources.len();
     // Operators hold several copies of their input.
-    let call_bytes = runner.budget.operators() / if crew.frugal { 32 } else { 8 };
+    let call_bytes = runner.budget.operators() / if shared_scan.frugal { 32 } else { 8 };
 
     let mut shelves = Vec::new();
     for (source, scans) in sources.iter().zip(scans) {
@@ -37,7 +41,7 @@ pub async fn feed(crew: &mut Crew<'_>, sources: &[Source], scans: Vec<Scans>) ->
         let unclaimed = blocks(lease, lease.unclaimed());
         let rows_in = |block| shelves.iter().map(|source| source.rows_in(block)).sum::<u64>();
         // As many blocks as the pace allows, but always one that has rows.
-        let (pace, mut rows, mut end) = (crew.pace(), 0, unclaimed.start);
+        let (pace, mut rows, mut end) = (shared_scan.pace(), 0, unclaimed.start);
         while end < unclaimed.end && (rows == 0 || rows + rows_in(end) <= pace.max(rows)) {
             rows += rows_in(end);
             end += 1;
@@ -59,8 +63,8 @@ pub async fn feed(crew: &mut Crew<'_>, sources: &[Source], scans: Vec<Scans>) ->
         let (inputs, bytes) = taken?;
         if rows > 0 {
             let fullness = bytes as f64 / call_bytes as f64;
-            crew.feed(&inputs, Load::Blocks { rows, fullness }).await?;
+            shared_scan.feed(&inputs, Load::Blocks { rows, fullness }).await?;
         }
-        crew.reach(span.end);
+        shared_scan.reach(span.end);
     }
 }

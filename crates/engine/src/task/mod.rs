@@ -6,12 +6,12 @@
 mod batches;
 mod blocks;
 pub mod census;
-mod crew;
+mod consumer;
 mod lease;
-mod member;
 mod pace;
 mod routes;
 mod rows;
+mod shared_scan;
 mod shelves;
 mod source;
 mod spool;
@@ -34,12 +34,12 @@ use rebundle_model::worker_link::Ending;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::TaskTracker;
 
-use self::crew::{Again, Crew};
+use self::consumer::{Consumer, Output};
+pub use self::consumer::{Loaded, ending};
 pub use self::lease::Lease;
-pub use self::member::{Loaded, ending};
-use self::member::{Member, Output};
 pub use self::pace::Pace;
 use self::routes::Routes;
+use self::shared_scan::{Again, SharedScan};
 pub use self::source::{Source, Stores};
 use crate::Fault;
 use crate::budget::Budget;
@@ -59,8 +59,8 @@ pub struct Runner {
 /// A task whose first bytes are on their way.
 pub struct Prepared {
     lease: Arc<Lease>,
-    members: Vec<Member>,
-    /// The first member's. The others are cut alike.
+    consumers: Vec<Consumer>,
+    /// The first consumer's. The others are cut alike.
     run: Arc<Loaded>,
     sources: Vec<Source>,
     scans: FirstScans,
@@ -123,7 +123,7 @@ impl Runner {
         runs.retain(|(at, _)| !lease.ended(*at).is_cancelled());
         let run = Arc::clone(&runs.first()?.1);
         let row_wise = run.plan.splitting == Splitting::Rows;
-        for (at, _) in runs.split_off(runs.len().min(self.budget.members(row_wise))) {
+        for (at, _) in runs.split_off(runs.len().min(self.budget.consumers(row_wise))) {
             lease.end(at, Ending::Unshared);
         }
         let opened = self.sources(&lease, &runs).and_then(|s| Ok((s, self.stores.data()?)));
@@ -140,20 +140,22 @@ impl Runner {
         let limits = self.budget.pool(row_wise && is_sql, memory * runs.len());
         sources.iter_mut().for_each(|source| source.options.read_ahead = limits.read_ahead);
         let output = Output { store, io: self.stores.io.clone(), memory };
-        let member = |(at, run)| Member::new(&lease, at, run, output.clone());
-        let mut members: Vec<_> = runs.into_iter().map(member).collect();
+        let consumer = |(at, run)| Consumer::new(&lease, at, run, output.clone());
+        let mut consumers: Vec<_> = runs.into_iter().map(consumer).collect();
         if row_wise && run.function.whole_blocks().is_none() {
             let mut routes = Routes::default();
-            members.iter_mut().for_each(|member| member.inputs = routes.add(&*member.run.function));
+            consumers
+                .iter_mut()
+                .for_each(|consumer| consumer.inputs = routes.add(&*consumer.run.function));
             sources[0].options.routes = routes.finish();
-        } else if let [member] = &members[..]
-            && let Some(pushdown) = member.run.function.pushdown(0)
+        } else if let [consumer] = &consumers[..]
+            && let Some(pushdown) = consumer.run.function.pushdown(0)
         {
             let (options, predicates) = (&mut sources[0].options, pushdown.predicates.clone());
             options.routes = vec![Route { schema: Arc::clone(&options.schema), predicates }];
         }
         let scans = first_scans(&run, &sources, &lease);
-        Some(Prepared { lease, members, run, sources, scans, limits, credit })
+        Some(Prepared { lease, consumers, run, sources, scans, limits, credit })
     }
 
     /// Each source, read for all of `runs` at once.
@@ -191,22 +193,29 @@ impl Runner {
     }
 
     pub async fn run(&self, task: Prepared) {
-        let Prepared { lease, members, run, sources, mut scans, limits, credit } = task;
+        let Prepared { lease, consumers, run, sources, mut scans, limits, credit } = task;
         drop(credit);
         lease.start();
         self.stores.io.set_limits(limits);
         // The last task's output may still hold memory that this one's function needs.
         lease.stop.run_until_cancelled(lease.with_store(self.stores.io.room())).await;
-        let _holds: Vec<_> = members.iter().map(|member| member.run.function.hold()).collect();
-        let mut crew = Crew::new(self, &lease, members);
+        let _holds: Vec<_> =
+            consumers.iter().map(|consumer| consumer.run.function.hold()).collect();
+        let mut shared_scan = SharedScan::new(self, &lease, consumers);
         let fault = loop {
             run.function.forget();
             let feed = async {
                 match scans {
-                    FirstScans::Rows(scan) => rows::feed(&mut crew, &sources[0], scan).await,
-                    FirstScans::Blocks(scans) => blocks::feed(&mut crew, &sources, scans).await,
-                    FirstScans::Whole(scans) => whole::feed(&mut crew, &sources, scans).await,
-                    FirstScans::Batches(it) => batches::feed(&mut crew, &sources[0], it).await,
+                    FirstScans::Rows(scan) => rows::feed(&mut shared_scan, &sources[0], scan).await,
+                    FirstScans::Blocks(scans) => {
+                        blocks::feed(&mut shared_scan, &sources, scans).await
+                    }
+                    FirstScans::Whole(scans) => {
+                        whole::feed(&mut shared_scan, &sources, scans).await
+                    }
+                    FirstScans::Batches(it) => {
+                        batches::feed(&mut shared_scan, &sources[0], it).await
+                    }
                 }
             };
             match AssertUnwindSafe(feed).catch_unwind().await {
@@ -216,7 +225,7 @@ impl Runner {
                 Err(panic) => break Some(Fault::panicked(&*panic)),
             }
         };
-        crew.finish(fault);
+        shared_scan.finish(fault);
     }
 
     /// Waits for the last uploads.

@@ -2,7 +2,7 @@
 
 use rebundle_columnar::Scan;
 
-use super::crew::{Crew, Load};
+use super::shared_scan::{Load, SharedScan};
 use super::source::{Reader, Source};
 use super::{Halt, Lease};
 use crate::Input;
@@ -19,8 +19,12 @@ pub fn scan(source: &Source, lease: &Lease) -> Scan {
     })
 }
 
-pub async fn feed(crew: &mut Crew<'_>, source: &Source, first: Scan) -> Result<(), Halt> {
-    let (lease, batch_rows) = (crew.lease, source.options.batch_rows);
+pub async fn feed(
+    shared_scan: &mut SharedScan<'_>,
+    source: &Source,
+    first: Scan,
+) -> Result<(), Halt> {
+    let (lease, batch_rows) = (shared_scan.lease, source.options.batch_rows);
     let mut reader = Reader::new(first, lease);
     loop {
         let unclaimed = lease.unclaimed();
@@ -33,7 +37,7 @@ pub async fn feed(crew: &mut Crew<'_>, source: &Source, first: Scan) -> Result<(
         let Some(routes) = next? else {
             // Whatever is left holds no rows for the functions.
             if let Some(rest) = lease.claim(unclaimed.end) {
-                crew.reach(rest.end);
+                shared_scan.reach(rest.end);
             }
             return Ok(());
         };
@@ -42,7 +46,7 @@ pub async fn feed(crew: &mut Crew<'_>, source: &Source, first: Scan) -> Result<(
         loop {
             let end =
                 |(at, rows): (usize, _)| routes[at].position_after(fed[at].saturating_add(rows));
-            let end = crew.paces().map(end).min().unwrap_or(routes[0].position);
+            let end = shared_scan.paces().map(end).min().unwrap_or(routes[0].position);
             let Some(span) = lease.claim(end) else { break };
             let (mut inputs, mut counts) = (Vec::new(), Vec::new());
             for (read, fed) in routes.iter().zip(&mut fed) {
@@ -51,8 +55,8 @@ pub async fn feed(crew: &mut Crew<'_>, source: &Source, first: Scan) -> Result<(
                 counts.push(rows);
                 *fed += rows;
             }
-            crew.feed(&inputs, Load::Rows(&counts)).await?;
-            crew.reach(span.end);
+            shared_scan.feed(&inputs, Load::Rows(&counts)).await?;
+            shared_scan.reach(span.end);
         }
     }
 }

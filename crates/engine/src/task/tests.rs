@@ -26,7 +26,7 @@ impl Function for Scripted {
     }
 }
 
-fn member(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
+fn consumer(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
     let plan = Arc::new(RunPlan {
         run: format!("run-{at}").parse().unwrap(),
         function: plan::Function { language: Language::Sql, text: "".into(), abis: [].into() },
@@ -43,11 +43,11 @@ fn member(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_member_that_panics_or_never_answers_leaves_the_others_to_finish() {
-    let members = vec![
-        member(0, || stream::once(async { panic!("index 7 is out of range") }).boxed()),
-        member(1, || stream::pending().boxed()),
-        member(2, || stream::empty().boxed()),
+async fn a_consumer_that_panics_or_never_answers_leaves_the_others_to_finish() {
+    let consumers = vec![
+        consumer(0, || stream::once(async { panic!("index 7 is out of range") }).boxed()),
+        consumer(1, || stream::pending().boxed()),
+        consumer(2, || stream::empty().boxed()),
     ];
     let bundle = BundleId(0);
     let job =
@@ -57,7 +57,7 @@ async fn a_member_that_panics_or_never_answers_leaves_the_others_to_finish() {
         digests: None,
         bundle,
         span: Span { start: 0, end: 1 },
-        jobs: members.iter().map(job).collect(),
+        jobs: consumers.iter().map(job).collect(),
         inputs: Vec::new(),
     };
     let store = StoreAccess {
@@ -74,7 +74,7 @@ async fn a_member_that_panics_or_never_answers_leaves_the_others_to_finish() {
     let (said, pipe) = std::io::pipe().unwrap();
     let runner = Runner::new(setup, Duration::MAX, Io::default());
     let lease = Arc::new(Lease::new(task, Outbox::new(pipe)));
-    runner.run(runner.prepare(lease, members).await.unwrap()).await;
+    runner.run(runner.prepare(lease, consumers).await.unwrap()).await;
     runner.finish().await;
 
     let messages = BufReader::new(said).lines().map(|line| serde_json::from_str(&line.unwrap()));

@@ -6,7 +6,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rebundle_columnar::Scan;
 
-use super::crew::{Crew, Load};
+use super::shared_scan::{Load, SharedScan};
 use super::source::{Reader, Source};
 use super::spool::Spool;
 use super::{Halt, Lease};
@@ -16,22 +16,26 @@ pub fn scan(source: &Source, lease: &Lease) -> Scan {
     source.scan(lease.task.bundle.blocks(), |_| {})
 }
 
-pub async fn feed(crew: &mut Crew<'_>, sources: &[Source], scans: Vec<Scan>) -> Result<(), Halt> {
-    let (lease, runner) = (crew.lease, crew.runner);
+pub async fn feed(
+    shared_scan: &mut SharedScan<'_>,
+    sources: &[Source],
+    scans: Vec<Scan>,
+) -> Result<(), Halt> {
+    let (lease, runner) = (shared_scan.lease, shared_scan.runner);
     let work = async {
         let mut inputs = Vec::new();
         for (source, first) in sources.iter().zip(scans) {
             let mut input = from_store(source, first, lease);
-            if crew.is_shared() {
+            if shared_scan.is_shared() {
                 let spool = Spool::new(&runner.scratch, runner.budget.spool() / sources.len());
                 input = spool.fill(input.open()).await?.finish()?;
             }
             inputs.push(input);
         }
-        crew.feed(&inputs, Load::Fixed).await?;
+        shared_scan.feed(&inputs, Load::Fixed).await?;
         // Claimed last, so that progress never shows a running call as complete.
         if let Some(all) = lease.claim(lease.task.span.end) {
-            crew.reach(all.end);
+            shared_scan.reach(all.end);
         }
         Ok(())
     };

@@ -43,7 +43,7 @@ impl Loaded {
     }
 }
 
-pub struct Member {
+pub struct Consumer {
     /// The job's place in the task.
     pub at: usize,
     pub run: Arc<Loaded>,
@@ -63,7 +63,7 @@ pub struct Member {
     reported: Shared<BoxFuture<'static, ()>>,
 }
 
-/// Where a member writes, and the memory of its writer.
+/// Where a consumer writes, and the memory of its writer.
 #[derive(Clone)]
 pub struct Output {
     pub store: Arc<dyn ObjectStore>,
@@ -74,7 +74,7 @@ pub struct Output {
 /// The terms of one call.
 #[derive(Clone, Copy)]
 pub struct Terms {
-    /// The position at which the member's next result starts. It names the file.
+    /// The position at which the consumer's next result starts. It names the file.
     pub since: u64,
     pub frugal: bool,
     /// In a shared scan: the time that the call may take, and the size of an output batch.
@@ -88,7 +88,7 @@ pub struct Usage {
     pub output_bytes: usize,
 }
 
-impl Member {
+impl Consumer {
     pub fn new(lease: &Arc<Lease>, at: usize, run: Arc<Loaded>, output: Output) -> Self {
         let printing = Arc::downgrade(lease);
         let print = Arc::new(move |text| {

@@ -22,7 +22,7 @@ use super::plan::OpenFile;
 use super::spill::{SpillFile, Spilled};
 use crate::Error;
 
-pub(super) struct Steps {
+pub(super) struct StockDecoder {
     file: Arc<OpenFile>,
     group: usize,
     leaf_range: Range<usize>,
@@ -38,7 +38,7 @@ pub(super) struct Steps {
     spilled: VecDeque<Spilled>,
 }
 
-impl Steps {
+impl StockDecoder {
     pub fn new(
         file: &Arc<OpenFile>,
         group: usize,
@@ -162,7 +162,7 @@ pub(super) fn unspilled(file: &OpenFile, error: ArrowError) -> Error {
     Error::TooLarge { key: file.object.key.clone(), reason }
 }
 
-impl RowGroups for Steps {
+impl RowGroups for StockDecoder {
     fn num_rows(&self) -> usize {
         self.rows_left
     }

@@ -1,6 +1,6 @@
 //! The functions that share a task's scan. Each gets every piece of input, and fails alone.
 //!
-//! All live members stand at the same position, so a checkpoint is one result from each.
+//! All live consumers stand at the same position, so a checkpoint is one result from each.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,29 +11,29 @@ use rebundle_model::Span;
 use rebundle_model::worker_link::Ending;
 
 use super::Runner;
+use super::consumer::{Consumer, Terms, ending};
 use super::lease::{Lease, Piece};
-use super::member::{Member, Terms, ending};
 use crate::{Fault, Input};
 
-/// A member leaves the scan once it has cost this many times what the scan and an average other
-/// member have. By then sharing saves it little, and it holds up the rest.
+/// A consumer leaves the scan once it has cost this many times what the scan and an average other
+/// consumer have. By then sharing saves it little, and it holds up the rest.
 const SLOW_FACTOR: u32 = 4;
 /// Below this, the difference is noise and not worth a second read.
 const SLOW_FLOOR: Duration = Duration::from_secs(2);
 /// What a call on rows should give at most, since it may build all of it at once.
 pub const OUTPUT_BYTES: usize = 16 << 20;
 
-pub struct Crew<'a> {
+pub struct SharedScan<'a> {
     pub runner: &'a Runner,
     pub lease: &'a Arc<Lease>,
-    members: Vec<Member>,
+    consumers: Vec<Consumer>,
     /// The input that has been computed since the last result.
     done: Span,
     pub frugal: bool,
     started: Instant,
     last_result: Instant,
-    /// Time in members, those that have left included.
-    in_members: Duration,
+    /// Time in consumers, those that have left included.
+    in_consumers: Duration,
     /// What the last call gave.
     pub output_bytes: usize,
 }
@@ -49,82 +49,83 @@ pub enum Load<'a> {
     Fixed,
 }
 
-/// The only member ran out of memory, and will be called frugally from its last result on.
+/// The only consumer ran out of memory, and will be called frugally from its last result on.
 pub struct Again;
 
-impl<'a> Crew<'a> {
-    pub fn new(runner: &'a Runner, lease: &'a Arc<Lease>, members: Vec<Member>) -> Self {
-        members.iter().for_each(|member| member.run.pace.lock().begin_task());
+impl<'a> SharedScan<'a> {
+    pub fn new(runner: &'a Runner, lease: &'a Arc<Lease>, consumers: Vec<Consumer>) -> Self {
+        consumers.iter().for_each(|consumer| consumer.run.pace.lock().begin_task());
         let (start, now) = (lease.task.span.start, Instant::now());
         Self {
             runner,
             lease,
-            members,
+            consumers,
             done: Span { start, end: start },
             frugal: false,
             started: now,
             last_result: now,
-            in_members: Duration::ZERO,
+            in_consumers: Duration::ZERO,
             output_bytes: 0,
         }
     }
 
     pub fn is_shared(&self) -> bool {
-        self.members.len() > 1
+        self.consumers.len() > 1
     }
 
-    /// The rows that every member can take in one call.
+    /// The rows that every consumer can take in one call.
     pub fn pace(&self) -> u64 {
-        self.members.iter().map(|member| member.run.pace.lock().rows()).min().unwrap_or(1)
+        self.consumers.iter().map(|consumer| consumer.run.pace.lock().rows()).min().unwrap_or(1)
     }
 
-    /// Each input of each member, with the rows of it that the member can take in one call.
+    /// Each input of each consumer, with the rows of it that the consumer can take in one call.
     pub fn paces(&self) -> impl Iterator<Item = (usize, usize)> {
-        self.members.iter().flat_map(|member| {
-            let rows = (member.run.pace.lock().rows() as usize).div_ceil(member.inputs.len());
-            member.inputs.iter().map(move |input| (*input, rows))
+        self.consumers.iter().flat_map(|consumer| {
+            let rows = (consumer.run.pace.lock().rows() as usize).div_ceil(consumer.inputs.len());
+            consumer.inputs.iter().map(move |input| (*input, rows))
         })
     }
 
-    /// Gives every member its part of the input, one after the other.
+    /// Gives every consumer its part of the input, one after the other.
     pub async fn feed(&mut self, inputs: &[Input], load: Load<'_>) -> Result<(), Again> {
-        let sharers = self.members.len() as u32;
-        for turn in 0..self.members.len() {
-            let rows_of = |all: &[usize], member: &Member| -> u64 {
-                member.inputs.iter().map(|input| all[*input] as u64).sum()
+        let sharers = self.consumers.len() as u32;
+        for turn in 0..self.consumers.len() {
+            let rows_of = |all: &[usize], consumer: &Consumer| -> u64 {
+                consumer.inputs.iter().map(|input| all[*input] as u64).sum()
             };
-            if matches!(load, Load::Rows(all) if rows_of(all, &self.members[turn]) == 0) {
+            if matches!(load, Load::Rows(all) if rows_of(all, &self.consumers[turn]) == 0) {
                 continue;
             }
-            let (at, spent) = (self.members[turn].at, self.members[turn].spent);
+            let (at, spent) = (self.consumers[turn].at, self.consumers[turn].spent);
             let shared = self.live().any(|other| other.at != at);
             let limits =
                 shared.then(|| (self.time_left(at, spent), self.runner.budget.operators() / 2));
             let terms = Terms { since: self.done.start, frugal: self.frugal, limits };
-            let member = &mut self.members[turn];
-            let call = self.lease.ended(at).run_until_cancelled(member.feed(inputs, terms)).await;
-            self.in_members += member.spent - spent;
+            let consumer = &mut self.consumers[turn];
+            let call = self.lease.ended(at).run_until_cancelled(consumer.feed(inputs, terms)).await;
+            self.in_consumers += consumer.spent - spent;
             match call {
                 Some(Ok(usage)) => {
                     self.output_bytes = usage.output_bytes;
                     let (rows, fullness) = match load {
-                        Load::Rows(all) => {
-                            (rows_of(all, member), usage.output_bytes as f64 / OUTPUT_BYTES as f64)
-                        }
+                        Load::Rows(all) => (
+                            rows_of(all, consumer),
+                            usage.output_bytes as f64 / OUTPUT_BYTES as f64,
+                        ),
                         Load::Blocks { rows, fullness } => (rows, fullness),
                         Load::Fixed => continue,
                     };
-                    member.run.pace.lock().observe(rows, usage.time, fullness, sharers);
+                    consumer.run.pace.lock().observe(rows, usage.time, fullness, sharers);
                 }
-                Some(Err(Fault::Memory(_))) if !self.frugal && self.members.len() == 1 => {
+                Some(Err(Fault::Memory(_))) if !self.frugal && self.consumers.len() == 1 => {
                     return Err(self.start_again());
                 }
                 Some(Err(fault)) => {
-                    self.members[turn].discard();
-                    self.lease.with_store(self.members[turn].reported()).await;
+                    self.consumers[turn].discard();
+                    self.lease.with_store(self.consumers[turn].reported()).await;
                     self.lease.end(at, ending(fault, self.is_shared()));
                 }
-                None => self.members[turn].discard(),
+                None => self.consumers[turn].discard(),
             }
         }
         self.drop_ended();
@@ -134,7 +135,7 @@ impl<'a> Crew<'a> {
     fn time_left(&self, at: usize, spent: Duration) -> Duration {
         let others = self.live().filter(|other| other.at != at);
         let (count, total) = others.fold((0, Duration::ZERO), |(n, t), o| (n + 1, t + o.spent));
-        let scan = self.started.elapsed().saturating_sub(self.in_members);
+        let scan = self.started.elapsed().saturating_sub(self.in_consumers);
         let allowed = (scan + total / count.max(1)) * SLOW_FACTOR;
         allowed.max(SLOW_FLOOR).saturating_sub(spent)
     }
@@ -148,15 +149,15 @@ impl<'a> Crew<'a> {
 
     /// Throws away the output since the last result.
     pub fn discard(&mut self) {
-        self.members.iter_mut().for_each(Member::discard);
+        self.consumers.iter_mut().for_each(Consumer::discard);
         self.done.end = self.done.start;
     }
 
-    /// Where the first member's calls have left state. Once it has ended, that no longer matters.
+    /// Where the first consumer's calls have left state. Once it has ended, that no longer matters.
     pub async fn kept(&self) -> Result<Option<String>, Fault> {
-        let Some(member) = self.members.first() else { return Ok(None) };
-        let kept = member.run.function.kept(&member.print);
-        self.lease.ended(member.at).run_until_cancelled(kept).await.unwrap_or(Ok(None))
+        let Some(consumer) = self.consumers.first() else { return Ok(None) };
+        let kept = consumer.run.function.kept(&consumer.print);
+        self.lease.ended(consumer.at).run_until_cancelled(kept).await.unwrap_or(Ok(None))
     }
 
     /// Notes that all input before `position` has been fed, and checkpoints if it is time.
@@ -173,7 +174,7 @@ impl<'a> Crew<'a> {
     pub fn finish(mut self, fault: Option<Fault>) {
         let reached_end = self.done.end == self.lease.unclaimed().end;
         let ending = match fault {
-            // The input failed, perhaps in a column that only some members read.
+            // The input failed, perhaps in a column that only some consumers read.
             Some(Fault::Failed(_)) if self.is_shared() => Ending::Unshared,
             Some(fault) => ending(fault, self.is_shared()),
             None if reached_end => Ending::Finished,
@@ -184,11 +185,11 @@ impl<'a> Crew<'a> {
             self.report();
         }
         let (lease, io) = (Arc::clone(self.lease), &self.runner.stores.io);
-        let end = |member: &Member| {
-            let (lease, at, ending) = (Arc::clone(&lease), member.at, ending.clone());
-            member.reported().map(move |()| lease.end(at, ending))
+        let end = |consumer: &Consumer| {
+            let (lease, at, ending) = (Arc::clone(&lease), consumer.at, ending.clone());
+            consumer.reported().map(move |()| lease.end(at, ending))
         };
-        let mut ends = join_all(self.members.iter().map(end)).boxed();
+        let mut ends = join_all(self.consumers.iter().map(end)).boxed();
         if (&mut ends).now_or_never().is_some() {
             return;
         }
@@ -201,31 +202,32 @@ impl<'a> Crew<'a> {
 
     fn report(&mut self) {
         let pieces = self.pieces();
-        for (member, piece) in self.members.iter_mut().zip(pieces) {
-            member.report(piece, &self.runner.uploads);
+        for (consumer, piece) in self.consumers.iter_mut().zip(pieces) {
+            consumer.report(piece, &self.runner.uploads);
         }
     }
 
-    /// Closes the span that is done. Each member pays its own time and a share of the rest.
+    /// Closes the span that is done. Each consumer pays its own time and a share of the rest.
     fn pieces(&mut self) -> Vec<Piece> {
         let span = self.done;
         self.done.start = span.end;
-        let count = self.members.len().max(1) as u32;
-        let own: Duration = self.members.iter().map(|member| member.spent - member.charged).sum();
+        let count = self.consumers.len().max(1) as u32;
+        let own: Duration =
+            self.consumers.iter().map(|consumer| consumer.spent - consumer.charged).sum();
         let share = self.last_result.elapsed().saturating_sub(own) / count;
         let bytes_read = self.lease.take_bytes_read() / u64::from(count);
-        let piece = |member: &mut Member| {
-            let own = member.spent - std::mem::replace(&mut member.charged, member.spent);
+        let piece = |consumer: &mut Consumer| {
+            let own = consumer.spent - std::mem::replace(&mut consumer.charged, consumer.spent);
             Piece { span, cost: own + share, bytes_read }
         };
-        self.members.iter_mut().map(piece).collect()
+        self.consumers.iter_mut().map(piece).collect()
     }
 
-    fn live(&self) -> impl Iterator<Item = &Member> {
-        self.members.iter().filter(|member| !self.lease.ended(member.at).is_cancelled())
+    fn live(&self) -> impl Iterator<Item = &Consumer> {
+        self.consumers.iter().filter(|consumer| !self.lease.ended(consumer.at).is_cancelled())
     }
 
     fn drop_ended(&mut self) {
-        self.members.retain(|member| !self.lease.ended(member.at).is_cancelled());
+        self.consumers.retain(|consumer| !self.lease.ended(consumer.at).is_cancelled());
     }
 }
