@@ -1,6 +1,6 @@
 //! The page says what a run did and what to do next, on a phone and by keyboard too.
 
-use rebundle_testkit::{Browser, numbers};
+use rebundle_testkit::{Browser, numbers, python};
 
 use super::signed_in;
 use crate::with_numbers;
@@ -183,4 +183,31 @@ fn a_click_inside_a_ring_picks_the_ringed_bundle_among_42_000() {
     assert_eq!(browser.evaluate("chosen"), 10_000);
     browser.click_at("canvas", 61, 2);
     assert_eq!(browser.evaluate("chosen"), 20_000);
+}
+
+#[test]
+fn a_browser_shows_bundles_that_are_held_back() {
+    let cluster = with_numbers(&format!("--python {}", python()), 2);
+    cluster.ok("run double.sql --into t");
+    let function = "import time\ndef transform(batch):\n    \
+                    if batch['block_number'][0].as_py() >= 1000: time.sleep(600)\n    \
+                    return batch.slice(0, 0)\n";
+    cluster.write("f.py", function);
+    cluster.ok("run f.py --from numbers --into t --id r --detach");
+    let browser = signed_in(&cluster);
+    browser.until_it_shows("1 held back");
+    browser.click("a[href='#/runs/r']");
+    browser.until_it_shows("1 bundle until it has made a tenth of the old rows");
+}
+
+#[test]
+fn a_browser_shows_stale_blocks() {
+    let cluster = with_numbers("", 2);
+    cluster.write("g.sql", "select block_number, n from t");
+    cluster.ok("run double.sql --into t");
+    cluster.ok("run g.sql --into u");
+    cluster.ok("run triple.sql --into t --blocks 1000:2000");
+    let browser = signed_in(&cluster);
+    browser.click("a[href='#/tables/u']");
+    browser.until_it_shows("Because\n1000:2000\t");
 }
