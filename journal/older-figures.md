@@ -1,0 +1,268 @@
+# Older figures
+
+These stood in the manual, and describe the commits that they name. The data path, the store client, the
+scheduler's tail and takeover have changed since. `docs/performance.md` has the commands that take them again.
+
+## The control plane at scale
+
+What one scheduler and one catalog can carry, measured on one machine with **simulated workers**.
+[Scale](../docs/scale.md) has real workers on many machines.
+
+### Method
+
+The scheduler, the catalog, a standby of each and the store stand-in are real processes, started by
+`rebundle up`. A simulated worker runs the real worker's ledger and link over a socket of its own.
+Its one slot is pretend: it reads nothing, waits, and uploads one tiny object for each job, which the
+catalog checks before it commits. Afterwards each committed bundle is checked in the catalog: the
+reported job must hold it, with files that account for every input row.
+
+The figures are from a 32-core AMD EPYC (family 25) virtual machine, with `--seed 8191`, the store on
+tmpfs and no network delay. `fleet`, at 1d67a98, had it to itself, and needs about ten cores. `history`,
+at 05f2dcd, had 8 cores, while other benchmarks ran on the rest.
+
+### 10,000 workers
+
+`bench/load fleet --steady 100s` has 12 active and 100 queued runs of 42,000 bundles, from twelve users. Shared
+scans are off, so every bundle needs its own lease. Tasks take 1.8 s on average, which offers 5,500
+bundles a second. A lease's time runs from a worker's report that a task has ended until it receives
+the next. `status` is asked 50 times a second over HTTP.
+
+| | Aim | One run of 100 s |
+|---|---|---|
+| Bundles settled a second | 5,000 | 5,494 |
+| Lease: median, 99th percentile, longest | 50 ms at the 99th | 0.7, 13 and 398 ms |
+| `status`: median, 99th percentile, longest | 200 ms at the 99th | 4.4, 26 and 195 ms |
+| Scheduler's peak memory, takeovers included | 2,048 MiB | 440 MiB |
+
+That time includes the moment when all twelve active runs end together, and queued ones take over
+their slots. The scheduler takes 2.0 cores, the catalog 1.4, the store 3.6 and the simulated workers 2.3.
+The scheduler needs its cores: with an earlier build, on a machine with a load average of 60 to 110,
+the 99th percentile of a lease was 0.8 to 2.2 s.
+
+Past 2,000 workers, busy workers send a heartbeat every second instead of every 300 ms. A node raises
+its soft limit on open files to the hard one, which must exceed the number of workers.
+
+### Takeover under that load
+
+The same command then kills the active scheduler, and later the active catalog, with SIGKILL. Commits
+have resumed when the catalog has recorded a new one and the scheduler shows more bundles committed.
+
+| Commits resume after a kill of | Aim | That run |
+|---|---|---|
+| The scheduler | 10 s | 3.8 s |
+| The catalog | 10 s | 2.5 s |
+
+Each time all 10,000 workers came back, none expired, and no work was redone. A node that is
+silent, and not dead, was not measured here. Its standby waits about 1.5 s longer before it takes over.
+
+### Finished runs
+
+`bench/load history` rewrites ten tables, ten runs at a time, until 200 runs of 42,000 bundles have
+finished. One bundle in 100 has a file, and one run in ten is checked. It settled 30,000 bundles a
+second in its first ten runs, and then 14,200 to 20,600, with the lower rates toward the end.
+
+| Finished runs | Scheduler, MiB | Catalog, MiB | Commits resume after a kill of each |
+|---|---|---|---|
+| 10 | 161 | 385 | 2.5 s and 1.9 s |
+| 20, new processes | 159 | 462 | |
+| 50 | 199 | 665 | |
+| 70 | 178 | 709 | |
+| 100 | 212 | 634 | |
+| 150 | 207 | 680 | |
+| 200 | 213 | 747 | 2.6 s and 1.9 s |
+| Peak, from 20 to 200 | 309 | 778 | |
+| 210, new processes | 178 | 668 | |
+
+Takeover time does not grow. Neither role keeps a finished run in memory. **The catalog still grows
+for its first 70 runs**, as its cache fills and its compactions get larger. From there
+to 200 it moved between 570 and 750 MiB. The scheduler stayed between 155 and 245.
+
+| What they hold | Is limited by | At most, MiB |
+|---|---|---|
+| Cached indexes, filters and blocks of the state | Its size | 256 in the catalog, 32 in the scheduler |
+| Writes that are only in the log | 128 MiB of records, which take about 2.5 times that | 320 |
+| Compaction | Four at once, of eight tables each, reading 3 MiB ahead in each and writing tables of 32 MiB | About 220 |
+| Connections to the store | 256 reads of the state at once, and in the catalog 512 checks of files | About 100, as measured |
+| The allocator's unused pages, and the program | Eight threads, whatever the machine | About 300 in the catalog and 120 in the scheduler, as measured |
+
+These add up to about 1.2 GiB for the catalog, though nothing enforces the total. The scheduler's add up to 0.8 GiB, and it
+also holds its unfinished runs and its workers' links. A large import, or a listing of a large table, takes more while it
+lasts.
+
+The stored state does grow, since the outcome of every job is kept for good. It took 24.5 GiB here, which
+includes tables that compaction had replaced: they stay for 15 minutes.
+
+## Memory
+
+### Figures
+
+Peak resident MiB of one worker with one 512 MiB slot, and all its children.
+
+| Case | Language | MB in | Rows out | At a tenth | Full size | Store at 1 MB/s | Within 10% |
+|---|---|--:|--:|--:|--:|--:|---|
+| One bundle of 80 million logs | SQL | 4,850 | 36,002,410 | 206 | 207 | 204 | yes |
+| | Python | 4,850 | 36,002,410 | 267 | 268 | 267 | yes |
+| One row group of 30 million logs | SQL | 1,757 | 13,499,765 | 208 | 208 | 223 | yes |
+| | Python | 1,757 | 13,499,765 | 275 | 266 | 265 | yes |
+| Incompressible rows from one input row | SQL | 0 | 100,000,000 | 186 | 184 | 188 | yes |
+| | Python | 0 | 100,000,000 | 237 | 236 | 236 | yes |
+| Two hot bundles, joined across blocks | SQL | 888 | 10,000,000 | 302 | 294 | 294 | yes |
+| | Python | 888 | 10,000,000 | 253 | 243 | 240 | yes |
+| A self-join on one key | SQL | 0.4 | 100,000,000 | 135 | 149 | 152 | **no** |
+| | Python | 0.4 | 100,000,000 | 214 | 231 | 231 | yes |
+
+Every case fits, and none needed a second attempt under a 3-second lease, so no heartbeat was late.
+With one slot stalled on the slow store, a small run in the worker's other slot took 0.3 s.
+
+The aim is a peak that rises by under 10% when the input grows tenfold, and again when the store is
+slowed. The self-join in SQL **misses** it narrowly, by rising 14 MiB, so the command below exits 1.
+
+### Method
+
+```sh
+bench/run memory                              # everything; needs about 25 GB of scratch
+bench/run memory --case pairs --language py
+```
+
+Each run gets a new worker on a running cluster. Every 5 ms the benchmark adds up the resident pages
+of the worker and its descendants, so pages that they share count once for each. The worker reaches
+the store through a loopback proxy. In the slowed run that carries 1 MB/s for the first
+`--slow-seconds`, and then recovers so that the run can finish. Decoded rows are checked against the
+generator's own answers, and the other cases by their row counts. The command exits 1 unless every
+case fits and is flat. The functions are in [bench/hungry](../bench/hungry) and
+[examples](../examples).
+
+The figures are single runs of a release build of c4ac944, with `--slow-seconds 30` and scratch on a
+disk, on a 32-core AMD EPYC virtual machine. Builds and fault tests ran beside the last six cases.
+
+## Scheduling on real processes
+
+`bench/load NAME` starts a cluster, runs one case on a new seed, and checks every output row against
+the generator's answers. These are single runs with `--seed 8191`, on a 32-core AMD EPYC (family 25)
+virtual machine with the store on tmpfs. `hot` had the machine to itself. The others ran on 8 cores,
+beside other benchmarks. `lost-worker`, `swap-limit` and `lone-bundle` are of 1d67a98, and the rest of 05f2dcd.
+
+| Name | Case | Result | Aim |
+|---|---|---|---|
+| `hot` | 600 bundles on 24 slots; six are 40x hot by size, first or last | 1.03 times the work divided by the slots, in both | 1.15 |
+| | The same, hot by CPU alone | 1.03 in both | 1.15 |
+| `lone-bundle` | One bundle of 400 MB on 8 idle slots | 0.58 s at the median of seven, in 8 to 11 pieces | |
+| `lost-worker` | The only worker is killed at 90% of a 41 s bundle | 1.7 s redone; done 5.6 s later | 15 s |
+| `dozen` | Twelve runs of 42,000 small bundles on 8 slots, standard faults | 2,728 bundles/s | 700 |
+| | Requests refused | 0 of 1,081 | 5% |
+| | Time unresolved, over 19,500 bundles that were | 2.8 s at most | 15 s for 99% |
+| `swap-limit` | Six runs of 120 to 270 bundles, `--jobs-per-minute 350` | 100% of the limit | 90% |
+| | Swaps for each run, while all six waited | 63 or 64 | equal |
+| | Largest backlog | 540 jobs | bounded |
+| | Worst error of any run's time left, at 25%, 50% and 75% | 6% | 20% |
+| `small-run` | Another user's 20 bundles on 8 idle slots, standard faults | 0.06 s | |
+| | Slowest of five beside twelve row-wise runs, of one user or of twelve | 1.0 s and 0.6 s | 5.1 s |
+| | The same beside unsplittable runs | 2.5 s and 2.7 s | 5.1 s |
+| | Those with `--effort 4000`, so that a slot has to be restarted | 2.6 s in both | 5.1 s |
+| `own-small-run` | 20 bundles on 8 slots: idle, and beside their own user's dozen | 0.55 s and 1.01 s | |
+
+- In `hot`, the function is the ERC-20 decoder behind a filter that burns CPU, so that one hot bundle
+  is about as long as the whole run should be. The time runs from submit to done, 11 to 13 s. The work
+  is the run's own slot time less what was redone, so it includes the cost of splitting.
+  `hot --sleep` uses a Python function that waits instead, and needs few cores.
+- The dozen's rate is the catalog's: 350 requests of 500 jobs a minute allow 2,917 a second. This
+  takes "350 commits a minute" to mean requests. `swap-limit` is the other reading.
+- `swap-limit` leaves out its first 10 s, except from the backlog.
+- In `small-run` the dozen also holds all twelve active places.
+
+## The catalog alone
+
+`cargo bench -p rebundle-catalog -- BUNDLES ROUNDS [LATENCY]` has twelve runs rewrite twelve tables,
+in random order, with 500 one-file commits in a request and 8 requests in flight. The catalog, the
+store stand-in (on a RAM disk) and the sender share 8 threads. These are single runs of 05f2dcd, on a
+32-core AMD EPYC (family 26) virtual machine that other work kept at a load of 30 to 120.
+
+| Arguments | Case | Commits a second |
+|---|---|---|
+| `1000 18` | Store on loopback: the first 12 runs, and the last 12 of 216 | 10,800 and 14,600 |
+| | The slowest and the fastest of those 18 rounds | 8,500 and 17,400 |
+| `20000 2 25` | 25 ms to the store: 240,000 new bundles | 11,000 |
+| `20000 2 25` | The same bundles rewritten, starting with cold caches | 12,000 |
+
+A takeover took 1.6 s after 12 runs and 1.7 s after 216, or about 3.5 s with 25 ms to the store.
+At that distance, `gc` took 113 s for the 240,000 replaced files, in one run of a5388d0 at a load of about 60.
+
+## Iceberg loads and imports
+
+```sh
+cargo build --release
+python bench/tables.py    # with the packages in scripts/requirements.txt
+```
+
+This writes 42,000 files of 10 to 200 rows, imports them, and runs a function over them. It then
+rewrites the table under the standard faults, pausing a second between loads. Bundles are committed
+in no order, so a load has to write manifests all over the table. Times include the client's work.
+
+The figures are from one run of 05f2dcd, with the local store in memory and over loopback, on a 32-core
+AMD EPYC (family 26) virtual machine that other work kept at a load of about 40.
+
+| What | Result |
+|---|---|
+| Import 42,000 local files, with their upload | 37 s |
+| Import them in place, from the store | 8.4 s |
+| Load under the rewrite (32 loads that found new commits) | Median 0.45 s; the slowest 0.55 s |
+| Load at once after a run that nobody read | 0.45 s |
+| Load of an unchanged table | 17 ms |
+| Metadata written for a run that nobody reads | Once, at its end |
+| One bundle with pyiceberg | 1 data file planned, 8 store requests, 0.13 s |
+| One bundle with Polars, without `polars-iceberg` | 162 store requests, 5.2 s |
+| The same with `polars-iceberg` 0.1.1, in a later run on an optimised debug build | 4 store requests, 0.05 s |
+
+Without that package Polars still opens only that bundle's data files. But it leaves a range's upper
+bound out when it chooses manifests, and so reads all those after the bundle.
+
+## Takeover time
+
+`cargo bench -p rebundle --bench takeover -- BUNDLES ROUNDS` has twelve runs rewrite twelve tables
+on eight slots, under the standard faults. It kills or pauses the active scheduler or catalog, and
+times how long it is until `runs` shows a commit that was made after the standby took over.
+
+| The active | Is | Commits resume after | Aim |
+|---|---|---|---|
+| Scheduler | killed | 2.2 to 3.6 s | 5 s |
+| Catalog | killed | 0.9 to 2.1 s | 5 s |
+| Scheduler | paused | 4.2 to 4.4 s | 5 s |
+| Catalog | paused | 4.1 to 4.3 s | 5 s |
+
+Each range for a pause is two takeovers, from `14000 2` in a development build on a busy machine.
+Each for a kill is six, from two runs of `42000 3` at 1,000 to 3,400 bundles a second. The nodes were
+release builds, with the store on a RAM disk, on an EPYC virtual machine: 05f2dcd on 24 cores that were
+busy with other work, and d1f104d on 20 that were not. A machine that dies without closing its ports
+looks paused.
+
+In those two runs all 504,000 bundles were right and were swapped once, and no slot time was counted as redone.
+On the busy machine 23 uploaded files went unused, and on the other none. That happens without any takeover,
+when a queued task starts just as it is [moved to another slot](scheduling.md#tasks-that-start-as-they-are-taken-back).
+
+## Other readers
+
+The tests read with pyiceberg and Polars. The *comparison* below was made once, outside the tests. It
+took a table of 66,701 rows with every column type, nulls and extreme values, through a rewrite, an
+added column and a rollback. Each reader's rows were held against `rebundle export` in all four
+states, the earlier three by time travel, and under 138 filters, 54 of them on the block column.
+
+| Reader | Checked | Result |
+|---|---|---|
+| pyiceberg 0.12 | The comparison | Equal. It refuses a filter on a list column |
+| Polars 2.2, with and without `polars-iceberg` | The comparison | Equal |
+| Trino 434 | The comparison, an empty table and the metadata tables | Equal |
+| ClickHouse 26.12, by location with `icebergS3` | The comparison | Equal, except that a null list, map or struct reads as an empty one, and a `time` as microseconds |
+| DuckDB 2.0 and Spark 4.3, on the exported files | The comparison, without Iceberg | Equal |
+| DuckDB 1.5.5, as above | On an earlier build, with a third party's copy of the extensions: every type, an added column, an empty table, time travel and a standby | It read them all. DuckDB 2.0's extension is untried |
+| Spark 3.5 with Iceberg 1.10.2, as above | On an earlier build, with repackaged jars: every type but `time`, filters, an added column, an empty table, time travel and the metadata tables | Equal. Apache's own bundles are untried |
+
+## Long fault runs
+
+In the simulator, seeds 0 to 99,999 show no violation at 647c184.
+
+In the black-box test, no violation showed at 7da76f0 in seeds 2003 to 2006, of 200 s each with `--rounds 6`:
+17,794 calls and 167 faults.
+
+It neither cuts power nor moves clocks. That was done by hand at d1f104d, on nine virtual
+machines, with partitions too. All 195 runs ended done, and none of their 195,000 outcomes changed.
+The 143 whose rows were [read back](black-box-test.md#on-several-machines) were exact.
