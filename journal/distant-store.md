@@ -29,11 +29,11 @@ Load shrinks it, since it slows computing and not the store.
 | Asleep: B with hedging off; with borrowing off | | 22%; 3% |
 | Virtual time of a scan at 100 ms, without and with borrowing (`pool.rs`) | 2.8 s | 0.8 s |
 | Writes a bundle: A; B | 11.1; 2.3 | 3.4 to 4.7; 1.2 to 1.7 |
-| Writes a bundle: the dozen | 55, 63 | 26.4, 29.0 |
+| Writes a bundle: the dozen | 55, 63 | 26.1, 26.2 near; 26.4, 29.0 at 100 ms |
 | Peak MiB of a slot: the dozen; A; B. Of each, about 110 are the unoptimised binary | 414; 244; 243 | 460; 388; 323 |
 
-The dozen's rows were checked in one run. At that load a bundle took longer than a checkpoint's 7 s,
-which adds files. The thread for I/O took about 0.7 CPU s for each GB. Its profile is the kernel's
+The dozen's rows were checked in one run. Splits and checkpoints add files, and so writes: the
+near runs had 51 and 52 for each table's 48 bundles. The thread for I/O took about 0.7 CPU s for each GB. Its profile is the kernel's
 copies, wake-ups and fresh pages, then the CRC (6%) and our one copy of a body (4%). TLS is not measured.
 
 ## One pool
@@ -79,5 +79,6 @@ this ran on Amazon S3.
 ## Wrong guesses
 
 - **That the pool could have two thirds of the usable memory.** The dozen peaked at 500 MiB. It has five ninths.
-- **That reading ahead is free.** Three runs read 15 to 17% more than the source, and earlier ones 0 to 6%.
-  What is fetched for a task that is then split or recalled is thrown away, which is the likely cause.
+- **That reading ahead is free.** What is fetched for a task that is then split or taken back is thrown away.
+  The scheduler took back 11 to 24 tasks of a lone run's 48, which then read 6 to 14% more than the
+  source on a near store. With borrowing it was up to 21%.
