@@ -4,13 +4,11 @@ use rebundle_testkit::{Cluster, Output};
 use serde_json::Value;
 
 const UNCLEAR: &str = "its table does not say whether 0xffff";
-/// `w` is -5 to 4 in each bundle, and `u` is near 2^256 wherever `w` is negative.
+/// `w` is -5 to 4, and `u` is near 2^256 wherever `w` is negative.
 const WORDS: &str = "
     SELECT block_number, w, to_uint256(unhex(hex(w))) AS u, to_int256(0) AS zero, [w] AS l,
         named_struct('w', w) AS s, keccak256(w) AS id
-    FROM (SELECT block_number, to_int256(CAST(block_number AS BIGINT) % 1000 / 100 - 5) AS w
-        FROM (SELECT DISTINCT block_number / 1000 * 1000 + 100 * i AS block_number
-            FROM (SELECT block_number::BIGINT AS block_number, unnest(range(10)) AS i FROM source)))";
+    FROM (SELECT n * 100 AS block_number, to_int256(n - 5) AS w FROM source)";
 
 fn run(cluster: &Cluster, sql: &str, options: &str) -> Output {
     cluster.write("f.sql", sql);
