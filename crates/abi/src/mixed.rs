@@ -67,9 +67,13 @@ impl FunctionRewrite for RefuseMixedComparisons {
             Expr::InSubquery(InSubquery { expr: value, subquery, .. })
             | Expr::SetComparison(SetComparison { expr: value, subquery, .. }) => {
                 let rows = subquery.subquery.schema();
-                let columns: Vec<Expr> = rows.iter().map(Expr::from).collect();
-                let columns = columns.iter().map(|column| (column, &**rows));
-                check(columns.chain([(&**value, schema)]))?;
+                let values = match &**value {
+                    Expr::ScalarFunction(tuple) if rows.fields().len() > 1 => &tuple.args[..],
+                    one => std::slice::from_ref(one),
+                };
+                for (value, column) in values.iter().zip(rows.iter().map(Expr::from)) {
+                    check([(&column, &**rows), (value, schema)])?;
+                }
                 return Ok(Transformed::no(expr));
             }
             _ => return Ok(Transformed::no(expr)),

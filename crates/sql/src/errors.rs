@@ -41,7 +41,9 @@ pub fn problem(error: DataFusionError) -> Problem {
             problem.clone()
         }
         DataFusionError::NotImplemented(cause)
-            if cause.contains("OuterReferenceColumn") || cause.contains("ScalarSubquery(") =>
+            if ["OuterReferenceColumn", "ScalarSubquery(", "undecorrelated Subquery"]
+                .iter()
+                .any(|it| cause.contains(it)) =>
         {
             unsupported(
                 "a subquery that uses its outer row in this way",
@@ -53,6 +55,11 @@ pub fn problem(error: DataFusionError) -> Problem {
             "`IN (SELECT ...)` or `EXISTS` in this place",
             "make it a column of an inner SELECT, and use that column here",
         ),
+        DataFusionError::NotImplemented(cause)
+            if cause.starts_with("Unsupported CAST from Decimal") && cause.ends_with("Boolean") =>
+        {
+            unsupported("a cast of a decimal to a boolean", "write `x <> 0`")
+        }
         // It would advise a cast to text, which fails for most bytes.
         root if root.message().contains("Binary types are not automatically coerced") => {
             let name = root.message().split('\'').nth(1).unwrap_or_default().to_owned();
@@ -174,8 +181,8 @@ fn column(error: &SchemaError) -> Problem {
             field.name
         ))
         .hint(format!(
-            "say which, as in `<table>.{}`, or rename one with AS; beside `unnest`, no output \
-                     may have the name of a column that another item reads",
+            "say which, as in `<table>.{}`, or rename one with AS; beside `unnest`, an output \
+             may need a name that no input has",
             field.name
         )),
         // A call is named after its text, in which one subquery looks like another.

@@ -34,6 +34,7 @@ pub enum Patch {
     TryCasts,
     TwinSubqueries,
     UnclearCasts,
+    UnnestNames,
     UnorderedJoins,
     WatchLimits,
     WholeQuotients,

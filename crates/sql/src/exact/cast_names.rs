@@ -74,6 +74,10 @@ pub fn disguise(expr: &mut Expr, label: String) {
     let text = |text| Box::new(Expr::value(Value::SingleQuotedString(text)));
     let condition =
         Expr::BinaryOp { left: text(label), op: BinaryOperator::NotEq, right: text(String::new()) };
+    only_when(expr, condition);
+}
+
+pub fn only_when(expr: &mut Expr, condition: Expr) {
     *expr = Expr::Case {
         case_token: AttachedToken::empty(),
         end_token: AttachedToken::empty(),

@@ -2,6 +2,7 @@
 //!
 //! It takes them only in a filter or a `SELECT` list, and a scalar one only if it aggregates.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray};
@@ -19,8 +20,25 @@ use datafusion::logical_expr::{
     ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, SkipType, Subquery, Volatility, ident,
     lit,
 };
+use datafusion::sql::sqlparser::ast::{self, Ident, SelectItem, SetExpr};
 
 use super::refuse;
+use super::sort_names::{column_name, has_cast};
+
+/// `(SELECT x::INT ... WHERE x = ...)` would name its value as the column that ties it is named.
+pub fn name_value(expr: &mut ast::Expr) -> ControlFlow<()> {
+    if let ast::Expr::Subquery(query) = expr
+        && let SetExpr::Select(select) = &mut *query.body
+        && let [item] = &mut select.projection[..]
+        && let SelectItem::UnnamedExpr(value) = item
+        && has_cast(value)
+        && column_name(value).is_some()
+    {
+        let alias = Ident::with_quote('"', value.to_string());
+        *item = SelectItem::ExprWithAlias { expr: value.clone(), alias };
+    }
+    ControlFlow::Continue(())
+}
 
 /// Takes a plan that has not been analysed.
 pub fn restate(plan: LogicalPlan) -> Result<LogicalPlan> {

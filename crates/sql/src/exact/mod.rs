@@ -29,6 +29,7 @@ mod ties;
 mod times;
 mod try_casts;
 mod twins;
+mod unnest_names;
 mod unordered;
 
 use std::fmt::Display;
@@ -87,11 +88,17 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     if patches.has(Patch::LongNumbers) {
         let _ = ast::visit_expressions_mut(query, keep_long_numbers);
     }
+    if patches.has(Patch::Lookups) {
+        let _ = ast::visit_expressions_mut(query, lookups::name_value);
+    }
     if patches.has(Patch::CastNames) {
         cast_names::name_casts(query);
     }
     if patches.has(Patch::SortNames) {
         sort_names::disguise_shadowed(query);
+    }
+    if patches.has(Patch::UnnestNames) {
+        unnest_names::defer_shadowing(query);
     }
     if patches.has(Patch::SpelledComparisons) {
         ast::visit_expressions_mut(query, spell_out).break_value().map_or(Ok(()), Err)?;

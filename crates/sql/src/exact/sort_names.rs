@@ -66,7 +66,7 @@ fn are_named(from: &TableWithJoins) -> bool {
     })
 }
 
-fn has_cast(expr: &Expr) -> bool {
+pub fn has_cast(expr: &Expr) -> bool {
     match expr {
         Expr::Nested(inner) => has_cast(inner),
         _ => matches!(expr, Expr::Cast { .. }),
@@ -74,7 +74,7 @@ fn has_cast(expr: &Expr) -> bool {
 }
 
 /// The column that it is, but for casts.
-fn column_name(expr: &Expr) -> Option<String> {
+pub fn column_name(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Identifier(name) => Some(name.value.to_lowercase()),
         Expr::CompoundIdentifier(parts) => Some(parts.last()?.value.to_lowercase()),

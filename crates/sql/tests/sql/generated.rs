@@ -88,3 +88,54 @@ async fn a_try_cast_is_null_in_any_comparison() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn a_lookup_may_cast_the_column_that_ties_it() {
+    let lookup = |value, rest| {
+        format!(
+            "SELECT (SELECT {value} FROM txs t WHERE t.block_number = b.block_number {rest}) FROM blocks b"
+        )
+    };
+    expect(&[
+        (&lookup("t.block_number::INT", "AND tx = 0"), "7 8 9"),
+        (&lookup("TRY_CAST(block_number AS TINYINT)", "AND tx = 1"), "7 null null"),
+        (&lookup("(block_number::TEXT)", "ORDER BY tx LIMIT 1"), "7 8 9"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_tuple_meets_a_subquery_place_by_place() {
+    let among = |tuple| {
+        format!(
+            "WITH v(b, t) AS (VALUES (0xaa, 'x'), (0xbb, 'y')) \
+             SELECT t FROM v WHERE {tuple} IN (SELECT b, t FROM v WHERE t = 'y')"
+        )
+    };
+    expect(&[(&among("(b, t)"), "y"), (&among("(t, t)"), "error: `__listed_1` is binary")]).await;
+}
+
+#[tokio::test]
+async fn a_decimal_is_no_boolean() {
+    let refusal = "error: not supported: a cast of a decimal to a boolean";
+    expect(&[("SELECT gas::DECIMAL(9, 0)::BOOLEAN FROM blocks", refusal)]).await;
+}
+
+#[tokio::test]
+async fn an_output_beside_unnest_may_have_the_name_of_an_input() {
+    let list = |items| format!("SELECT {items} FROM blocks b WHERE block_number = 7");
+    expect(&[
+        (&list("gas::INT AS gas, unnest([1, 2]) AS i"), "100|1 100|2"),
+        (
+            &list("gas AS block_number, b.block_number AS gas, unnest([1, 2]) + 1 AS i"),
+            "100|7|2 100|7|3",
+        ),
+        (&list("gas + 1 AS gas, unnest(unnest([[1], [2]])) AS i"), "101|1 101|2"),
+        (&list("gas + 1 AS gas, unnest([1]) AS i, unnest([3, 4]) AS j"), "101|1|3 101|null|4"),
+        (&list("sum(gas) OVER () AS gas, gas AS g, unnest([1, 2]) AS i"), "100|100|1 100|100|2"),
+        (&list("max(gas) AS gas, unnest(array_agg(block_number)) AS i"), "100|7"),
+        ("SELECT -gas AS gas, unnest([1]) AS i FROM blocks ORDER BY gas LIMIT 1", "-300|1"),
+        ("SELECT -x AS x, x AS y, unnest([x]) AS i FROM (SELECT 1 AS x)", "-1|1|1"),
+    ])
+    .await;
+}

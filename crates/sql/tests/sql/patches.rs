@@ -112,6 +112,11 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
         Patch::UnclearCasts => {
             ("SELECT gas::INT::DATE FROM blocks WHERE gas = 100", REFUSED, "1970-04-11")
         }
+        Patch::UnnestNames => (
+            "SELECT gas + 1 AS gas, unnest([1]) AS i FROM blocks",
+            "101|1 201|1 301|1",
+            "error: more than one column",
+        ),
         Patch::UnorderedJoins => (
             "SELECT string_agg(n::TEXT, '') FROM (SELECT b.k * 2 + a.k AS n FROM (SELECT value % 2 AS k, value / 9 AS o FROM range(4) ORDER BY k LIMIT 4) a JOIN (SELECT value / 2 AS k, value / 9 AS o FROM range(4) ORDER BY k LIMIT 4) b ON a.o = b.o ORDER BY b.k, a.k LIMIT 99)",
             "0000111122223333",
