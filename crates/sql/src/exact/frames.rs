@@ -61,7 +61,9 @@ impl FunctionRewrite for ExactFrames {
             let totals = TOTALLING.iter().any(|start| function.name().starts_with(start))
                 && !call.params.distinct
                 && !call.params.args.iter().any(is_exact);
-            if totals || LISTING.iter().chain(&MONOTONIC).any(|it| *it == function.name()) {
+            let is_listed = LISTING.iter().chain(&MONOTONIC).any(|it| *it == function.name());
+            // Backwards, the frame of a `DISTINCT` would move.
+            if totals || is_listed || call.params.distinct {
                 *function = Arc::new(Forwards { function: Arc::clone(function), totals }.into());
                 return Ok(Transformed::yes(expr));
             }

@@ -139,3 +139,10 @@ async fn an_output_beside_unnest_may_have_the_name_of_an_input() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn a_distinct_running_total_may_go_against_the_order_of_its_input() {
+    let sql = "SELECT gas, sum(DISTINCT gas) OVER (ORDER BY block_number DESC) \
+               FROM (SELECT * FROM blocks ORDER BY block_number LIMIT 5)";
+    expect(&[(sql, "100|600 200|500 300|300")]).await;
+}
