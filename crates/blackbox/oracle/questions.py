@@ -20,9 +20,9 @@ class Question(NamedTuple):
 
 
 # Each list ends with constants that no row has, some too wide for the column. Bytes of a wrong
-# width are refused, but zeros that fall short of an address stand for the zero address.
+# width are refused.
 CONSTANTS = {
-    "address": [f"0x{address.hex()}" for address in [*ADDRESSES, bytes(19), bytes(19) + b"\1"]],
+    "address": [f"0x{address.hex()}" for address in [*ADDRESSES, bytes(20), bytes(19) + b"\1"]],
     "topic0": [f"0x{topic}" for topic in [TRANSFER, APPROVAL, SYNC, TRANSFER[:8].ljust(64, "0")]],
     "memo": [f"'{memo}'" for memo in [*MEMOS, "twelve"]],
     "kind": [str(kind) for kind in [*KINDS, 255, 2**32 + 1]],
