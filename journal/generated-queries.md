@@ -48,28 +48,31 @@ The generator is in Python, beside DuckDB, so a change to it needs no build.
 | An outer join on `IS NOT DISTINCT FROM`, under `WHERE a.y = b.y` | Rows in which both `y` are null | Right |
 | `sum(x)` beside `sum(x::DOUBLE)` | Refused as two columns of one name | Right |
 | `bit_or` over a moving frame | Passed the check, and failed every bundle | Right |
+| `TRY_CAST(x AS DECIMAL(4, 2)) NOT IN (1)` | Rows in which the cast is null, since the optimiser dropped it | Right |
+| `x::INT AS x` beside `unnest`; a lookup that casts the column that ties it; a tuple of binary and text `IN` a subquery | Refused misleadingly | Right |
+| `sum(DISTINCT x)` over a window against its input's order | Passed the check, and failed every bundle | Right |
 
-The first 100,000 queries (seeds 1000 to 1199) ran before the first three of those were mended. Nine
-answers differed: one for each of those faults, and six by dialect. Of all queries, 60.4% ran as they
-were, 32.1% with `--per-bundle`, 0.9% failed a bundle, nearly all for a null hash, and 6.6% were
-refused:
+The first 100,000 queries (seeds 1000 to 1199) ran before most of those were mended. Nine answers
+differed: one for each of the first three faults, and six by dialect. The latest 80,000:
 
-| Refused | % |
-|---|--:|
-| A correlated subquery that is tied by more than `=`, or the like | 3.3 |
-| `EXISTS`, `IN` or `HAVING` on a correlated total | 0.8 |
-| A block column that is a decimal, from a signed and an unsigned one | 0.6 |
-| An output that has an input's name, as beside `unnest` | 0.5 |
-| A subquery in an outer join's `ON` | 0.3 |
-| All else | 1.1 |
+| Seeds | Built from | Queries | Wrong | Refused | Failed a bundle |
+|---|---|--:|--:|--:|--:|
+| 20000 to 20039 | 7fe9d21, before `TRY_CAST` was mended | 20,000 | 0 | 6.7% | 0.6% |
+| 21000 to 21059 | 5bb52bb | 30,000 | 0 | 6.5% | 0.8% |
+| 22000 to 22059 | 0109e13 with every mend above | 30,000 | 1, by `query` | 5.8% | 0.9% |
 
-Each wrong kind showed once in 100,000, so others as rare are likely. The next 8,000 showed two that
-are **not mended**:
+A third needed `--per-bundle`. Nearly every failure is a null hash or an overflow. Half of the refusals are
+correlated subqueries that are tied by more than `=`; then come `EXISTS`, `IN` or `HAVING` on a correlated
+total (0.9% of queries) and a block column that is a decimal, from a signed and an unsigned one (0.5%).
 
-- `--seed 5010 --only 17`: `TRY_CAST(x AS DECIMAL(4, 2)) NOT IN (1)` keeps rows in which the cast
-  should be null.
-- `--seed 5009 --only 296`: `true IN ((count(*) IN (SELECT count(DISTINCT m) ... GROUP BY m)))` differs
-  from DuckDB's.
+Each wrong kind showed about once in 100,000, so others as rare are likely. **Not mended:**
+
+- `--seed 22033 --only 341` is wrong. `SELECT k, count(*) OVER () FROM (... ORDER BY k LIMIT 4) WHERE ...
+  ORDER BY k LIMIT 1` counts one row. It is right without the filter, the inner sort or the outer one.
+  So the sort seems to take its limit below the window. It was seen only on `query`'s several partitions.
+- `dense_rank() ... * 0 <> 1`, through a subquery, fails its bundle in Arrow's words: the two sides are
+  decimals of different widths, probably since the product becomes a constant. About one query in 40,000.
+- Once, two aggregates that differ only in a subquery or a cast were refused by a bundle, not by the check.
 
 Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, and equal names 3.
 
@@ -79,6 +82,8 @@ Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, an
 - **That DuckDB could be the only judge.** Its optimiser gave a row for a block that no table has.
   An answer is wrong only if it differs from DuckDB's both with and without the optimiser. That
   settled about one query in 10,000.
+- **That `true IN ((n IN (SELECT ...)))` was our fault.** DuckDB's parser takes a list of one such item for
+  its subquery, so that `true IN ((4 IN (SELECT 1)))` is true there. It is given another spelling.
 - Four reports were differences of dialect, in which we follow PostgreSQL: `'1.00'` is no integer,
   `array_to_string` of nulls is empty, and in a subquery's `WHERE` or a `HAVING` a name is a column's
   before it is an output's. DuckDB is given another spelling.
@@ -87,5 +92,5 @@ Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, an
 ## What it does not reach
 
 The second try's plan, spills and more than a few dozen rows; recursion, structs, maps, time zones and
-decoded words; and whether a refusal was needed. About one query in 100 is valid, and refused in
+decoded words; and whether a refusal was needed. About one query in 250 is valid, and refused in
 DataFusion's words or misleadingly. `--error` shrinks those.
