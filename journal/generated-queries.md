@@ -53,13 +53,13 @@ The generator is in Python, beside DuckDB, so a change to it needs no build.
 | `sum(DISTINCT x)` over a window against its input's order | Passed the check, and failed every bundle | Right |
 
 The first 100,000 queries (seeds 1000 to 1199) ran before most of those were mended. Nine answers
-differed: one for each of the first three faults, and six by dialect. The latest 80,000:
+differed: one for each of the first three faults, and six by dialect. The latest 90,000:
 
 | Seeds | Built from | Queries | Wrong | Refused | Failed a bundle |
 |---|---|--:|--:|--:|--:|
 | 20000 to 20039 | 7fe9d21, before `TRY_CAST` was mended | 20,000 | 0 | 6.7% | 0.6% |
 | 21000 to 21059 | 5bb52bb | 30,000 | 0 | 6.5% | 0.8% |
-| 22000 to 22059 | 0109e13 with every mend above | 30,000 | 1, by `query` | 5.8% | 0.9% |
+| 22000 to 22079 | 0109e13 with every mend above | 40,000 | 1, by `query` | 5.9% | 0.9% |
 
 A third needed `--per-bundle`. Nearly every failure is a null hash or an overflow. Half of the refusals are
 correlated subqueries that are tied by more than `=`; then come `EXISTS`, `IN` or `HAVING` on a correlated
