@@ -44,8 +44,11 @@ fn the_walk_through_works_as_printed() {
 
     assert!(read.contains("shape: (5, 6)") && read.contains("recipient"), "{read}");
     let runs: Vec<RunStatus> = shell.json("runs");
-    let ends: Vec<_> = runs.iter().rev().map(|run| (run.state, run.counts.committed)).collect();
-    assert_eq!(ends, [(RunState::Done, 20), (RunState::Done, 5), (RunState::Done, 5)]);
+    let ends: Vec<_> =
+        runs.iter().rev().map(|run| (run.state, run.counts.committed, run.rows)).collect();
+    // The bug, its fix and the rollback, with the rows that the README gives.
+    assert_eq!(ends, [82_862, 76_065, 82_862].map(|rows| (RunState::Done, 20, rows)));
+    assert!(README.contains("82,862 rows before, 76,065 rows after"));
     up.expect("the README starts a cluster").stop(Signal::TERM).exits(0);
 }
 
