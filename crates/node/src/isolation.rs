@@ -14,9 +14,8 @@ use crate::Settings;
 use crate::settings::KeyPair;
 
 const HINT: &str = "keep the state in a bucket of its own, which only the keys under \
-    `[state_store]` can use: see \"Buckets and keys\" in docs/operations.md. If you trust every \
-    worker and analyst as you do the operator, pass `--allow-shared-state` to `init`, or set \
-    `allow_shared_state = true` in a node's settings";
+    `[state_store]` can use. If you trust every worker and analyst as you do the operator, pass \
+    `--allow-shared-state` to `init`, or set `allow_shared_state = true` in a node's settings";
 
 /// Clients for the state bucket: with its own keys, and with those that should be refused.
 pub(crate) struct Isolation {

@@ -75,8 +75,9 @@ fn aws_chain(access: &StoreAccess) -> Result<AwsCredentialProvider, Problem> {
         ]);
     let is_disabled = variable("AWS_EC2_METADATA_DISABLED");
     if !has_other_source && is_disabled.is_some_and(|it| it.eq_ignore_ascii_case("true")) {
-        return Err(Problem::invalid("`credentials = \"aws\"` finds no source of keys")
-            .hint("unset AWS_EC2_METADATA_DISABLED, or see \"AWS roles\" in docs/operations.md"));
+        return Err(Problem::invalid("`credentials = \"aws\"` finds no source of keys").hint(
+            "unset AWS_EC2_METADATA_DISABLED, or export keys in AWS_ACCESS_KEY_ID and so on",
+        ));
     }
     let retry = RetryConfig { retry_timeout: Duration::from_secs(10), ..crate::RETRY };
     let mut builder = (AmazonS3Builder::new().with_retry(retry))

@@ -13,7 +13,8 @@ use regex::{Captures, Regex};
 
 const MAX_LISTED_COLUMNS: usize = 40;
 
-pub const MANUAL_HINT: &str = "docs/sql.md describes the SQL that is supported";
+pub const MANUAL_HINT: &str =
+    "the dialect is DataFusion's: https://datafusion.apache.org/user-guide/sql/";
 pub const FILES_HINT: &str = "SQL reads tables by name, as `name` or `namespace.name`; \
                               `rebundle import` makes a table of Parquet files";
 

@@ -15,7 +15,8 @@ use crate::Halt;
 const PREFIX: &str = "REBUNDLE_";
 /// In the environment, these are separated by commas.
 const LISTS: [&str; 2] = ["schedulers", "catalogs"];
-const SEE_DOCS: &str = "docs/settings.md lists every setting, with examples";
+const FORMS: &str = "values look like `8`, `true`, `\"text\"`, `\"90s\"` or `\"512MiB\"`, and the \
+    keys of a section go under its `[name]`";
 
 /// Each layer overrides those before it.
 #[derive(Default)]
@@ -94,7 +95,7 @@ fn explain(error: &figment::Error) -> Problem {
     let key = error.path.join(".");
     let source = error.metadata.as_ref().map_or(String::new(), |from| format!(" in {}", from.name));
     let needs = |what: &str| {
-        Problem::invalid(format!("the setting `{key}`{source} is not valid: {what}")).hint(SEE_DOCS)
+        Problem::invalid(format!("the setting `{key}`{source} is not valid: {what}")).hint(FORMS)
     };
     match &error.kind {
         Kind::UnknownField(typed, known) => {
@@ -105,7 +106,7 @@ fn explain(error: &figment::Error) -> Problem {
         Kind::MissingField(field) => {
             let key = [&error.path[..], &[field.to_string()]].concat().join(".");
             Problem::invalid(format!("the setting `{key}` is missing"))
-                .hint(format!("put it in the file that `--config` names; {SEE_DOCS}"))
+                .hint("put it in the file that `--config` names")
         }
         Kind::InvalidType(_, expected) | Kind::InvalidValue(_, expected) => {
             needs(&format!("expected {}", expected.replace("u32", "a whole number")))

@@ -21,10 +21,10 @@ fn a_mistake_is_named_with_a_hint_and_no_secret() {
     for (line, named, hint) in [
         ("scheduler.leese = '3s'", "unknown setting `scheduler.leese`", "did you mean `lease`?"),
         ("zzz = 1", "unknown setting `zzz`", "the settings here are: cluster_id, token"),
-        ("scheduler.lease = 'soon'", "`scheduler.lease`", "docs/settings.md"),
+        ("scheduler.lease = 'soon'", "`scheduler.lease`", "values look like"),
         ("scheduler.lease = 10s", "not valid TOML at line 4", "go in quotes"),
         ("scheduler.max_active = 0", "`scheduler.max_active`", "leave it out"),
-        ("worker.slots = -1", "`worker.slots`", "docs/settings.md"),
+        ("worker.slots = -1", "`worker.slots`", "values look like"),
         ("worker.slot_memory = 512", "`worker.slot_memory`", "give it a unit"),
         ("worker.slot_scratch = 64", "`worker.slot_scratch`", "give it a unit"),
         ("listen = '192.0.2.1:7410'", "`listen` must be a loopback", "tls.allow_plaintext"),
@@ -33,8 +33,8 @@ fn a_mistake_is_named_with_a_hint_and_no_secret() {
         ("tls.key = 'key.pem'", "`tls.certificate`", "set both"),
         ("log.level = 'verbose'", "`log.level`", "a module can have"),
         ("token = hunter2", "not valid TOML", "go in quotes"),
-        ("token = ['hunter2']", "`token`", "docs/settings.md"),
-        ("read_only_store = 'hunter2'", "`read_only_store`", "docs/settings.md"),
+        ("token = ['hunter2']", "`token`", "values look like"),
+        ("read_only_store = 'hunter2'", "`read_only_store`", "values look like"),
         ("read_only_store.access_key = 'r'", "`read_only_store.secret_key` is missing", "--config"),
     ] {
         let Halt(problem) = load(&format!("{MINIMAL}{line}"), NodeArgs::default()).unwrap_err();

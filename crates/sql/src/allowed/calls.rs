@@ -133,6 +133,9 @@ fn unknown(name: &str, session: &SessionState) -> Problem {
         .collect();
     known.sort();
     Problem::invalid(format!("there is no function `{name:.80}`"))
-        .hint("docs/sql.md says which functions there are")
+        .hint(
+            "the functions are DataFusion's, and those for chains, such as \
+             `decode_event`, `to_uint256` and `hex`",
+        )
         .suggest(name, known.into_iter().map(String::as_str))
 }
