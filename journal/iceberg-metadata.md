@@ -77,7 +77,7 @@ file is read three times and costs three requests, so that is where to look if i
 
 Trino 434 plans with Apache's own Iceberg library (1.4.2) and decodes with its own Parquet reader.
 ClickHouse has its own code for both. Neither needed a change to read a table of every type
-([the comparison](../docs/tables.md#what-has-been-checked)).
+([the comparison](older-figures.md#other-readers)).
 
 DuckDB's `iceberg` and `avro` extensions were only to be had as a third party's wheels, so it was tried
 in a scratch environment and is not in the tests. Version 1.5.5 read every column type, an added

@@ -1,7 +1,7 @@
 # Older figures
 
 These stood in the manual, and describe the commits that they name. The data path, the store client, the
-scheduler's tail and takeover have changed since. `docs/performance.md` has the commands that take them again.
+scheduler's tail and takeover have changed since most were taken. `docs/performance.md` has the commands that take them again.
 
 ## The control plane at scale
 

@@ -1,7 +1,7 @@
 # The scheduler's rules, with their constants
 
-The policy of 0.2.0 in full. `docs/scheduling.md` has what a user needs of it. [Scheduling](../docs/scheduling.md),
-[splitting](../docs/splitting.md), [sharing scans](../docs/sharing-scans.md) and [pacing](../docs/pacing.md) say why.
+The policy of 0.2.0 in full. `docs/scheduling.md` has what a user needs of it. [Scheduling](scheduling.md),
+[splitting](splitting.md), [sharing scans](sharing-scans.md) and [pacing](pacing.md) say why.
 
 ## Admission
 
