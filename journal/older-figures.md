@@ -266,3 +266,8 @@ In the black-box test, no violation showed at 7da76f0 in seeds 2003 to 2006, of 
 It neither cuts power nor moves clocks. That was done by hand at d1f104d, on nine virtual
 machines, with partitions too. All 195 runs ended done, and none of their 195,000 outcomes changed.
 The 143 whose rows were [read back](black-box-test.md#on-several-machines) were exact.
+
+## MinIO
+
+On MinIO without parity, a core moved about 40 MB/s. The catalog looks up every file that it commits, and through a
+single MinIO node it committed only 900 bundles a second. The units in `deploy/` have run under systemd 252.
