@@ -26,7 +26,7 @@ const QUERIES: [&str; 11] = [
      WHERE e IS NOT NULL AND e.v > 3 AND uint256_to_double(e.v) < 1e40 AND e.a IS NOT NULL",
     "SELECT block_number, e FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL",
     "SELECT block_number, hex(address) AS a, e.v AS v FROM (SELECT *, _ AS e FROM LOGS) \
-     WHERE e IS NOT NULL AND hex(address) IN ('CONTRACT1', 'CONTRACT2')",
+     WHERE e IS NOT NULL AND address IN (CONTRACT1, CONTRACT2) AND hex(address) <> hex(CONTRACT1)",
     "SELECT block_number, CASE WHEN e IS NOT NULL THEN e.v ELSE f.v END AS v, length(hex(data)) AS n \
      FROM (SELECT *, _ AS e, @ AS f FROM LOGS) WHERE e IS NOT NULL OR f IS NOT NULL",
     "SELECT block_number, 1 AS n, e.v AS v FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL UNION ALL \
@@ -138,13 +138,15 @@ fn routed_functions_alone_and_together_equal_the_general_path() {
     for seed in 0..12 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let events = (0..3).map(|_| Event::new(random)).collect_vec();
-        let logs = world.table("logs", &[logs(&events, seed % 3 == 2, random)], 1100);
+        let is_text = seed % 3 == 2;
+        let logs = world.table("logs", &[logs(&events, is_text, random)], 1100);
         let texts = QUERIES.map(|query| {
             let mut decode = || {
                 let signature = &events.choose(random).unwrap().signature;
                 format!("decode_event('{signature}', topic0, topic1, topic2, topic3, data)")
             };
-            let contract = |n: u8| format!("0x{}", hex(&[n; 20]));
+            let quote = if is_text { "'" } else { "" };
+            let contract = |n: u8| format!("{quote}0x{}{quote}", hex(&[n; 20]));
             (query.replace(" _ ", &format!(" {} ", decode())).replace('@', &decode()))
                 .replace("CONTRACT1", &contract(1))
                 .replace("CONTRACT2", &contract(2))
