@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rebundle_model::state::Record;
 use slatedb::config::{DurabilityLevel, ReadOptions, ScanOptions};
 use slatedb::{Db, DbIterator, DbReadOps, DbSnapshot, Error};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::damage::Guard;
 use super::{Ended, RECORDS, stored_key};
@@ -14,6 +16,12 @@ use super::{Ended, RECORDS, stored_key};
 /// Each read that misses the cache opens a connection, whose buffers stay for as long as it is
 /// pooled. With the store 25 ms away, this allows 10,000 misses a second.
 const GETS_AT_ONCE: usize = 256;
+/// By default a scan makes one request for every 4 KiB.
+const READ_AHEAD_BYTES: usize = 1 << 20;
+const LEAST_READ_AHEAD_BYTES: usize = 32 << 10;
+const USUAL_RECORD_BYTES: usize = 256;
+/// A page that takes longer has large records or many tombstones, and is worth reading far ahead.
+const PAGE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The state at one durable moment.
 #[derive(Clone)]
@@ -101,9 +109,18 @@ impl Reader {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
-        let scan = || async {
+        let scan_with = |options: ScanOptions| {
             let keys = stored_key(&keys.start)..stored_key(&keys.end);
-            collect(db.scan_with_options(keys, &scan_options()).await?, limit).await
+            async move { collect(db.scan_with_options(keys, &options).await?, limit).await }
+        };
+        let scan = || async {
+            if let Some(options) = page_options(limit)
+                && let Ok(page) = timeout(PAGE_PATIENCE, scan_with(options)).await
+            {
+                return page;
+            }
+            // From the start again, so that all records are of one moment.
+            scan_with(scan_options()).await
         };
         self.guard.read(scan).await
     }
@@ -116,12 +133,19 @@ pub(super) async fn everything(db: &Db) -> Result<(), Error> {
     Ok(())
 }
 
-/// By default a scan makes one request for every 4 KiB.
 fn scan_options() -> ScanOptions {
     ScanOptions::new()
         .with_durability_filter(DurabilityLevel::Remote)
-        .with_read_ahead_bytes(1 << 20)
+        .with_read_ahead_bytes(READ_AHEAD_BYTES)
         .with_max_fetch_tasks(4)
+}
+
+/// For a scan that stops early. It reads ahead in every table that its range touches, and what it
+/// leaves unused is fetched again for the next page.
+fn page_options(limit: usize) -> Option<ScanOptions> {
+    let bytes = limit.saturating_mul(USUAL_RECORD_BYTES).max(LEAST_READ_AHEAD_BYTES);
+    (bytes <= READ_AHEAD_BYTES)
+        .then(|| scan_options().with_read_ahead_bytes(bytes).with_max_fetch_tasks(1))
 }
 
 async fn collect(mut entries: DbIterator, limit: usize) -> Result<Vec<Record>, Error> {

@@ -48,6 +48,7 @@ pub struct Faulty {
     inner: Arc<InMemory>,
     fault: watch::Sender<Fault>,
     puts: AtomicU64,
+    table_bytes_read: AtomicU64,
     hang_after: AtomicU64,
 }
 
@@ -61,6 +62,7 @@ impl Faulty {
             inner: inner.clone(),
             fault: watch::Sender::new(fault),
             puts: 0.into(),
+            table_bytes_read: 0.into(),
             hang_after: u64::MAX.into(),
         })
     }
@@ -75,6 +77,10 @@ impl Faulty {
 
     pub fn puts(&self) -> u64 {
         self.puts.load(Ordering::Relaxed)
+    }
+
+    pub fn table_bytes_read(&self) -> u64 {
+        self.table_bytes_read.load(Ordering::Relaxed)
     }
 
     fn admit(&self, path: Option<&Path>) -> impl Future<Output = Result<Fault>> + use<> {
@@ -149,6 +155,11 @@ impl ObjectStore for Faulty {
                 let wrong = vec![7; (found.range.end - found.range.start) as usize];
                 let body = futures::stream::iter([Ok(wrong.into())]).boxed();
                 Ok(GetResult { payload: GetResultPayload::Stream(body), ..found })
+            }
+            _ if is_table => {
+                self.inner.get_opts(path, opts).await.inspect(|GetResult { range, .. }| {
+                    self.table_bytes_read.fetch_add(range.end - range.start, Ordering::Relaxed);
+                })
             }
             _ => self.inner.get_opts(path, opts).await,
         }
