@@ -40,7 +40,27 @@ the tombstones so far. It now stores where it stopped. A test counts the tombsto
 
 That alone left 40,000 files at 18 times the CPU of 5,000 (5.75 and 0.32 s). Each batch also made two
 scans that could find nothing, and each file of a purged table cost a read of its job. Both are gone, which
-gave 3.35 and 0.18 s. The ratio is still 19, and its cause was not found.
+gave 3.35 and 0.18 s, still 19 times.
+
+We suspected the listing, but the stand-in store grows with the job (12.7 and 1.5 s). `perf`, cut into
+half seconds, put most of the catalog's time in the purge, fetching and decoding blocks. Each scan for
+1,000 records read up to 4 MiB ahead in every table of the state that its range touched, and threw the
+rest away. A state of 5,000 bundles is mostly still in memory, and pays little of that.
+
+A scan with a limit now reads ahead 256 bytes for each record that it wants, one request at a time.
+
+| Read-ahead for 1,000 records | `gc` of 5,000 | Of 40,000 | Bytes fetched to page through 5,000 stored records |
+|---|---|---|---|
+| 4 requests of 1 MiB | 0.21 s | 2.62 s | 3.4 times their values |
+| **1 of 256 kB** | 0.22 s | 2.23 s | 1.3 times, and the same for 40,000 |
+| 1 of 100 kB: more round trips, and commits wait behind them | 0.23 s | 2.20 s | Not counted |
+
+These are single runs of one binary, side by side. The ratio is noisy, since it divides by about 20
+clock ticks: the old read-ahead gave 12 here, and 19 and 21 in other builds. So the test counts bytes.
+
+Small requests are slow for large records and long runs of tombstones, and a scan cannot see the latter.
+A page that takes over a second therefore starts again with the full read-ahead. Caching what scans
+read was not built: it would push out what commits need.
 
 ## Reservations
 
