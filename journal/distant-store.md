@@ -82,3 +82,17 @@ this ran on Amazon S3.
 - **That reading ahead is free.** What is fetched for a task that is then split or taken back is thrown away.
   The scheduler took back 11 to 24 tasks of a lone run's 48, which then read 6 to 14% more than the
   source on a near store. With borrowing it was up to 21%.
+
+## Why a lone run's tasks were taken back
+
+A slot reports 0 ms as it starts a task, and again only 250 ms later. The scheduler took 0 ms to mean
+"queued", as the tests' model of a worker had it, though no real worker reports a queued task. So the
+run seemed short of a slot, and being small it had every queued task taken back at once. It also seemed
+short between a task's last result and its end. In virtual time, 48 bundles of 30 MB on 4 slots, three seeds:
+
+| | Taken back | Bytes over the source's |
+|---|---|---|
+| Before | 56, 56, 44 | 1.51, 1.51, 1.32 |
+| Any progress means that the task has started | 0, 3, 0 | 1.00, 1.01, 1.00 |
+| Nothing is pre-empted while one scan has every task | 0, 0, 0 | Under 1.01 |
+| **Both**, since the second does nothing for a cluster with two scans | 0, 0, 0 | Under 1.01 |

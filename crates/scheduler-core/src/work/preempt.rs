@@ -67,7 +67,11 @@ impl Scheduler {
         }
         let mut wanted = shares.values().map(|share| share.shortfall()).sum::<f64>() as usize;
         let mut dire = shares.values().map(|share| share.dire_shortfall()).sum::<f64>() as usize;
-        if wanted == 0 {
+        // A lone scan seems short of a slot between a task's last result and its end.
+        let has_rival = || {
+            shares.len() > 1 || self.live_tasks().any(|(id, it)| self.group_of(id, it).is_none())
+        };
+        if wanted == 0 || !has_rival() {
             return;
         }
         let waiting = self.live_tasks().filter(|(_, task)| task.waiting);

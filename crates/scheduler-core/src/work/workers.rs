@@ -145,14 +145,11 @@ impl Scheduler {
         else {
             return;
         };
+        task.stop_waiting(now);
+        // A slot says this as it starts a task, and nothing of one that is queued.
         if running_ms == 0 {
-            let worker = &self.fleet.workers[&worker];
-            task.waiting = task.latest.is_none()
-                && !task.uploading
-                && worker.computing() > worker.slots as usize;
             return;
         }
-        task.stop_waiting(now);
         let sample = Sample { position, running_ms, store_wait_ms, at: now };
         let before = task.latest.replace(sample).unwrap_or(*task.first.get_or_insert(sample));
         if position > before.position {

@@ -2,8 +2,8 @@
 
 use rebundle_scheduler_core::{Config, Rare};
 
-use crate::harness::scenes::tail;
-use crate::harness::{Ask, World};
+use crate::harness::scenes::{tail, uneven};
+use crate::harness::{Ask, ROW_BYTES, World};
 
 #[test]
 fn the_last_bundles_take_no_longer_than_their_share_even_with_a_slow_machine() {
@@ -26,4 +26,18 @@ fn a_long_task_that_waits_for_an_upload_is_backed_up_as_soon_as_a_short_one() {
     world.until(|world| world.count(Rare::Backup) > 0);
     assert!(world.now < 9000, "{} ms", world.now);
     assert!(world.finish("stuck") < 16_000);
+}
+
+#[test]
+fn a_lone_run_keeps_its_queued_tasks_though_news_of_the_running_ones_is_stale() {
+    let waste = [1, 2, 3].map(|seed| {
+        let rows = uneven(48, 30_000, seed);
+        let bytes = rows.iter().sum::<u64>() * ROW_BYTES;
+        let mut world = World::new(Config::default(), 1, 4, rows);
+        world.workers[0].pulse_ms = 250;
+        world.submit(Ask::new("lone"));
+        world.finish("lone");
+        (world.count(Rare::TakenBack), world.bytes_read() as f64 / bytes as f64)
+    });
+    assert!(waste.iter().all(|&(taken_back, read)| taken_back == 0 && read < 1.01), "{waste:?}");
 }

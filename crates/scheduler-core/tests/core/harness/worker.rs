@@ -73,6 +73,8 @@ pub struct Worker {
     pub slowdown: f64,
     /// How long each row takes to upload before its result.
     pub upload_ms: f64,
+    /// How often a slot says how long its task has run, beginning as it starts.
+    pub pulse_ms: u64,
     pub paused: bool,
     pub wake: u64,
     pub bytes_read: u64,
@@ -92,6 +94,7 @@ impl Worker {
             slots,
             slowdown: 1.0,
             upload_ms: 0.0,
+            pulse_ms: 1,
             paused: false,
             wake: u64::MAX,
             bytes_read: 0,
@@ -218,10 +221,11 @@ impl Worker {
             let progress = |held: &Held| Progress {
                 task: held.task.id,
                 position: held.position as u64,
-                running_ms: held.started.map_or(0, |started| now - started),
+                running_ms: held.started.map_or(0, |at| (now - at) / self.pulse_ms * self.pulse_ms),
                 store_wait_ms: held.upload_wait as u64,
             };
-            self.outbox.push(ToScheduler::Heartbeat(self.held.iter().map(progress).collect()));
+            let started = self.held.iter().filter(|held| held.started.is_some());
+            self.outbox.push(ToScheduler::Heartbeat(started.map(progress).collect()));
         }
         let finishes = self.held.iter().take(self.slots).map(|held| {
             let left =
