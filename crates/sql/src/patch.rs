@@ -19,6 +19,7 @@ pub enum Patch {
     LongNumbers,
     Lookups,
     LossyRecursion,
+    NoMerges,
     NullKeys,
     OddCalls,
     OneOrder,

@@ -104,3 +104,28 @@ fn a_file_and_a_range_as_people_type_them_give_the_clean_result() {
         assert_eq!(cluster.numbers(table), numbers(18_000..end, |n| n * 2));
     }
 }
+
+#[test]
+fn a_window_sees_the_rows_that_a_later_limit_leaves_out() {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("numbers", 0..1);
+    let inputs = "WITH few AS (SELECT block_number, n AS k FROM numbers ORDER BY k LIMIT 3), \
+                  twice AS (SELECT * FROM few UNION ALL SELECT * FROM few)";
+    let cases = [
+        ("count(*) OVER () AS n FROM few WHERE k <> 1 ORDER BY k LIMIT 1", 2),
+        ("count(*) OVER () AS n FROM twice ORDER BY k LIMIT 1", 6),
+        ("sum(k) OVER () AS n FROM twice WHERE k <> 1 ORDER BY k LIMIT 1 OFFSET 1", 4),
+        (
+            "n FROM (SELECT *, count(*) OVER () AS n FROM twice) WHERE n > k + 2 ORDER BY k LIMIT 1",
+            6,
+        ),
+    ];
+    for (at, (rest, n)) in cases.into_iter().enumerate() {
+        let sql = format!("{inputs} SELECT block_number, {rest}");
+        let answer: Value = cluster.json(&format!("query '{sql}'"));
+        assert_eq!(answer, json!([{ "block_number": 0, "n": n }]), "{sql}");
+        cluster.write("f.sql", &sql);
+        cluster.ok(&format!("run f.sql --into t{at} --per-bundle"));
+        assert_eq!(cluster.numbers(&format!("t{at}")), [(0, n)], "{sql}");
+    }
+}

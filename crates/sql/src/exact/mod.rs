@@ -17,6 +17,7 @@ mod grouping;
 mod implied_keys;
 mod limits;
 mod lookups;
+mod merges;
 mod null_keys;
 mod order;
 mod overflow;
@@ -60,6 +61,7 @@ use self::frames::ExactFrames;
 pub use self::frames::LISTING;
 use self::grouping::NamedGroupingKeys;
 use self::limits::WatchLimits;
+use self::merges::EnsureWithoutMerges;
 use self::null_keys::ExtractSafeKeys;
 use self::order::OneOrder;
 use self::overflow::{CheckedOperators, WideSums};
@@ -136,6 +138,10 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     if patches.has(Patch::UnorderedJoins) {
         let sides = physical.iter().position(|rule| rule.name() == JoinSelection::new().name());
         physical.insert(sides.expect("it is an allowed rule") + 1, Arc::new(UnorderedJoins));
+    }
+    if patches.has(Patch::NoMerges) {
+        let sorts = physical.iter().position(|rule| rule.name() == EnsureWithoutMerges.name());
+        physical[sorts.expect("it is an allowed rule")] = Arc::new(EnsureWithoutMerges);
     }
     let mut state = SessionStateBuilder::from(state)
         .with_optimizer_rules(rules)

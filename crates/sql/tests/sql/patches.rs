@@ -63,6 +63,11 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             REFUSED,
             "2",
         ),
+        Patch::NoMerges => (
+            "WITH v AS (SELECT gas FROM blocks ORDER BY gas LIMIT 2) SELECT gas, count(*) OVER () FROM (SELECT * FROM v UNION ALL SELECT * FROM v) ORDER BY gas LIMIT 1",
+            "100|4",
+            "100|1",
+        ),
         Patch::NullKeys => (
             "WITH v AS (SELECT nullif(gas, 100) AS x FROM blocks) SELECT a.x FROM v a LEFT JOIN v b ON a.x IS NOT DISTINCT FROM b.x WHERE a.x = b.x",
             "200 300",
