@@ -96,3 +96,7 @@ short between a task's last result and its end. In virtual time, 48 bundles of 3
 | Any progress means that the task has started | 0, 3, 0 | 1.00, 1.01, 1.00 |
 | Nothing is pre-empted while one scan has every task | 0, 0, 0 | Under 1.01 |
 | **Both**, since the second does nothing for a cluster with two scans | 0, 0, 0 | Under 1.01 |
+
+On real processes, three lone runs of 48 bundles of 3.5 MB on 4 slots, at 100 ms, had 68 tasks taken
+back before and none after. The first build was optimised and the second was not, and the machine was
+loaded. The store's bytes were not counted there.
