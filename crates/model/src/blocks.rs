@@ -4,6 +4,8 @@ use derive_more::Display;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::coverage::BlockSet;
+
 pub const BUNDLE_BLOCKS: u64 = 1000;
 /// The column of block numbers, unless a user names another.
 pub const DEFAULT_BLOCK_COLUMN: &str = "block_number";
@@ -159,23 +161,12 @@ impl BundleSet {
 
     /// The bundles that hold any block of `ranges`, without visiting each one.
     pub fn covering(ranges: impl IntoIterator<Item = BlockRange>) -> Self {
-        let mut ranges: Vec<_> = ranges
-            .into_iter()
-            .filter(|range| range.start < range.end)
-            .map(|range| BlockRange {
-                start: BundleId::of_block(range.start).first_block(),
-                end: BundleId::of_block(range.end - 1).blocks().end,
-            })
-            .collect();
-        ranges.sort_unstable();
-        ranges.dedup_by(|next, kept| {
-            let joins = next.start <= kept.end;
-            if joins {
-                kept.end = kept.end.max(next.end);
-            }
-            joins
+        let ranges = ranges.into_iter().filter(|range| range.start < range.end);
+        let widened = ranges.map(|range| BlockRange {
+            start: BundleId::of_block(range.start).first_block(),
+            end: BundleId::of_block(range.end - 1).blocks().end,
         });
-        Self(ranges)
+        Self(widened.collect::<BlockSet>().ranges().to_vec())
     }
 }
 
