@@ -33,7 +33,7 @@ after the first check, whose functions read three columns without nulls. A secon
 was drawn from the manual, again before reading any test.
 
 **An oracle in Python, not more functions in Rust.** A Rust twin of each function would have covered a
-dozen fixed queries. `crates/blackbox/oracle` makes them up, and DuckDB answers them with its
+dozen fixed queries. `testing/blackbox/oracle` makes them up, and DuckDB answers them with its
 optimiser off. Its answers go into the record as digests, so all the older checks apply to them too.
 
 **One set of rows, many layouts.** Each import of `logs` has other cuts, writers, encodings and

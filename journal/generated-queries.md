@@ -9,7 +9,7 @@ nothing could be run again after a change.
 
 ## What is compared
 
-`crates/fuzz` answers each query in four ways, and DuckDB judges each:
+`testing/fuzz` answers each query in four ways, and DuckDB judges each:
 
 | Way | Against |
 |---|---|

@@ -9,7 +9,7 @@ cases that their author thought of.
 
 ## What was chosen (c44ca12)
 
-`crates/sim` runs the real `Catalog`, `Scheduler` and worker `Ledger` in one thread and in virtual
+`testing/sim` runs the real `Catalog`, `Scheduler` and `WorkerState` in one thread and in virtual
 time. A seed chooses settings, two to seven runs and their users' later deeds, and the faults. After
 8 to 40 s the faults end. Then every run must end, and in half the seeds every run that can be
 resumed must reach `done`. Then the clocks move on by 40 days: every run must close, and the

@@ -35,7 +35,7 @@ enum Ruling {
 }
 
 /// The runs and tables of one request, each decoded and stored once however many jobs it has.
-pub struct Ledger<'t, 'a> {
+pub struct CommitTxn<'t, 'a> {
     txn: &'t mut Txn<'a>,
     sabotaged: Sabotaged,
     runs: BTreeMap<RunId, (Run, Progress)>,
@@ -47,7 +47,7 @@ pub struct Ledger<'t, 'a> {
     updates: BTreeMap<RunId, TableVersion>,
 }
 
-impl<'t, 'a> Ledger<'t, 'a> {
+impl<'t, 'a> CommitTxn<'t, 'a> {
     pub fn load(
         txn: &'t mut Txn<'a>,
         sabotaged: Sabotaged,
@@ -64,10 +64,10 @@ impl<'t, 'a> Ledger<'t, 'a> {
         let outcomes = jobs().map(|job| String::from(keys::jobs(&job.run, job.bundle)));
         txn.preload(outcomes.chain(partitions))?;
         let (writers, updates) = Default::default();
-        let mut ledger = Self { txn, sabotaged, runs, tables, writers, updates };
-        ledger.load_histories(commits)?;
-        ledger.load_origins(commits)?;
-        Ok(ledger)
+        let mut loaded = Self { txn, sabotaged, runs, tables, writers, updates };
+        loaded.load_histories(commits)?;
+        loaded.load_origins(commits)?;
+        Ok(loaded)
     }
 
     /// Reads nothing more for a request of ordinary runs that nothing newer has overtaken.
@@ -371,7 +371,7 @@ impl<'t, 'a> Ledger<'t, 'a> {
 pub fn read_ahead(records: &dyn Records, commits: &[Commit], asks: &[JobId]) -> Result<()> {
     let in_flight = VecDeque::new();
     let mut txn = Txn::new(UnixMillis::default(), records, &in_flight);
-    Ledger::load(&mut txn, Sabotaged::default(), commits, asks).map(drop)
+    CommitTxn::load(&mut txn, Sabotaged::default(), commits, asks).map(drop)
 }
 
 fn unknown_run(job: &JobId) -> JobAnswer {

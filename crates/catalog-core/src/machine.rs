@@ -18,7 +18,7 @@ use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
 use rebundle_model::{JobId, Problem, Tick};
 
-use crate::commit::Ledger;
+use crate::commit::CommitTxn;
 use crate::faults::{self, Fate, FaultPlayer};
 use crate::probes::Sabotage;
 use crate::staged::{Checked, Suspects};
@@ -230,19 +230,19 @@ impl Catalog {
         }
         let sabotaged = self.config.sabotaged;
         self.reply_after(at, peer, id, lookup_ms, |txn| {
-            let mut ledger = Ledger::load(txn, sabotaged, &commits, &asks)?;
+            let mut commit_txn = CommitTxn::load(txn, sabotaged, &commits, &asks)?;
             let mut answers = Vec::new();
             for (index, commit) in commits.iter().enumerate() {
-                let answer = match ledger.commit(commit, checked.get(&index))? {
+                let answer = match commit_txn.commit(commit, checked.get(&index))? {
                     JobAnswer::Open if deferred.contains(&index) => JobAnswer::Deferred,
                     answer => answer,
                 };
                 answers.push((commit.job.clone(), answer));
             }
             for job in &asks {
-                answers.push((job.clone(), ledger.ask(job)?));
+                answers.push((job.clone(), commit_txn.ask(job)?));
             }
-            ledger.store();
+            commit_txn.store();
             Ok(ReplyBody::Jobs(answers))
         });
     }
@@ -374,11 +374,11 @@ fn worth_checking(
     sabotaged: Sabotaged,
     commits: &[Commit],
 ) -> Result<Vec<(usize, Vec<DataFile>)>> {
-    let ledger = Ledger::load(txn, sabotaged, commits, &[])?;
+    let commit_txn = CommitTxn::load(txn, sabotaged, commits, &[])?;
     let (mut admitted, mut count) = (Vec::new(), 0);
     for (index, commit) in commits.iter().enumerate() {
         if count < FILES_PER_REQUEST
-            && let Some(files) = ledger.would_swap(commit)?
+            && let Some(files) = commit_txn.would_swap(commit)?
         {
             count += files.len();
             admitted.push((index, files));

@@ -1,4 +1,4 @@
-//! Connects the ledger to the scheduler's link, the slots' pipes, the clock and the signals.
+//! Connects the state machine to the scheduler's link, the slots' pipes, the clock and the signals.
 
 use std::time::Duration;
 
@@ -14,9 +14,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use uuid::Uuid;
 
-use crate::ledger::{Action, Event, Identity, Ledger, TICK};
+use crate::state::{Action, Event, Identity, TICK, WorkerState};
 
-/// Messages read ahead of the ledger. Past this, their sources wait.
+/// Messages read ahead of the state machine. Past this, their sources wait.
 const INBOX: usize = 256;
 /// The least time between two starts of one slot, in case it dies at once every time.
 const RESTART_PAUSE: Duration = Duration::from_millis(200);
@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (post, mut inbox) = mpsc::channel(INBOX);
     let mut worker = Worker {
         slots: vec![None; identity.slots as usize],
-        ledger: Ledger::new(identity),
+        state: WorkerState::new(identity),
         launcher: Launcher::from_settings(&settings)?,
         scheduler: None,
         post: post.clone(),
@@ -79,7 +79,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 struct Worker {
-    ledger: Ledger,
+    state: WorkerState,
     launcher: Launcher,
     slots: Vec<Option<SlotControl>>,
     scheduler: Option<Sender<ToScheduler>>,
@@ -95,7 +95,7 @@ impl Worker {
                 self.scheduler = Some(scheduler);
                 self.step(Event::Connected);
             }
-            Input::SlotIsDue(_) if self.ledger.is_draining() => {}
+            Input::SlotIsDue(_) if self.state.is_draining() => {}
             Input::SlotIsDue(slot) => self.start_slot(slot)?,
             Input::Fatal(error) => return Err(error),
         }
@@ -103,7 +103,7 @@ impl Worker {
     }
 
     fn step(&mut self, event: Event) {
-        for action in self.ledger.step(now().tick, event) {
+        for action in self.state.step(now().tick, event) {
             match action {
                 Action::ToScheduler(message) => {
                     log_failure(&message);

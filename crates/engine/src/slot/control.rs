@@ -12,13 +12,13 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::Outbox;
 use super::queue::Request;
-use crate::task::Lease;
+use crate::task::LeasedTask;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The tasks that the slot holds, oldest first.
 pub struct Board {
-    leases: Mutex<Vec<Weak<Lease>>>,
+    leases: Mutex<Vec<Weak<LeasedTask>>>,
     outbox: Outbox,
 }
 
@@ -49,7 +49,7 @@ impl Board {
             ToSlot::Plan(plan) => Request::Plan(plan),
             ToSlot::Forget(run) => Request::Forget(run),
             ToSlot::Run(task) => {
-                let lease = Arc::new(Lease::new(task, self.outbox.clone()));
+                let lease = Arc::new(LeasedTask::new(task, self.outbox.clone()));
                 self.leases.lock().push(Arc::downgrade(&lease));
                 Request::Run(lease)
             }
@@ -90,13 +90,13 @@ impl Board {
         }
     }
 
-    fn held(&self) -> Vec<Arc<Lease>> {
+    fn held(&self) -> Vec<Arc<LeasedTask>> {
         let mut leases = self.leases.lock();
         leases.retain(|lease| lease.strong_count() > 0);
         leases.iter().filter_map(Weak::upgrade).collect()
     }
 
-    fn find(&self, task: TaskId) -> Option<Arc<Lease>> {
+    fn find(&self, task: TaskId) -> Option<Arc<LeasedTask>> {
         // The newest, since a task that was revoked while it waited may be sent again.
         self.held().into_iter().rfind(|lease| lease.task.id == task)
     }

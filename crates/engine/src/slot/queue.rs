@@ -17,14 +17,14 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use super::Outbox;
 use crate::Fault;
 use crate::language::Languages;
-use crate::task::{Lease, Loaded, Runner, ending};
+use crate::task::{LeasedTask, Loaded, Runner, ending};
 
 pub enum Request {
     Sources(plan::Function),
     Check(Box<Check>),
     Plan(Arc<RunPlan>),
     Forget(RunId),
-    Run(Arc<Lease>),
+    Run(Arc<LeasedTask>),
     Drain,
     Unreadable(serde_json::Error),
 }
@@ -94,7 +94,11 @@ impl Runs {
     }
 
     /// The function of each job, by its place in the task. A job that has none is ended.
-    async fn load(&mut self, lease: &Lease, languages: &Languages) -> Vec<(usize, Arc<Loaded>)> {
+    async fn load(
+        &mut self,
+        lease: &LeasedTask,
+        languages: &Languages,
+    ) -> Vec<(usize, Arc<Loaded>)> {
         let mut consumers = Vec::new();
         for (at, job) in lease.task.jobs.iter().enumerate() {
             let Some((plan, loaded)) = self.0.get_mut(&job.run) else {

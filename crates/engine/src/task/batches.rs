@@ -22,7 +22,7 @@ use super::shared_scan::{Load, OUTPUT_BYTES, SharedScan};
 use super::shelves::{Scans, Shelves};
 use super::source::{Reader, Source};
 use super::spool::Spool;
-use super::{Halt, Lease};
+use super::{Halt, LeasedTask};
 use crate::{Fault, Input};
 
 /// So that a bundle which is costly, but not large, can still be shared among slots.
@@ -47,7 +47,7 @@ enum First {
 }
 
 impl Start {
-    pub fn new(source: &Source, lease: &Lease, splitting: Splitting, batch_rows: u64) -> Self {
+    pub fn new(source: &Source, lease: &LeasedTask, splitting: Splitting, batch_rows: u64) -> Self {
         let blocks = lease.task.bundle.blocks();
         let first = match lease.unclaimed().len() == splitting.extent([]) {
             true => First::Bundle(Scans::start(source, blocks)),

@@ -8,14 +8,14 @@ use rebundle_model::{BlockRange, Span};
 use super::shared_scan::{Load, SharedScan};
 use super::shelves::{Scans, Shelves};
 use super::source::Source;
-use super::{Halt, Lease};
+use super::{Halt, LeasedTask};
 use crate::Fault;
 
-pub fn scan(source: &Source, lease: &Lease) -> Scans {
+pub fn scan(source: &Source, lease: &LeasedTask) -> Scans {
     Scans::start(source, blocks(lease, lease.unclaimed()))
 }
 
-fn blocks(lease: &Lease, span: Span) -> BlockRange {
+fn blocks(lease: &LeasedTask, span: Span) -> BlockRange {
     let first = lease.task.bundle.first_block();
     BlockRange { start: first + span.start, end: first + span.end }
 }

@@ -17,7 +17,7 @@ use rebundle_model::worker_link::{Ending, Failure};
 use rebundle_model::{Problem, layout};
 use tokio_util::task::TaskTracker;
 
-use super::lease::{Lease, Piece};
+use super::lease::{Checkpoint, LeasedTask};
 use super::pace::Pace;
 use crate::batches::visible_bytes;
 use crate::{Call, Fault, Function, Input, Printer};
@@ -52,7 +52,7 @@ pub struct Consumer {
     /// The slot's time that it has used, in all and when it last reported.
     pub spent: Duration,
     pub charged: Duration,
-    lease: Arc<Lease>,
+    lease: Arc<LeasedTask>,
     pub print: Printer,
     output: Output,
     /// Opened by the first output row since the last result.
@@ -89,7 +89,7 @@ pub struct Usage {
 }
 
 impl Consumer {
-    pub fn new(lease: &Arc<Lease>, at: usize, run: Arc<Loaded>, output: Output) -> Self {
+    pub fn new(lease: &Arc<LeasedTask>, at: usize, run: Arc<Loaded>, output: Output) -> Self {
         let printing = Arc::downgrade(lease);
         let print = Arc::new(move |text| {
             if let Some(lease) = printing.upgrade() {
@@ -200,7 +200,7 @@ impl Consumer {
 
     /// Closes the open file. Once it is stored and all earlier ones are reported, it is reported as
     /// the output of `piece`. If it cannot be stored, the attempt ends.
-    pub fn report(&mut self, piece: Piece, uploads: &TaskTracker) {
+    pub fn report(&mut self, piece: Checkpoint, uploads: &TaskTracker) {
         let (lease, at, earlier) = (Arc::clone(&self.lease), self.at, self.reported());
         let digest = self.digester.as_mut().map(Digester::take);
         let close = AssertUnwindSafe(|| self.file.take().map_or(Ok(None), FileWriter::close));

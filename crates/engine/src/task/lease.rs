@@ -19,7 +19,7 @@ use crate::slot::Outbox;
 
 const STORE_BEAT: Duration = Duration::from_millis(200);
 
-pub struct Lease {
+pub struct LeasedTask {
     pub task: Task,
     /// Cancelled when no more input should be taken: on a drain, or when every attempt has ended.
     pub stop: CancellationToken,
@@ -39,13 +39,13 @@ struct State {
 }
 
 /// What one result adds to its span.
-pub struct Piece {
+pub struct Checkpoint {
     pub span: Span,
     pub cost: Duration,
     pub bytes_read: u64,
 }
 
-impl Lease {
+impl LeasedTask {
     pub fn new(task: Task, outbox: Outbox) -> Self {
         let state = State {
             unclaimed: task.span,
@@ -150,7 +150,7 @@ impl Lease {
     pub fn result(
         &self,
         at: usize,
-        piece: Piece,
+        piece: Checkpoint,
         file: Option<DataFile>,
         digest: Option<RowDigest>,
     ) {

@@ -36,7 +36,7 @@ use tokio_util::task::TaskTracker;
 
 use self::consumer::{Consumer, Output};
 pub use self::consumer::{Loaded, ending};
-pub use self::lease::Lease;
+pub use self::lease::LeasedTask;
 pub use self::pace::Pace;
 use self::routes::Routes;
 use self::shared_scan::{Again, SharedScan};
@@ -58,7 +58,7 @@ pub struct Runner {
 
 /// A task whose first bytes are on their way.
 pub struct Prepared {
-    lease: Arc<Lease>,
+    lease: Arc<LeasedTask>,
     consumers: Vec<Consumer>,
     /// The first consumer's. The others are cut alike.
     run: Arc<Loaded>,
@@ -115,7 +115,7 @@ impl Runner {
     /// Waits until there is memory to fetch ahead, and starts to. `None` if the task has ended.
     pub async fn prepare(
         &self,
-        lease: Arc<Lease>,
+        lease: Arc<LeasedTask>,
         mut runs: Vec<(usize, Arc<Loaded>)>,
     ) -> Option<Prepared> {
         let bytes: u64 = lease.task.inputs.iter().flatten().map(|file| file.bytes).sum();
@@ -161,7 +161,7 @@ impl Runner {
     /// Each source, read for all of `runs` at once.
     fn sources(
         &self,
-        lease: &Lease,
+        lease: &LeasedTask,
         runs: &[(usize, Arc<Loaded>)],
     ) -> Result<Vec<Source>, Problem> {
         let plan = &runs[0].1.plan;
@@ -235,7 +235,7 @@ impl Runner {
     }
 }
 
-fn first_scans(run: &Loaded, sources: &[Source], lease: &Lease) -> FirstScans {
+fn first_scans(run: &Loaded, sources: &[Source], lease: &LeasedTask) -> FirstScans {
     let (splitting, each) = (run.plan.splitting, sources.iter());
     if let Some(rows) = run.function.whole_blocks() {
         return FirstScans::Batches(batches::Start::new(&sources[0], lease, splitting, rows));

@@ -4,7 +4,7 @@ use rebundle_columnar::Scan;
 
 use super::shared_scan::{Load, SharedScan};
 use super::source::{Reader, Source};
-use super::{Halt, Lease};
+use super::{Halt, LeasedTask};
 use crate::Input;
 use crate::batches::slices;
 
@@ -12,7 +12,7 @@ use crate::batches::slices;
 /// is in the cache, and a route that takes few rows still gets enough to be worth a call.
 const BATCHES_AT_ONCE: usize = 8;
 
-pub fn scan(source: &Source, lease: &Lease) -> Scan {
+pub fn scan(source: &Source, lease: &LeasedTask) -> Scan {
     source.scan(lease.task.bundle.blocks(), |options| {
         options.span = Some(lease.unclaimed());
         options.batch_rows *= BATCHES_AT_ONCE;

@@ -12,7 +12,7 @@ use rebundle_model::worker_link::Ending;
 
 use super::Runner;
 use super::consumer::{Consumer, Terms, ending};
-use super::lease::{Lease, Piece};
+use super::lease::{Checkpoint, LeasedTask};
 use crate::{Fault, Input};
 
 /// A consumer leaves the scan once it has cost this many times what the scan and an average other
@@ -25,7 +25,7 @@ pub const OUTPUT_BYTES: usize = 16 << 20;
 
 pub struct SharedScan<'a> {
     pub runner: &'a Runner,
-    pub lease: &'a Arc<Lease>,
+    pub lease: &'a Arc<LeasedTask>,
     consumers: Vec<Consumer>,
     /// The input that has been computed since the last result.
     done: Span,
@@ -53,7 +53,7 @@ pub enum Load<'a> {
 pub struct Again;
 
 impl<'a> SharedScan<'a> {
-    pub fn new(runner: &'a Runner, lease: &'a Arc<Lease>, consumers: Vec<Consumer>) -> Self {
+    pub fn new(runner: &'a Runner, lease: &'a Arc<LeasedTask>, consumers: Vec<Consumer>) -> Self {
         consumers.iter().for_each(|consumer| consumer.run.pace.lock().begin_task());
         let (start, now) = (lease.task.span.start, Instant::now());
         Self {
@@ -208,7 +208,7 @@ impl<'a> SharedScan<'a> {
     }
 
     /// Closes the span that is done. Each consumer pays its own time and a share of the rest.
-    fn pieces(&mut self) -> Vec<Piece> {
+    fn pieces(&mut self) -> Vec<Checkpoint> {
         let span = self.done;
         self.done.start = span.end;
         let count = self.consumers.len().max(1) as u32;
@@ -218,7 +218,7 @@ impl<'a> SharedScan<'a> {
         let bytes_read = self.lease.take_bytes_read() / u64::from(count);
         let piece = |consumer: &mut Consumer| {
             let own = consumer.spent - std::mem::replace(&mut consumer.charged, consumer.spent);
-            Piece { span, cost: own + share, bytes_read }
+            Checkpoint { span, cost: own + share, bytes_read }
         };
         self.consumers.iter_mut().map(piece).collect()
     }

@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use rebundle_columnar::Scan;
 use rebundle_model::{BlockRange, Span};
 
-use super::Lease;
+use super::LeasedTask;
 use super::census::{Census, block_numbers, inconsistent, only};
 use super::source::{Reader, Source};
 use super::spool::Spool;
@@ -79,7 +79,7 @@ impl Shelves {
         source: &Source,
         Scans { first, second }: Scans,
         blocks: BlockRange,
-        lease: &Arc<Lease>,
+        lease: &Arc<LeasedTask>,
         scratch: &Path,
         memory: usize,
     ) -> Result<Self, Fault> {

@@ -11,7 +11,7 @@ use rebundle_model::connection::StoreAccess;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, Problem, layout};
 
-use super::Lease;
+use super::LeasedTask;
 use crate::{Batches, Fault};
 
 /// One client for each bucket, so that connections outlive tasks.
@@ -97,12 +97,12 @@ impl Source {
 /// A scan whose bytes and waits are charged to a task.
 pub struct Reader {
     pub scan: Scan,
-    lease: Arc<Lease>,
+    lease: Arc<LeasedTask>,
     charged: u64,
 }
 
 impl Reader {
-    pub fn new(scan: Scan, lease: &Arc<Lease>) -> Self {
+    pub fn new(scan: Scan, lease: &Arc<LeasedTask>) -> Self {
         Self { scan, lease: Arc::clone(lease), charged: 0 }
     }
 

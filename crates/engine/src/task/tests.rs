@@ -73,7 +73,7 @@ async fn a_consumer_that_panics_or_never_answers_leaves_the_others_to_finish() {
         SlotSetup { store, memory: 512 << 20, scratch: PathBuf::new(), python: Default::default() };
     let (said, pipe) = std::io::pipe().unwrap();
     let runner = Runner::new(setup, Duration::MAX, Io::default());
-    let lease = Arc::new(Lease::new(task, Outbox::new(pipe)));
+    let lease = Arc::new(LeasedTask::new(task, Outbox::new(pipe)));
     runner.run(runner.prepare(lease, consumers).await.unwrap()).await;
     runner.finish().await;
 

@@ -9,10 +9,10 @@ use rebundle_columnar::Scan;
 use super::shared_scan::{Load, SharedScan};
 use super::source::{Reader, Source};
 use super::spool::Spool;
-use super::{Halt, Lease};
+use super::{Halt, LeasedTask};
 use crate::Input;
 
-pub fn scan(source: &Source, lease: &Lease) -> Scan {
+pub fn scan(source: &Source, lease: &LeasedTask) -> Scan {
     source.scan(lease.task.bundle.blocks(), |_| {})
 }
 
@@ -43,7 +43,7 @@ pub async fn feed(
 }
 
 /// Reads the store again each time that it is opened.
-fn from_store(source: &Source, first: Scan, lease: &Arc<Lease>) -> Input {
+fn from_store(source: &Source, first: Scan, lease: &Arc<LeasedTask>) -> Input {
     let shared = Arc::new((source.clone(), Arc::clone(lease), Mutex::new(Some(first))));
     Input::new(move || {
         let shared = Arc::clone(&shared);

@@ -22,7 +22,7 @@ use super::audit::Audit;
 use super::checksum::{Checksummed, Corrupt};
 use super::clock::Clock;
 use super::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
-use super::lease::{Lease, Sighting};
+use super::lease::{LeaderLease, Sighting};
 use super::migrate::Stamp;
 use super::read::Reader;
 use super::writer::{self, Progress};
@@ -102,7 +102,7 @@ impl Home {
 
     async fn fill(
         &self,
-        lease: &mut Lease,
+        lease: &mut LeaderLease,
         vacancy: Sighting,
         url: &str,
     ) -> Result<State, Setback> {
@@ -188,8 +188,8 @@ impl Home {
         Admin::builder(self.db_path(), self.store.clone()).build()
     }
 
-    fn lease(&self) -> Lease {
-        Lease::new(self.store.clone(), self.folder.clone(), self.role)
+    fn lease(&self) -> LeaderLease {
+        LeaderLease::new(self.store.clone(), self.folder.clone(), self.role)
     }
 
     fn db_path(&self) -> Path {

@@ -53,7 +53,7 @@ pub(super) struct Sighting {
 }
 
 #[derive(Clone)]
-pub(super) struct Lease {
+pub(super) struct LeaderLease {
     store: Arc<dyn ObjectStore>,
     folder: Path,
     role: Role,
@@ -61,7 +61,7 @@ pub(super) struct Lease {
     not_found: u32,
 }
 
-impl Lease {
+impl LeaderLease {
     pub fn new(store: Arc<dyn ObjectStore>, folder: Path, role: Role) -> Self {
         Self { store, folder, role, highest_serial: 0, not_found: 0 }
     }
@@ -179,7 +179,7 @@ impl Lease {
 }
 
 pub(super) struct Held {
-    lease: Lease,
+    lease: LeaderLease,
     holder: Holder,
     seen: Sighting,
 }
@@ -235,7 +235,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_late_copy_of_inits_write_does_not_halt_the_holder() {
-        let mut lease = Lease::new(Arc::new(InMemory::new()), "state".into(), Role::Catalog);
+        let mut lease = LeaderLease::new(Arc::new(InMemory::new()), "state".into(), Role::Catalog);
         lease.create().await.unwrap();
         let vacancy = lease.wait_for_vacancy("here").await.unwrap();
         let mut held = lease.claim(vacancy, Uuid::nil(), "here").await.unwrap();

@@ -12,7 +12,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_model::{JobId, UserName, WorkerId};
 
-use super::sharing::Piece;
+use super::sharing::Assignment;
 use crate::Scheduler;
 use crate::job::WHOLE_SLOT;
 use crate::run::Run;
@@ -57,12 +57,12 @@ impl Scheduler {
     }
 
     /// `leaving` are the jobs that have the slot for now.
-    fn neediest_piece(&self, worker: WorkerId, leaving: &[JobId]) -> Option<Piece> {
+    fn neediest_piece(&self, worker: WorkerId, leaving: &[JobId]) -> Option<Assignment> {
         let run = self.wanting_runs().next().and_then(|_| self.neediest_run(worker, leaving))?;
         Some(self.next_piece(run).expect("a run that needs a lease has a free span"))
     }
 
-    fn piece_to_prefetch(&mut self, worker: WorkerId) -> Option<Piece> {
+    fn piece_to_prefetch(&mut self, worker: WorkerId) -> Option<Assignment> {
         if self.now.tick < self.fleet.no_prefetch_until {
             return None;
         }
@@ -131,7 +131,7 @@ impl Scheduler {
             && wanting.any(|run| self.scans.needed_by(run) > plenty)
     }
 
-    fn is_short(&self, piece: &Piece) -> bool {
+    fn is_short(&self, piece: &Assignment) -> bool {
         let runs = piece.jobs.iter().map(|job| &self.runs[&job.run]);
         let Some(predicted) = self.predict(runs, piece.bundle, piece.span) else { return false };
         let mut scans = BTreeMap::<_, f64>::new();

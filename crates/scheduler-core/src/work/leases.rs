@@ -7,13 +7,13 @@ use rebundle_model::worker_link::{self, ToWorker};
 use rebundle_model::{AttemptId, BundleId, JobId, RunId, Span, TaskId, WorkerId};
 
 use super::fleet::{Sample, Task};
-use super::sharing::Piece;
+use super::sharing::Assignment;
 use crate::job::{Job, Lease, WHOLE_SLOT};
 use crate::{Action, Rare, Scheduler};
 
 impl Scheduler {
-    pub(super) fn lease(&mut self, worker: WorkerId, piece: Piece) -> TaskId {
-        let Piece { bundle, span, jobs } = piece;
+    pub(super) fn lease(&mut self, worker: WorkerId, piece: Assignment) -> TaskId {
+        let Assignment { bundle, span, jobs } = piece;
         let (id, now) = (TaskId { epoch: self.epoch, serial: self.next_serial() }, self.now.tick);
         let mut task = Task::new(worker, bundle, span, jobs.clone(), now);
         task.first =

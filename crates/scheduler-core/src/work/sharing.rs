@@ -72,7 +72,7 @@ impl Terms {
 }
 
 /// A span of a bundle, and the jobs that all need it.
-pub(super) struct Piece {
+pub(super) struct Assignment {
     pub bundle: BundleId,
     pub span: Span,
     pub jobs: Vec<JobId>,
@@ -239,7 +239,7 @@ impl Scheduler {
     }
 
     /// The best span to lease for this run, with every other run that needs the same span.
-    pub(super) fn next_piece(&self, lead: &Run) -> Option<Piece> {
+    pub(super) fn next_piece(&self, lead: &Run) -> Option<Assignment> {
         let seat = lead.seat?;
         let group = &self.scans.0[&seat.group];
         let (bundle, readers) = group.scan.next_for(seat.index, self.expects_company(lead))?;
@@ -274,7 +274,7 @@ impl Scheduler {
         let edges = wants.iter().flat_map(|(_, span)| [span.start, span.end]);
         let end = edges.filter(|edge| *edge > start).min()?;
         let jobs = wanting(start).map(|(run, _)| run.job_id(bundle)).collect();
-        Some(Piece { bundle, span: Span { start, end }, jobs })
+        Some(Assignment { bundle, span: Span { start, end }, jobs })
     }
 }
 

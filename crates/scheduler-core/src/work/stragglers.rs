@@ -8,7 +8,7 @@ use rebundle_model::{Span, TaskId, WorkerId};
 
 use super::fleet::Task;
 use super::outlook::Outlook;
-use super::sharing::Piece;
+use super::sharing::Assignment;
 use crate::{Rare, Scheduler};
 
 const LEAST_STALL_MS: f64 = 3000.0;
@@ -72,7 +72,7 @@ impl Scheduler {
     }
 
     /// None if every attempt in the task has a rival already.
-    pub(super) fn backup_piece(&self, id: TaskId) -> Option<Piece> {
+    pub(super) fn backup_piece(&self, id: TaskId) -> Option<Assignment> {
         let task = &self.fleet.tasks[&id];
         let unrivalled = task.jobs.iter().filter_map(|job| {
             let working = self.runs.get(&job.run).filter(|run| run.seat.is_some())?.working(job)?;
@@ -88,6 +88,6 @@ impl Scheduler {
             *job == first || (*other == span && !alone && !other_alone)
         };
         let jobs = unrivalled.into_iter().filter(joins).map(|(job, ..)| job.clone()).collect();
-        Some(Piece { bundle: task.bundle, span, jobs })
+        Some(Assignment { bundle: task.bundle, span, jobs })
     }
 }

@@ -7,7 +7,7 @@ use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{Ending, Failure, Progress, Report};
 use rebundle_model::{AttemptId, JobId, RunId, TaskId};
 
-use super::{Action, Ledger};
+use super::{Action, WorkerState};
 
 /// How long a slot may take to stop a task that nobody wants any more.
 const REVOKE_GRACE: Duration = Duration::from_secs(5);
@@ -125,7 +125,7 @@ impl SlotState {
     }
 }
 
-impl Ledger {
+impl WorkerState {
     pub(super) fn slot_started(&mut self, slot: usize) {
         assert!(!self.slots[slot].is_alive(), "slot {slot} was started twice");
         self.slots[slot].life = Life::Up;

@@ -1,6 +1,6 @@
 //! Benchmarks of a real scheduler, catalog and store under simulated workers.
 //!
-//! A simulated worker is the real worker's ledger on a real connection. Only its slot is pretend:
+//! A simulated worker is the real worker's state machine on a real connection. Only its slot is pretend:
 //! it reads nothing, waits, and stages one tiny object for each job, which the catalog checks.
 
 pub mod fleet;

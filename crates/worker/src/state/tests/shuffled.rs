@@ -1,4 +1,4 @@
-//! The ledger's guarantees, under seeded interleavings of the scheduler, the pipes and the slots.
+//! The state machine's guarantees, under seeded interleavings of the scheduler, the pipes and the slots.
 
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -18,7 +18,7 @@ struct Child {
 }
 
 struct World {
-    ledger: Ledger,
+    state: WorkerState,
     children: [Child; SLOTS],
     live: BTreeSet<AttemptId>,
     started: BTreeSet<TaskId>,
@@ -26,7 +26,7 @@ struct World {
 
 impl World {
     fn step(&mut self, event: Event) {
-        for action in self.ledger.step(Tick(0), event) {
+        for action in self.state.step(Tick(0), event) {
             match action {
                 Action::ToSlot(slot, message) => self.children[slot].input.push_back(message),
                 Action::ToScheduler(ToScheduler::Report(Report::Ended { attempt, .. })) => {
@@ -88,7 +88,7 @@ impl World {
     fn empty_the_pipes(&mut self) {
         while (0..SLOTS).any(|slot| self.child_reads(slot) || self.worker_reads(slot)) {}
         let loads = self.children.each_ref().map(|child| child.tasks.len());
-        let waiting = loads.contains(&2) || !self.ledger.queue.is_empty();
+        let waiting = loads.contains(&2) || !self.state.queue.is_empty();
         assert!(!(waiting && loads.contains(&0)), "a task waits beside an idle slot: {loads:?}");
     }
 }
@@ -109,7 +109,7 @@ impl Child {
 fn play(seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut world = World {
-        ledger: Rig::new(SLOTS as u32).ledger,
+        state: Rig::new(SLOTS as u32).state,
         children: Default::default(),
         live: BTreeSet::new(),
         started: BTreeSet::new(),
@@ -135,7 +135,7 @@ fn play(seed: u64) {
         world.empty_the_pipes();
         world.child_works(turn % SLOTS);
     }
-    assert!(world.live.is_empty() && world.ledger.held.is_empty(), "left: {:?}", world.live);
+    assert!(world.live.is_empty() && world.state.held.is_empty(), "left: {:?}", world.live);
 }
 
 #[test]

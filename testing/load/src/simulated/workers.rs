@@ -13,7 +13,7 @@ use rebundle_model::api::nodes::Role;
 use rebundle_model::worker_link::{Report, ToScheduler, ToWorker};
 use rebundle_node::link::{Dialer, Link, Receiver, Sender};
 use rebundle_node::{Settings, die_with_parent, now};
-use rebundle_worker::ledger::{Action, Event, Identity, Ledger};
+use rebundle_worker::state::{Action, Event, Identity, WorkerState};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use uuid::Uuid;
@@ -140,7 +140,7 @@ impl Connection {
 
 async fn work(dialer: Dialer, mut slot: Slot) {
     let (worker, host) = (WorkerId(Uuid::new_v4()), "simulated".into());
-    let mut ledger = Ledger::new(Identity { worker, host, pid: std::process::id(), slots: 1 });
+    let mut state = WorkerState::new(Identity { worker, host, pid: std::process::id(), slots: 1 });
     let mut connection = Connection::dial(dialer);
     let mut ticks = interval_at(Instant::now() + TICK.mul_f64(rand::random()), TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -156,7 +156,7 @@ async fn work(dialer: Dialer, mut slot: Slot) {
             }
             _ => {}
         }
-        for action in ledger.step(now().tick, event) {
+        for action in state.step(now().tick, event) {
             match action {
                 Action::ToScheduler(message) => {
                     if let ToScheduler::Report(Report::Ended { .. }) = message {

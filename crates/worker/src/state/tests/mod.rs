@@ -8,9 +8,9 @@ mod shuffled;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A ledger, and its actions as short lines.
+/// A state machine, and its actions as short lines.
 struct Rig {
-    ledger: Ledger,
+    state: WorkerState,
     now: Tick,
 }
 
@@ -86,7 +86,7 @@ impl Rig {
     /// Connected, with its slots started and the plans of runs `a` and `b`.
     fn new(slots: u32) -> Self {
         let identity = Identity { worker: WorkerId(Uuid::nil()), host: "h".into(), pid: 1, slots };
-        let mut rig = Self { ledger: Ledger::new(identity), now: Tick(0) };
+        let mut rig = Self { state: WorkerState::new(identity), now: Tick(0) };
         for slot in 0..slots as usize {
             rig.step(Event::SlotStarted(slot));
         }
@@ -113,7 +113,7 @@ impl Rig {
     }
 
     fn step(&mut self, event: Event) -> Vec<String> {
-        self.ledger.step(self.now, event).into_iter().filter_map(line).collect()
+        self.state.step(self.now, event).into_iter().filter_map(line).collect()
     }
 
     fn hear(&mut self, message: ToWorker) -> Vec<String> {
@@ -335,7 +335,7 @@ fn a_heartbeat_comes_at_the_pace_that_the_scheduler_sets() {
     rig.hear(ToWorker::Pace(Duration::from_secs(1)));
     let beats = (0..30).flat_map(|_| {
         rig.now = rig.now + TICK;
-        rig.ledger.step(rig.now, Event::Tick)
+        rig.state.step(rig.now, Event::Tick)
     });
     assert_eq!(beats.count(), 3);
 }

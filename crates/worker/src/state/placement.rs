@@ -10,14 +10,14 @@ use rebundle_model::slot_link::ToSlot;
 use rebundle_model::worker_link::Ending;
 
 use super::slots::{Handed, Stage};
-use super::{Action, Ledger};
+use super::{Action, WorkerState};
 
 /// A waiting task has been passed by many once this many for each slot were handed out after it.
 const PASSED_PER_SLOT: u64 = 3;
 /// A slot with this many tasks that are only uploading is handed no more.
 const MAX_UPLOADING: usize = 8;
 
-impl Ledger {
+impl WorkerState {
     pub(super) fn place_tasks(&mut self) {
         if self.is_draining() {
             while let Some(task) = self.queue.pop_front() {

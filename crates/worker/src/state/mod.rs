@@ -84,7 +84,7 @@ struct Held {
 }
 
 #[derive(Debug)]
-pub struct Ledger {
+pub struct WorkerState {
     identity: Identity,
     connected: bool,
     /// Known once a scheduler has said welcome.
@@ -106,7 +106,7 @@ pub struct Ledger {
     actions: Vec<Action>,
 }
 
-impl Ledger {
+impl WorkerState {
     pub fn new(identity: Identity) -> Self {
         Self {
             slots: (0..identity.slots).map(|_| SlotState::default()).collect(),

@@ -4,9 +4,9 @@ use rebundle_model::slot_link::ToSlot;
 use rebundle_model::worker_link::{Ending, Report, Task, ToWorker};
 use rebundle_model::{AttemptId, TaskId};
 
-use super::{Action, Held, Ledger};
+use super::{Action, Held, WorkerState};
 
-impl Ledger {
+impl WorkerState {
     pub(super) fn hear_scheduler(&mut self, message: ToWorker) {
         match message {
             ToWorker::Welcome { epoch: _, lease } => self.lease = Some(lease),

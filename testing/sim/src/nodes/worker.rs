@@ -1,9 +1,9 @@
-//! A worker: the real ledger, its link, and its slots behind pipes that take time.
+//! A worker: the real state machine, its link, and its slots behind pipes that take time.
 
 use rebundle_model::WorkerId;
 use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{Ending, Failure, Report, ToScheduler};
-use rebundle_worker::ledger::{self, Action, Event, Identity, Ledger};
+use rebundle_worker::state::{self, Action, Event, Identity, WorkerState};
 
 use super::slot::{Exit, Slot};
 use crate::coverage::Seen;
@@ -12,7 +12,7 @@ use crate::env::{Env, Pid, Role};
 use crate::nodes;
 use crate::oracle::Verdict;
 
-const TICK_MS: u64 = ledger::TICK.as_millis() as u64;
+const TICK_MS: u64 = state::TICK.as_millis() as u64;
 const RESTART_MS: u64 = 200;
 const CRASHED: &str = "the slot died";
 const KILLED: &str = "the slot was killed from outside";
@@ -23,7 +23,7 @@ pub enum Input {
     ToSlot(Life, ToSlot),
     Work(Life),
     /// Has come through a slot's pipe.
-    Ledger(Event),
+    WorkerState(Event),
     KillSlot,
     Drain,
 }
@@ -46,7 +46,7 @@ struct Place {
 
 pub struct Server {
     pid: Pid,
-    ledger: Ledger,
+    state: WorkerState,
     places: Vec<Place>,
     link: Option<Link>,
     slowness: u64,
@@ -56,13 +56,13 @@ impl Server {
     pub fn start(env: &mut Env) -> (Pid, Self) {
         let (pid, slots) = (env.spawn(Role::Worker), env.scenario.slots);
         let worker = WorkerId(env.dice.uuid());
-        let ledger = Ledger::new(Identity { worker, host: pid.to_string(), pid: 0, slots });
+        let state = WorkerState::new(Identity { worker, host: pid.to_string(), pid: 0, slots });
         let places: Vec<_> = (0..slots).map(|_| Place::default()).collect();
         (0..places.len()).for_each(|place| env.post(0, pid, Input::StartSlot(place)));
         env.set_alarm(pid, TICK_MS);
         env.post(1, pid, nodes::Input::Dial);
         let slowness = env.dice.pick(&[1, 1, 1, 1, 1, 4]);
-        (pid, Self { pid, ledger, places, link: None, slowness })
+        (pid, Self { pid, state, places, link: None, slowness })
     }
 
     pub fn is_busy(&self) -> bool {
@@ -97,7 +97,7 @@ impl Server {
 
     fn take_own(&mut self, env: &mut Env, input: Input) -> Verdict {
         match input {
-            Input::StartSlot(_) if self.ledger.is_draining() => {}
+            Input::StartSlot(_) if self.state.is_draining() => {}
             Input::StartSlot(place) => {
                 let life = Life { place, serial: env.next_serial() };
                 let child = Some((life, Slot::new(self.slowness)));
@@ -113,7 +113,7 @@ impl Server {
                 }
                 self.run_slot(env, life, Slot::work)?;
             }
-            Input::Ledger(event) => {
+            Input::WorkerState(event) => {
                 if let Event::SlotDied(place, _) = event {
                     env.post(RESTART_MS, self.pid, Input::StartSlot(place));
                 }
@@ -154,7 +154,7 @@ impl Server {
 
     fn pipe_out(&mut self, env: &mut Env, place: usize, event: Event) {
         let wait = pipe(env, &mut self.places[place].output_until);
-        env.post(wait, self.pid, Input::Ledger(event));
+        env.post(wait, self.pid, Input::WorkerState(event));
     }
 
     fn end_slot(&mut self, env: &mut Env, place: usize, cause: Option<&str>) {
@@ -165,7 +165,7 @@ impl Server {
     }
 
     fn step(&mut self, env: &mut Env, event: Event) {
-        for action in self.ledger.step(env.clock(self.pid).tick, event) {
+        for action in self.state.step(env.clock(self.pid).tick, event) {
             match action {
                 Action::ToScheduler(message) => {
                     if let ToScheduler::Report(Report::Ended {
