@@ -57,7 +57,7 @@ pub fn table(records: &dyn Records, name: &TableName) -> Result<Table> {
     }
     let known = tables(records)?.into_iter().map(|table| table.name.to_string());
     Err(Problem::not_found(format!("there is no table `{name}`"))
-        .hint("`rebundle tables` lists them, and `rebundle import` adds a source")
+        .hint("`rebundle tables` lists them, `import` adds a source, and `restore` undoes a drop")
         .suggest(&name.to_string(), known))
 }
 

@@ -233,6 +233,10 @@ pub fn conclude(status: &RunStatus) -> Result<(), Exit> {
     let (ending, otherwise) = match status.state {
         RunState::Done => {
             let took = status.ended_at.unwrap_or(status.submitted_at) - status.submitted_at;
+            let is_all_its_own = status.counts.committed == status.counts.total;
+            if is_all_its_own && status.rows == 0 && !status.restores {
+                note(format_args!("The function made no rows; check its filters and signatures"));
+            }
             note(format_args!("Done in {}: {counts}", output::duration(took)));
             return Ok(());
         }

@@ -39,6 +39,14 @@ fn a_run_that_would_lose_nine_tenths_leaves_the_table_as_it_was() {
 }
 
 #[test]
+fn a_first_run_that_makes_no_rows_says_so() {
+    let cluster = start("--workers 1");
+    negate_where(&cluster, "n < 0");
+    cluster.ok("run f.sql --into new").says("made no rows; check its filters");
+    assert!(!cluster.ok("run good.sql --into new").stderr.contains("made no rows"));
+}
+
+#[test]
 fn emptying_most_bundles_is_ordinary_and_a_range_is_judged_by_its_own_rows() {
     let cluster = start("--workers 1");
     negate_where(&cluster, "n >= 170");
