@@ -51,33 +51,52 @@ The generator is in Python, beside DuckDB, so a change to it needs no build.
 | `TRY_CAST(x AS DECIMAL(4, 2)) NOT IN (1)` | Rows in which the cast is null, since the optimiser dropped it | Right |
 | `x::INT AS x` beside `unnest`; a lookup that casts the column that ties it; a tuple of binary and text `IN` a subquery | Refused misleadingly | Right |
 | `sum(DISTINCT x)` over a window against its input's order | Passed the check, and failed every bundle | Right |
+| `count(*) OVER ()` under `ORDER BY k LIMIT 1`, over a subquery with that order | Counted one row: see [below](#a-limit-below-a-window) | Right |
 
 The first 100,000 queries (seeds 1000 to 1199) ran before most of those were mended. Nine answers
-differed: one for each of the first three faults, and six by dialect. The latest 90,000:
+differed: one for each of the first three faults, and six by dialect. Later ones:
 
 | Seeds | Built from | Queries | Wrong | Refused | Failed a bundle |
 |---|---|--:|--:|--:|--:|
 | 20000 to 20039 | 7fe9d21, before `TRY_CAST` was mended | 20,000 | 0 | 6.7% | 0.6% |
 | 21000 to 21059 | 5bb52bb | 30,000 | 0 | 6.5% | 0.8% |
-| 22000 to 22079 | 0109e13 with every mend above | 40,000 | 1, by `query` | 5.9% | 0.9% |
+| 22000 to 22079 | 0109e13 with every mend but the window's | 40,000 | 1, by `query` | 5.9% | 0.9% |
+| 30000 to 30199 | f3ccd8a, with every mend above | 100,000 | 0 | 6.1% | 1.0% |
+
+Of the last 100,000, DuckDB judged 92,923 answers of a slot alone, 41,151 split, 57,609 shared, 384
+through a cluster, and 94,268 of `query`. It could not answer 18 queries. They took 12 minutes with 24 jobs.
 
 A third needed `--per-bundle`. Nearly every failure is a null hash or an overflow. Half of the refusals are
 correlated subqueries that are tied by more than `=`; then come `EXISTS`, `IN` or `HAVING` on a correlated
-total (0.9% of queries) and a block column that is a decimal, from a signed and an unsigned one (0.5%).
+total (0.8% of queries) and a block column that is a decimal, from a signed and an unsigned one (0.5%).
 
 Each wrong kind showed about once in 100,000, so others as rare are likely. **Not mended:**
 
-- `--seed 22033 --only 341` is wrong. `SELECT k, count(*) OVER () FROM (... ORDER BY k LIMIT 4) WHERE ...
-  ORDER BY k LIMIT 1` counts one row. It is right without the filter, the inner sort or the outer one.
-  So the sort seems to take its limit below the window. It was seen only on `query`'s several partitions.
 - `dense_rank() ... * 0 <> 1`, through a subquery, fails its bundle in Arrow's words: the two sides are
-  decimals of different widths, probably since the product becomes a constant. About one query in 40,000.
+  decimals of different widths, probably since the product becomes a constant. Eight of the last 100,000
+  failed on such a comparison.
+- `--seed 30016 --only 431` fails its bundle with `UInt32 / Int64`. It has a `LATERAL` subquery that is tied
+  by a quotient, inside `= ALL`.
 - Once, two aggregates that differ only in a subquery or a cast were refused by a bundle, not by the check.
 
 Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, and equal names 3.
 
+## A limit below a window
+
+To spare a sort, DataFusion's `replace_with_order_preserving_variants` makes a merge further down keep
+order, and gives it the sort's limit, whatever lies between. Its source also shows that, when it gives
+up, it takes the order from merges that choose a subquery's `LIMIT`; no query has shown that.
+
+It has no switch. Hiding the order below each sort with a limit would mend only the first fault, so
+`exact/merges.rs` runs the other steps of `EnsureRequirements` without it. That may leave a sort where a
+merge would do; the cost was not measured.
+
+Of 260 variants (windows, frames, `OFFSET`, `DISTINCT`, `unnest`, joins and unions), 20 were wrong by
+`query` and 8 by a slot. None is now.
+
 ## Wrong guesses
 
+- **That the limit below a window needed `query`'s several partitions.** `UNION ALL` gives a slot several too.
 - **That `ROLLUP (t.a, a)` was our fault.** DuckDB sees two keys there, and PostgreSQL one.
 - **That DuckDB could be the only judge.** Its optimiser gave a row for a block that no table has.
   An answer is wrong only if it differs from DuckDB's both with and without the optimiser. That
