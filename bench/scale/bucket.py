@@ -1,11 +1,14 @@
 """Moves files to and from a cluster's data bucket with curl, so that a machine needs no packages."""
 
 import json
+import random
+import socket
 import subprocess
 import tempfile
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
 
 @dataclass
@@ -30,6 +33,13 @@ class Bucket:
             self.get([(key, Path(file.name))])
             return Path(file.name).read_bytes()
 
+    def _any_node(self) -> str:
+        """One of the endpoint's addresses, for `--resolve`. curl would always take the first."""
+        url = urlsplit(self.store["endpoint"])
+        port = url.port or socket.getservbyname(url.scheme)
+        address = random.choice(socket.getaddrinfo(url.hostname, port, socket.AF_INET))[4][0]
+        return f"{url.hostname}:{port}:{address}"
+
     def _transfer(self, direction: str, files: Iterable[tuple[str, Path]]) -> None:
         base = f"{self.store['endpoint'].rstrip('/')}/{self.store['bucket']}"
         transfers = [
@@ -43,6 +53,7 @@ class Bucket:
             ("user", f"{self.store['access_key']}:{self.store['secret_key']}"),
             ("aws-sigv4", f"aws:amz:{self.store['region']}:s3"),
             ("header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"),
+            ("resolve", self._any_node()),
             *transfers,
         ]
         # On stdin, the keys stay out of the process list.

@@ -1,7 +1,8 @@
 """Times decoders on a cluster of many machines, and checks every bundle that they wrote.
 
-`generate` and `check` are run on many machines at once, each with its own `--part`. The chain is
-made of shards, each a small Corvid chain with at most one hot bundle, so that no machine needs all.
+`ceiling`, `generate` and `check` are run on many machines at once, the last two each with its own
+`--part`. The chain is made of shards, each a small Corvid chain with at most one hot bundle, so
+that no machine needs all.
 `rebundle` and `corvid-check` must be on the PATH.
 """
 
@@ -21,18 +22,19 @@ from threading import Event
 from typing import Any
 
 from bucket import Bucket
+from ceiling import bytes_per_second
 
 BUNDLE_BLOCKS = 1000
 COSTLY_HASHES = 24
 SMALL_RUN_PAUSE_S = 8
+PROGRESS_PAUSE_S = 0.5
 
 
 class Cluster:
-    def __init__(self, file: Path, endpoint: str | None) -> None:
+    def __init__(self, file: Path) -> None:
         self.file = file
         self.connection = json.loads(file.read_text())
-        store = self.connection["store"]
-        self.bucket = Bucket(store | {"endpoint": endpoint or store["endpoint"]})
+        self.bucket = Bucket(self.connection["store"])
 
     def command(self, *arguments: str) -> Any:
         command = ["rebundle", "--cluster", str(self.file), "--json", *arguments]
@@ -52,6 +54,11 @@ class Cluster:
             for partition in json.load(reply)["content"]["target"]:
                 first_block = int(partition["job"].split(".")[1])
                 yield from ((first_block, file["key"]) for file in partition["files"])
+
+
+def ceiling(cluster: Cluster, options: argparse.Namespace) -> None:
+    rate = bytes_per_second(cluster.bucket, options.streams, options.seconds)
+    print(json.dumps({"mb_per_second": round(rate / 1e6)}))
 
 
 def shards(options: argparse.Namespace) -> Iterator[tuple[range, list[str]]]:
@@ -95,6 +102,17 @@ def small_runs(cluster: Cluster, options: argparse.Namespace, ended: Event) -> l
     return seconds
 
 
+def progress(cluster: Cluster, ids: set[str], ended: Event) -> list[tuple[float, int]]:
+    """How many bundles those runs had committed, after so many seconds."""
+    samples: list[tuple[float, int]] = []
+    began = time.monotonic()
+    while not ended.wait(PROGRESS_PAUSE_S):
+        runs = [run for run in cluster.command("runs") if run["run"] in ids]
+        committed = sum(run["counts"]["committed"] for run in runs)
+        samples.append((round(time.monotonic() - began, 1), committed))
+    return samples
+
+
 def run(cluster: Cluster, options: argparse.Namespace) -> None:
     blocks = ["--blocks", options.blocks] if options.blocks else []
 
@@ -106,7 +124,9 @@ def run(cluster: Cluster, options: argparse.Namespace) -> None:
             return cluster.command("run", str(file), "--into", table, "--id", table, *blocks)
 
     ended = Event()
-    with ThreadPoolExecutor(len(options.functions) + 1) as analysts:
+    with ThreadPoolExecutor(len(options.functions) + 2) as analysts:
+        ids = {f"{options.tag}_{function.stem}" for function in options.functions}
+        watching = analysts.submit(progress, cluster, ids, ended)
         small = analysts.submit(small_runs, cluster, options, ended)
         began = time.monotonic()
         try:
@@ -116,6 +136,13 @@ def run(cluster: Cluster, options: argparse.Namespace) -> None:
         seconds = time.monotonic() - began
     report = {"tag": options.tag, "seconds": round(seconds, 2), "small_seconds": small.result()}
     report["jobs"] = sum(run["counts"]["committed"] for run in runs)
+    report["seconds_to_percent"] = {
+        percent: next(
+            (at for at, done in watching.result() if done * 100 >= percent * report["jobs"]),
+            report["seconds"],
+        )
+        for percent in [5, 25, 50, 75, 95, 99]
+    }
     report["rows"] = sum(run["rows"] for run in runs)
     for field in ["slot_ms", "redone_ms", "bytes_read", "bytes_written", "ever_unresolved"]:
         report[field] = sum(run["work"][field] for run in runs)
@@ -156,7 +183,6 @@ def check(cluster: Cluster, options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cluster", type=Path, default=os.environ.get("REBUNDLE_CLUSTER"))
-    parser.add_argument("--endpoint", help="this machine's own way into the store")
     commands = parser.add_subparsers(required=True)
 
     def command(name: str, action: Any, text: str) -> argparse.ArgumentParser:
@@ -164,10 +190,13 @@ def main() -> None:
         added.set_defaults(action=action)
         return added
 
+    probing = command("ceiling", ceiling, "measure the store with curl; add up the machines' rates")
     generating = command("generate", generate, "write a part of the chain into the bucket")
     running = command("run", run, "run functions at once, each into the table TAG_NAME")
     listing = command("list", list_files, "put the names of those tables' files in the bucket")
     checking = command("check", check, "compare a part of the listed tables with the oracle")
+    probing.add_argument("--streams", type=int, default=8)
+    probing.add_argument("--seconds", type=float, default=15)
     generating.add_argument("--prefix", default="chain")
     running.add_argument("--blocks")
     running.add_argument("--small", metavar="BLOCKS", help="meanwhile, time runs over these")
@@ -188,7 +217,7 @@ def main() -> None:
     options = parser.parse_args()
     if options.cluster is None:
         parser.error("name the connection file with --cluster or REBUNDLE_CLUSTER")
-    options.action(Cluster(options.cluster, options.endpoint), options)
+    options.action(Cluster(options.cluster), options)
 
 
 if __name__ == "__main__":
