@@ -1,6 +1,6 @@
 # What real machines found
 
-The figures and hardware are in [docs/scale.md](../docs/scale.md). Three things went wrong that no
+The figures and hardware are in [docs/scale.md](../docs/scale.md). These things went wrong that no
 run on one machine had shown. One scheduler and one catalog were enough: the catalog's loop was busy
 for 41 s in the 299 s of the dozen, so nothing was sharded.
 
@@ -82,6 +82,40 @@ answer, as `a_paused_scheduler_that_wakes_after_a_takeover_acknowledges_nothing`
 fall after some seconds without a renewal, but then an outage of the store would read as "no node is
 active" while one is. So it stays the node's own belief, and the operations page says so.
 
+## On 800 slots, a few store machines set the end
+
+At 5caeee6, from each machine's counters, sampled every second:
+
+| | 680 slots | 800 slots |
+|---|---|---|
+| Workers' uploads from second 5 to 35; from 40 to 65 | 11 to 20 GB/s; under 1.6 | 12 to 18 GB/s; about 0.5 at most |
+| Busy slots in that tail | All | 240 to 320 |
+| Store CPU in the tail: the median machine, the busiest | 14%, 86% | 8%, 89% |
+| Busiest pairs of store machines, each machine sending | Two pairs, 300 to 360 MB/s | One pair, 160 MB/s. One of the two had 30% of its CPU stolen |
+| Commit backlog at second 40, and how fast it fell | 12,500, 250 a second | 18,900, 500 a second |
+
+An object lives on one pair. So probably the idle slots split the last hot bundles, all pieces and
+their backups read the same pair, and the catalog's lookups of files there wait behind them, each
+holding up its whole request. No request was traced, and no remedy was tried. The candidates are a
+bound on the readers of one file that falls when splitting gains nothing, and commits that do not wait
+for their request's slowest lookup.
+
+On 104 slots the tail is gone: aba2809 took 104 and 124 s on a cluster of the same shape, with a third
+of that in the tail. There the store's CPU is steady at 64 to 71% and the workers' at 35 to 49%. What
+keeps the rate at three quarters of curl's was not found. Our uploads carry a CRC that MinIO
+verifies, and our requests are smaller.
+
+Mistakes in the method, to avoid next time:
+
+- `MINIO_API_REQUESTS_MAX` is divided among the nodes. 2,000 left 83 for each of 24 nodes, where
+  workers logged two slowdowns in the first run and 64 streams a machine got 429s. On 184 nodes it stalled the
+  generators, and was raised to 1,000 a node before anything was timed.
+- Tables were deleted from the drives by hand between runs, and with them the source's list of files. A first run
+  with failing machines failed at the scheduler's takeover, saying so. The source was imported again.
+  The deletion also overlapped the first seconds of the slowest run on 104 slots.
+- The large source was meant to have 7,700 bundles. A slip in the script made 3,100, so hot bundles
+  weigh more in those runs than on 104 slots. While generators still overwrote files, `import` refused them.
+
 ## Replaced figures
 
 From 289d684. The failing machines were first measured on 9 workers of 5 cores and MinIO on 6 machines
@@ -90,6 +124,133 @@ of 4, over 2,000 bundles (22 GB), with eleven of the dozen and the costly functi
 longest unresolved was 11.4 s, and all 24,000 bundles were right.
 
 From the 42,000 small bundles, a mean of 100 MB was extrapolated to take 16 to 43 minutes on 328 cores.
+
+### From 3b34f05
+
+Each is one run. A release build of 3b34f05, except under "Older code". AMD EPYC virtual machines with
+4 GiB of memory a core, and Linux. Their processors differ by up to a factor of two. Their network
+runs through tunnels that use their cores, with a round trip of 2 ms or more.
+
+| Role | Machines |
+|---|---|
+| Data store | MinIO on 50 of 3 cores |
+| Workers | 14 of 8 cores |
+| Scheduler, catalog | Each on 4 cores, with a standby on 1, over TLS |
+| State store | `rebundle store`, on 2 cores |
+
+MinIO 2025-01-20 ran with sets of two drives, no parity and `--no-compat`, over plain HTTP. A store
+with redundancy would need more machines.
+
+The source is a Corvid chain of 3.6 billion logs in 2,004 bundles: 208 GB, so 104 MB a bundle. Sizes
+are log-normal with a mean of about 70 MB, one bundle in a hundred is 40 times that, and four have
+about 4 GB. Every run had the standard faults: 2% each of the catalog's replies dropped, delayed and
+duplicated, and 350 requests a minute. Every bundle of every run in the tables was checked against
+the oracle's counts and checksums, and none was wrong.
+
+#### The dozen at 100 MB a bundle
+
+| Measured, on 112 cores | 112 slots | 224 slots |
+|---|---|---|
+| First submit until the slowest run was done | 133 s | 105 s |
+| Source a second | 1.57 GB | 1.98 GB |
+| Read, written | 217 GB, 398 GB | 230 GB, 399 GB |
+| Checked | 24,048 bundles, 6.5 billion rows | The same |
+| A run of 20 bundles meanwhile, from the same user | 8.2 to 13.3 s, median 10.4 | 14.2 to 21.3 s, median 16.6 |
+| Work redone, in slot seconds | 0 of 10,983 | 0.6 of 16,816 |
+| Longest that a bundle was unresolved | 2.9 s | 1.1 s |
+| CPU in use: workers | 53% | 70% |
+| CPU in use: the store, and its busiest machine | 57%, 83% | 67%, 85% |
+| CPU in use: scheduler, catalog | 8%, 5% | 8%, 6% |
+
+**Waiting for the store limited it.** Every slot was busy until the last seconds, while half of the
+workers' CPU time went unused. Requests are spread evenly over unequal machines, so the slowest
+probably set the pace. Two slots to a core hide some of the wait: the dozen is 26% faster, and a small
+run slower. Commits averaged 230 a second, far below the catalog's limit.
+
+That build gave the small run only an even share of its user's slots. A small run now goes first, which
+has been [measured on one machine](older-figures.md#scheduling-on-real-processes) alone.
+
+**Extrapolated, not measured.** At these rates, 42,000 bundles of 100 MB take 45 and 35 minutes. If
+both grow in proportion, 30 minutes needs about 135 worker cores and 180 for the store. The disks
+could not hold such a run.
+
+#### Scaling
+
+A slot for each core, and the same store. The costly function is the ERC-20 decoder, hashing each
+transfer 24 times. The ranges differ a little in size, so scaling is counted in rows written a second.
+
+| Work | Slots | Bundles | Time | Million rows/s | Of linear |
+|---|---|---|---|---|---|
+| Costly | 50 | 100 | 19.1 s | 3.97 | |
+| | 112 | 200 | 17.8 s | 8.35 | 94% |
+| The dozen | 50 | 600 | 51.5 s | 36.2 | |
+| | 112 | 2,004 | 133.0 s | 48.6 | **60%** |
+
+The dozen on 112 slots is the run above, so it also had small runs beside it.
+
+#### Machines failing
+
+The dozen over the whole source, starting on 112 slots.
+
+| Second | Fault | Effect |
+|---|---|---|
+| All along | Clocks off by -6 to +7 minutes, on six workers and both standbys | None |
+| 14 | Two workers of 14 destroyed | |
+| 25 | The active scheduler loses power | The standby is active within 2 s |
+| 39 | The active catalog loses power | Commits pause for about 4 s |
+| 53 to 73 | Four workers cut off | They work again within 2 s of healing |
+| 78 to 98 | Nothing that the active scheduler sends arrives | The other is active after 11 s |
+| 103 to 123 | Nothing reaches the active catalog | Commits pause for about 12 s |
+| 128 to 133 | The state store loses power, and with it all unsynced writes | Commits pause for about 8 s. Few were left by then |
+
+| | Without these faults | With them |
+|---|---|---|
+| Time | 133.0 s | 136.8 s |
+| Time that the lost slots explain | | 159 s |
+| Work redone, in slot seconds | 0 | 152 of 9,358 |
+| Longest unresolved | 2.9 s | 12.3 s |
+| A run of 20 bundles meanwhile | 8.2 to 13.3 s | 8.8 to 21.3 s |
+
+The explained time is that of 112 slots for 133 s, less 16 slots from second 14 and 32 slots for 20 s.
+The run beat it because the same work took 15% less slot time. Fewer slots wait less for the store,
+and these machines' speed varies between runs. So this shows no large cost, and cannot show a small one.
+
+#### Older code
+
+These are from 289d684, and 81a6368, which bounded splitting. Both precede the present reader, writer
+and splitting. They have not been repeated. The store was MinIO on 82 machines of 4 cores, and the
+source 8.4 billion logs in 42,000 bundles, 484 GB, as uneven as above.
+
+The dozen ran before that bound, on 800 slots that shared the store's 328 cores:
+
+| | Measured |
+|---|---|
+| First submit until the slowest run was done | 299 s |
+| Read, written | 512 GB (1.06 times the source), 1,015 GB in 556,528 files |
+| Checked against the oracle's counts and checksums | 504,000 bundles, 15.1 billion rows, none wrong |
+| A run of 20 bundles meanwhile, from the same user, twelve times | 1.2 to 7.9 s, median 3.0 |
+| Work redone | None |
+| Longest that a bundle was unresolved | 4.7 s |
+
+Two things limited it in turn. For the first 75 s, on the largest bundles, every slot was busy and
+the machines were the limit. After that slots waited for commits, which ran at about 2,000 a second,
+of the 2,917 that 350 requests of 500 jobs allow. That reads "350 commits a minute" as requests. A
+catalog that limits the swaps themselves would take a day.
+
+Scaling had a slot for each dedicated core, and 20 bundles for each slot. The costly function hashed
+every log 24 times, and then decoded swaps.
+
+| Slots | Costly: time | Bundles/s | Of linear | Dozen: time | Bundles/s | Of linear |
+|---|---|---|---|---|---|---|
+| 50 | 47.7 s | 21 | | 14.3 s | 840 | |
+| 200 | 45.1 s | 89 | 106% | 42.7 s * | 1,123 | 33% |
+| 400 | 46.5 s | 172 | 103% | 43.7 s | 2,199 | 33% |
+
+\* Half of this went on one bundle that was split over a thousand times. Bounding splits
+took the run on 400 slots from 97 s to 44. This one was not measured again.
+
+Over 100% is probably the machines' differing speeds. The dozen cannot scale on bundles this small:
+four times 840 is already more than the catalog allows.
 
 ## Wrong guesses
 
