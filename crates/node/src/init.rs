@@ -226,7 +226,9 @@ pub async fn run(args: Args) -> anyhow::Result<Created> {
     let cluster = Cluster::new(new, secrets);
     let settings_of =
         |role| Settings { allow_shared_state, ..cluster.settings(role, &schedulers, &catalogs) };
-    require_isolation(&settings_of(Role::Catalog)).await?;
+    // Without the URLs: a node judges those when it starts, once its `[tls]` has been filled in.
+    let stores = Settings { allow_shared_state, ..cluster.settings(Role::Catalog, &[], &[]) };
+    require_isolation(&stores).await?;
     set_up(&cluster).await?;
     let mut settings_files = Vec::new();
     for (role, listen) in listeners {

@@ -51,6 +51,15 @@ fn init_refuses_every_way_of_sharing_the_state_and_then_succeeds() {
 }
 
 #[test]
+fn init_leaves_plaintext_urls_for_the_nodes_to_refuse() {
+    let shell = Shell::default();
+    let (store, _runtime) = stand_in(&shell);
+    describe(&shell, store.access(), store.private_access(), store.read_only_access());
+    shell.ok(&format!("{INIT} --scheduler http://a.invalid:7410 --catalog http://a.invalid:7420"));
+    shell.run("worker --config cluster/worker.toml").exits(78).says("tls.allow_plaintext");
+}
+
+#[test]
 fn init_can_be_run_again_after_a_key_that_cannot_write_or_an_interruption() {
     let shell = Shell::default();
     let (store, runtime) = stand_in(&shell);
