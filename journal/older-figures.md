@@ -3,6 +3,140 @@
 These stood in the manual, and describe the commits that they name. The data path, the store client, the
 scheduler's tail and takeover have changed since most were taken. `docs/performance.md` has the commands that take them again.
 
+## Against Polars and Spark
+
+These are of 0.1.0 or just before, and `baseline` is 4c9dbe8, the first commit at which a run worked
+from end to end. On 8 cores, at the default size, on seeds that nothing was tuned on:
+
+| Work | Against | Times as fast | Range of the pairs | By CPU time | Goal |
+|---|---|---|---|---|---|
+| The dozen | Polars | 2.64 | 2.28 to 2.84 | 2.70 | 2.5: met, but not in two of six pairs |
+| A | Polars | 1.37 | 1.29 to 1.54 | 1.41 | 1.5: **missed** |
+| B | Polars | 0.97 | 0.80 to 1.32 | 1.23 | 1.5: **missed** |
+| C | Polars | 1.12 | 0.81 to 1.29 | 1.04 | 1.0: met, but not in the worst pair |
+| A | Spark | 5.23 | 5.22 to 5.41 | 5.61 | 5: met |
+| B | Spark | 5.71 | 4.27 to 5.75 | 5.57 | 5: met, but not in the worst pair |
+| The dozen | Polars, reading once | 1.65 | 1.55 to 1.80 | 1.66 | |
+| The dozen | `baseline` | 1.05 | 1.05 to 1.11 | 1.00 | |
+| A | `baseline` | 1.19 | 1.09 to 1.33 | 1.16 | |
+| B | `baseline` | 1.34 | 1.07 to 1.48 | 1.26 | |
+
+The dozen reads 1.66 times what A reads (the goal is at most 2), and the output is 1% larger than
+Polars' (at most 10%). One small bundle takes 50 ms from submit to done (at most 300).
+
+**A SQL run alone misses its goal, and B is about level with Polars.** The source's zstd is the largest
+cost, and the peers pay it too. After it, no one function takes over 6%.
+
+| Percent of CPU time | Decompressing | Decoding | ABI functions | Writing | The kernel | The rest |
+|---|---|---|---|---|---|---|
+| A | 34 | 13 | 7 | 19 | 9 | 18 |
+| B | 49 | 9 | 4 | 10 | 8 | 20 |
+
+Those profiles are from `perf record` of an earlier build, on a loaded machine with a newer processor.
+[The journal](speed.md) has the designs that were tried.
+
+### Every run
+
+```sh
+bench/run --seed 9203 --repeats 2 --work dozen A B C small --peers polars   # three times
+bench/run --seed 8191 --repeats 5 --work A B --peers polars --baseline PATH_TO_ITS_BINARY
+bench/run --seed 8191 --repeats 3 --work dozen --peers polars --baseline PATH_TO_ITS_BINARY
+bench/run --seed 8191 --repeats 3 --work A B --peers spark
+bench/run --seed 8191 --repeats 3 --work dozen --peers polars-fused
+```
+
+Release builds (Rust 1.95) of c4ac944 for the first command, 1d67a98 for the third and 05f2dcd for the others,
+on 200 bundles and about 3.4 GB of logs. The machines were virtual, with 32 AMD EPYC (family 25) cores
+and Linux 6.18, and their hosts had other tenants. The first three commands had a machine to themselves.
+The last two had 16 of its cores, while other benchmarks ran on the rest. The rows follow the order of
+the commands. The second and third commands' runs of Polars are in [the journal](speed.md#replaced-figures).
+
+| Work | Engine | Wall s | Median | CPU s | Output MB | Read MB |
+|---|---|---|---|---|---|---|
+| The dozen | rebundle | 9.23, 9.97, 9.84, 9.64, 13.01, 11.89 | 9.91 | 75.7 | 6,954 | 5,732 |
+| | `polars` | 26.25, 25.60, 26.04, 24.45, 30.68, 27.16 | 26.15 | 204.6 | 6,864 | |
+| A | rebundle | 2.71, 2.97, 2.61, 2.74, 2.94, 2.73 | 2.74 | 20.0 | 1,497 | 3,473 |
+| | `polars` | 4.17, 3.87, 3.59, 3.54, 3.89, 3.62 | 3.75 | 28.1 | 1,481 | |
+| B | rebundle | 1.78, 2.19, 1.49, 1.71, 2.00, 2.45 | 1.89 | 12.2 | 408 | 3,489 |
+| | `polars` | 2.35, 1.79, 1.75, 1.79, 1.89, 1.97 | 1.84 | 15.0 | 405 | |
+| C | rebundle | 5.30, 5.66, 5.78, 5.96, 7.36, 8.14 | 5.87 | 44.4 | 1,497 | 3,493 |
+| | `polars` | 6.84, 5.75, 5.82, 6.55, 7.66, 6.61 | 6.58 | 46.0 | 1,480 | |
+| Small | rebundle | 0.05, 0.05, 0.04, 0.04, 0.05, 0.05 | 0.05 | | | |
+| A | rebundle | 2.84, 2.50, 2.64, 2.73, 3.06 | 2.73 | 19.8 | 1,513 | 3,520 |
+| | `baseline` | 3.09, 2.96, 3.51, 3.26, 3.53 | 3.26 | 22.9 | 1,544 | 3,454 |
+| B | rebundle | 1.79, 1.72, 1.62, 1.67, 1.61 | 1.67 | 12.3 | 412 | 3,478 |
+| | `baseline` | 2.24, 1.84, 2.40, 2.29, 1.91 | 2.24 | 15.5 | 423 | 3,444 |
+| The dozen | rebundle | 10.57, 10.61, 9.98 | 10.57 | 81.1 | 7,024 | 5,792 |
+| | `baseline` | 11.09, 11.79, 11.07 | 11.09 | 81.5 | 7,316 | 6,013 |
+| A | rebundle | 3.50, 3.14, 3.00 | 3.14 | 21.4 | 1,513 | 3,529 |
+| | `spark` | 18.94, 16.42, 15.64 | 16.42 | 120.0 | 1,559 | |
+| B | rebundle | 2.45, 1.75, 1.74 | 1.75 | 12.8 | 412 | 3,491 |
+| | `spark` | 10.48, 9.34, 9.98 | 9.98 | 71.3 | 412 | |
+| The dozen | rebundle | 10.65, 9.31, 10.17 | 10.17 | 78.4 | 7,022 | 5,844 |
+| | `polars-fused` | 16.51, 16.74, 17.19 | 16.74 | 130.3 | 6,988 | |
+
+Much of the dozen's lead comes of shared scans, as `polars-fused` shows.
+`REBUNDLE_SCHEDULER__SHARE_SCANS=false` turns them off, and [the journal](speed.md#replaced-figures)
+has that run on an earlier build.
+
+## Kinds of function, and commands
+
+`bench/run wide --seed 8191`
+
+Seconds, of one run of d1f104d after a warm-up, on 19 cores of a lightly loaded AMD EPYC (family 26)
+virtual machine. Functions and their peers get 8 cores, and the commands share the rest with the stores.
+The peer is a pool of DuckDB 2.0 processes, or of Python processes that call the same function, and its
+rows must equal ours. In this run DuckDB had no limit on memory. The second figure is with 30 ms added to
+each request to the store. The functions are in [bench/kinds](../bench/kinds).
+
+| Work | 29,000 logs | With 30 ms | Peer | 10.5 million logs | With 30 ms | Peer |
+|---|---|---|---|---|---|---|
+| `aggregate` | 0.10 | 0.45 | 0.01 | 0.31 | 1.12 | 0.36 |
+| `by_hash` | 0.09 | 0.46 | 0.02 | 0.73 | 1.45 | 0.71 |
+| `hex` | 0.09 | 0.45 | 0.02 | 0.89 | 1.70 | 2.49 |
+| `join` | 0.07 | 0.45 | 0.02 | 0.63 | 1.39 | 0.91 |
+| `latest` | 0.07 | 0.45 | 0.02 | 1.62 | 2.28 | 1.57 |
+| `moving` | 0.07 | 0.46 | 0.02 | 0.60 | 1.46 | 0.83 |
+| `order_by` | 0.07 | 0.47 | 0.01 | 1.00 | 1.70 | 1.54 |
+| `row_by_row`, in Python | 0.14 | 0.54 | 0.20 | 3.72 | 4.50 | 4.03 |
+| `running` | 0.06 | 0.46 | 0.02 | 0.72 | 1.43 | 1.35 |
+| `wide` | 0.11 | 0.47 | 0.04 | 2.16 | 2.90 | 4.16 |
+| `window` | 0.09 | 0.45 | 0.01 | 0.51 | 1.33 | 0.85 |
+| `rebundle import` | 0.07 | 0.29 | | 0.70 | 0.91 | |
+| `rebundle export` | 0.03 | 0.10 | | 0.10 | 0.24 | |
+| `rebundle verify` | 0.05 | 0.14 | | 0.07 | 0.29 | |
+| `rebundle query` | 0.05 | 0.11 | 0.01 | 0.17 | 0.32 | 0.07 |
+| `rebundle run --dry-run` | 0.05 | 0.15 | | 0.04 | 0.18 | |
+| `rebundle table` | 0.04 | 0.20 | | 0.03 | 0.33 | |
+| `rebundle runs` | 0.02 | 0.09 | | 0.03 | 0.09 | |
+
+On the larger input, nine kinds of function are faster than their peers, and `by_hash` and `latest` take
+3% longer. On the smaller one a run's fixed cost shows: 60 to 110 ms in SQL. A
+store that answers in 30 ms adds about 0.4 s to a small run, which
+makes twelve round trips in turn.
+
+**`query` is the worst gap on the larger input**, at [2.4 to 3 times](query-speed.md) DuckDB's
+time, depending on the machine.
+
+## A hot bundle that cannot be split
+
+`bench/run wide --hot --seed 5077`
+
+| Work | Wall s | Median | Peer's median | Peer's range | Times the peer's time |
+|---|---|---|---|---|---|
+| `self_join` | 3.86, 3.72, 3.56 | 3.72 | 7.22 | 6.72 to 7.66 | 0.5 |
+| `window_by_hash` | 3.52, 4.71, 3.62 | 3.62 | 6.05 | 5.14 to 6.27 | 0.6 |
+| `window_by_address` | 3.44, 2.91, 2.93 | 2.93 | 3.42 | 3.11 to 4.11 | 0.9 |
+| `distinct_by_hash` | 4.03, 3.65, 3.96 | 3.96 | 4.41 | 4.26 to 5.39 | 0.9 |
+| `in_subquery` | 1.01, 0.97, 0.94 | 0.97 | 1.05 | 0.97 to 1.39 | 0.9 |
+| `join_by_hash` | 2.97, 3.03, 3.15 | 3.03 | 2.56 | 2.40 to 3.49 | **1.2** |
+| `totals_by_hash` | 1.35, 1.48, 1.41 | 1.41 | 0.98 | 0.93 to 1.15 | **1.4** |
+| `totals_by_address` | 0.48, 0.57, 0.64 | 0.57 | 0.27 | 0.20 to 0.35 | **2.1** |
+
+Three runs of a release build of 7d617cc and six of the peer, each after a warm-up, on an AMD EPYC
+(family 25) virtual machine that ran nothing else. A join that [has to sort](../docs/sql.md#memory) is slower.
+[The journal](operator-speed.md#joins-and-aggregates-in-parts-7d617cc) has the design.
+
 ## The control plane at scale
 
 What one scheduler and one catalog can carry, measured on one machine with **simulated workers**.
