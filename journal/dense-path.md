@@ -56,6 +56,20 @@ A release build of db1f8b8 took 52.1 CPU seconds for the dozen's 60 million logs
 | HTTP and the kernel | 110 | 77 | 83 | |
 | Planning, the task runner and the control plane | 100 | | | |
 
+## The gain did not carry over to the held-out decoders
+
+They were timed once the work was over, at f8bdc94, on 8 quiet cores. Each figure is a median of three runs.
+
+| Set | Times Polars' speed | Times aba2809's |
+|---|--:|--:|
+| The dozen | 3.38 | 1.47 |
+| Realistic, lz4 and hex | 2.25 and 2.46 | 1.60 and 1.53 |
+| Held out, lz4 and hex | 1.01 and 1.14 | 0.87 and 1.04 |
+
+On lz4 the held-out set took 28.5 CPU seconds against aba2809's 23.9, though it read less. The cause is not known, as it
+was not profiled. A guess is that plans which cannot be lowered pay for routing, digests and checksums and gain nothing.
+A profile comes first, and after it a new held-out set, since this one will then have been tuned on.
+
 ## Wrong guesses
 
 - I expected views to be cheap once their values lay in order, and nearly stopped at routing. Lowering is worth a quarter on the dozen and 40% on hex.
