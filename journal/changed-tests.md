@@ -47,3 +47,17 @@ Of the changes from aba2809 to 7da76f0. Most only add a flag that a new rule ask
 | A batch's size in the oracle | One block may pass 16,384 rows | Yes. It also requires block order | Unchanged |
 | `unhex('abc')` is null | It became `unhex(lower('abc'))` | Yes. The constant is now refused | Unchanged |
 | An export's holes | The copy has the source's holes | Stricter | Unchanged |
+
+## The review of a6a9898
+
+Of the changes since 7da76f0, by a reviewer who made none of them.
+
+| Test | Change | As strict? | Now |
+|---|---|---|---|
+| A burst of submits | 7fe9d21 let it read 1.3 times the source, not 1.25 | No | 1.25 again, and it passes |
+| The simulator's `acknowledged` check | It excuses any result that overlaps a span that was ever only digested | No. That includes the later result, with files | **Not mended** |
+| The simulator's late copies | b6c1ca2 delivers those still pending as soon as the faults end | Not quite. None lands after a later sweep | **Not mended** |
+| `more_runs_than_slots_do_not_pre_empt_each_other` | Sharing is off | No longer tests the default | **Not mended** |
+| The urgent run | Its runs cannot share | Its new companion does not require that nothing is redone | **Not mended** |
+| Routed functions (bb2b926) | The case `hex(address) IN (...)` is gone | Yes in what is left. By hand, the case is exact | Unchanged |
+| The oracle's `bytes(20)`, the crowds, P4 for digested spans | | Yes | Unchanged |

@@ -31,7 +31,7 @@ fn a_burst_of_submits_is_accepted_at_once_by_a_limited_catalog_and_little_is_rea
     for seed in 1..4 {
         let dozen = quick_dozen(450, Faults { seed, ..Faults::STANDARD });
         assert!(dozen.all_accepted < 700 && dozen.all_done < 5200, "{dozen:?}");
-        assert!(dozen.bytes_read < 1.3, "{dozen:?}");
+        assert!(dozen.bytes_read < 1.25, "{dozen:?}");
     }
 }
 
