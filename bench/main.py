@@ -113,6 +113,27 @@ class Chain:
         return sum(int(line.split()[1]) for line in counts.splitlines())
 
 
+def without_try_forms(run: Run, folder: Path) -> Run:
+    """For 0.1.0, whose `uint256_to_decimal` is today's `try_uint256_to_decimal`."""
+
+    def respelled(jobs: list[Job], out: Path) -> Timing:
+        folder.mkdir(exist_ok=True)
+        for job in jobs:
+            text = job.file.read_text().replace("try_uint256_to_decimal", "uint256_to_decimal")
+            (folder / job.file.name).write_text(text)
+        return run([Job(folder / job.file.name) for job in jobs], out)
+
+    return respelled
+
+
+def has_try_forms(nodes: cluster.Cluster) -> bool:
+    try:
+        nodes.command("query", "SELECT try_uint256_to_decimal(NULL)")
+    except SystemExit:
+        return False
+    return True
+
+
 def staggered(nodes: cluster.Cluster) -> Run:
     """Spreads a work's submits over a share of the time that it took the last time."""
     last_wall_s = 0.0
@@ -173,6 +194,8 @@ class Bench:
             for name, nodes in self.clusters.items()
             if baseline or name == OURS
         }
+        if "baseline" in runs and not has_try_forms(self.clusters["baseline"]):
+            runs["baseline"] = without_try_forms(runs["baseline"], self.scratch / "baseline-sql")
         return {OURS: runs[OURS]} | peers | runs
 
     @contextlib.contextmanager

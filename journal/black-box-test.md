@@ -130,6 +130,46 @@ oracle's: it took 19 zero bytes to match nothing, and they now mean the zero add
 The record still cannot show updates in place, stale marks, partial bundles, `publish` without
 `--allow-shrink`, or a guarded run that races another. Its cluster keeps the state in the data bucket.
 
+## The seventh check
+
+Since 4119fee the manual had gained lookups and `--whole`, `stale`, `refresh`, `diff`, analysts' own store keys, rot marks,
+tasks that row-wise and block-local SQL share, and one block for each call of Python. 293ea14 and 55adeb1 check all but rot marks.
+
+**A pipeline has one client, and so one right answer.** It imports trades and a lookup of rates, makes one table of both,
+and another from that. It repeats each step until it has an outcome. The checker replays the steps on a model in plain Rust,
+which gives every row, every stale bundle's cause, each refresh's bundles, and each diff's counts, blocks and samples.
+
+**A workload of its own.** The other clients keep their draws, and fill the queue: beside them the three pipelines finished
+5 to 10 refreshes in five minutes of faults, and alone 43. So CI runs them alone, and long runs should try both.
+
+**Only two kinds can share.** No two pipelines have a source in common, and each starts one row-wise and one block-local run at
+once. So with pipelines alone every shared task is of both kinds, and the test requires one. It failed for that on a build from before aca9ef1.
+
+The first four ran with `--workload both --rounds 16`, and the fifth with `--workload upkeep`: side by side, once each, on a development
+build of 65bf1c4, with five minutes of faults. None had a violation, and the killed upgrade passed.
+
+| Seed | Retention | Calls | Faults | `stale` | `refresh` | `diff` | Exports of pipelines | Reads with store keys |
+|---|---|---|---|---|---|---|---|---|
+| 4001 | 3 s | 9,341 | 85 | 66 | 15 | 24 | 41 | 121 |
+| 4002 | 3 s | 8,234 | 44 | 74 | 17 | 22 | 45 | 100 |
+| 4003 | 40 s | 7,250 | 76 | 54 | 12 | 21 | 38 | 79 |
+| 4004 | 40 s | 10,242 | 54 | 66 | 15 | 34 | 49 | 120 |
+| 4005 | 40 s | 4,183 | 82 | 206 | 50 | 144 | 146 | 235 |
+
+The last five columns count answers, with those before and after the faults: seven of each seed's refreshes came before.
+Seed 4005 had 65 tasks of both kinds.
+
+Of two earlier trials, seed 3901 passed. Seed 3903, with no retention, gave two violations, and the checker was wrong: a `diff`
+lost a run's old files while it read them, and exited 2. The checker had allowed only a refusal at the start. Both now need retention to have passed.
+
+The record still cannot show:
+
+- rot marks, since its damage changes a file's ETag;
+- the causes `half_rewritten`, `partial` and `gap`, a `--whole` table's staleness, or a refresh that races a fix or follows a rollback;
+- a diff's columns, or a diff of a rollback or of a run at work;
+- Python's default of one block a call, since the function declares `BATCH_ROWS = 1`;
+- lookups from Parquet, or past a worker's memory.
+
 ## Lost files and large joins, by hand
 
 At c4ac944, on a development build: `up` with two schedulers and two catalogs, under the standard
@@ -300,8 +340,8 @@ while the same machine compiled the project and ran its tests.
   table, so it is now required only of tables that are left.
 - I required a rollback to be accepted within retention, since the protocol listed no other refusal.
   It is also refused while another run is rewriting those blocks, and the manual now says so.
-- I took a table's version to count only swaps. Adding columns raises it too, which the protocol now
-  says. The checker counts exactly one for such a run.
+- I took a table's version to count only swaps. Adding columns raised it too, until 3220dec.
+  The checker then [had to follow](changed-tests.md#why-the-checker-changed).
 - I required 401 for any request in a revoked analyst's session. One that would write gets 403, since
   no session may. Either refuses it, and its reads must still get 401.
 
@@ -322,15 +362,22 @@ bundles: 2.3 to 3.9 s and 2.5 to 3.2 s after a kill of the scheduler and the cat
 and 8.7 to 9.4 s after a pause. There 220 uploaded files went unused, probably from
 [tasks that started as they were taken back](scheduling.md#tasks-that-start-as-they-are-taken-back). At full size on a quieter machine none did.
 
-## Open findings on a6a9898
+## Findings on a6a9898
 
 Seeds 3001 to 3004 made 52,864 calls under 251 faults, and the simulator ran seeds 5,000,000 to 5,019,999. No row was
-wrong, lost or doubled. All four black-box runs failed, as did five simulator seeds. None of these is mended.
+wrong, lost or doubled. All four black-box runs failed, as did [five simulator seeds](simulator.md#five-seeds-that-broke-rule-4).
 
-| Seeds | Failure | Cause |
-|---|---|---|
-| 3001 | One uploaded source file is never collected | **Not found; it may be a leak.** The source had appends, a refused import and restores while POSTs were stranded. An upload that was never registered waits seven days, which was not ruled out |
-| 3003 | A bundle has a second generation | The checker. A job that would keep its files lost a race and failed, as designed, but `check/jobs.rs` allows a successor only after spoilt files |
-| 3002, 3004 | No violation, but a forged record is caught under another promise than the test expects | The test. A dropped table's rows in its namesake show as `FreshReads` in some records |
-| 5002882, 5008435, 5009862, 5010396 | A job failed, though its files are sound | Probably the oracle. The catalog found a file missing, and a late copy seems to have made it again before the oracle looked |
-| 5008434 | A rollback failed, though its files are sound | The oracle. It failed on injected 404s, a newer run committed in the same write, and the oracle looked at that run's files |
+| Seeds | Failure | Cause | Now |
+|---|---|---|---|
+| 3001 | Two uploaded source files are never collected | The product. They have one serial, as the two files of an append do that ran while POSTs were stranded. Those arrived at 361.8 s, after the drop, and half a second before that append's version could expire. The record does not show single requests, but a late `POST /uploads` does just this | [It holds nothing](late-requests.md#a-request-that-only-holds-files) |
+| 3003 | A bundle has a second generation | The checker. The catalog's log shows a job that would have kept its files, and lost a race | One failure is allowed where the bundle had the run's rows, and an older run replaced them after the submit. The record passes, and three forgeries do not |
+| 3002, 3004 | A forged record is caught under another promise than the test expects | The checker named only a read's first wrong bundle. If the old table lacked that one, it looked stale | It names each promise that a read breaks. The forgery is unchanged |
+
+**A race on purpose.** One client holds off an older run's commits, and repeats the table's first run while the workers
+are paused. Each of those jobs then means to keep files that hold other rows. A second test plays that on catalogs that
+keep any rows, and every later read is caught. `REBUNDLE_TEST_SABOTAGE` switches the bug on, but only with
+`catalog.testing`, and only in a build with the dev-dependency's feature.
+
+**Hedged and late requests are counted** at the proxies. A copy counts as hedged if it has the signed head of a stalled
+request whose client still waits. The random faults made both likely, but nothing required them. Now one episode stalls a
+read and an upload of each worker and strands an upload, and a run that has not seen both kinds fails.

@@ -4,9 +4,9 @@
 
 At aba2809 the dozen was 2.5 times as fast as Polars, and only 1.1 times `baseline`. Its profile was flat by symbol. A prototype with hand-written plans and `unsafe` throughout did the same work in a quarter of the CPU time, and showed one cause: the scan ORed the twelve filters, so that it saved nothing, and then twelve functions and twelve writers each walked Arrow views into the source's pages.
 
-This entry has the reader and the SQL. [The writer](dense-writer.md), [the slot's I/O](distant-store.md) and [re-reads](sharing-scans.md) have their own.
+This entry has the reader and the SQL. [The reader's later kernels](reader-kernels.md), [the writer](dense-writer.md), [the slot's I/O](distant-store.md) and [re-reads](sharing-scans.md) have their own.
 
-**The aim of 6 times Polars is not met.** [The current figures](../docs/performance.md) are about half way there.
+**The aim of 6 times Polars is not met.** [The current figures](../docs/performance.md) are about two thirds of the way there.
 
 ## The design
 
@@ -56,7 +56,7 @@ A release build of db1f8b8 took 52.1 CPU seconds for the dozen's 60 million logs
 | HTTP and the kernel | 110 | 77 | 83 | |
 | Planning, the task runner and the control plane | 100 | | | |
 
-## The gain did not carry over to the held-out decoders
+## The gain did not carry over to the first held-out decoders
 
 They were timed once the work was over, at f8bdc94, on 8 quiet cores. Each figure is a median of three runs.
 
@@ -66,9 +66,9 @@ They were timed once the work was over, at f8bdc94, on 8 quiet cores. Each figur
 | Realistic, lz4 and hex | 2.25 and 2.46 | 1.60 and 1.53 |
 | Held out, lz4 and hex | 1.01 and 1.14 | 0.87 and 1.04 |
 
-On lz4 the held-out set took 28.5 CPU seconds against aba2809's 23.9, though it read less. The cause is not known, as it
-was not profiled. A guess is that plans which cannot be lowered pay for routing, digests and checksums and gain nothing.
-A profile comes first, and after it a new held-out set, since this one will then have been tuned on.
+On lz4 the held-out set took 28.5 CPU seconds against aba2809's 23.9, though it read less. My guess was that plans which
+cannot be lowered pay for routing, digests and checksums and gain nothing. [The profile](fused-pipelines.md) showed that too, and
+missing predicates. That set is now `bench/varied`, and a new one is held out.
 
 ## Wrong guesses
 
@@ -80,8 +80,7 @@ A profile comes first, and after it a new held-out set, since this one will then
 ## Not tried
 
 - Carrying a source dictionary's codes to the writer, and making hex once for each entry.
-- A predicate on the number of topics. ERC-721's `Transfer` now takes ERC-20's route, twelve times its own size, which is probably why `nft_transfers` is slower than Polars alone.
-- `unnest` as a step of a pipeline. Such plans get their predicates, but run on operators and views.
+- `unnest` as a step of a pipeline. [What lies below it is lowered](block-local-routes.md).
 - Sharing matches, fields or encoded chunks between decoders. That gain needs decoders to overlap; the only such gain today is the shared route of the dozen's three `Transfer` decoders, which was not timed alone.
 - Link-time optimisation.
 

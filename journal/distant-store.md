@@ -34,7 +34,7 @@ Load shrinks it, since it slows computing and not the store.
 
 The dozen's rows were checked in one run. Splits and checkpoints add files, and so writes: the
 near runs had 51 and 52 for each table's 48 bundles. The thread for I/O took about 0.7 CPU s for each GB. Its profile is the kernel's
-copies, wake-ups and fresh pages, then the CRC (6%) and our one copy of a body (4%). TLS is not measured.
+copies, wake-ups and fresh pages, then the CRC (6%) and our one copy of a body (4%).
 
 ## One pool
 
@@ -58,13 +58,44 @@ that is read: the slot's queue shares the computing thread, and must start the n
 
 ## Late requests
 
-A read, a part or a completion is sent again at 2.5 times the third quartile of its kind, and no sooner
+A read, a completion or a PUT that creates an object is sent again at 2.5 times the third quartile of its kind, and no sooner
 than 100 ms. Each request earns a twentieth of a copy, and a 5xx empties the budget. A body that is
 silent for twice that long is resumed from where it stopped, however old the read is.
 
-Not hedged early: a PUT of a whole object, since those are conditional; the start of an upload, which
-would leak one; and parts under SSE-KMS, whose late copy has another ETag. They are sent again after
+Not hedged early: a PUT that may replace an object; the start of an upload, which
+would leak one; and parts, which [MinIO can then lose](lost-parts.md). They are sent again after
 2 s, as [before](store-policy.md). They hold up no slot, but one can delay a run's end by that much.
+
+At first no whole object was hedged early, for fear of its condition. But the copy that loses is only
+refused, and its sender already reads its own mark back. Most files of output and every write of the
+state's log are such a PUT. Hedging them (8c79a65) took A on 60 bundles of 10 MB, at 30 ms with the tail,
+from a median of 3.16 s (1.77 to 5.67) to 1.87 s (1.76 to 3.20), in 24 alternating runs each.
+
+## Times on a quiet machine
+
+An 8-core VM, an optimised development build of 8c79a65, the standard faults, and 42 bundles of 100 MB.
+Four slots had four cores and the stand-in the rest, since with two it was itself the limit. The dozen
+was submitted over a fiftieth of its time. Rows were not checked. Every run is shown, warm-ups first.
+
+| Work | Near, s | Distant, s | Ratio | Goal |
+|---|---|---|--:|--:|
+| The dozen, 100 ms | 18.4, 19.1 | 23.3, 23.3 | 1.24 | 1.3 |
+| The same, on the faster data path of 27f1928 | 14.3, 13.5, 12.5 | 21.8, 20.3, 21.1 | **1.59** | 1.3 |
+| A, 30 ms | 5.9, 6.0 | 6.9, 7.2, 7.0, 7.0 | 1.18 | 1.5 |
+| B, 30 ms | 4.2, 3.9 | 5.0, 5.1, 5.3, 4.9 | 1.25 | 1.5 |
+
+**So the dozen misses its goal again**: computing got faster, and the waits did not. A and B were not
+timed again, and meet theirs only on runs about this long. A run takes six writes of state in a row before its first
+lease, and about as many round trips after its last row: at 100 ms, the cores idle for the first second
+and the last one or two. In between they were about 85% busy on the dozen, and later 75%. By the
+budget's arithmetic, twelve writers leave the pool 23 MiB to lend to reads; the waits were not traced. With six slots and two cores for the stand-in, the dozen took 33.9 and 26.3 s.
+
+Small bundles miss too. A on bundles of 10 MB takes twice its near time at 30 ms (1.87 s against 0.90).
+A slot fetches for one waiting task, whose footer and pages take longer to arrive than a task computes.
+
+**TLS** costs the workers 8 to 16% more CPU. On 568 MB of logs, through a local forwarder with
+and without TLS, the workers' CPU seconds were 2.14 and 2.48 for B, 3.31 and 3.57 for A, and 9.9 and 10.8
+for the dozen. Wall times rose by 12%, 5% and 6%. Each is the median of three.
 
 ## Keys
 

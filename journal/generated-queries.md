@@ -62,9 +62,22 @@ differed: one for each of the first three faults, and six by dialect. Later ones
 | 21000 to 21059 | 5bb52bb | 30,000 | 0 | 6.5% | 0.8% |
 | 22000 to 22079 | 0109e13 with every mend but the window's | 40,000 | 1, by `query` | 5.9% | 0.9% |
 | 30000 to 30199 | f3ccd8a, with every mend above | 100,000 | 0 | 6.1% | 1.0% |
+| 40000 to 40199 | 4bb0bde, with fused pipelines and the new reader | 100,000 | 0, and a false report | 6.1% | 0.6% |
+| 40200 to 40219, with `--whole` | 4bb0bde | 10,000 | 0, and a false report | 33.6% | 7.9% |
+| 41000 to 41039 | 65bf1c4, which keeps more conditions above a join | 20,000 | 0 | 6.2% | 0.4% |
 
-Of the last 100,000, DuckDB judged 92,923 answers of a slot alone, 41,151 split, 57,609 shared, 384
-through a cluster, and 94,268 of `query`. It could not answer 18 queries. They took 12 minutes with 24 jobs.
+Of seeds 40000 to 40199, DuckDB judged 93,230 answers of a slot alone, 41,492 split, 64,363 shared, 367
+through a cluster, and 94,203 of `query`. It could not answer 12 queries. They took 3.5 minutes with 40 jobs on five VMs.
+
+With `--whole`, 28.6% of queries were refused for reading only whole tables, and 7.5% failed for a row outside
+its bundle. The generator does not know which tables are whole. DuckDB judged 5,845 answers of a slot alone.
+
+Both false reports are the tester's faults. Neither is mended, so these still exit with 1:
+
+- `--seed 40037 --only 320` has `x NOT IN ((SELECT ...))`. We read that as a subquery, and so does DuckDB, with the
+  same rows. But the generator meant a list of one item, and spelt it so for DuckDB.
+- `--seed 40216 --only 0 --whole` is refused in the same words by the cluster and the driver, but a driver's refusal
+  does not say that `--per-bundle` was tried.
 
 A third needed `--per-bundle`. Nearly every failure is a null hash or an overflow. Half of the refusals are
 correlated subqueries that are tied by more than `=`; then come `EXISTS`, `IN` or `HAVING` on a correlated
@@ -72,12 +85,13 @@ total (0.8% of queries) and a block column that is a decimal, from a signed and 
 
 Each wrong kind showed about once in 100,000, so others as rare are likely. **Not mended:**
 
-- `dense_rank() ... * 0 <> 1`, through a subquery, fails its bundle in Arrow's words: the two sides are
-  decimals of different widths, probably since the product becomes a constant. Eight of the last 100,000
-  failed on such a comparison.
-- `--seed 30016 --only 431` fails its bundle with `UInt32 / Int64`. It has a `LATERAL` subquery that is tied
-  by a quotient, inside `= ALL`.
 - Once, two aggregates that differ only in a subquery or a cast were refused by a bundle, not by the check.
+- The valid `x IN ((SELECT ...), (SELECT ...))` is refused as a syntax error.
+
+Two kinds failed in Arrow's words. DataFusion simplifies a decimal `x * 0` to a zero of fewer digits, so a
+product is now cast to its own type. And in `--seed 30016 --only 431`, a `LATERAL` subquery took its outer
+column's type from a table further out with the same alias. The planner has by then chosen operators by that
+type, so mending the plan afterwards would not be safe, and the query is refused with a hint.
 
 Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, and equal names 3.
 

@@ -27,9 +27,25 @@ Names give exact ends. The hard case is a file whose name gives none, since a bl
 
 It is a guess, so coverage has two bounds: blocks that are known, and blocks that are not known to be missing. Only a move from the first to outside the second counts as a loss. With one bound, a tip of ten rows passed for a whole bundle, and then "shrank" when it grew dense enough to judge. The same two bounds serve format 1, whose imports and runs are known only where they have rows, so nothing is migrated and an unchanged folder imports again with no flag.
 
-A first import still cannot see a missing shard of an unsorted export, or a missing file of a few blocks or of a sparse source.
-
 A target keeps no record for each bundle. Holes are gaps, so only a run's first and last bundles can be partial, and the run has one record. The commit checks it as well as the submit, which cannot see what an earlier run has yet to commit.
+
+## Missing shards
+
+A first import of an unsorted export that lacked one of five shards had a fifth fewer rows, full coverage and exit 0.
+
+| Option | Finding |
+|---|---|
+| Refuse every hole in the part numbers | Spark skips empty parts, and in a partitioned folder skips every task that had no rows for it |
+| Refuse holes in `log_index` | Every filtered export has them |
+| **Believe manifests, counts and writers that skip no number. For other holes, ask the rows** | Chosen |
+
+The rows answer in two ways. Parts dealt out by hash or in turn are even in size, and none is empty by chance once each has 30 rows; parts by a key with few values are uneven, or mostly holes. And a complete export has every `log_index` below a block's highest, so the share that it lacks in 10,000 blocks is about the share of its parts that are missing. The thresholds come from this reasoning and from made-up exports, not from a survey.
+
+The check lists each folder, and does not go by the import's listing, which omits empty files and what `--only` left out. So the catalog can make it for HTTP callers too. An upload's key has no folder, so there only the command can.
+
+The way past it is a flag of its own. `--replace` was tried first, but whoever gave that to drop old blocks lost this check too, and an append cannot take it.
+
+Nothing in the files shows a missing last part without a count or manifest, a missing part of a filtered export with uneven parts, or a missing sorted file of a few blocks or of a sparse source whose writer may skip numbers.
 
 ## Copies
 
@@ -39,7 +55,11 @@ A target keeps no record for each bundle. Holes are gaps, so only a run's first 
 | Refuse equal content | Misses a copy with another codec, and a longer range that contains a shorter one. |
 | Look for duplicate rows everywhere | Reads, and has to remember, all of a source that can be terabytes. |
 | Compare the sums of each file's first block | Built first (120b988). Missed a second extraction with another `extracted_at`, a compacted file beside its shards, and an export restarted inside a block. |
-| **Compare rows one by one, in sampled blocks of overlapping files** | Chosen. Sorted files that do not overlap cost nothing. |
+| Compare rows one by one, in sampled blocks of overlapping files | Built second. Above a million rows it missed a doubled log between the samples. It never looked inside one file, and one log twice in a file turned the comparison by key off. |
+| Sort hashes on disk | One read at any size, but 24 bytes a row, and a catalog has no disk to write to. Not built. |
+| **Compare every row, in passes over the lowest blocks that fit in memory** | Chosen. A bit for each `log_index` puts 64 logs in an entry of 32 bytes, and only blocks where a bit repeats are read again, with more columns. |
+
+The price is that sorted logs, which cost nothing before, have two columns read, and that an unsorted export is read once in each pass. That is worst with neither a log's nor a transaction's index, where a pass holds 3 million rows. Hashes have 64 bits and are compared within a block, so a collision can only refuse, about once in a million imports of a whole chain.
 
 Logs are compared by their key, so that a second extraction is found even if no other column agrees. Without a key, one equal row proves nothing, since a narrow table has them by chance; half of a file's rows must have twins. Rows cannot show a stale copy beside a corrected one there, so names that claim the same range are refused too.
 

@@ -56,7 +56,7 @@ deleted, like a run's. Analysts are in one object that every node reads, so it k
 | Import, publish, drop | The names' revision | Test |
 | `PUT /faults` | Their revision | Test |
 | Add, revoke an analyst | The name's revision, checked again in each round of the conditional PUT | Test |
-| `POST /uploads` | Nothing: it only holds files, for seven days at most | Read |
+| `POST /uploads` | The name's revision, if given. An overtaken one takes no hold | Test |
 | `POST /gc` | Nothing: it does what the background pass would | Read |
 | Sessions, dry runs | They store nothing | Read |
 
@@ -94,7 +94,15 @@ These were read, and the simulator drives them all.
 | Deleting data files and listings; aborting multipart uploads | Garbage is so for a reason that cannot be undone | Read |
 | Deleting Iceberg metadata | A generation reuses files only from the one before it | Read |
 
+## A request that only holds files
+
+`POST /uploads` was first left unguarded, as all it does is hold files. Seed 3001 of the black-box test showed the
+cost: a copy arrived after its source had been replaced and dropped, and held two of its files for seven days.
+
+It now takes the import's revision. Refusing every overtaken request would fail the second of two equal imports,
+which succeeds today. So such a request is told the places of files that are held anyway, and is refused only for others.
+The revision is optional, since 0.1.0's callers send none.
+
 ## What is left
 
 - **A state that is restored from a backup** takes its revisions back with it.
-- The black-box test strands `PUT` and `POST`, but not `DELETE`.

@@ -84,3 +84,26 @@ Sealed jobs moved into `CommitQueue`, from which the backlog and the unresolved 
 wait for a pause in submits stays, and now also holds back a full quota: see
 [sharing-scans.md](sharing-scans.md#a-burst-of-submits). The rules for a last batch and for resends were
 kept without measuring them again.
+
+## Short runs that end together
+
+With a faster data path, the cores idled for 0.2 s at the end of most dozens. Runs of up to 64 bundles
+are small, so each one's last commits went at once, and a quota that only doubled took further requests.
+The last commits then waited for the limited catalog's turns, 171 ms each.
+
+From the last result until all twelve are done, in ms: a variant of `quick_dozen`, means of 24 seeds. The
+losers were switches that were never committed.
+
+| Bundles | 24 | 40 | 60 | 100 | 200 |
+|---|--:|--:|--:|--:|--:|
+| Before | 543 | 444 | 392 | 80 | 96 |
+| A small run does not hurry while another over its sources still works | 207 | 250 | 239 | 80 | 96 |
+| The quota is six times what was last taken whole | 312 | 257 | 316 | 50 | 59 |
+| **Both, with eight times** (ff7ba0a) | 179 | 130 | 91 | 51 | 58 |
+| The first, with a first quota of 256 | 78 | 103 | 82 | 82 | 66 |
+| Both, with six times, and batches gather for 500 ms | 144 | 169 | 171 | 90 | 71 |
+
+A first quota of 256 would leave jobs unresolved for 44 s under a limit of 350 swaps a minute. Putting
+off closes gained nothing. On real processes, with [freed pages kept](slot-memory.md#keeping-freed-pages)
+too, the dozen on 60 bundles went from 2.65 s to 2.09 (medians of five), and the realistic dozen on 24
+from 2.13 s to 1.90 (of seven). CPU time hardly moved, so the gain is this change's.

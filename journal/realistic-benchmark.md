@@ -71,3 +71,18 @@ double. On the mainnet sample, the twelve SQL files and their Polars functions g
 
 The SQL keeps to what aba2809 accepts, so that it can be the baseline. It therefore tests a 256-bit number
 through `uint256_to_double` or `uint256_to_decimal`, where today one would write `e.value > 0`.
+
+## Replacing the held-out set
+
+The first held-out twelve ran about level with Polars, while the tuned twelve ran over twice as fast.
+Finding out why meant profiling them, after which they could not show speed on unseen work. So they
+became `bench/varied`. Figures for "holdout" from before aeb9aa7 are of that set.
+
+The new `bench/holdout` was written from the manual, the logs' generator and a study of analysts' models.
+Of the earlier sets, its author saw the file names and one SQL file, and nothing of the engine's source.
+It mixes broad and selective decoders. The logs hold no votes or proposals, so it has no decoder of those,
+whose empty output would check nothing.
+
+Its rows equal the peer's on six bundles of seed 31, as `lz4` and as `hex`: 1,918,734 rows in each. No
+decoder was chosen or changed for its speed. The peer's plans were read for pushed-down filters and columns,
+but other forms of its functions were not timed against them, so a faster peer may exist.

@@ -98,7 +98,7 @@ An object lives on one pair. So probably the idle slots split the last hot bundl
 their backups read the same pair, and the catalog's lookups of files there wait behind them, each
 holding up its whole request. No request was traced, and no remedy was tried. The candidates are a
 bound on the readers of one file that falls when splitting gains nothing, and commits that do not wait
-for their request's slowest lookup.
+for their request's slowest lookup. Both are now [built](busy-store.md), and not yet tried on 800 slots.
 
 On 104 slots the tail is gone: aba2809 took 104 and 124 s on a cluster of the same shape, with a third
 of that in the tail. There the store's CPU is steady at 64 to 71% and the workers' at 35 to 49%. What
@@ -115,6 +115,8 @@ Mistakes in the method, to avoid next time:
   The deletion also overlapped the first seconds of the slowest run on 104 slots.
 - The large source was meant to have 7,700 bundles. A slip in the script made 3,100, so hot bundles
   weigh more in those runs than on 104 slots. While generators still overwrote files, `import` refused them.
+- At cba192c the ceiling's first measurement was cut off on two machines, and was repeated after the plain runs. The other
+  eleven had 3.23 GB/s. The dozen alone beat the second, so 32 streams of curl do not fill this store.
 
 ## Replaced figures
 
@@ -124,6 +126,26 @@ of 4, over 2,000 bundles (22 GB), with eleven of the dozen and the costly functi
 longest unresolved was 11.4 s, and all 24,000 bundles were right.
 
 From the 42,000 small bundles, a mean of 100 MB was extrapolated to take 16 to 43 minutes on 328 cores.
+
+### From 5caeee6
+
+An optimised build, but not a release one. The small cluster was as in the docs, with a ceiling of 4.39 GB/s. The large one had
+85 workers of 8 cores, then 94 of 8 and 12 of 4, and MinIO on 184 machines of 4, with a ceiling of 25.7 GB/s. Its source was
+3,100 bundles, 297 GB: blocks 0:2175000 and 6775000:7700000 of the same chain, run with `--skip-gaps`.
+
+| Slots | Time | 95% committed | GB/s | Of the ceiling | Read, over the source | Slot time redone | A run of 20 bundles meanwhile |
+|--:|--:|--:|--:|--:|--:|--:|---|
+| 104, checked | 86.7 s | 85 s | 3.35 | 76% | 1.05 | 0.1% | 16 to 21 s |
+| **104, the worst** | **92.1 s** | 91 s | 3.16 | 72% | 1.05 | 0.4% | 8 to 22 s |
+| 104 | 86.3 s | 85 s | 3.36 | 77% | 1.04 | 0.3% | 17 to 24 s |
+| 104 | 86.8 s | 86 s | 3.36 | 77% | 1.05 | 1.2% | 17 to 23 s |
+| 680 | 76.2 s | 72 s | 12.0 | 47% | 1.16 | 14% | 4 to 15 s |
+| 800, checked | 95.7 s | 80 s | 9.6 | 37% | 1.17 | 14% | 9 to 48 s |
+
+No bundle was wrong of all 12,000 on 104 slots, and of 36,600 of 37,200 on 800, where one checker's download never ended. That may
+have been a [lost part](lost-parts.md). In source bytes a second for each slot, 680 slots had 53% of linear scaling and 800 had 36%.
+Each slot had four or five bundles, against ten on 104, and half of each run was the tail above. At the rate on 800 slots the whole
+job would take 23 minutes. With the docs' failing machines, 104 slots took 97.5 s, redid 7%, and had all 12,000 bundles right.
 
 ### From 3b34f05
 

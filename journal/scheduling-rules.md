@@ -1,7 +1,7 @@
 # The scheduler's rules, with their constants
 
 The policy of 0.2.0 in full. `docs/scheduling.md` has what a user needs of it. [Scheduling](scheduling.md),
-[splitting](splitting.md), [sharing scans](sharing-scans.md) and [pacing](pacing.md) say why.
+[splitting](splitting.md), [sharing scans](sharing-scans.md), [a busy store](busy-store.md) and [pacing](pacing.md) say why.
 
 ## Admission
 
@@ -45,7 +45,8 @@ Cost is the bundle's bytes. A bundle that took four times as long as its size pr
 remembered for later runs over that source, and its neighbours move up at once.
 
 When a run holds less than its share and no slot is about to fall free, the scheduler frees one.
-A small run may take all of its user's share this way, as far as that loses no work.
+A small run may take all of its user's share this way, as far as that loses no work. While it waits
+for the store, its row-wise tasks with 1.5 s left are split until it has half of that share.
 
 | Task | What happens | Work lost |
 |---|---|---|
@@ -79,6 +80,9 @@ When nothing is pending, idle slots get, in this order:
    3 s for the store, or whose worker has been silent for 2.5 s. The first attempt to report wins, and
    the other is stopped.
 4. The work of queued runs.
+
+Splits and backups stop at eight readers of one bundle, or twice as many as mostly compute. Where most
+wait for the store, a task with under 32 MB unread is not split.
 
 A worker is *slow* while most of its tasks take over three times as long as expected. It gets work
 last, has none queued, and its tasks are backed up sooner.
@@ -126,7 +130,7 @@ The scheduler is not told the catalog's limits.
   means three times the usual wait: from 1.2 s to 2.5 s, or from 200 ms at the end of a run.
 - The catalog says why it leaves a commit `open`. If it is limiting swaps, or the store fails its
   lookups, each request carries a little more than the last one landed, and runs take turns. A file
-  that was not found does not count.
+  that was not found does not count, nor one whose lookup was so slow that the answer left without it.
 - Submits that overlap share their requests, which gather for 90 ms. A lone submit does not wait.
 - Dispatch stops while the sealed backlog is more than about ten seconds of the catalog's work, plus
   one task's worth for each slot unless swaps are limited.

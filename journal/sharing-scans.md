@@ -98,7 +98,5 @@ A run with under an eighth of another's bundles reads alone. A task for twelve i
 than a task for one, and the small run would pay that to save the others almost nothing. For the same
 reason, runs of lower priority join a task only while they are at most half of it.
 
-Block-local SQL shares among itself. **Sharing between kinds was not built**, so a mix still reads once
-for its row-wise SQL, once for its block-local SQL over each set of sources, and once for each Python run.
-Row-wise positions are rows and block-local ones are blocks, and a run's stored results are in one or the
-other. Several interpreters do not fit in 512 MiB.
+[Row-wise and block-local SQL share](block-local-routes.md#positions) over one source. Each Python run still
+reads alone, since several interpreters do not fit in 512 MiB.

@@ -33,7 +33,7 @@ up its eight generations. No even mix would get there.
 
 **Sabotage is a dev-dependency's feature.** `cargo build --release --unit-graph` shows no unit with
 it, for the workspace or for `-p rebundle`. With `--all-targets` it is compiled in, as in tests,
-though no server has a way to switch it on.
+and a test catalog can [play one](black-box-test.md#findings-on-a6a9898).
 
 Not built: running the real servers under a simulated runtime. That would cover more code, but
 SlateDB, the sockets and the slot processes would all have to be made deterministic first.
@@ -70,6 +70,65 @@ At 3ec17a5, seeds 0 to 99,999 broke nothing. They took 644 s on 8 threads of a h
 machine, and 32 ms of CPU a seed in the dev profile. Together they had 501 million events, 2.2 million
 commits, 506,000 takeovers, 911,000 splits, 39,000 backups and 117,000 submits refused for load. The
 rarest of the 125 paths taken was `gave_way_to_small_run`, 461 times.
+
+## Five seeds that broke rule 4
+
+At a6a9898, each had a job that failed though its files were sound. A trace of every 404 and late copy showed that the
+oracle was wrong each time. It asked what the bucket held at the write, and now asks what the catalog's lookups were told.
+
+| Seed | Last true 404 | A late copy made the file | The failure was durable |
+|---|---|---|---|
+| 5002882 | 14,912 ms | 15,000 | 15,043 |
+| 5008435 | 9,563 | 9,683 | 9,851 |
+| 5009862 | 10,978 | 11,000 | 11,082 |
+| 5010396 | 20,306, between two false ones | 21,341 | 22,964 |
+
+In 5008434 a rollback failed on false 404s, a newer run swapped in the same write, and the oracle looked at that run's files.
+
+A test plays such a scenario with one roll of the dice after another until it takes the same path, so it outlives changes
+to the cores. Landing late copies just after a 404 was tried instead, and made the path no likelier: most landed too soon.
+
+**Those rolls found a fault of the product**, twice in 800, that 20,000 fresh seeds had not. A late rollback ended done and left
+its run's rows. A newer rollback held the bundle, and a third, newer still, covered it and was trusted to put it right.
+But that one had already passed the bundle. Now only one that is open and has yet to decide is trusted, and otherwise the
+job is a conflict: `a_late_rollback_is_left_only_to_a_newer_one_that_has_yet_to_reach_its_bundle`.
+
+**Seeds 5,000,000 to 5,029,999 then had one violation**, 5028727, which a6a9898 has too. A healthy function failed as hung.
+Its task was uploading for 3 s, while short ones ran in its slot. The worker charged it for each gap between two of those, and
+never cleared the count, since the pulses named the later tasks. The gaps added up to its timeout of 2 s. Now any new pulse of a
+slot clears the count of its uploads, and the seed passes: `the_gaps_between_later_tasks_add_up_to_no_hang_of_an_upload`.
+
+## A million seeds
+
+At 4bb0bde, seeds 7,000,000 to 7,999,999 had **nine violations: one of the system's and eight of the oracle's**. None
+was a wrong row. They took 8 minutes on 13 VMs of 8 cores, at 37 ms of CPU a seed in the dev profile, and had 5.8 billion
+events, 23 million commits and 5.2 million takeovers. Of 162 paths they took all but `commit_after_close`; the rarest
+was `restore_failed_beside_newer_swap`, three times.
+
+**The system: 7947428 was not quiet 30 minutes after its faults ended.** It was slow, not stuck. A limit of 20 requests a
+minute had taken the gap between the scheduler's requests past 9 s. The gap eases by 1% with each prompt answer and
+never with time, so at the deadline it was still 2.5 s. A pause would have cleared it, but users had sent one run ID's
+submits 192 times, and each try is served in full, with two requests, even if its caller has left. The server does that
+too. Not mended: the gap should also ease with time, and a try that nobody waits for could be dropped before its turn.
+
+**The oracle** takes the jobs of one write in the order of their runs. That is right for swaps, but the catalog rules
+in the order of the request, and a job that swaps nothing can come anywhere. Each trace shows a right ruling:
+
+| Seeds | In one request, on one bundle | With the oracle of 4cf3cfd |
+|---|---|---|
+| 7024153, 7286719 | A rollback is truly conflicted, and a newer run commits | Pass |
+| 7071879, 7535815, 7555628, 7558058, 7634611 | A rollback is truly conflicted, and then a run older than it commits | Still fail |
+| 7242945 | A rollback commits, a newer run commits, and then an older run is superseded | Still fails |
+
+Not mended: the oracle needs the order of the rulings. A seed stops at its first violation, so the rest of these
+seeds' scenarios went unchecked.
+
+## What a seed costs
+
+At a6a9898 it was 79 ms of CPU in the dev profile, on a loaded machine. The oracle scanned a run's jobs once for each of its
+bundles, and without that it was 47 ms. Reading only the needed fields of a job's record gave 44 ms, with mimalloc as allocator. With the
+cores and the simulator optimised, but not `model` and `worker`, it was 40 ms at a load of 67. The cores' own steps are now
+45% of that, and the dearest check, which reads every table, 9%.
 
 ## Can the checks fail?
 

@@ -45,8 +45,28 @@ rows. Block-local functions rarely get there, as they take few blocks at a time.
   million items beside two hash columns. Cutting long lists first gave 187 MiB (5240a38).
 - **That glibc's thresholds would help,** as they had in the experiments before the design. The binary
   uses mimalloc, and they gained nothing (removed in 4ef50e6). Making mimalloc return memory at once
-  saved 45 to 65 MiB, and took 1.6 times the CPU on the dozen and twice on transfers. Its defaults
-  stay.
+  saved 45 to 65 MiB, and took 1.6 times the CPU on the dozen and twice on transfers.
+
+## Keeping freed pages
+
+The kernel's clearing of fresh pages was a tenth of the dozen's profile on a VM. No one buffer was at
+fault. mimalloc gives back all free pages four seconds after the first was freed, and looks only while it
+is used. So an idle slot kept its memory, gave it back as the next run began, and faulted it in again.
+
+The dozen on 60 bundles and six slots, medians of four alternating runs, set by mimalloc's variables:
+
+| | Workers' CPU s | Of it, kernel | Peak MiB |
+|---|--:|--:|--:|
+| As it was | 12.9 | 1.55 | 273 |
+| **Never giving pages back** | 11.9 | 1.03 | 290 |
+| That, in arenas of 1 GiB | 12.3 | 1.16 | 306 |
+| That, without huge pages | 13.5 | 1.10 | 328 |
+
+As built (a90a979, `engine/src/slot/heap.rs`), pages are kept for a minute, and only while the slot runs
+nothing but row-wise SQL and has room. Kernel time fell from 1.23 to 0.87 s, but the whole only from
+10.5 to 10.4 s, within the noise. An idle slot now shrinks: from 322 to 138 MiB after a minute. On
+bundles of 100 MB the dozen peaked at 483 MiB, against 463 and 472 before, so a slot that is nearly full
+now gives pages back four times a second (221b3a0). It then peaked at 476.
 
 ## Still open
 

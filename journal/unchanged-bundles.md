@@ -32,8 +32,8 @@ still adds up, since such a function is cut only between rising blocks.
 
 A row of eight columns and 148 bytes takes 11 to 14 ns at best, in any layout, on a machine at a load of 150
 or more (`cost_of_a_row_of_transfers`). Views took 24 ns before values of one length had a path of their own.
-In a profile of the dozen at 2553ed8, digests are 3.3% of the slots' CPU. The code is scalar. By a count of
-instructions, NH over 32-bit lanes with AVX-512 would save nearly half, but it was not built.
+In a profile of the dozen at 2553ed8, digests are 3.3% of the slots' CPU. Since then, addresses and words are
+hashed eight at a time with AVX-512, to the same values: see [the dense writer](dense-writer.md#a-second-round).
 
 My first version keyed only the columns by their names. A test showed that a column of zeros could be renamed
 unnoticed, as zero times any key is zero. The cipher's key now follows from the whole schema.
@@ -79,5 +79,22 @@ So no version is pinned, and collection counts references to the kept files as i
 A bundle records three things that used to be one: who staged its files, for collection; who last made its
 rows, for rollbacks and `table`; and who last changed them, for `stale`.
 
-Kept files are looked up like staged ones. That misses a bit that has flipped under the same ETag, which only
-`verify` finds, so the `redo` that it prints always rewrites. Equal rows still make nothing stale then.
+## Rot
+
+Kept files are looked up like staged ones. That misses a bit that has flipped under the same ETag, so a user
+who saw a query fail and ran the function again was told "unchanged", and kept the damage.
+
+| Option | Verdict |
+|---|---|
+| Ask the store for its checksum | A `HEAD` gives the one that was stored at the upload, which has not rotted |
+| Read every file that would be kept | Finds all rot, but the rerun above would move 680 MB more than its 414, as many as if it rewrote everything |
+| Rewrite when the function is the same | Loses the gain for every rerun after a source has grown |
+| Believe readers' reports | Anyone who can read could then block a rollback, and so could one bad transfer |
+| **Readers report, and the catalog reads that file** | Chosen, and the only one built |
+
+`verify`, `query`, `export` and workers report. The catalog marks a rotten file with an empty object under
+`rotten/`, and lists the marks once in a term. Every lookup consults them, so rollbacks and `publish` refuse the
+file too, and a commit costs no further request. No record changed, and a restore of the state keeps the marks.
+
+Rot that only another engine has met is still unknown until `verify` runs, so a run that replaced no file names
+that command. `redo` always rewrites. Equal rows make nothing stale either way.

@@ -29,6 +29,14 @@ In 3,000 seeds beyond the fixed share, the simulator found three (2764, 3139, 31
 run depended on whether a rollback's commit shared its request. A holder that replaced the rows whole now always
 supersedes. Random scenarios never crossed an update with an older run's commit, so one in seven now sets that up.
 
+The last word on a run counts, so undoing a rollback that had only repeated another brought the bad rows back.
+
+| Option | Finding |
+|---|---|
+| A repeat has no effect to undo | Changes what stored histories mean. Where a repeat finished a stopped rollback, undoing it would do nothing and exit 0 |
+| A run is undone while any rollback of it stands | The same, and undoing the first would do nothing too |
+| **Refuse to reverse what another rollback did, and name that one** | No stored history changes its meaning |
+
 ## Lineage
 
 | Option | Cost for one run of 42,000 bundles |
@@ -42,11 +50,11 @@ A mark is the run that made a source's bundle, or the import version that last c
 a change makes downstream bundles current again, while importing the same files anew after other ones does not.
 
 These costs are counted, not timed. An open that reads a target scans its bundles in the range, in the
-deciding loop, as `drop` does. `table` scans its own bundles, and a source's only if its version has moved. If
-twelve such scans are too slow for a `stale` command, cache each table's marks by version: they are a few ranges.
+deciding loop, as `drop` does. `stale` reads
+[stored ranges](stale-and-refresh.md#answering-in-time) instead.
 
-An update records only what it read, and does not inherit the inputs of the rows beneath it. To rerun it
-because those changed would apply it twice.
+An update records only what it read, and does not inherit the inputs of the rows beneath it. `stale` follows its
+marks down to them, but to rerun it because those changed would apply it twice.
 
 ## Half-rewritten sources
 

@@ -7,7 +7,7 @@ SELECT
     sender,
     recipient,
     uint256_to_text(id) AS token_id,
-    uint256_to_decimal(amount) AS quantity
+    try_uint256_to_decimal(amount) AS quantity
 FROM (
     SELECT
         block_number,

@@ -9,7 +9,7 @@ SELECT
     substr(hex(e.message), 1, 10) AS selector,
     hex(e.message) AS message,
     uint256_to_text(e.message_nonce) AS nonce,
-    CAST(uint256_to_decimal(e.gas_limit) AS BIGINT) AS gas_limit
+    CAST(try_uint256_to_decimal(e.gas_limit) AS BIGINT) AS gas_limit
 FROM (
     SELECT *, decode_event(
         'SentMessage(

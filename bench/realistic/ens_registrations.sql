@@ -7,8 +7,8 @@ SELECT
     CASE WHEN character_length(e.name) <= 4 THEN 'short' ELSE 'long' END AS tier,
     hex(e.label) AS label,
     hex(e.owner) AS owner,
-    uint256_to_decimal(e.base_cost, 18) + uint256_to_decimal(e.premium, 18) AS ether,
-    CAST(uint256_to_decimal(e.expires) AS BIGINT) AS expires
+    try_uint256_to_decimal(e.base_cost, 18) + try_uint256_to_decimal(e.premium, 18) AS ether,
+    CAST(try_uint256_to_decimal(e.expires) AS BIGINT) AS expires
 FROM (
     SELECT *, decode_event(
         'NameRegistered(

@@ -4,8 +4,8 @@ SELECT
     log_index,
     hex(transaction_hash) AS tx_hash,
     hex(address) AS pair,
-    uint256_to_decimal(e.reserve0) AS reserve0,
-    uint256_to_decimal(e.reserve1) AS reserve1,
+    try_uint256_to_decimal(e.reserve0) AS reserve0,
+    try_uint256_to_decimal(e.reserve1) AS reserve1,
     uint256_to_double(e.reserve1) / uint256_to_double(e.reserve0) AS price
 FROM (
     SELECT *, decode_event(

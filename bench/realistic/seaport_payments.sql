@@ -8,7 +8,7 @@ SELECT
     CASE item['item_type'] WHEN 0 THEN 'native' ELSE 'erc20' END AS currency,
     hex(item['token']) AS token,
     hex(item['recipient']) AS payee,
-    uint256_to_decimal(item['amount'], 18) AS amount
+    try_uint256_to_decimal(item['amount'], 18) AS amount
 FROM (
     SELECT
         block_number,

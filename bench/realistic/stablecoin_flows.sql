@@ -15,7 +15,7 @@ SELECT
     END AS kind,
     hex(e.from) AS sender,
     hex(e.to) AS recipient,
-    uint256_to_decimal(e.value, 6) AS dollars
+    try_uint256_to_decimal(e.value, 6) AS dollars
 FROM (
     SELECT *, decode_event(
         'Transfer(address indexed from, address indexed to, uint256 value)',
@@ -28,4 +28,4 @@ FROM (
         0x6c3ea9036406852006290770bedfcaba0e23a0e8
     )
 )
-WHERE e IS NOT NULL AND uint256_to_decimal(e.value, 6) >= 100
+WHERE e IS NOT NULL AND try_uint256_to_decimal(e.value, 6) >= 100

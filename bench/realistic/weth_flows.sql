@@ -5,7 +5,7 @@ SELECT
     hex(transaction_hash) AS tx_hash,
     hex(e.dst) AS account,
     'wrap' AS action,
-    uint256_to_decimal(e.wad, 18) AS ether
+    try_uint256_to_decimal(e.wad, 18) AS ether
 FROM (
     SELECT *, decode_event(
         'Deposit(address indexed dst, uint256 wad)',
@@ -22,7 +22,7 @@ SELECT
     hex(transaction_hash) AS tx_hash,
     hex(e.src) AS account,
     'unwrap' AS action,
-    -uint256_to_decimal(e.wad, 18) AS ether
+    -try_uint256_to_decimal(e.wad, 18) AS ether
 FROM (
     SELECT *, decode_event(
         'Withdrawal(address indexed src, uint256 wad)',

@@ -205,11 +205,19 @@ fn total(high: i256, low: i256) -> Option<Integer> {
     high.times(Integer::new(false, U256::ONE << 128))?.plus(Integer::new(false, U256::from(low)))
 }
 
-/// Bytes that are no number, being empty or longer than a word, give null.
+/// Empty bytes give null.
 fn integers(column: &dyn Array, signed: bool) -> Result<Vec<Option<Integer>>> {
     if is_bytes(column.data_type()) {
         let words = bytes::convert(column, Some(bytes::UNFIT))?;
-        return Ok(words.iter().map(|word| Integer::from_bytes(word?, signed)).collect());
+        let read = |bytes: Option<&[u8]>| match bytes.unwrap_or_default() {
+            bytes if bytes.len() > WORD => Err(exec_datafusion_err!(
+                "{} bytes are too many for a 256-bit number; `substr(x, 1, 32)` takes the first \
+                 word, and `try_uint256_to_decimal` gives null for such a value",
+                bytes.len()
+            )),
+            bytes => Ok(Integer::from_bytes(bytes, signed)),
+        };
+        return words.iter().map(read).collect();
     }
     let parse = |text: &str| {
         Integer::parse(text)

@@ -1,10 +1,11 @@
 //! Reads an argument that holds bytes, as binary of any kind or as hex text.
 
 use std::borrow::Cow;
+use std::iter::zip;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BinaryViewArray, BooleanArray, FixedSizeBinaryArray,
-    NullBufferBuilder, StringArray, UInt64Array,
+    StringArray, UInt64Array,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, nullif, take};
@@ -12,6 +13,7 @@ use arrow::datatypes::DataType;
 use datafusion::error::{DataFusionError, Result};
 
 use crate::fit::Word;
+use crate::hex;
 use crate::rows::Rows;
 use crate::types::WORD;
 
@@ -90,11 +92,15 @@ impl ByteColumn {
     /// Text that is not hex gives `invalid`.
     pub fn of(array: &dyn Array, invalid: Option<&[u8]>) -> Result<Self> {
         Ok(match array.data_type() {
-            DataType::Binary => Self::Dense(array.as_binary().clone()),
+            DataType::Binary => Self::dense(array.as_binary().clone()),
             DataType::FixedSizeBinary(_) => Self::Fixed(array.as_fixed_size_binary().clone()),
-            ty if is_text(ty) => Self::Dense(parse_hex(array, invalid)?),
+            ty if is_text(ty) => Self::dense(hex::parse(array, invalid)?),
             _ => Self::Views(cast(array, &DataType::BinaryView)?.as_binary_view().clone()),
         })
+    }
+
+    fn dense(array: BinaryArray) -> Self {
+        even_width(&array).map_or(Self::Dense(array), Self::Fixed)
     }
 
     /// The bytes to decode. Reading hex is costly, so text outside the `wanted` rows gives null.
@@ -119,8 +125,12 @@ impl ByteColumn {
     }
 
     pub fn views(&self) -> BinaryViewArray {
-        let views = cast(self.array(), &DataType::BinaryView).expect("any bytes can be viewed");
-        views.as_binary_view().clone()
+        match self {
+            Self::Views(views) => views.clone(),
+            Self::Dense(array) => array.into(),
+            // Arrow's cast would copy them.
+            Self::Fixed(array) => (&with_offsets(array)).into(),
+        }
     }
 
     /// Each of `rows` that is a word, and zero for the others.
@@ -140,39 +150,25 @@ pub fn convert(array: &dyn Array, invalid: Option<&[u8]>) -> Result<BinaryViewAr
     Ok(ByteColumn::of(array, invalid)?.views())
 }
 
-pub fn parse_hex(text: &dyn Array, invalid: Option<&[u8]>) -> Result<BinaryArray> {
-    match text.as_string_opt::<i32>() {
-        Some(dense) => parse_each(dense.iter(), invalid),
-        None => parse_each(cast(text, &DataType::Utf8View)?.as_string_view().iter(), invalid),
-    }
+/// The same array, if all its values have one width, nulls included.
+pub fn even_width(array: &BinaryArray) -> Option<FixedSizeBinaryArray> {
+    let offsets = &array.offsets()[..];
+    let width = offsets.get(1)? - offsets[0];
+    let length = (offsets[array.len()] - offsets[0]) as usize;
+    let differences = || zip(offsets, &offsets[1..]).fold(0, |any, (a, b)| any | ((b - a) ^ width));
+    (width > 0 && length == width as usize * array.len() && differences() == 0).then(|| {
+        let values = array.values().slice_with_length(offsets[0] as usize, length);
+        FixedSizeBinaryArray::new(width, values, array.nulls().cloned())
+    })
 }
 
-fn parse_each<'a>(
-    texts: impl ExactSizeIterator<Item = Option<&'a str>> + Clone,
-    invalid: Option<&[u8]>,
-) -> Result<BinaryArray> {
-    let size = texts.clone().flatten().map(|text| text.len() / 2 + 1).sum();
-    fits_offsets(size)?;
-    let (mut bytes, mut end) = (vec![0; size], 0);
-    let (mut offsets, mut valid) = (vec![0], NullBufferBuilder::new(texts.len()));
-    offsets.extend(texts.map(|text| {
-        let length = text.and_then(|text| {
-            let digits = after_prefix(text).unwrap_or(text);
-            match const_hex::decode_to_slice(digits, &mut bytes[end..][..digits.len() / 2]) {
-                Ok(()) => Some(digits.len() / 2),
-                Err(_) => invalid
-                    .inspect(|it| bytes[end..][..it.len()].copy_from_slice(it))
-                    .map(<[u8]>::len),
-            }
-        });
-        valid.append(length.is_some());
-        end += length.unwrap_or(0);
-        end as i32
-    }));
-    Ok(BinaryArray::try_new(OffsetBuffer::new(offsets.into()), bytes.into(), valid.finish())?)
+/// The same array, as one whose values might differ in width.
+pub fn with_offsets(array: &FixedSizeBinaryArray) -> BinaryArray {
+    let offsets = OffsetBuffer::from_repeated_length(array.value_length() as usize, array.len());
+    BinaryArray::new(offsets, array.values().clone(), array.nulls().cloned())
 }
 
-/// Text whose rows `write` appends to one buffer.
+/// Text whose rows `write` appends to one buffer, in ASCII.
 pub fn texts(
     rows: usize,
     bytes: usize,
@@ -188,7 +184,15 @@ pub fn texts(
         text.len() as i32
     }));
     fits_offsets(text.len())?;
-    Ok(StringArray::try_new(OffsetBuffer::new(offsets.into()), text.into(), nulls)?)
+    Ok(ascii(OffsetBuffer::new(offsets.into()), text, nulls))
+}
+
+#[expect(unsafe_code, reason = "Arrow would look at the first byte of every value")]
+pub fn ascii(offsets: OffsetBuffer<i32>, text: Vec<u8>, nulls: Option<NullBuffer>) -> StringArray {
+    assert!(text.is_ascii(), "hex and digits are ASCII");
+    let (offsets, text, nulls) = BinaryArray::new(offsets, text.into(), nulls).into_parts();
+    // SAFETY: the parts made a valid binary array, and every slice of ASCII is UTF-8.
+    unsafe { StringArray::new_unchecked(offsets, text, nulls) }
 }
 
 /// Text as it is for a dense reader, and behind views for any other.
@@ -196,7 +200,7 @@ pub fn text_type(is_dense: bool) -> DataType {
     if is_dense { DataType::Utf8 } else { DataType::Utf8View }
 }
 
-fn fits_offsets(bytes: usize) -> Result<i32> {
+pub fn fits_offsets(bytes: usize) -> Result<i32> {
     let too_large = |_| DataFusionError::ResourcesExhausted("a batch has over 2 GiB of hex".into());
     i32::try_from(bytes).map_err(too_large)
 }

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray};
+use arrow::array::{Array, ArrayRef, BinaryArray};
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 
+pub use crate::bytes::{even_width, with_offsets};
 use crate::columns;
 use crate::decode::{Bound, Output};
 use crate::decoder::Framing;
@@ -16,6 +17,7 @@ use crate::fit::Word;
 use crate::helpers::{self, Helper};
 use crate::numbers::Convert;
 use crate::rewrite::call_of;
+pub use crate::strict::required_matches;
 use crate::types::Scalar;
 
 /// The type of [`parse_hex`].
@@ -28,17 +30,12 @@ fn event(expr: &Expr) -> Option<(Word, &Expr)> {
     Some((hash, topic0))
 }
 
-pub fn topic0_argument(expr: &Expr) -> Option<&Expr> {
-    event(expr).map(|(_, topic0)| topic0)
-}
-
-/// Whether column `topic0` bears the signature of the event that `expr` decodes.
-pub fn addressed(expr: &Expr, topic0: &Field) -> Option<Expr> {
-    let (hash, column) =
-        (event(expr)?.0.to_vec(), Expr::Column(Column::new_unqualified(topic0.name())));
+/// Whether column `topic0` is `hash`.
+fn addressed(hash: Word, topic0: &Field) -> Option<Expr> {
+    let (hash, column) = (Some(hash.to_vec()), column(topic0));
     match topic0.data_type() {
-        DataType::BinaryView => Some(column.eq(lit(ScalarValue::BinaryView(Some(hash))))),
-        DataType::Utf8View => Some(parse_hex(column).eq(lit(ScalarValue::Binary(Some(hash))))),
+        DataType::BinaryView => Some(column.eq(lit(ScalarValue::BinaryView(hash)))),
+        DataType::Utf8View => Some(parse_hex(column).eq(lit(ScalarValue::Binary(hash)))),
         _ => None,
     }
 }
@@ -46,15 +43,57 @@ pub fn addressed(expr: &Expr, topic0: &Field) -> Option<Expr> {
 /// If `condition` matches an event whose `topic0` is `field`, a test that every such row passes.
 pub fn topic0_test(condition: &Expr, field: &Field) -> Option<Expr> {
     let is_match = call_of::<Bound>(condition)?.0.output == Output::Matches;
-    let is_field = matches!(event(condition)?.1, Expr::Column(it) if it.name == *field.name());
-    addressed(condition, field).filter(|_| is_match && is_field)
+    let (hash, topic0) = event(condition)?;
+    let is_field = matches!(topic0, Expr::Column(it) if it.name == *field.name());
+    addressed(hash, field).filter(|_| is_match && is_field)
 }
 
-/// The same decoding, for rows that are known to be [`addressed`].
-pub fn with_own_topic0(mut expr: Expr) -> Expr {
-    if let (Some(hash), [topic0, ..]) = (event(&expr).map(|it| it.0), decoded_arguments(&mut expr))
-    {
+/// If `condition` matches an event of three or four topics, and the fourth is `field`: a test that
+/// every such row passes. It tells ERC-721's events from ERC-20's, which have the same `topic0`.
+pub fn topic3_test(condition: &Expr, field: &Field) -> Option<Expr> {
+    let (bound, [_, _, _, Expr::Column(topic3), _]) = call_of::<Bound>(condition)? else {
+        return None;
+    };
+    match bound.decoder.framing {
+        _ if bound.output != Output::Matches || topic3.name != *field.name() => None,
+        Framing::Log { topics: 4, .. } => Some(column(field).is_not_null()),
+        Framing::Log { topics: 3, .. } => absent(field),
+        _ => None,
+    }
+}
+
+/// Whether a decoding reads column `topic` as no topic.
+fn absent(topic: &Field) -> Option<Expr> {
+    let empty = match topic.data_type() {
+        DataType::BinaryView => vec![ScalarValue::BinaryView(Some(Vec::new()))],
+        DataType::Utf8View => ["", "0x", "0X"].map(ScalarValue::new_utf8view).into(),
+        _ => return None,
+    };
+    let is = |empty| column(topic).eq(lit(empty));
+    Some(empty.into_iter().map(is).fold(column(topic).is_null(), Expr::or))
+}
+
+fn column(field: &Field) -> Expr {
+    Expr::Column(Column::new_unqualified(field.name()))
+}
+
+/// The operands of `expr`, if it is an [`equality`].
+pub fn compared(expr: &Expr) -> Option<&[Expr]> {
+    call_of::<Equal>(expr).map(|(_, operands)| operands)
+}
+
+/// If `expr` is a decoding, the same without the columns that `tests` leave nothing to learn from.
+pub fn assuming<'a>(mut expr: Expr, tests: &[Expr], field: impl Fn(&Column) -> &'a Field) -> Expr {
+    let hash = event(&expr).map(|(hash, _)| hash);
+    let [topic0, _, _, topic3, _] = decoded_arguments(&mut expr) else { return expr };
+    let is_tested = |topic: &Expr, test: &dyn Fn(&Field) -> Option<Expr>| {
+        topic.try_as_col().and_then(|it| test(field(it))).is_some_and(|it| tests.contains(&it))
+    };
+    if let Some(hash) = hash.filter(|hash| is_tested(topic0, &|it| addressed(*hash, it))) {
         *topic0 = lit(ScalarValue::BinaryView(Some(hash.into())));
+    }
+    if is_tested(topic3, &absent) {
+        *topic3 = lit(ScalarValue::Binary(None));
     }
     expr
 }
@@ -109,7 +148,7 @@ pub fn text(expr: &Expr) -> Option<Expr> {
 pub fn trusting(mut expr: Expr, known: &[Expr]) -> Expr {
     if let Expr::ScalarFunction(call) = &mut expr
         && let Some(Bound { output: Output::Field(_), .. }) = call.func.inner().downcast_ref()
-        && matches!(&call.args[..], [_, matches] if known.contains(matches))
+        && matches!(&call.args[..], [_, matches] if known.contains(matches) && !matches.is_volatile())
     {
         call.args.pop();
     }
@@ -143,11 +182,23 @@ impl FieldReader {
         self.scalar.dense_type()
     }
 
-    pub fn read(&self, column: &BinaryArray, rows: &[u32]) -> ArrayRef {
+    /// Without `rows`, from all.
+    pub fn read(&self, column: &BinaryArray, rows: Option<&[u32]>) -> ArrayRef {
+        let (scalar, at) = (self.scalar, self.at);
         let (values, offsets) = (column.value_data(), column.value_offsets());
-        let value = |row: &u32| {
-            &values[offsets[*row as usize] as usize..offsets[*row as usize + 1] as usize]
-        };
-        columns::dense(self.scalar, rows.iter().map(value), self.at, None)
+        let value = |row: usize| &values[offsets[row] as usize..offsets[row + 1] as usize];
+        if let Some(rows) = rows {
+            return columns::dense(scalar, rows.iter().map(|row| value(*row as usize)), at, None);
+        }
+        match even_width(column) {
+            Some(even) if *even.data_type() == self.data_type() && even.value_length() == 32 => {
+                Arc::new(even)
+            }
+            Some(even) => {
+                let values = even.value_data().chunks_exact(even.value_length() as usize);
+                columns::dense(scalar, values, at, None)
+            }
+            None => columns::dense(scalar, (0..column.len()).map(value), at, None),
+        }
     }
 }

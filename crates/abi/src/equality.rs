@@ -69,8 +69,14 @@ impl ScalarUDFImpl for Equal {
         let columns = args.args.iter().map(|it| ByteColumn::of(&it.to_array(rows)?, None));
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let equal = match &columns[..] {
-            [left, right] => {
+            [left, right] => in_layout!(left, left => in_layout!(right, right => {
                 BooleanBuffer::collect_bool(rows, |row| same(left.value(row), right.value(row)))
+            })),
+            [ByteColumn::Fixed(all)] if all.value_length() == ADDRESS as i32 => {
+                among::<ADDRESS>(all.value_data(), &self.constants)
+            }
+            [ByteColumn::Fixed(all)] if all.value_length() == WORD as i32 => {
+                among::<WORD>(all.value_data(), &self.constants)
             }
             _ => in_layout!(&columns[0], array => BooleanBuffer::collect_bool(rows, |row| {
                 let value = array.value(row);
@@ -80,6 +86,14 @@ impl ScalarUDFImpl for Equal {
         let nulls = NullBuffer::union_many(columns.iter().map(|column| column.array().nulls()));
         Ok(ColumnarValue::Array(Arc::new(BooleanArray::new(equal, nulls))))
     }
+}
+
+fn among<const WIDTH: usize>(values: &[u8], constants: &[Vec<u8>]) -> BooleanBuffer {
+    let (values, _) = values.as_chunks::<WIDTH>();
+    let equal =
+        |to: &[u8; WIDTH]| BooleanBuffer::collect_bool(values.len(), |at| values[at] == *to);
+    let each = constants.iter().filter_map(|constant| constant.as_array()).map(equal);
+    each.reduce(|any, more| &any | &more).unwrap_or_else(|| BooleanBuffer::new_unset(values.len()))
 }
 
 /// At a width that the compiler knows, a comparison is no call.

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use alloy_primitives::keccak256;
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StringArray};
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::ScalarValue;
 use datafusion::error::Result;
+use datafusion::functions::core::coalesce;
 use datafusion::logical_expr::{
-    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 use rebundle_model::Problem;
 
@@ -17,8 +18,7 @@ use crate::bytes::ByteColumn;
 use crate::decode::any_arguments;
 use crate::decoder::Framing;
 use crate::signature::{Abis, Kind};
-use crate::types::{ADDRESS, WORD};
-use crate::{bytes, refuse};
+use crate::{bytes, hex, refuse};
 
 pub fn functions(abis: &Arc<Abis>) -> impl Iterator<Item = ScalarUDF> {
     [
@@ -34,6 +34,15 @@ pub fn functions(abis: &Arc<Abis>) -> impl Iterator<Item = ScalarUDF> {
 
 pub fn parse_hex() -> ScalarUDF {
     Helper { name: "parse_hex", operation: Operation::ParseHex, signature: any_arguments() }.into()
+}
+
+/// Hex text as `hex` would write it, and any other text as it is.
+pub fn respelt(text: Expr) -> Expr {
+    let apply = |name, operation, argument| {
+        ScalarUDF::from(Helper { name, operation, signature: any_arguments() }).call(vec![argument])
+    };
+    let bytes = apply("unhex", Operation::Unhex, text.clone());
+    coalesce().call(vec![apply("hex", Operation::Hex { is_dense: false }, bytes), text])
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -98,9 +107,9 @@ impl ScalarUDFImpl for Helper {
         let column = args.args[0].to_array(args.number_rows)?;
         let result: ArrayRef = match &self.operation {
             Operation::Hex { .. } => {
-                cast(&hex(&ByteColumn::of(&column, None)?)?, args.return_type())?
+                cast(&hex::encode(&ByteColumn::of(&column, None)?)?, args.return_type())?
             }
-            Operation::ParseHex => Arc::new(bytes::parse_hex(&column, Some(bytes::UNFIT))?),
+            Operation::ParseHex => Arc::new(hex::parse(&column, Some(bytes::UNFIT))?),
             Operation::Unhex => Arc::new(bytes::convert(&column, None)?),
             Operation::Keccak => {
                 let bytes = cast(&column, &DataType::BinaryView)?;
@@ -118,25 +127,6 @@ impl ScalarUDFImpl for Helper {
         };
         Ok(ColumnarValue::Array(result))
     }
-}
-
-fn hex(column: &ByteColumn) -> Result<StringArray> {
-    let dense = cast(column.array(), &DataType::Binary)?;
-    let dense = dense.as_binary::<i32>();
-    let place = |row: usize| (dense.offsets()[row] - dense.offsets()[0]) as usize;
-    // One long call spends its time in the vector loop, where one for each value would not.
-    let digits =
-        const_hex::encode(&dense.value_data()[dense.offsets()[0] as usize..][..place(dense.len())]);
-    let write = |row, text: &mut Vec<u8>| {
-        let digits = &digits.as_bytes()[2 * place(row)..2 * place(row + 1)];
-        text.extend_from_slice(b"0x");
-        match (digits.as_array::<{ 2 * ADDRESS }>(), digits.as_array::<{ 2 * WORD }>()) {
-            (Some(address), _) => text.extend_from_slice(address),
-            (_, Some(word)) => text.extend_from_slice(word),
-            _ => text.extend_from_slice(digits),
-        }
-    };
-    bytes::texts(dense.len(), digits.len() + 2 * dense.len(), dense.nulls().cloned(), write)
 }
 
 /// What a signature's logs or calls start with. An anonymous event has nothing.

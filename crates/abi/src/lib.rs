@@ -14,6 +14,7 @@ pub mod dense;
 mod equality;
 mod fit;
 mod helpers;
+mod hex;
 mod integer;
 mod mixed;
 mod numbers;
@@ -22,6 +23,7 @@ mod rewrite;
 mod rows;
 mod signature;
 mod slices;
+mod strict;
 mod types;
 mod typing;
 mod words;
@@ -37,8 +39,9 @@ use datafusion::sql::parser::Statement;
 use rebundle_model::Problem;
 
 pub use constants::{keep_wide_numbers, tokenize};
-pub use dense::topic0_test;
-pub use typing::{OutputKinds, Targets};
+pub use numbers::{may_call_exact_decimals, restore_null_decimals};
+pub use rewrite::can_overflow;
+pub use typing::{ORDER_GUARD, OutputKinds, Targets};
 
 /// Adds every function to `context`. `abis` maps a name to the text of an ABI JSON file.
 ///

@@ -1,7 +1,7 @@
 //! From 32-byte big-endian words to text, decimals and doubles.
 //!
-//! Text and decimals are exact, and doubles are correctly rounded. Anything that is not a word,
-//! or does not fit the result, gives null.
+//! Text and decimals are exact, and doubles are correctly rounded. Bytes that are no word, and a
+//! number that no decimal holds, fail, or give null in a `try_` form. Empty bytes are no value.
 
 use std::sync::Arc;
 
@@ -9,8 +9,9 @@ use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Int32Type};
-use datafusion::common::{ScalarValue, internal_err};
+use datafusion::common::{ScalarValue, exec_err, internal_err};
 use datafusion::error::Result;
+use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
@@ -28,21 +29,44 @@ use crate::{bytes, refuse};
 /// The digits after the point where a column gives the scale, unless the call names them.
 pub const DEFAULT_DIGITS: i64 = 18;
 
+const TARGETS: [Target; 3] = [Target::Text, Target::Decimal, Target::Double];
+
+fn exact_forms() -> impl Iterator<Item = Convert> {
+    TARGETS.into_iter().flat_map(|target| [false, true].map(|it| Convert::new(it, target, false)))
+}
+
 pub fn functions() -> impl Iterator<Item = ScalarUDF> {
-    let targets = [Target::Text, Target::Decimal, Target::Double];
-    targets.into_iter().flat_map(|target| [false, true].map(|signed| conversion(signed, target)))
+    exact_forms().flat_map(|it| [Convert::new(it.signed, it.target, true).into(), it.into()])
+}
+
+/// False only if [`restore_null_decimals`] would change nothing in `sql`.
+pub fn may_call_exact_decimals(sql: &str) -> bool {
+    let sql = sql.to_lowercase();
+    exact_forms().any(|it| sql.contains(it.name))
+}
+
+/// Makes each conversion its `try_` form, as it was in 0.1.0.
+pub fn restore_null_decimals(session: &mut SessionState) {
+    for exact in exact_forms() {
+        let function = Convert { gives_null: true, ..exact };
+        session.register_udf(Arc::new(function.into())).expect("sessions take functions");
+    }
 }
 
 pub fn conversion(signed: bool, target: Target) -> ScalarUDF {
-    let name = match (signed, target) {
-        (false, Target::Text) => "uint256_to_text",
-        (true, Target::Text) => "int256_to_text",
-        (false, Target::Decimal) => "uint256_to_decimal",
-        (true, Target::Decimal) => "int256_to_decimal",
-        (false, Target::Double) => "uint256_to_double",
-        (true, Target::Double) => "int256_to_double",
-    };
-    Convert { name, signed, target, is_dense: false, signature: any_arguments() }.into()
+    Convert::new(signed, target, false).into()
+}
+
+/// The text of each word's number.
+pub fn digits(column: &ArrayRef, signed: bool) -> Result<ArrayRef> {
+    let column = ByteColumn::to_decode(column, None)?;
+    let rows = Rows::all(column.array().len()).with_len(&column, |len| len == WORD);
+    texts(&column.words(&rows), rows.nulls(), signed)
+}
+
+fn texts(words: &[Word], nulls: Option<NullBuffer>, signed: bool) -> Result<ArrayRef> {
+    let write = |row: usize, text: &mut _| write_text(&words[row], signed, text);
+    Ok(Arc::new(bytes::texts(words.len(), WORD * words.len(), nulls, write)?))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,11 +81,41 @@ pub struct Convert {
     name: &'static str,
     pub signed: bool,
     pub target: Target,
+    /// In place of failing.
+    pub gives_null: bool,
     is_dense: bool,
     signature: Signature,
 }
 
 impl Convert {
+    pub fn new(signed: bool, target: Target, gives_null: bool) -> Self {
+        let name = match (signed, target) {
+            (false, Target::Text) => "try_uint256_to_text",
+            (true, Target::Text) => "try_int256_to_text",
+            (false, Target::Decimal) => "try_uint256_to_decimal",
+            (true, Target::Decimal) => "try_int256_to_decimal",
+            (false, Target::Double) => "try_uint256_to_double",
+            (true, Target::Double) => "try_int256_to_double",
+        };
+        let name = if gives_null { name } else { name.trim_start_matches("try_") };
+        Self { name, signed, target, gives_null, is_dense: false, signature: any_arguments() }
+    }
+
+    fn check_words(&self, column: &ByteColumn, words: &Rows) -> Result<()> {
+        let (name, all) = (self.name, column.array());
+        if self.gives_null || words.nulls().is_none_or(|it| it.null_count() == all.null_count()) {
+            return Ok(());
+        }
+        if (0..all.len()).all(|row| matches!(column.value(row).len(), 0 | WORD)) {
+            return Ok(());
+        }
+        let read = if self.signed { "to_int256" } else { "to_uint256" };
+        exec_err!(
+            "`{name}` was given a value that is no 32-byte word; `{read}(x)` reads fewer bytes, and \
+             `try_{name}` gives null for such a value, which `sum` then leaves out"
+        )
+    }
+
     /// If it gives text, the same without views.
     pub fn dense(&self) -> Option<ScalarUDF> {
         let dense = || Self { is_dense: true, signature: any_arguments(), ..*self }.into();
@@ -106,31 +160,41 @@ impl Convert {
         ty: &DataType,
     ) -> Result<ArrayRef> {
         Ok(match self.target {
-            Target::Text => {
-                let write = |row: usize, text: &mut _| write_text(&words[row], self.signed, text);
-                cast(&bytes::texts(words.len(), WORD * words.len(), nulls, write)?, ty)?
+            Target::Text => cast(&texts(words, nulls, self.signed)?, ty)?,
+            Target::Decimal => {
+                self.decimals(words, nulls, ty, |_, word| to_decimal(word, self.signed))?
             }
-            Target::Decimal => decimals(words, nulls, ty, |_, word| to_decimal(word, self.signed)),
             Target::Double => {
                 Arc::new(Float64Array::new(to_doubles(words, self.signed).into(), nulls))
             }
         })
     }
-}
 
-fn decimals(
-    words: &[Word],
-    nulls: Option<NullBuffer>,
-    ty: &DataType,
-    convert: impl Fn(usize, &Word) -> Option<i128>,
-) -> ArrayRef {
-    let mut units = vec![0; words.len()];
-    let fitting = BooleanBuffer::collect_bool(words.len(), |row| {
-        convert(row, &words[row]).map(|value| units[row] = value).is_some()
-    });
-    let nulls = NullBuffer::union(nulls.as_ref(), Some(&fitting.into()));
-    let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
-    Arc::new(Decimal128Array::new(units.into(), nulls).with_data_type(ty.clone()))
+    fn decimals(
+        &self,
+        words: &[Word],
+        nulls: Option<NullBuffer>,
+        ty: &DataType,
+        convert: impl Fn(usize, &Word) -> Option<i128>,
+    ) -> Result<ArrayRef> {
+        let mut units = vec![0; words.len()];
+        let fitting = BooleanBuffer::collect_bool(words.len(), |row| {
+            convert(row, &words[row]).map(|value| units[row] = value).is_some()
+        });
+        if !self.gives_null {
+            let lost = nulls.as_ref().map_or_else(|| !&fitting, |nulls| nulls.inner() & &!&fitting);
+            if let Some(row) = lost.set_indices().next() {
+                let (value, name) = (Integer::from_word(&words[row], self.signed), self.name);
+                return exec_err!(
+                    "`{name}` cannot hold {value} exactly in 38 digits; `try_{name}` gives null for \
+                 such a value, which `sum` then leaves out"
+                );
+            }
+        }
+        let nulls = NullBuffer::union(nulls.as_ref(), Some(&fitting.into()));
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        Ok(Arc::new(Decimal128Array::new(units.into(), nulls).with_data_type(ty.clone())))
+    }
 }
 
 impl ScalarUDFImpl for Convert {
@@ -153,6 +217,7 @@ impl ScalarUDFImpl for Convert {
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let column = ByteColumn::to_decode(&args.args[0].to_array(args.number_rows)?, None)?;
         let rows = Rows::all(args.number_rows).with_len(&column, |len| len == WORD);
+        self.check_words(&column, &rows)?;
         let words = column.words(&rows);
         let (ty @ DataType::Decimal128(_, digits), [_, scales, _]) =
             (args.return_type(), &args.args[..])
@@ -161,13 +226,15 @@ impl ScalarUDFImpl for Convert {
                 .convert(&words, rows.nulls(), args.return_type())
                 .map(ColumnarValue::Array);
         };
-        let scales = cast(&scales.to_array(args.number_rows)?, &DataType::Int32)?;
+        let scales = scales.to_array(args.number_rows)?;
+        let nulls = NullBuffer::union(rows.nulls().as_ref(), scales.logical_nulls().as_ref());
+        let scales = cast(&scales, &DataType::Int32)?;
         let scales = scales.as_primitive::<Int32Type>();
         let rescaled = |row, word: &Word| {
             let scale = Some(scales.value(row)).filter(|scale| scales.is_valid(row) && *scale >= 0);
             rescale(Integer::from_word(word, self.signed), i32::from(*digits) - scale?)
         };
-        Ok(ColumnarValue::Array(decimals(&words, rows.nulls(), ty, rescaled)))
+        self.decimals(&words, nulls, ty, rescaled).map(ColumnarValue::Array)
     }
 }
 

@@ -18,6 +18,7 @@ use datafusion::optimizer::{AnalyzerRule, OptimizerConfig, OptimizerRule};
 
 use crate::arithmetic::Arithmetic;
 use crate::decode::{Bound, Decode, Output, holder};
+use crate::numbers::{Convert, Target};
 use crate::types::Type;
 
 #[derive(Debug)]
@@ -170,12 +171,20 @@ fn lifted(below: &Projection, node: &LogicalPlan) -> Result<Option<Projection>> 
     Projection::try_new(named.collect(), input).map(Some)
 }
 
+/// Whether some words make `expr` fail.
+pub fn can_overflow(expr: &Expr) -> bool {
+    let calculates = |expr: &Expr| {
+        Ok(call_of::<Arithmetic>(expr).is_some_and(|it| it.0.may_fail())
+            || call_of::<Convert>(expr)
+                .is_some_and(|it| it.0.target == Target::Decimal && !it.0.gives_null))
+    };
+    expr.exists(calculates).expect("the search cannot fail")
+}
+
 fn may_overflow(plan: &LogicalPlan) -> Result<bool> {
-    let calculates =
-        |expr: &Expr| Ok(call_of::<Arithmetic>(expr).is_some_and(|it| it.0.may_fail()));
     let search = plan.apply_with_subqueries(|node| {
         node.apply_expressions(|expr| {
-            let found = expr.exists(calculates)?;
+            let found = can_overflow(expr);
             Ok(if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
         })
     });

@@ -3,6 +3,7 @@
 //! A job gets one outcome, for good. The recorded outcome is looked at first, then the run order,
 //! then the files to swap in, and the swap is in the same transaction as all three.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rebundle_model::catalog_link::{Commit, JobAnswer};
@@ -18,7 +19,9 @@ use crate::staged::{self, Checked, Verdict};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::writers::Writers;
-use crate::{Note, Rare, Records, Result, Sabotaged, coverage, keys, runs, unchanged, undo};
+use crate::{
+    Note, Rare, Records, Result, Sabotaged, coverage, evolution, keys, runs, unchanged, undo,
+};
 
 /// Of a bundle's standing runs, the newest few are all that a rollback mostly has to look at.
 const RUNS_READ_AHEAD: usize = 3;
@@ -45,6 +48,8 @@ pub struct CommitTxn<'t, 'a> {
     writers: BTreeMap<TableId, Writers>,
     /// For each run that reads its own target, the version that it reads.
     updates: BTreeMap<RunId, TableVersion>,
+    /// The runs whose rows a rollback has put back.
+    makers: BTreeMap<RunId, Run>,
 }
 
 impl<'t, 'a> CommitTxn<'t, 'a> {
@@ -63,8 +68,8 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         });
         let outcomes = jobs().map(|job| String::from(keys::jobs(&job.run, job.bundle)));
         txn.preload(outcomes.chain(partitions))?;
-        let (writers, updates) = Default::default();
-        let mut loaded = Self { txn, sabotaged, runs, tables, writers, updates };
+        let (writers, updates, makers) = Default::default();
+        let mut loaded = Self { txn, sabotaged, runs, tables, writers, updates, makers };
         loaded.load_histories(commits)?;
         loaded.load_origins(commits)?;
         Ok(loaded)
@@ -166,7 +171,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                 return Ok(JobAnswer::Open);
             }
             (Ruling::Swap { held, content }, Verdict::Sound) => {
-                self.swap(job, held, content.clone());
+                self.swap(job, held, content.clone())?;
                 (Outcome::Committed { rows: content.as_ref().map_or(0, Content::rows) }, content)
             }
         };
@@ -241,6 +246,11 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         }
         match (manifest, &run.rolls_back) {
             (Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Unchanged(_), None) => {
+                if progress.first_swap.is_none()
+                    && let Some(reason) = evolution::clash(&self.tables[&run.opened.table], run)
+                {
+                    return Ok(Ruling::Refuse(Outcome::Conflicted { reason }));
+                }
                 let flaw = match staged::flaw(run.opened.table, job, manifest) {
                     None => coverage::shortfall(self.txn, &run.bundles, job, held.as_ref())?,
                     flaw => flaw,
@@ -294,7 +304,12 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         }
     }
 
-    fn swap(&mut self, job: &JobId, replaced: Option<Held>, content: Option<Content>) {
+    fn swap(
+        &mut self,
+        job: &JobId,
+        replaced: Option<Held>,
+        content: Option<Content>,
+    ) -> Result<()> {
         let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
         let table = self.tables.get_mut(&run.opened.table).expect("an open job has a table");
         let totals = &mut table.totals;
@@ -312,9 +327,24 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         }
         // The replaced content's reference moves from the partition to this step.
         self.txn.advance(table, StepKind::Swap { bundle: job.bundle, replaced });
-        progress.first_swap.get_or_insert(table.version);
+        if progress.first_swap.is_none() {
+            progress.first_swap = Some(table.version);
+            evolution::add_columns(table, run);
+        }
+        match evolution::maker_of_rows(content.as_ref()) {
+            Some(maker) if *maker == job.run => evolution::keep_shared_numbers(table, run),
+            Some(maker) => {
+                let maker = match self.makers.entry(maker.clone()) {
+                    Entry::Occupied(known) => known.into_mut(),
+                    Entry::Vacant(place) => place.insert(self.txn.require(&keys::run(maker))?),
+                };
+                evolution::keep_shared_numbers(table, maker);
+            }
+            None => {}
+        }
         let held = Held { job: job.clone(), seq: run.opened.seq, version: table.version, content };
         self.txn.put(keys::partition(table.id, job.bundle), &held);
+        Ok(())
     }
 
     /// `content` is what the job has just put in its bundle.
@@ -356,7 +386,9 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
             progress.settled += 1;
             if progress.settled == run.bundles.len() {
-                runs::finish(self.txn, &job.run, progress, &self.tables[&run.opened.table])?;
+                let table =
+                    self.tables.get_mut(&run.opened.table).expect("an open job has a table");
+                runs::finish(self.txn, &job.run, run, progress, table)?;
             }
         }
         if job.generation > 0 {

@@ -15,6 +15,7 @@ use rebundle_model::{
 use crate::coverage::Holes;
 use crate::faults::FaultsRecord;
 use crate::lineage::Marks;
+use crate::outline::Outline;
 use crate::records::{
     Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table,
     Upload, Use,
@@ -184,6 +185,19 @@ pub fn imported_pages(table: TableId, version: TableVersion) -> Keys<Vec<SourceF
 
 pub fn import_marks(table: TableId, version: TableVersion) -> Key<Marks> {
     key(format!("in/{table}/marks/{:020}", version.0))
+}
+
+/// A version of a source that may lack rows of the one before. It outlives both.
+pub fn loss(table: TableId, version: TableVersion) -> Key<TableVersion> {
+    key(format!("in/{table}/loss/{:020}", version.0))
+}
+
+pub fn losses_after(table: TableId, version: TableVersion) -> Keys<TableVersion> {
+    between(loss(table, TableVersion(version.0 + 1)), loss(table, TableVersion(u64::MAX)))
+}
+
+pub fn outline(table: TableId) -> Key<Outline> {
+    key(format!("in/{table}/outline"))
 }
 
 pub fn writer(table: TableId, run: RunSeq) -> Key<Writer> {

@@ -10,16 +10,15 @@
 //! An update marks its own target by the runs that made the rows, changed or not, since rollbacks
 //! must know which run it rests on.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use itertools::Itertools;
 use rangemap::RangeMap;
-use rebundle_model::api::undo::{InputVersion, Stale};
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::{
-    BlockRange, BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName, list_ranges,
+    BlockRange, BlockSet, BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName,
+    list_ranges,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -51,16 +50,24 @@ struct Marked {
 }
 
 /// From blocks to their mark.
-type MarkMap = RangeMap<u64, u64>;
+pub(crate) type MarkMap = RangeMap<u64, u64>;
 
 impl Marks {
-    fn of(map: &MarkMap) -> Self {
+    pub(crate) fn of(map: &MarkMap) -> Self {
         let marked =
             |(&Range { start, end }, &mark)| Marked { blocks: BlockRange { start, end }, mark };
         Self(map.iter().map(marked).collect())
     }
 
-    fn map(&self) -> MarkMap {
+    /// With `new` in place of those of `blocks`.
+    pub(crate) fn patched(&self, blocks: &BlockSet, new: &Self) -> Self {
+        let mut map = self.map();
+        blocks.ranges().iter().for_each(|it| map.remove(it.start..it.end));
+        map.extend(new.map());
+        Self::of(&map)
+    }
+
+    pub(crate) fn map(&self) -> MarkMap {
         self.0.iter().map(|it| (it.blocks.start..it.blocks.end, it.mark)).collect()
     }
 }
@@ -71,10 +78,6 @@ impl Input {
         let next = marks.get(marks.partition_point(|it| it.blocks.end <= block))?;
         (next.blocks.start <= block).then_some(next.mark)
     }
-
-    pub fn shown(&self) -> InputVersion {
-        InputVersion { table: self.name.clone(), version: self.version }
-    }
 }
 
 fn span(bundles: &BundleSet) -> Range<BundleId> {
@@ -83,11 +86,7 @@ fn span(bundles: &BundleSet) -> Range<BundleId> {
     first..BundleId(all.next_back().unwrap_or(first).0 + 1)
 }
 
-fn bundles_in(blocks: &Range<u64>) -> impl Iterator<Item = BundleId> + use<> {
-    BlockRange { start: blocks.start, end: blocks.end }.bundles()
-}
-
-fn within(marks: &MarkMap, bundles: &BundleSet) -> MarkMap {
+pub(crate) fn within(marks: &MarkMap, bundles: &BundleSet) -> MarkMap {
     let mut clipped = MarkMap::new();
     for &BlockRange { start, end } in bundles.ranges() {
         for (blocks, mark) in marks.overlapping(start..end) {
@@ -98,11 +97,11 @@ fn within(marks: &MarkMap, bundles: &BundleSet) -> MarkMap {
 }
 
 /// The run whose function made each bundle's rows, by its place in the order.
-fn makers(writers: &Writers, held: &[Held]) -> MarkMap {
+pub(crate) fn makers(writers: &Writers, held: &[Held]) -> MarkMap {
     marks_by(writers, held, |content| &content.made_by().run)
 }
 
-fn marks_by(writers: &Writers, held: &[Held], run: fn(&Content) -> &RunId) -> MarkMap {
+pub(crate) fn marks_by(writers: &Writers, held: &[Held], run: fn(&Content) -> &RunId) -> MarkMap {
     let places: BTreeMap<&RunId, RunSeq> = writers.iter().map(|it| (&it.run, it.seq)).collect();
     let contents = held.iter().filter_map(|held| held.content.as_ref());
     let marked = contents.map(|it| (it.staged_by.bundle.blocks(), places[run(it)].0));
@@ -113,7 +112,11 @@ fn marks_by(writers: &Writers, held: &[Held], run: fn(&Content) -> &RunId) -> Ma
 }
 
 /// A source's first version has no record of its marks, nor has one of format 1.
-fn import_marks(records: &dyn Records, id: TableId, version: TableVersion) -> Result<MarkMap> {
+pub(crate) fn import_marks(
+    records: &dyn Records,
+    id: TableId,
+    version: TableVersion,
+) -> Result<MarkMap> {
     if let Some(marks) = records.find(&keys::import_marks(id, version))? {
         return Ok(marks.map());
     }
@@ -130,10 +133,14 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
     };
     let mut marks: MarkMap =
         after.covered.ranges().iter().map(|it| (it.start..it.end, new.version.0)).collect();
+    let (before, after_files) = (identify(before.files), identify(after.files));
+    if old.block_column != new.block_column || !before.is_subset(&after_files) {
+        txn.put(keys::loss(new.id, new.version), &new.version);
+    }
     if old.block_column == new.block_column {
         let mut kept = within(&import_marks(txn, old.id, old.version)?, &after.covered);
-        let (before, after) = (identify(before.files), identify(after.files));
-        let changed = BundleSet::covering(before.symmetric_difference(&after).map(|file| file.0));
+        let changed =
+            BundleSet::covering(before.symmetric_difference(&after_files).map(|file| file.0));
         changed.ranges().iter().for_each(|it| kept.remove(it.start..it.end));
         marks.extend(kept);
     }
@@ -188,21 +195,24 @@ impl Reader<'_> {
         let partitions = |span| read::partitions(self.records, self.source, version, span);
         let held = partitions(span(self.bundles))?;
         let read = within(&makers(self.writers, &held), self.bundles);
-        let mut found = leftovers(self.writers, &read);
-        // An update of just what a run has left is how that run is finished with a mended function.
+        let whole = || Ok::<_, Problem>(makers(self.writers, &partitions(read::EVERY_BUNDLE)?));
         let is_update = self.source.name == *self.target;
-        if is_update {
-            found.retain(|it| it.matters_beside(&read));
-        } else if !found.iter().all(|it| it.matters_beside(&read)) {
-            let whole = makers(self.writers, &partitions(read::EVERY_BUNDLE)?);
-            found.retain(|it| it.matters_beside(&whole));
-        }
-        let Some(first) = found.first() else {
+        let found = if is_update {
+            // It may take just what a run has left, which finishes that run with a mended function.
+            // To take what the run has done would apply it twice, and hide that it is unfinished.
+            let found = leftovers(self.writers, &whole()?);
+            found.into_iter().find(|it| it.has_rows_in(&read))
+        } else {
+            let found = leftovers(self.writers, &read);
+            let is_plain = found.iter().all(|it| it.matters_beside(&read));
+            let beside = if is_plain { &read } else { &whole()? };
+            found.into_iter().find(|it| it.matters_beside(beside))
+        };
+        let Some(first) = found else {
             let changes = || marks_by(self.writers, &held, Content::changed_by);
             return Ok(Ok(if is_update { read } else { changes() }));
         };
-        let (name, blocks) = (&self.source.name, list_ranges(first.bundles.ranges()));
-        let (reason, run) = (first.reason(self.writers), &self.writers.get(first.run).run);
+        let run = &self.writers.get(first.run).run;
         let hint = match self.writers.undoer(first.run) {
             Some(_) => format!("roll `{run}` back again, or run a function over those `--blocks`"),
             None => format!(
@@ -210,8 +220,7 @@ impl Reader<'_> {
                  it with `rebundle rollback {run}`"
             ),
         };
-        let message = format!("`{name}` is half rewritten in blocks {blocks}: {reason}");
-        Ok(Err(Problem::conflict(message).hint(hint)))
+        Ok(Err(first.refusal(&self.source.name, self.writers).hint(hint)))
     }
 }
 
@@ -222,9 +231,9 @@ pub(crate) fn refuse_to_publish_a_mixture(records: &dyn Records, table: &Table) 
     let whole = makers(&writers, &held);
     let found = leftovers(&writers, &whole).into_iter().find(|it| it.matters_beside(&whole));
     found.map_or(Ok(()), |it| {
-        let (name, blocks, reason) = (&table.name, list_ranges(it.bundles.ranges()), it.reason(&writers));
-        Err(Problem::conflict(format!("`{name}` is half rewritten in blocks {blocks}: {reason}"))
-            .hint("run a function over those `--blocks`, or pass `--allow-shrink` to publish it as it is"))
+        let hint =
+            "run a function over those `--blocks`, or pass `--allow-shrink` to publish it as it is";
+        Err(it.refusal(&table.name, &writers).hint(hint))
     })
 }
 
@@ -239,7 +248,16 @@ struct Leftover {
 impl Leftover {
     /// A run that holds no bundle has not mixed two functions' rows.
     fn matters_beside(&self, makers: &MarkMap) -> bool {
-        self.is_rolled_back || makers.iter().any(|(_, maker)| *maker == self.run.0)
+        self.is_rolled_back || self.has_rows_in(makers)
+    }
+
+    fn has_rows_in(&self, makers: &MarkMap) -> bool {
+        makers.iter().any(|(_, maker)| *maker == self.run.0)
+    }
+
+    fn refusal(&self, table: &TableName, writers: &Writers) -> Problem {
+        let (blocks, reason) = (list_ranges(self.bundles.ranges()), self.reason(writers));
+        Problem::conflict(format!("`{table}` is half rewritten in blocks {blocks}: {reason}"))
     }
 
     fn reason(&self, writers: &Writers) -> String {
@@ -276,80 +294,8 @@ fn leftovers(writers: &Writers, makers: &MarkMap) -> Vec<Leftover> {
     undone.chain(unfinished.filter(|it| !it.bundles.is_empty())).collect()
 }
 
-/// The bundles of a target that are half rewritten, or whose inputs have changed. `held` is all
-/// that it has.
-pub(crate) fn stale(records: &dyn Records, writers: &Writers, held: &[Held]) -> Result<Vec<Stale>> {
-    let makers = makers(writers, held);
-    let mut by_reason = BTreeMap::<String, Vec<BlockRange>>::new();
-    for leftover in leftovers(writers, &makers).iter().filter(|it| it.matters_beside(&makers)) {
-        by_reason.entry(leftover.reason(writers)).or_default().extend(leftover.bundles.ranges());
-    }
-    let mut sources = Sources { records, tables: BTreeMap::new(), marks: BTreeMap::new() };
-    for (blocks, maker) in makers.iter() {
-        let recipe = writers.get(RunSeq(*maker)).recipe().expect("only a function makes rows");
-        for input in recipe.inputs.iter().filter(|input| input.id != writers.table) {
-            let (change, bundles): (_, Vec<_>) = match sources.table(input)? {
-                None => ("has been dropped", bundles_in(blocks).collect()),
-                // It was published over the table that it was made from.
-                Some(now) if now.id == writers.table => continue,
-                Some(now) if now.id != input.id => {
-                    ("has been replaced", bundles_in(blocks).collect())
-                }
-                Some(now) if now.version == input.version => continue,
-                Some(now) => {
-                    let marks = sources.marks(&now)?;
-                    let differs =
-                        |it: &BundleId| marks.get(&it.first_block()).copied() != input.mark_of(*it);
-                    ("has changed", bundles_in(blocks).filter(differs).collect())
-                }
-            };
-            let reason = format!("the source `{}` {change}", input.name);
-            by_reason.entry(reason).or_default().extend(bundles.into_iter().map(BundleId::blocks));
-        }
-    }
-    let mut stale = Vec::new();
-    for (reason, ranges) in by_reason {
-        let entry = |&blocks| Stale { blocks, reason: reason.clone() };
-        stale.extend(BundleSet::covering(ranges).ranges().iter().map(entry));
-    }
-    stale.sort_by_key(|it| it.blocks);
-    Ok(stale)
-}
-
-/// Sources as they are now, each read once.
-struct Sources<'a> {
-    records: &'a dyn Records,
-    tables: BTreeMap<(TableName, TableId), Option<Table>>,
-    marks: BTreeMap<TableId, MarkMap>,
-}
-
-impl Sources<'_> {
-    /// What has the name that was read or, if nothing has, that table under its new one.
-    fn table(&mut self, Input { name, id, .. }: &Input) -> Result<Option<Table>> {
-        Ok(match self.tables.entry((name.clone(), *id)) {
-            Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(place) => {
-                let table = match read::find_table(self.records, name)? {
-                    Some(table) => Some(table),
-                    None => read::table_with_id(self.records, *id)?,
-                };
-                place.insert(table.filter(|table| table.retired.is_none())).clone()
-            }
-        })
-    }
-
-    fn marks(&mut self, table: &Table) -> Result<&MarkMap> {
-        let records = self.records;
-        Ok(match self.marks.entry(table.id) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => place.insert(match table.kind {
-                TableKind::Imported(_) => import_marks(records, table.id, table.version)?,
-                TableKind::Target(_) => {
-                    let writers = Writers::load(records, table.id)?;
-                    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
-                    marks_by(&writers, &held, Content::changed_by)
-                }
-            }),
-        })
-    }
+/// The bundles of a target that are half rewritten, and why.
+pub(crate) fn half_rewritten(writers: &Writers, makers: &MarkMap) -> Vec<(String, BundleSet)> {
+    let found = leftovers(writers, makers).into_iter().filter(|it| it.matters_beside(makers));
+    found.map(|it| (it.reason(writers), it.bundles)).collect()
 }

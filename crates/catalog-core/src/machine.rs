@@ -253,8 +253,8 @@ impl Catalog {
         let changed = |table| Answer::Table(read::summary(&table));
         let outcome = self.transact(at, |txn| {
             let answer = match command {
-                Command::OfferUploads(table, digests) => {
-                    uploads::offer(txn, &table, &digests).map(Answer::Uploads)
+                Command::OfferUploads(table, digests, seen) => {
+                    uploads::offer(txn, &table, &digests, seen).map(Answer::Uploads)
                 }
                 Command::Edit(Edit::Import { name, import, new_table, data_bucket }, seen) => {
                     restore::logging(txn, &name, None, |txn| {
@@ -292,6 +292,11 @@ impl Catalog {
                 Command::WithdrawOffers(offers) => {
                     uploads::withdraw(txn, &offers).map(|()| Answer::Done)
                 }
+                Command::KeptRows(table, version) => {
+                    txn.delete(crate::keys::loss(table, version));
+                    Ok(Answer::Done)
+                }
+                Command::StoreOutline(it) => crate::outline::store(txn, &it).map(|()| Answer::Done),
                 Command::Swept(sweeps) => collect::swept(txn, sweeps).map(|()| Answer::Done),
             };
             Ok(Action::Answer(peer, crate::unless_unreadable(answer)?))

@@ -8,8 +8,10 @@ use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::job::Outcome;
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::state::{Change, Ticket};
+use rebundle_model::table::TableVersion;
 use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
 
+use crate::outline::Outline;
 use crate::records::{Offer, Sweep};
 use crate::{Rare, Result, Sighting};
 
@@ -36,12 +38,19 @@ pub enum Event {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Command {
-    /// Asks where to upload local files to, for an import.
-    OfferUploads(TableName, Vec<Digest>),
+    /// Asks where to upload local files to, for an import that began at this revision.
+    OfferUploads(TableName, Vec<Digest>, Option<u64>),
     /// Takes a sequence number for a submit that is about to be sent, or has just arrived.
-    Reserve { run: RunId, user: UserName, on_arrival: bool },
+    Reserve {
+        run: RunId,
+        user: UserName,
+        on_arrival: bool,
+    },
     /// Voids this owner's reservations under the ID, or with none everybody's.
-    Withdraw { run: RunId, owner: Option<UserName> },
+    Withdraw {
+        run: RunId,
+        owner: Option<UserName>,
+    },
     /// Refused if its subject has changed since this [`crate::read::revision`].
     Edit(Edit, u64),
     /// Gives up some of what the table need no longer retain. Files may be deleted only afterwards.
@@ -50,6 +59,9 @@ pub enum Command {
     WithdrawOffers(Vec<Offer>),
     /// The collector has been through these areas.
     Swept(Vec<Sweep>),
+    StoreOutline(Outline),
+    /// This version of a source has every row of the one before, though not its files.
+    KeptRows(TableId, TableVersion),
 }
 
 /// A user's change, which could undo a later one if it came late.

@@ -1,6 +1,6 @@
 //! Aids for testing: names for the paths that seldom run, and bugs that can be switched on.
 
-use strum::{Display, EnumIter, IntoStaticStr};
+use strum::{Display, EnumIter, EnumString, IntoStaticStr};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, EnumIter, IntoStaticStr,
@@ -32,7 +32,7 @@ pub enum Rare {
     ExpiryHeldByPin,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, EnumIter)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, EnumIter, EnumString)]
 #[strum(serialize_all = "snake_case")]
 pub enum Sabotage {
     NoRunOrder,
@@ -51,6 +51,16 @@ pub enum Sabotage {
 pub struct Sabotaged(#[cfg(feature = "sabotage")] pub Option<Sabotage>);
 
 impl Sabotaged {
+    #[cfg(feature = "sabotage")]
+    pub fn named(bug: &str) -> Self {
+        Self(Some(bug.parse().expect("there is such a sabotage")))
+    }
+
+    #[cfg(not(feature = "sabotage"))]
+    pub fn named(_: &str) -> Self {
+        Self()
+    }
+
     #[cfg(feature = "sabotage")]
     pub(crate) fn by(self, bug: Sabotage) -> bool {
         self.0 == Some(bug)

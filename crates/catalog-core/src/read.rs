@@ -17,11 +17,11 @@ use rebundle_model::{
 };
 
 use crate::coverage::{self, Holes};
-use crate::lineage::Input;
 use crate::records::{FinishedRun, Held, Run, Standing, StepKind, Table, TableKind, Totals};
+use crate::stale::Survey;
 use crate::store::Typed;
-use crate::writers::{Writer, Writers};
-use crate::{Records, Result, keys, lineage, runs};
+use crate::writers::{Recipe, Writer, Writers};
+use crate::{Records, Result, keys, runs};
 
 pub const EVERY_BUNDLE: Range<BundleId> = BundleId(0)..BundleId(u64::MAX);
 
@@ -76,7 +76,7 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
         TableKind::Target(_) => {
             let held = partitions(records, &table, table.version, EVERY_BUNDLE)?;
             let writers = Writers::load(records, table.id)?;
-            let stale = lineage::stale(records, &writers, &held)?;
+            let stale = Survey::new(records, Vec::new()).stale(&table)?;
             (coverage::of_bundles(records, &held)?, written(records, &writers, &held)?, stale)
         }
     };
@@ -259,13 +259,13 @@ fn written(records: &dyn Records, writers: &Writers, held: &[Held]) -> Result<Ve
     let ranges = held.chunk_by(joins).map(|range| {
         let (first, last, maker) = (&range[0].job, &range[range.len() - 1].job, range[0].maker());
         let (run, _) = &runs[maker];
-        let inputs = writers.find(run.opened.seq).and_then(Writer::recipe).map(|it| &it.inputs);
+        let recipe = writers.find(run.opened.seq).and_then(Writer::recipe);
         Written {
             blocks: BlockRange { start: first.bundle.first_block(), end: last.bundle.blocks().end },
             run: maker.clone(),
             user: run.user.clone(),
             digest: run.digest.clone(),
-            inputs: inputs.into_iter().flatten().map(Input::shown).collect(),
+            inputs: recipe.map(Recipe::versions).unwrap_or_default(),
             restored_by: (first.run != *maker).then(|| first.run.clone()),
         }
     });

@@ -17,6 +17,7 @@ use utoipa::ToSchema;
 use crate::coverage::Holes;
 use crate::faults::FaultsRecord;
 use crate::lineage::Marks;
+use crate::outline::Outline;
 use crate::reservations::{Reservation, Reserved, UnorderedRun};
 use crate::restore::{self, LoggedEdit};
 use crate::writers::{self, Writer};
@@ -39,6 +40,7 @@ stored_records![
     LoggedEdit,
     Marks,
     Offer,
+    Outline,
     Progress,
     Refusal,
     Reserved,
@@ -49,6 +51,7 @@ stored_records![
     Sweep,
     Table,
     TableId,
+    TableVersion,
     UnixMillis,
     UnorderedRun,
     Upload,
@@ -85,6 +88,7 @@ pub enum TableKind {
 pub struct Target {
     /// Oldest first, and never empty. Each adds columns to the one before.
     pub schemas: Vec<Schema>,
+    /// Counts those that runs have reserved, which no schema may have.
     pub last_field_id: i32,
     pub newest_run: RunId,
 }
@@ -210,7 +214,11 @@ pub struct Step {
 #[serde(rename_all = "snake_case")]
 #[expect(clippy::large_enum_variant, reason = "most are swaps")]
 pub enum StepKind {
-    Swap { bundle: BundleId, replaced: Option<Held> },
+    Swap {
+        bundle: BundleId,
+        replaced: Option<Held>,
+    },
+    /// Only in older logs. A run's first swap now adds its columns.
     AddedColumns,
     Import,
 }

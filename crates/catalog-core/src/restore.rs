@@ -133,7 +133,9 @@ pub(crate) fn restore(
             }
             let listing = read::imported(txn, table.id, before)?;
             let (import, seen) = (Import { columns, block_column, listing }, read::revision(txn)?);
-            let table = tables::import(txn, name.clone(), import, table.id, data_bucket, seen)?;
+            let old = table;
+            let table = tables::import(txn, name.clone(), import, old.id, data_bucket, seen)?;
+            lineage::mark_import(txn, &old, &table)?;
             lineage::mark_as(txn, &table, before)?;
             (TableEdit::Import, None, table)
         }

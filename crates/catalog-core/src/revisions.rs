@@ -18,11 +18,16 @@ pub fn raise(txn: &mut Txn, subject: Key<u64>) -> Result<()> {
     Ok(())
 }
 
-/// Whether the subjects are as they were at revision `seen`. If so they are raised, even for an edit
-/// that goes on to be refused or to change nothing: its answer must settle an earlier try too.
-pub fn claim(txn: &mut Txn, subjects: &[Key<u64>], seen: u64) -> Result<bool> {
+/// Whether the subjects are as they were at revision `seen`.
+pub fn is_current(txn: &Txn, subjects: &[Key<u64>], seen: u64) -> Result<bool> {
     let changed = txn.find_many(subjects.iter().cloned())?.into_iter().flatten().max();
-    let is_current = (changed.unwrap_or_default()..=read::revision(txn)?).contains(&seen);
+    Ok((changed.unwrap_or_default()..=read::revision(txn)?).contains(&seen))
+}
+
+/// Whether `seen` [`is_current`]. If so the subjects are raised, even for an edit that goes on to be
+/// refused or to change nothing: its answer must settle an earlier try too.
+pub fn claim(txn: &mut Txn, subjects: &[Key<u64>], seen: u64) -> Result<bool> {
+    let is_current = is_current(txn, subjects, seen)?;
     if is_current {
         subjects.iter().try_for_each(|subject| raise(txn, subject.clone()))?;
     }

@@ -7,24 +7,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened};
 use rebundle_model::schema::Column;
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName};
+use rebundle_model::{BundleSet, Problem, RunId, RunSeq, TableId, TableName};
 
 use crate::records::{
-    Area, FinishedRun, Progress, Run, Schema, StepKind, Table, TableKind, Target, Totals, Use,
+    Area, FinishedRun, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::undo::Plan;
 use crate::writers::{Act, Recipe, Writer};
 use crate::{
-    Config, Note, Rare, Records, Result, collect, columns, coverage, keys, lineage, overwrites,
-    read, reservations, revisions, unchanged, undo,
+    Config, Note, Rare, Records, Result, collect, columns, coverage, evolution, keys, latest,
+    lineage, overwrites, read, reservations, revisions, unchanged, undo,
 };
 
 /// The outer error is a failed read, which answers nothing.
 pub fn call(txn: &mut Txn, call: &Call, config: Config) -> Result<Result<CallAnswer>> {
     crate::unless_unreadable(match call {
-        Call::Describe { sources, target } => describe(txn, sources, target),
+        Call::Describe { sources, target, reads } => {
+            let read = |(pin, bundles): &(_, _)| {
+                check_pin(txn, pin)?;
+                lineage::input(txn, pin, bundles, target).map(drop)
+            };
+            reads.iter().try_for_each(read).and_then(|()| describe(txn, sources, target))
+        }
         Call::Open(request) => open(txn, request, config).map(CallAnswer::Opened),
         Call::CountRows(run) => count_rows(txn, run).map(CallAnswer::Rows),
         Call::Digests { run, from } => unchanged::page(txn, run, *from).map(CallAnswer::Digests),
@@ -102,26 +108,52 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let place = reservations::check(txn, request, existing.as_ref(), config.sabotaged)?;
     // The oldest version of each table that the run needs.
     let mut pins = BTreeMap::new();
+    let mut written = None;
     let (mut table, act, rolls_back, undoing) = match &request.kind {
-        OpenKind::Function { sources, columns, block_column, evolve_schema, new_table } => {
-            let mut inputs = Vec::new();
-            for source in sources {
-                check_pin(txn, source)?;
-                inputs.push(lineage::input(txn, source, &request.bundles, &request.target)?);
-                pins.insert(source.id, source.version);
-            }
+        OpenKind::Function {
+            sources,
+            lookups,
+            columns,
+            block_column,
+            evolve_schema,
+            new_table,
+            intent,
+        } => {
+            let intent = latest::admit(txn, request, existing.as_ref(), own, intent)?;
+            let mut read = |tables: &[TablePin], bundles: &BundleSet| -> Result<Vec<_>> {
+                let input = |pin: &TablePin| {
+                    check_pin(txn, pin)?;
+                    pins.insert(pin.id, pin.version);
+                    lineage::input(txn, pin, bundles, &request.target)
+                };
+                tables.iter().map(input).collect()
+            };
+            let (inputs, lookups) =
+                (read(sources, &request.bundles)?, read(lookups, &BundleSet::every())?);
             columns::check(columns, block_column)?;
             let table = match existing {
-                Some(table) => {
+                Some(mut table) => {
                     undo::refuse_if_undone(txn, &table, own)?;
-                    fit_target(txn, table, columns, block_column, *evolve_schema)?
+                    written = Some(evolution::fit(
+                        txn,
+                        &mut table,
+                        columns,
+                        block_column,
+                        *evolve_schema,
+                    )?);
+                    table
                 }
                 None => create_target(txn, request, *new_table, columns, block_column),
             };
             let holes = coverage::of_run(txn, sources, &request.bundles)?;
             txn.put(keys::run_holes(&request.run), &holes);
             let (digest, is_update) = (request.digest.clone(), pins.contains_key(&table.id));
-            (table, Act::Function(Recipe { digest, is_update, inputs }), None, None)
+            (
+                table,
+                Act::Function(Recipe { digest, is_update, inputs, lookups, intent }),
+                None,
+                None,
+            )
         }
         OpenKind::Rollback(_) | OpenKind::Restore(_) => {
             let Plan { table, subject, act, undoing } = plan.expect("it was made above");
@@ -138,7 +170,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     } else {
         target.newest_run = request.run.clone();
     }
-    let columns = target.columns().to_vec();
+    let columns = written.unwrap_or_else(|| target.columns().to_vec());
     let digest_key = unchanged::key(txn, config.fresh_key)?;
     let opened = Opened { seq, table: table.id, rows_before, columns, digest_key, undoing };
     let writer = Writer { run: request.run.clone(), seq, bundles: request.bundles.clone(), act };
@@ -204,39 +236,15 @@ fn create_target(
     }
 }
 
-fn fit_target(
-    txn: &mut Txn,
-    mut table: Table,
-    output: &[Column],
-    block_column: &str,
-    evolve_schema: bool,
-) -> Result<Table> {
-    let name = &table.name;
-    let TableKind::Target(target) = &mut table.kind else {
-        return Err(Problem::invalid(format!("`{name}` is an imported source, not a target"))
-            .hint("runs never write to imported files; give `--into` another name"));
-    };
-    columns::same_block_column(name, &table.block_column, block_column)?;
-    let mut added = columns::added(name, target.columns(), output, evolve_schema)?;
-    let current = target.schemas.last_mut().expect("a target has a schema");
-    columns::keep_shared_numbers(&mut current.columns, output);
-    if !added.is_empty() {
-        columns::assign_ids(&mut added, &mut target.last_field_id);
-        let columns = [target.columns(), &added].concat();
-        target.schemas.push(Schema { since: TableVersion(table.version.0 + 1), columns });
-        txn.advance(&mut table, StepKind::AddedColumns);
-    }
-    Ok(table)
-}
-
 fn close(txn: &mut Txn, id: &RunId) -> Result<()> {
     let (run, mut progress) = load(txn, id)?;
     if progress.closed {
         return Ok(());
     }
-    let table = txn.require(&keys::table(run.opened.table))?;
+    let mut table = txn.require(&keys::table(run.opened.table))?;
     if progress.settled < run.bundles.len() {
-        finish(txn, id, &progress, &table)?;
+        finish(txn, id, &run, &progress, &mut table)?;
+        txn.put(keys::table(table.id), &table);
     }
     for used in run.sources.iter().chain([&table.id]) {
         txn.delete(keys::table_use(*used, id));
@@ -248,13 +256,20 @@ fn close(txn: &mut Txn, id: &RunId) -> Result<()> {
     Ok(())
 }
 
-/// Marks the moment after which a run can change nothing.
-pub fn finish(txn: &mut Txn, id: &RunId, progress: &Progress, table: &Table) -> Result<()> {
+/// Marks the moment after which a run can change nothing. The caller stores the table.
+pub fn finish(
+    txn: &mut Txn,
+    id: &RunId,
+    run: &Run,
+    progress: &Progress,
+    table: &mut Table,
+) -> Result<()> {
     // The run may have been resumed since an edit was sent, which the catalog is not told.
     if table.retired.is_none() {
         revisions::raise(txn, keys::name_revision(&table.name))?;
     }
     if progress.first_swap.is_some() {
+        evolution::regain_numbers(txn, table, run)?;
         let finished = FinishedRun { run: id.clone(), version: table.version, at: txn.now };
         txn.put(keys::finished_run(table.id, table.version, id), &finished);
         txn.note(Note::Finished(id.clone(), table.id));

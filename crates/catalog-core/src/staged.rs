@@ -13,16 +13,21 @@ const FORGET_AFTER: Duration = Duration::from_secs(3600);
 /// What one `HEAD` of a key found.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Sighting {
-    Found { bytes: u64, etag: String },
+    Found {
+        bytes: u64,
+        etag: String,
+    },
     NotFound,
     StoreError,
+    /// It is far slower than the others of its request, which do not wait for it.
+    Late,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Sound,
     Bad(String),
-    /// Not found, but not yet often enough.
+    /// Not found, but not yet often enough, or still being looked for.
     Suspect,
     Unchecked,
 }
@@ -69,6 +74,7 @@ impl Suspects {
         let key = &file.key;
         match sighting {
             Sighting::StoreError => Verdict::Unchecked,
+            Sighting::Late => Verdict::Suspect,
             Sighting::Found { bytes, etag } => {
                 self.0.remove(key);
                 if bytes != file.bytes {

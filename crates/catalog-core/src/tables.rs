@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::Import;
-use rebundle_model::table::{Listing, TableVersion};
+use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, TableVersion, loses_most_rows};
 use rebundle_model::{BundleId, Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges};
 
 use crate::coverage::{self, Holes};
@@ -29,7 +29,7 @@ pub fn import(
     seen: u64,
 ) -> Result<Table> {
     let Import { columns, block_column, listing } = import;
-    if !columns.iter().any(|column| column.name == block_column) {
+    if block_column != NO_BLOCK_COLUMN && !columns.iter().any(|it| it.name == block_column) {
         return Err(Problem::invalid(format!("the files have no block column `{block_column}`"))
             .hint("name it with `--block-column`"));
     }
@@ -155,7 +155,7 @@ fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
     let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
     let message = if !lacking.is_empty() {
         format!("`{from}` lacks blocks {}, which `{name}` has", list_ranges(lacking.ranges()))
-    } else if rows_before > 0 && rows <= rows_before / 10 {
+    } else if loses_most_rows(rows, rows_before) {
         format!("`{from}` has {rows} rows, where `{name}` has {rows_before}")
     } else {
         return Ok(());

@@ -42,6 +42,13 @@ pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName)
     if has_expired(&table, &progress) {
         return Err(refuse("the versions that it replaced have expired").hint(RERUN));
     }
+    let writers = Writers::load(records, table.id)?;
+    if let Some((function, Writer { run: doer, .. })) = writers.overruled_by_undoing(run.opened.seq)
+    {
+        let deed = if writers.undoer(function.seq).is_some() { "undid" } else { "brought back" };
+        return Err(refuse(&format!("it was `{doer}` that {deed} run `{}`", function.run))
+            .hint(format!("`rebundle rollback {doer}` reverses that")));
+    }
     let (seq, undoing) = (run.opened.seq, Undoing { bundles, runs: vec![id.clone()] });
     Ok(Plan { table, subject: (id.clone(), seq), act: Act::Rollback(seq), undoing })
 }
@@ -222,8 +229,11 @@ pub(crate) fn outcome_of_late_rollback(
     held: &Held,
 ) -> Result<Outcome> {
     let (by, bundle) = (held.job.run.clone(), held.job.bundle);
-    let mut later = writers.iter().rev().take_while(|writer| writer.seq > held.seq);
-    let is_in_hand = later.any(|it| it.recipe().is_none() && it.bundles.contains(bundle));
+    let later = writers.iter().rev().take_while(|writer| writer.seq > held.seq);
+    let mut is_in_hand = false;
+    for undoer in later.filter(|it| it.recipe().is_none() && it.bundles.contains(bundle)) {
+        is_in_hand |= is_yet_to_decide(records, &undoer.run, bundle)?;
+    }
     Ok(match due(records, writers, bundle)? {
         Ok(content) if content == held.content || is_in_hand => Outcome::Superseded { by },
         Ok(_) => Outcome::Conflicted {
@@ -234,6 +244,13 @@ pub(crate) fn outcome_of_late_rollback(
         },
         Err(reason) => Outcome::Conflicted { reason },
     })
+}
+
+/// One that has had its say in the bundle may have had it before an older rollback opened.
+fn is_yet_to_decide(records: &dyn Records, run: &RunId, bundle: BundleId) -> Result<bool> {
+    let last = records.find(&keys::jobs(run, bundle))?.and_then(|mut it| it.generations.pop());
+    Ok(!records.require(&keys::progress(run))?.closed
+        && last.is_none_or(|job| matches!(job.outcome, Outcome::Failed { .. })))
 }
 
 /// Whether a run has been rolled back, or its table has lost its name.

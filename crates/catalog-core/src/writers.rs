@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use rebundle_model::api::undo::InputVersion;
+use rebundle_model::catalog_link::Intent;
 use rebundle_model::state::{Change, Record};
 use rebundle_model::{BundleId, BundleSet, RunId, RunSeq, TableId};
 use serde::{Deserialize, Serialize};
@@ -42,6 +44,21 @@ pub struct Recipe {
     pub is_update: bool,
     /// Empty for a run of format 1, which recorded none.
     pub inputs: Vec<Input>,
+    /// The tables that every bundle saw whole. Their marks are over all their blocks, so a lookup
+    /// has none, and only its version tells.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lookups: Vec<Input>,
+    #[serde(default)]
+    pub intent: Intent,
+}
+
+impl Recipe {
+    pub fn versions(&self) -> Vec<InputVersion> {
+        let shown = |whole| {
+            move |it: &Input| InputVersion { table: it.name.clone(), version: it.version, whole }
+        };
+        self.inputs.iter().map(shown(false)).chain(self.lookups.iter().map(shown(true))).collect()
+    }
 }
 
 /// Function runs, each with whether it is to count as rolled back.
@@ -117,6 +134,21 @@ impl Writers {
         })
     }
 
+    /// A function run that rolling `run` back would undo or bring back, though it is as it is by the
+    /// deed of another rollback or restore; and that other. One that repeats a verdict did no deed.
+    pub fn overruled_by_undoing(&self, run: RunSeq) -> Option<(&Writer, &Writer)> {
+        self.effects.get(&run)?.iter().find_map(|(function, is_undone)| {
+            let verdicts = self.verdicts[function].iter().rev();
+            let (doer, _) = verdicts.take_while(|(_, it)| it == is_undone).last()?;
+            // Rolling back the rollback of `run` puts `run` in force again.
+            let mut chain = std::iter::successors(Some(*doer), |it| match self.all[it].act {
+                Act::Rollback(undone) => Some(undone),
+                Act::Function(_) | Act::Restore(_) => None,
+            });
+            (!chain.any(|it| it == run)).then(|| (&self.all[function], &self.all[doer]))
+        })
+    }
+
     pub fn get(&self, run: RunSeq) -> &Writer {
         &self.all[&run]
     }
@@ -154,7 +186,8 @@ pub fn from_format_1((key, value): &Record) -> std::result::Result<Vec<Change>, 
         Some((_, undone)) => Act::Rollback(undone),
         None => {
             let is_update = run.sources.contains(&table);
-            Act::Function(Recipe { digest: run.digest, is_update, inputs: Vec::new() })
+            let (inputs, lookups, intent) = Default::default();
+            Act::Function(Recipe { digest: run.digest, is_update, inputs, lookups, intent })
         }
     };
     let writer = Writer { run: id, seq, bundles: run.bundles, act };

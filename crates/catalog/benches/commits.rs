@@ -1,7 +1,7 @@
 //! Commits a second through a healthy catalog, with its store in the same process.
 //!
-//! `cargo bench -p rebundle-catalog -- [BUNDLES [ROUNDS [LATENCY]]]`. In each round, twelve runs
-//! rewrite twelve tables of `BUNDLES` one-file bundles. After the first round and the last, a new
+//! `cargo bench -p rebundle-catalog --bench commits -- [BUNDLES [ROUNDS [LATENCY]]]`. In each round,
+//! twelve runs rewrite twelve tables of `BUNDLES` one-file bundles. After the first round and the last, a new
 //! catalog takes over, with cold caches. Each of the catalog's requests to the store is held up for
 //! `LATENCY` milliseconds.
 

@@ -12,7 +12,7 @@ use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::tables::{
     Collected, Import, ImportFlags, JobStatus, Publish, TableContent, TableDetail, TableFiles,
-    TableSummary, Upload, UploadRequest, Written,
+    TableSummary, Upload, UploadQuery, UploadRequest, Written,
 };
 use rebundle_model::schema::Columns;
 use rebundle_model::{Coverage, JobId, Problem, ProblemKind, RunId, TableId, TableName};
@@ -47,12 +47,16 @@ const PUBLISH_LOOKUPS_AT_ONCE: usize = 256;
     drop_table,
     crate::undo::restore_table,
     crate::undo::undone,
+    crate::stale::stale,
+    crate::stale::refresh_plan,
+    crate::stale::downstream,
     uploads,
     reservations::reserve,
     reservations::withdraw,
     faults,
     set_faults,
     gc,
+    crate::rot::recheck,
     tables_revision,
     faults_revision
 ))]
@@ -68,12 +72,18 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/import", import)
         .route("/api/v1/tables/{table}/publish", post(publish))
         .route("/api/v1/tables/{table}/restore", post(crate::undo::restore_table))
+        .route("/api/v1/tables/{table}/refresh", get(crate::stale::refresh_plan))
+        .route("/api/v1/tables/{table}/downstream", get(crate::stale::downstream))
+        .route("/api/v1/diff-plans/run/{run}", get(crate::diff::of_run))
+        .route("/api/v1/diff-plans/tables/{old}/{new}", get(crate::diff::of_tables))
+        .route("/api/v1/stale", get(crate::stale::stale))
         .route("/api/v1/undone/{run}", get(crate::undo::undone))
         .route("/api/v1/uploads", post(uploads))
         .route(
             "/api/v1/reservations/{run}",
             post(reservations::reserve).delete(reservations::withdraw),
         )
+        .route("/api/v1/recheck", post(crate::rot::recheck))
         .route("/api/v1/jobs/{job}", get(job))
         .route("/api/v1/replaced/{run}", get(replaced))
         .route("/api/v1/faults", get(faults).put(set_faults))
@@ -211,13 +221,18 @@ async fn import(
         let _previous = listings::credit(&shared, &caller.name(), &name).await?;
         crate::import::check(&shared, &caller, &name, import, flags).await
     };
-    let import = tokio::time::timeout(IMPORT_DEADLINE, check).await.map_err(|_| {
+    let (import, kept) = tokio::time::timeout(IMPORT_DEADLINE, check).await.map_err(|_| {
         Problem::invalid("the check of the import's files did not finish in an hour")
             .hint("nothing was imported; import fewer files, and add the rest with `--append`")
     })??;
     let (new_table, data_bucket) = (TableId(Uuid::new_v4()), shared.bucket.name.clone());
     let edit = Edit::Import { name, import, new_table, data_bucket };
     let table = change(&shared, edit, revision).await?;
+    let (id, version) = (table.0.pin.id, table.0.pin.version);
+    // If this is lost, a refresh only redoes more than it had to.
+    if kept.is_some_and(|kept| kept.0 + 1 == version.0) {
+        shared.inbox.command(Command::KeptRows(id, version)).await?;
+    }
     // Now, so that a run that is refused leaves no file. After a failure, the first run stores it.
     if let Err(problem) = store_listing(&shared, &table.0.pin).await {
         tracing::warn!(%problem, "cannot store the import's listing yet");
@@ -270,7 +285,7 @@ async fn refuse_if_damaged(shared: &Shared, table: TableName) -> Result<()> {
                 }
                 Sighting::Found { .. } => "has changed",
                 Sighting::NotFound => "is missing",
-                Sighting::StoreError => {
+                Sighting::StoreError | Sighting::Late => {
                     return Err(bucket::failed(format_args!("no answer about {}", file.key)));
                 }
             };
@@ -296,11 +311,12 @@ async fn drop_table(
 }
 
 /// Get signed URLs for uploading files to import
-#[utoipa::path(post, path = "/api/v1/uploads", request_body = UploadRequest,
+#[utoipa::path(post, path = "/api/v1/uploads", request_body = UploadRequest, params(UploadQuery),
     responses((status = OK, body = [Upload]), (status = "default", body = Problem)))]
 async fn uploads(
     State(shared): State<Shared>,
     caller: Caller,
+    Query(UploadQuery { revision }): Query<UploadQuery>,
     Json(UploadRequest { table, digests, checksums }): Json<UploadRequest>,
 ) -> EncodedResult {
     caller.require_write(&table)?;
@@ -310,7 +326,8 @@ async fn uploads(
     let cost = digests.len() as u64 * BYTES_PER_UPLOAD;
     let credit = shared.node.answers().credit(&caller.name(), cost).await?;
     let digests = digests.iter().map(|digest| digest.parse()).collect::<Result<_>>()?;
-    let places = match shared.command_of(&caller, Command::OfferUploads(table, digests)).await? {
+    let offer = Command::OfferUploads(table, digests, revision);
+    let places = match shared.command_of(&caller, offer).await? {
         Answer::Uploads(places) => places,
         other => unreachable!("a request for places was answered with {other:?}"),
     };

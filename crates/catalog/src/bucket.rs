@@ -19,10 +19,14 @@ use rebundle_model::api::tables::Upload;
 use rebundle_node::Node;
 use rebundle_s3::ErrorKind;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::lookups::Lookups;
+use crate::rot::Rotten;
 
 /// At 25 ms each, this allows 20,000 a second.
 const LOOKUPS_AT_ONCE: usize = 512;
-/// A lookup that takes longer leaves its job open, so that the rest of its request is answered.
+/// A lookup that takes longer counts as an error of the store's.
 const LOOKUP_DEADLINE: Duration = Duration::from_secs(5);
 /// Long enough to upload a large folder over a slow line.
 const UPLOAD_URL_LIFE: Duration = Duration::from_secs(24 * 3600);
@@ -30,7 +34,9 @@ const UPLOAD_URL_LIFE: Duration = Duration::from_secs(24 * 3600);
 pub struct Bucket {
     pub name: String,
     pub store: AmazonS3,
-    lookups: Semaphore,
+    pub rotten: Rotten,
+    turns: Semaphore,
+    staged: Lookups,
 }
 
 impl Bucket {
@@ -38,7 +44,9 @@ impl Bucket {
         Self {
             name: node.settings().store.bucket.clone(),
             store: node.store().clone(),
-            lookups: Semaphore::new(LOOKUPS_AT_ONCE),
+            rotten: Rotten::default(),
+            turns: Semaphore::new(LOOKUPS_AT_ONCE),
+            staged: Lookups::default(),
         }
     }
 
@@ -48,11 +56,26 @@ impl Bucket {
         join_all(tasks).await.into_iter().map(|it| it.unwrap_or(Sighting::StoreError)).collect()
     }
 
+    /// The same for a request's commits, except that the slowest few may be [`Sighting::Late`].
+    pub async fn look_up_staged(self: Arc<Self>, keys: Vec<String>) -> Vec<Sighting> {
+        self.staged.most_of(keys, |key| self.clone().sight(key)).await
+    }
+
     async fn sight(self: Arc<Self>, key: String) -> Sighting {
-        let _turn = self.lookups.acquire().await;
-        match tokio::time::timeout(LOOKUP_DEADLINE, self.store.head(&Path::from(&*key))).await {
+        let _turn = self.turns.acquire().await;
+        let has_rotted = match timeout(LOOKUP_DEADLINE, self.rotten.has(&self.store, &key)).await {
+            Ok(Ok(has_rotted)) => has_rotted,
+            Ok(Err(problem)) => {
+                tracing::warn!(%problem, "cannot list the files that have rotted");
+                return Sighting::StoreError;
+            }
+            Err(_elapsed) => return Sighting::StoreError,
+        };
+        match timeout(LOOKUP_DEADLINE, self.store.head(&Path::from(&*key))).await {
             Ok(Ok(found)) => {
-                Sighting::Found { bytes: found.size, etag: found.e_tag.unwrap_or_default() }
+                // A rotten file's ETag no longer stands for its bytes, so it counts as changed.
+                let etag = found.e_tag.filter(|_| !has_rotted).unwrap_or_default();
+                Sighting::Found { bytes: found.size, etag }
             }
             Ok(Err(error)) => match ErrorKind::of(&error) {
                 ErrorKind::Missing(_) => Sighting::NotFound,

@@ -65,6 +65,7 @@ impl Collector {
         self.expire(collected).await?;
         self.withdraw_offers().await?;
         self.shared.warehouse.tidy().await?;
+        self.shared.bucket.rotten.tidy(&self.shared.bucket.store).await?;
         let now = rebundle_node::now().wall;
         let sweeps = self.shared.read(move |records| collect::due_sweeps(records, now)).await?;
         if matches!(reach, Reach::Everything) {

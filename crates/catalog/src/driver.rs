@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use rebundle_catalog_core::{
-    Action, Answer, Catalog, CheckId, Command, Config, Event, Note, Peer, Result, Sighting,
+    Action, Answer, Catalog, CheckId, Command, Config, Event, Note, Peer, Result, Sabotaged,
+    Sighting,
 };
 use rebundle_iceberg::Warehouse;
 use rebundle_model::Problem;
@@ -84,11 +85,13 @@ impl Driver {
         warehouse: &Warehouse,
     ) -> Result<(Self, Inbox)> {
         let settings = &node.settings().catalog;
+        // Only a build for tests has the bugs in it, and only a test catalog plays one.
+        let sabotage = std::env::var("REBUNDLE_TEST_SABOTAGE").ok().filter(|_| settings.testing);
         let config = Config {
+            sabotaged: sabotage.as_deref().map(Sabotaged::named).unwrap_or_default(),
             retention: settings.retention,
             testing: settings.testing,
             fresh_key: Some(DigestKey(Digest(rand::random()))),
-            ..Config::default()
         };
         let (sender, queue) = mpsc::channel(QUEUE);
         let driver = Self {
@@ -156,7 +159,7 @@ impl Driver {
             Action::Persist(ticket, changes) => self.records.submit(ticket, changes),
             Action::CheckFiles(check, keys) => {
                 let bucket = self.bucket.clone();
-                self.checks.spawn(async move { (check, bucket.look_up(keys).await) });
+                self.checks.spawn(async move { (check, bucket.look_up_staged(keys).await) });
             }
             Action::Reply(peer, reply) => {
                 if let Some(replies) = self.links.get(&peer) {

@@ -6,20 +6,21 @@
 use rebundle_catalog_core::{Result, read};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::connection::StoreAccess;
+use rebundle_model::table::TableVersion;
 use rebundle_model::{Problem, ProblemKind, TableName, layout};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
 
 use crate::Shared;
 
-/// The whole of the source's next version.
+/// The whole of the source's next version, and the version whose rows it keeps in other files.
 pub async fn check(
     shared: &Shared,
     caller: &Caller,
     name: &TableName,
     mut import: Import,
     flags: ImportFlags,
-) -> Result<Import> {
+) -> Result<(Import, Option<TableVersion>)> {
     if flags.append && flags.replace {
         return Err(Problem::invalid("an import either appends or replaces").hint("choose one"));
     }
@@ -34,18 +35,23 @@ pub async fn check(
     let name = name.clone();
     let previous = shared.read(move |records| {
         let found = read::find_table(records, &name)?;
-        found.map(|_| Import::try_from(read::files(records, &name)?)).transpose()
+        let import = |_| Import::try_from(read::files(records, &name)?);
+        Ok((found.as_ref().map(|it| it.version), found.map(import).transpose()?))
     });
-    let previous = previous.await?;
+    let (version, previous) = previous.await?;
     if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
         import = rebundle_sources::with_previous(import, previous)?;
     }
     let keys = keys_of(caller, shared.node.settings())?;
-    let checked = rebundle_sources::check_listing(&keys, &import, previous.as_ref(), flags).await;
-    checked.map_err(|error| {
+    let checked = async {
+        rebundle_sources::check_listing(&keys, &import, previous.as_ref(), flags).await?;
+        let Some(previous) = &previous else { return Ok(false) };
+        rebundle_sources::lookups::keeps_rows(&keys, previous, &import).await
+    };
+    let keeps_rows = checked.await.map_err(|error| {
         error.downcast().unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
     })?;
-    Ok(import)
+    Ok((import, version.filter(|_| keeps_rows)))
 }
 
 /// Workers will read the files for the caller, so the caller's own keys must be able to.

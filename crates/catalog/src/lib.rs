@@ -6,25 +6,32 @@
 mod api;
 mod bucket;
 mod collector;
+mod diff;
 mod driver;
 mod import;
 mod link;
 mod listings;
+mod lookups;
 mod metrics;
 mod multipart;
 mod recent;
 mod reservations;
+mod rot;
+mod stale;
 mod stored;
 mod undo;
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::TryFutureExt;
 use rebundle_catalog_core::{Answer, Command, Records, Result, records};
 use rebundle_iceberg::Warehouse;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::{Problem, ProblemKind};
 use rebundle_node::http::Catalogs;
 use rebundle_node::{Caller, FairSemaphore, Node, NodeArgs, State};
+use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::api::Description;
 use crate::bucket::Bucket;
@@ -34,8 +41,12 @@ use crate::metrics::Metrics;
 use crate::recent::Recent;
 use crate::stored::Confirmed;
 
+/// How long a catalog that is told to stop goes on writing the metadata of finished runs.
+const LAST_METADATA_DEADLINE: Duration = Duration::from_secs(5);
 /// Imports whose files are being checked, and one user's share.
 const IMPORTS_AT_ONCE: (u32, u32) = (8, 3);
+/// Requests whose files are being read for rot.
+const RECHECKS_AT_ONCE: (u32, u32) = (4, 2);
 /// Users' commands that have gone to the core. Commits queue behind them.
 const COMMANDS_AT_ONCE: (u32, u32) = (256, 64);
 
@@ -79,23 +90,33 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         metrics,
         warehouse: warehouse.clone(),
         imports: Arc::new(FairSemaphore::new("imports", IMPORTS_AT_ONCE.0, IMPORTS_AT_ONCE.1)),
+        rechecks: Arc::new(FairSemaphore::new("rechecks", RECHECKS_AT_ONCE.0, RECHECKS_AT_ONCE.1)),
         commands: Arc::new(FairSemaphore::new("changes", COMMANDS_AT_ONCE.0, COMMANDS_AT_ONCE.1)),
     };
     let collector = Arc::new(Collector::new(shared.clone(), node.settings())?);
+    let mut terminate = signal(SignalKind::terminate())?;
     node.activate(
         (api::routes(shared.clone(), collector.clone()))
-            .merge(link::routes(shared))
+            .merge(link::routes(shared.clone()))
             .merge(rebundle_iceberg::routes(warehouse.clone(), &node))
             .merge(rebundle_node::users::routes(&node)),
     );
 
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(driver.run());
+    tasks.spawn(async { Ok(stale::store_outlines(shared).await?) });
     tasks.spawn(collector.run(node.settings().catalog.gc_interval));
-    tasks.spawn(async { Ok(warehouse.follow_runs().await?) });
+    tasks.spawn(warehouse.clone().follow_runs().err_into());
     tokio::select! {
         biased;
         ended = state.ended() => Err(ended),
+        _ = terminate.recv() => {
+            let flushed = tokio::time::timeout(LAST_METADATA_DEADLINE, warehouse.flush()).await;
+            if !matches!(flushed, Ok(Ok(()))) {
+                tracing::warn!("until a catalog starts, readers of a location may miss its last run");
+            }
+            Ok(())
+        }
         stopped = tasks.join_next() => {
             Err(state.explain(anyhow::anyhow!("a part of the catalog stopped: {stopped:?}")))
         }
@@ -114,6 +135,7 @@ struct Shared {
     metrics: Metrics,
     warehouse: Warehouse,
     imports: Arc<FairSemaphore>,
+    rechecks: Arc<FairSemaphore>,
     commands: Arc<FairSemaphore>,
 }
 

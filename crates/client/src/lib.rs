@@ -13,18 +13,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rebundle_model::api::damage::Recheck;
+use rebundle_model::api::diff::{Compare, Diff};
 use rebundle_model::api::nodes::{CatalogPressure, Faults, NodeStatus, Role};
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::runs::{
     BundleDetail, Cancelled, DryRun, FunctionRun, ListQuery, RunLogs, RunStatus, StatusQuery,
     Submit,
 };
+use rebundle_model::api::stale::{Dependent, RefreshPlan, RefreshQuery, Stale};
 use rebundle_model::api::tables::{
     Collected, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles, TableSummary,
     Upload, UploadRequest,
 };
 use rebundle_model::api::undo::{Restored, Undone};
-use rebundle_model::api::users::{NewUser, User, WebSession};
+use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
 use rebundle_model::connection::Connection;
 use rebundle_model::schema::Column;
 use rebundle_model::{BundleId, JobId, ProblemKind, RunId, RunSeq, TableName, UserName};
@@ -70,6 +73,17 @@ impl Client {
         Self { patience, ..self }
     }
 
+    /// For reading files. An analyst's store is any catalog, so this takes the active one.
+    pub async fn with_live_store(mut self) -> Result<Self> {
+        if self.catalogs.nodes.iter().any(|catalog| catalog.url == self.connection.store.endpoint) {
+            self.catalog::<NodeStatus>(Request::get("node")).await?;
+            if let Some(catalog) = self.catalogs.last_answered() {
+                Arc::make_mut(&mut self.connection).store.endpoint.clone_from(&catalog.url);
+            }
+        }
+        Ok(self)
+    }
+
     pub fn connection(&self) -> &Connection {
         &self.connection
     }
@@ -79,8 +93,20 @@ impl Client {
     /// Its place in the order is reserved first, so however late it arrives, it overwrites no run
     /// that is submitted after this has returned or been dropped.
     pub async fn submit(&self, run: &RunId, submit: &Submit) -> Result<RunStatus> {
-        let reserve = Request::new(Method::POST, format!("reservations/{run}"), Effect::Reads);
-        let RunSeq(seq) = self.catalog(reserve).await?;
+        self.submit_reserved(run, self.reserve(run).await?, submit).await
+    }
+
+    /// A place in the order of runs, for a submit under this ID.
+    pub async fn reserve(&self, run: &RunId) -> Result<RunSeq> {
+        self.catalog(Request::new(Method::POST, format!("reservations/{run}"), Effect::Reads)).await
+    }
+
+    pub async fn submit_reserved(
+        &self,
+        run: &RunId,
+        RunSeq(seq): RunSeq,
+        submit: &Submit,
+    ) -> Result<RunStatus> {
         let request =
             Request::new(Method::PUT, format!("runs/{run}?seq={seq}"), Effect::Idempotent);
         self.scheduler(request.json(submit).taking(SLOW)).await
@@ -163,6 +189,13 @@ impl Client {
         self.scheduler(Request::new(Method::POST, path, effect)).await
     }
 
+    /// Starts the diff or, under the same ID, asks how far it is.
+    pub async fn diff(&self, id: &RunId, compare: &Compare, wait: Duration) -> Result<Diff> {
+        let path = format!("diffs/{id}?wait_ms={}", wait.as_millis());
+        self.scheduler(Request::new(Method::PUT, path, Effect::Reads).json(compare).taking(wait))
+            .await
+    }
+
     pub async fn workers(&self) -> Result<Vec<NodeStatus>> {
         self.scheduler(Request::get("workers")).await
     }
@@ -183,6 +216,26 @@ impl Client {
         self.catalog(Request::get(format!("tables/{table}/files"))).await
     }
 
+    /// Of one table, or of all.
+    pub async fn stale(&self, table: Option<&TableName>) -> Result<Vec<Stale>> {
+        let query = table.map(|table| format!("?table={table}")).unwrap_or_default();
+        self.catalog(Request::get(format!("stale{query}"))).await
+    }
+
+    pub async fn refresh_plan(
+        &self,
+        table: &TableName,
+        query: RefreshQuery,
+    ) -> Result<RefreshPlan> {
+        let RefreshQuery { lookups, skip_gaps } = query;
+        let path = format!("tables/{table}/refresh?lookups={lookups}&skip_gaps={skip_gaps}");
+        self.catalog(Request::get(path)).await
+    }
+
+    pub async fn downstream(&self, table: &TableName) -> Result<Vec<Dependent>> {
+        self.catalog(Request::get(format!("tables/{table}/downstream"))).await
+    }
+
     pub async fn revision(&self, of: Collection) -> Result<u64> {
         self.catalog(Request::get(format!("revisions/{of}"))).await
     }
@@ -200,10 +253,17 @@ impl Client {
         flags: ImportFlags,
         revision: u64,
     ) -> Result<TableSummary> {
-        let ImportFlags { append, replace, allow_duplicates, allow_missing_columns } = flags;
+        let ImportFlags {
+            append,
+            replace,
+            allow_duplicates,
+            allow_missing_columns,
+            allow_missing_shards,
+        } = flags;
         let path = format!(
             "tables/{table}/import?revision={revision}&append={append}&replace={replace}\
-             &allow_duplicates={allow_duplicates}&allow_missing_columns={allow_missing_columns}"
+             &allow_duplicates={allow_duplicates}&allow_missing_columns={allow_missing_columns}\
+             &allow_missing_shards={allow_missing_shards}"
         );
         // The catalog reads every new file's footer, and compares files that overlap.
         let request = Request::new(Method::PUT, path, Effect::Idempotent).json(import);
@@ -231,12 +291,25 @@ impl Client {
         self.catalog(Request::get(format!("undone/{run}"))).await
     }
 
-    pub async fn uploads(&self, request: &UploadRequest) -> Result<Vec<Upload>> {
-        self.catalog(Request::new(Method::POST, "uploads", Effect::Reads).json(request)).await
+    /// `revision` is the one that the import will give.
+    pub async fn uploads(
+        &self,
+        request: &UploadRequest,
+        revision: Option<u64>,
+    ) -> Result<Vec<Upload>> {
+        let query = revision.map(|revision| format!("?revision={revision}")).unwrap_or_default();
+        let path = format!("uploads{query}");
+        self.catalog(Request::new(Method::POST, path, Effect::Reads).json(request)).await
     }
 
     pub async fn job(&self, job: &JobId) -> Result<JobStatus> {
         self.catalog(Request::get(format!("jobs/{job}"))).await
+    }
+
+    /// Has the catalog read these files, and returns those that have rotted.
+    pub async fn recheck(&self, files: &Recheck) -> Result<Vec<String>> {
+        let request = Request::new(Method::POST, "recheck", Effect::Reads).json(files);
+        self.catalog(request.taking(Duration::from_hours(2))).await
     }
 
     pub async fn gc(&self) -> Result<Collected> {
@@ -263,8 +336,9 @@ impl Client {
     }
 
     /// Answers with the analyst's connection file, which holds the only copy of their token.
-    pub async fn add_user(&self, user: &NewUser) -> Result<Connection> {
+    pub async fn add_user(&self, user: &NewUser, flags: NewUserFlags) -> Result<Connection> {
         let path = self.as_of_now(Collection::Users, "users").await?;
+        let path = format!("{path}&direct={}", flags.direct);
         self.catalog(Request::new(Method::POST, path, Effect::Once).json(user)).await
     }
 

@@ -21,4 +21,4 @@ pub use types::{
     little_endian_columns, output_columns, output_columns_with_block, scan_schema, target_schema,
     to_text, unify,
 };
-pub use write::{FileWriter, WriteOptions};
+pub use write::{FileWriter, History, WriteOptions};

@@ -13,6 +13,8 @@ use crate::keys::{Seed, encrypt};
 
 /// Bytes are hashed this many at a time, padded with zeros. Most values are one word of the EVM.
 const STRIDE: usize = 32;
+/// The bytes that one product takes.
+pub const PAIR: usize = 16;
 /// A longer value is hashed in chunks of this size, which are chained as in CBC-MAC.
 const CHUNK: usize = 1024;
 
@@ -50,6 +52,10 @@ impl ColumnHash {
 
     /// `array` has the target's type, and `to` is for its rows from `start` on.
     pub fn add(&self, array: &dyn Array, start: usize, to: &mut [u128]) {
+        // Lists that are all empty or null have no items, and the fast paths look at the first.
+        if to.is_empty() {
+            return;
+        }
         let rows = start..start + to.len();
         let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
         let nulls = nulls.map(|nulls| nulls.slice(start, to.len()));
@@ -94,7 +100,7 @@ impl ColumnHash {
                 self.add_lists(&map.offsets()[start..=rows.end], map.entries().columns(), to);
             }
             ty => {
-                let (data, [k0, k1, ..]) = (array.to_data(), self.words);
+                let (data, &[k0, k1, ..]) = (array.to_data(), &self.words);
                 match ty.primitive_width() {
                     Some(4) => to.add(data.buffer::<u32>(0)[rows].iter(), |it| times(*it, k0)),
                     Some(8) => to.add(data.buffer::<u64>(0)[rows].iter(), |it| times(*it, k0)),
@@ -107,14 +113,54 @@ impl ColumnHash {
         }
     }
 
-    /// Words and addresses need no mask.
+    /// Addresses and words, as bytes or as hex text, need no mask.
     fn add_fixed(&self, data: &[u8], width: usize, to: Terms) {
         let key = self.short_key();
         match width {
-            32 => to.add(data.as_chunks::<32>().0.iter(), |it| key.hash_all(it)),
-            20 => to.add(data.as_chunks::<20>().0.iter(), |it| key.hash_all(it)),
+            20 => self.add_dense::<20>(data.as_chunks().0, to),
+            32 => self.add_dense::<32>(data.as_chunks().0, to),
+            42 => self.add_dense::<42>(data.as_chunks().0, to),
+            66 => self.add_dense::<66>(data.as_chunks().0, to),
             _ => to.add(0.., |row: usize| self.bytes(key, &data[row * width..], width)),
         }
+    }
+
+    fn add_dense<const WIDTH: usize>(&self, values: &[[u8; WIDTH]], to: Terms) {
+        let done = match to.nulls {
+            #[cfg(target_arch = "x86_64")]
+            None => crate::ifma::add(values, self.words.as_chunks().0, self.same(WIDTH), to.to),
+            _ => 0,
+        };
+        self.add_of_width(values[done..].iter(), Terms { to: &mut to.to[done..], ..to });
+    }
+
+    /// The terms that all values of a width have: its own, and those of pairs that are all padding.
+    fn same(&self, width: usize) -> u128 {
+        let padding = &self.words.as_chunks().0[width.div_ceil(PAIR)..2 * width.div_ceil(STRIDE)];
+        let terms = padding.iter().map(|key| pair([0; 2], *key));
+        terms.fold(times(width as u64, self.length), u128::wrapping_add)
+    }
+
+    #[inline(never)]
+    fn add_of_width<'a, const WIDTH: usize>(
+        &self,
+        values: impl Iterator<Item = &'a [u8; WIDTH]>,
+        to: Terms,
+    ) {
+        let (keys, same) = (self.words.as_chunks::<2>().0, self.same(WIDTH));
+        to.add(
+            values,
+            #[inline(always)]
+            |value| {
+                let word = |at: usize| {
+                    let end = WIDTH.min(at + 8);
+                    let last = u64::from_le_bytes(value[end - 8..end].as_chunks().0[0]);
+                    last.unbounded_shr(8 * (at + 8 - end) as u32)
+                };
+                let term = |at| pair([word(PAIR * at), word(PAIR * at + 8)], keys[at]);
+                (0..WIDTH.div_ceil(PAIR)).map(term).fold(same, u128::wrapping_add)
+            },
+        );
     }
 
     fn add_offsets(&self, offsets: &[i32], data: &[u8], to: Terms) {
@@ -137,12 +183,15 @@ impl ColumnHash {
         // Most columns have values of one length in one buffer, and then no row needs a mask.
         let (first, shape) = (views[0], |view: u128| (view as u32, (view >> 64) as u32));
         let (length, buffer) = shape(first);
-        if matches!(length, 20 | 32) && views.iter().all(|view| shape(*view) == shape(first)) {
+        if length > MAX_INLINE_VIEW_LEN && views.iter().all(|view| shape(*view) == shape(first)) {
             let data = buffers[buffer as usize].as_slice();
-            let value = |view: &u128, length| &data[(view >> 96) as usize..][..length];
+            let rests = views.iter().map(|view| &data[(view >> 96) as usize..]);
             return match length {
-                20 => to.add(views.iter(), |view| key.hash_all(value(view, 20))),
-                _ => to.add(views.iter(), |view| key.hash_all(value(view, 32))),
+                20 => self.add_of_width::<20>(rests.map(start), to),
+                32 => self.add_of_width::<32>(rests.map(start), to),
+                42 => self.add_of_width::<42>(rests.map(start), to),
+                66 => self.add_of_width::<66>(rests.map(start), to),
+                _ => to.add(rests, |rest| self.bytes(key, rest, length as usize)),
             };
         }
         to.add(
@@ -189,28 +238,31 @@ impl ColumnHash {
     #[inline(always)]
     fn bytes(&self, key: ShortKey, data: &[u8], length: usize) -> u128 {
         match data.first_chunk() {
-            Some(stride) if length <= STRIDE => key.hash(stride, length),
-            _ => self.any_bytes(&data[..length]),
+            Some(stride) if length <= STRIDE => key.hash_words(masked(stride, length), length),
+            _ => self.any_bytes(data, length),
         }
     }
 
-    fn any_bytes(&self, value: &[u8]) -> u128 {
-        if value.len() <= STRIDE {
-            self.short_key().hash_all(value)
-        } else if value.len() <= CHUNK {
-            self.chunk(value).wrapping_add(times(value.len() as u64, self.length))
-        } else {
-            let first = encrypt(&self.chain, value.len() as u128);
-            let chunks = value.chunks(CHUNK).map(|chunk| self.chunk(chunk));
-            chunks.fold(first, |state, chunk| encrypt(&self.chain, state ^ chunk))
+    fn any_bytes(&self, data: &[u8], length: usize) -> u128 {
+        if length <= CHUNK {
+            return self.chunk(data, length).wrapping_add(times(length as u64, self.length));
         }
+        let first = encrypt(&self.chain, length as u128);
+        let chunks = data[..length].chunks(CHUNK).map(|chunk| self.chunk(chunk, chunk.len()));
+        chunks.fold(first, |state, chunk| encrypt(&self.chain, state ^ chunk))
     }
 
-    fn chunk(&self, chunk: &[u8]) -> u128 {
-        let ((strides, rest), keys) = (chunk.as_chunks(), self.words.as_chunks().0);
+    /// Even an empty one has a stride.
+    #[inline(always)]
+    fn chunk(&self, data: &[u8], length: usize) -> u128 {
+        let (whole, rest) = data.split_at(length.saturating_sub(1) / STRIDE * STRIDE);
+        let (strides, keys) = (whole.as_chunks().0, self.words.as_chunks().0);
+        let last = match rest.first_chunk() {
+            Some(stride) => masked(stride, length - whole.len()),
+            None => words(&padded(&rest[..length - whole.len()])),
+        };
         let whole = strides.iter().zip(keys).map(|(stride, key)| quad(words(stride), *key));
-        let last = (!rest.is_empty()).then(|| quad(words(&padded(rest)), keys[strides.len()]));
-        whole.fold(last.unwrap_or(0), u128::wrapping_add)
+        whole.fold(quad(last, keys[strides.len()]), u128::wrapping_add)
     }
 }
 
@@ -222,18 +274,6 @@ struct ShortKey {
 }
 
 impl ShortKey {
-    #[inline(always)]
-    fn hash(self, stride: &[u8; STRIDE], length: usize) -> u128 {
-        let mask = MASKS[STRIDE - length..].first_chunk().expect("the value is short");
-        let (value, mask) = (words(stride), words(mask));
-        self.hash_words(std::array::from_fn(|at| value[at] & mask[at]), length)
-    }
-
-    #[inline(always)]
-    fn hash_all(self, value: &[u8]) -> u128 {
-        self.hash_words(words(&padded(value)), value.len())
-    }
-
     #[inline(always)]
     fn hash_words(self, words: [u64; 4], length: usize) -> u128 {
         quad(words, self.words).wrapping_add(times(length as u64, self.length))
@@ -253,12 +293,30 @@ impl Terms<'_> {
     fn add<T>(self, values: impl Iterator<Item = T>, term: impl Fn(T) -> u128) {
         let rows = self.to.iter_mut().zip(values);
         match self.nulls {
-            None => rows.for_each(|(hash, value)| *hash = hash.wrapping_add(term(value))),
-            Some(nulls) => rows.zip(nulls).for_each(|((hash, value), is_valid)| {
-                *hash = hash.wrapping_add(if is_valid { term(value) } else { self.null });
-            }),
+            None => {
+                for (hash, value) in rows {
+                    *hash = hash.wrapping_add(term(value));
+                }
+            }
+            Some(nulls) => {
+                for ((hash, value), is_valid) in rows.zip(nulls) {
+                    *hash = hash.wrapping_add(if is_valid { term(value) } else { self.null });
+                }
+            }
         }
     }
+}
+
+#[inline(always)]
+fn start<const WIDTH: usize>(rest: &[u8]) -> &[u8; WIDTH] {
+    rest.first_chunk().expect("a view is within its buffer")
+}
+
+#[inline(always)]
+fn masked(stride: &[u8; STRIDE], length: usize) -> [u64; 4] {
+    let mask = MASKS[STRIDE - length..].first_chunk().expect("the value is short");
+    let (value, mask) = (words(stride), words(mask));
+    std::array::from_fn(|at| value[at] & mask[at])
 }
 
 #[inline(always)]

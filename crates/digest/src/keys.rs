@@ -24,8 +24,9 @@ impl Seed {
     }
 
     pub fn words<const N: usize>(&self) -> [u64; N] {
-        let cipher = self.cipher();
-        std::array::from_fn(|index| encrypt(&cipher, index as u128) as u64)
+        let mut blocks: [_; N] = std::array::from_fn(|index| (index as u128).to_le_bytes().into());
+        self.cipher().encrypt_blocks(&mut blocks);
+        blocks.map(|block| u128::from_le_bytes(block.into()) as u64)
     }
 }
 

@@ -6,6 +6,8 @@
 //! about 2^-64. `journal/unchanged-bundles.md` has the argument.
 
 mod column;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 mod keys;
 #[cfg(test)]
 mod tests;

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::array::*;
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{Field, Int32Type};
 use rebundle_columnar::output_columns;
@@ -170,6 +170,26 @@ fn lists_differ_by_order_nulls_and_where_they_end() {
 }
 
 #[test]
+fn lists_and_maps_of_any_type_may_have_no_items() {
+    use DataType::*;
+    let flat = every_type(1).columns().iter().map(|it| it.data_type().clone()).collect();
+    let types = [flat, vec![Binary, BinaryView, Utf8View, FixedSizeBinary(20)]].concat();
+    for ty in types {
+        let (none, field) = (new_empty_array(&ty), |name| Field::new(name, ty.clone(), true));
+        let of = |nulls: Option<NullBuffer>| {
+            let offsets = OffsetBuffer::new_zeroed(2);
+            let parts = vec![field("key").with_nullable(false), field("value")];
+            let pairs = StructArray::new(parts.into(), vec![none.clone(); 2], None);
+            let entries = Field::new("entries", pairs.data_type().clone(), false).into();
+            let map = MapArray::new(entries, offsets.clone(), pairs, nulls.clone(), false);
+            let list = ListArray::new(field("item").into(), offsets, none.clone(), nulls);
+            [Arc::new(list) as ArrayRef, Arc::new(map)].map(|it| digest(&batch([("x", it)])))
+        };
+        assert_all_differ([of(None), of(Some(NullBuffer::new_null(2)))].concat());
+    }
+}
+
+#[test]
 fn repeats_and_equal_sums_do_not_cancel() {
     let sets = [[1, 1, 2, 2], [3, 3, 2, 2], [1, 2, 2, 2], [1, 1, 1, 2], [0, 1, 2, 3], [0, 0, 3, 3]];
     assert_all_differ(sets.map(|rows| digest(&batch([("x", longs(&rows))]))));
@@ -203,6 +223,24 @@ fn an_order_counts_only_where_it_is_asked_for() {
     assert!(others.iter().all(|other| digest(other) == digest(&sorted)));
     assert_all_differ(others.iter().map(ordered).chain([ordered(&sorted), digest(&sorted)]));
     assert_eq!(ordered(&sorted.slice(0, 2)) + ordered(&sorted.slice(2, 2)), ordered(&sorted));
+}
+
+/// Widths that have a path of their own, against the path for a mix of widths.
+#[test]
+fn a_value_counts_the_same_among_others_of_its_own_length() {
+    for width in 0..140_u64 {
+        let bytes = |row: u64| {
+            let noise =
+                move |at: u64| (row << 20 | at).pow(2).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56;
+            (0..width).map(move |at| [0, 255, noise(at) as u8][row.min(2) as usize])
+        };
+        let values = (0..999).map(|row| bytes(row).collect()).chain([vec![1; 200]]);
+        let binary: ArrayRef = Arc::new(BinaryArray::from_iter_values(values));
+        for array in [cast(&binary, &DataType::BinaryView).unwrap(), binary] {
+            let all = batch([("w", array.clone()), ("x", array)]);
+            assert_eq!(digest(&all.slice(0, 999)) + digest(&all.slice(999, 1)), digest(&all));
+        }
+    }
 }
 
 /// If this changed by accident, every stored digest would stop matching.

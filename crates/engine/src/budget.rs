@@ -27,7 +27,7 @@ impl Budget {
 
     /// The pool of fetched input, open row groups and output on its way to the store.
     ///
-    /// `streams` says that the running task needs no other memory: it is row-wise SQL.
+    /// `streams` says that the running task needs little other memory: it has row-wise SQL.
     /// `writers` is what its writers may hold together.
     pub fn pool(self, streams: bool, writers: usize) -> Limits {
         if !streams {
@@ -46,6 +46,12 @@ impl Budget {
     /// Joins, sorts and aggregates. They use more than they count, hence the small share.
     pub fn operators(self) -> usize {
         self.usable / 3
+    }
+
+    /// The same for block-local functions in a task of row-wise ones, which keep their read-ahead and
+    /// their writers. One that needs more leaves the task.
+    pub fn guest_operators(self) -> usize {
+        self.usable / 8
     }
 
     /// The writers of one task together. Row-wise functions leave them the operators' share.

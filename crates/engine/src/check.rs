@@ -7,7 +7,7 @@ use std::iter;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, RecordBatch};
-use arrow::datatypes::{FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{FieldRef, Fields, Schema, SchemaRef};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use rebundle_columnar::{Footer, to_text};
@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use crate::sample::{Coverage, SAMPLE_ROWS, Sample};
-use crate::sql::SqlFunction;
+use crate::sql::{SqlFunction, as_planned, cast_to};
 use crate::task::{Pace, Stores};
 use crate::{Call, Fault, Function, Input};
 
@@ -34,13 +34,13 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     sql.kinds.mark(&mut columns);
     let lock = sql.lock.clone()?;
     let (splitting, mut explain) = (sql.splitting, sql.explain());
-    let function: Arc<dyn Function> = Arc::new(sql);
+    let function = Arc::new(sql);
 
     let deadline = Instant::now() + SAMPLE_TIME;
     let (mut preview, mut coverage) = (Vec::new(), Coverage::default());
     let tried = try_out(&function, splitting, check, stores, &mut preview, &mut coverage);
     let (share, outcome) = tokio::join!(
-        timeout_at(deadline, read_share(check, function.reads(), stores)),
+        timeout_at(deadline, read_share(check, &function.columns, stores)),
         timeout_at(deadline, tried),
     );
     match outcome {
@@ -84,7 +84,7 @@ fn fitted(output: &SchemaRef, target: &[Column]) -> Result<Vec<Column>, Problem>
 
 /// Fills `preview` as rows come, so that a deadline keeps what there is.
 async fn try_out(
-    function: &Arc<dyn Function>,
+    function: &Arc<SqlFunction>,
     splitting: Splitting,
     check: &Check,
     stores: &Stores,
@@ -95,15 +95,17 @@ async fn try_out(
         if preview.len() >= check.preview_rows {
             break;
         }
-        let mut sample = Sample::new(&check.sources, function.reads(), bundle, stores)?;
+        let mut sample = Sample::new(&check.sources, &function.columns, bundle, stores)?;
         let ranges: Vec<_> = match splitting {
             Splitting::Never => sample.start_and_whole().collect(),
-            Splitting::Rows | Splitting::Blocks => iter::from_fn(|| sample.next_range()).collect(),
+            _ => iter::from_fn(|| sample.next_range()).collect(),
         };
         let earlier = preview.len();
         for blocks in ranges {
             let gather = async |rows: &mut Vec<Row>, most| {
-                let gathered = gather(function, splitting, sample.inputs(blocks), rows, most).await;
+                let gathered =
+                    gather(function, splitting, sample.routes(blocks, &**function), rows, most)
+                        .await;
                 gathered.map_err(|it| sample.unread().unwrap_or(Problem::invalid(it.to_string())))
             };
             if splitting == Splitting::Never {
@@ -126,7 +128,7 @@ async fn try_out(
 
 /// Adds one call's output to `rows`, until there are `most`.
 async fn gather(
-    function: &Arc<dyn Function>,
+    function: &Arc<SqlFunction>,
     splitting: Splitting,
     inputs: Vec<Input>,
     rows: &mut Vec<Row>,
@@ -149,22 +151,29 @@ async fn gather(
 
 /// Sends the function's output as text, until nobody listens.
 async fn emit(
-    function: Arc<dyn Function>,
+    function: Arc<SqlFunction>,
     splitting: Splitting,
     inputs: Vec<Input>,
     rows: mpsc::Sender<Row>,
 ) -> Result<(), Fault> {
     let call = async |inputs: Vec<Input>| {
         let call = Call {
-            rows: vec![SAMPLE_ROWS as u64; inputs.len()],
+            rows: vec![SAMPLE_ROWS as u64; function.columns.len()],
             inputs,
             frugal: false,
+            memory: None,
             print: Arc::new(drop),
         };
         let mut output = Arc::clone(&function).call(call);
         while let Some(batch) = output.try_next().await? {
+            let fields = batch.schema_ref().fields().iter().zip(function.output.fields());
+            let batch = cast_to(
+                &batch,
+                &Arc::new(Schema::new(fields.map(as_planned).collect::<Fields>())),
+            )?;
             for row in 0..batch.num_rows() {
-                if rows.send(cells(&batch, row)?).await.is_err() {
+                let row = function.kinds.with_digits(&batch.slice(row, 1))?;
+                if rows.send(cells(&row, 0)?).await.is_err() {
                     return Ok(());
                 }
             }
@@ -176,17 +185,20 @@ async fn emit(
     }
     // From one row up, since each may give millions.
     let mut pace = Pace::default();
-    let mut batches = inputs[0].open();
-    while !rows.is_closed()
-        && let Some(batch) = batches.try_next().await?
-    {
-        let mut fed = 0;
-        while fed < batch.num_rows() && !rows.is_closed() {
-            let count = (batch.num_rows() - fed).min(pace.rows() as usize);
-            let started = Instant::now();
-            call(vec![Input::of(vec![batch.slice(fed, count)])]).await?;
-            pace.observe(count as u64, started.elapsed(), 0.0, 1);
-            fed += count;
+    for (at, input) in inputs.iter().enumerate() {
+        let mut batches = input.open();
+        while !rows.is_closed()
+            && let Some(batch) = batches.try_next().await?
+        {
+            let mut fed = 0;
+            while fed < batch.num_rows() && !rows.is_closed() {
+                let count = (batch.num_rows() - fed).min(pace.rows() as usize);
+                let (started, mut alone) = (Instant::now(), vec![Input::of(vec![]); inputs.len()]);
+                alone[at] = Input::of(vec![batch.slice(fed, count)]);
+                call(alone).await?;
+                pace.observe(count as u64, started.elapsed(), 0.0, 1);
+                fed += count;
+            }
         }
     }
     Ok(())

@@ -70,6 +70,37 @@ impl From<Problem> for Fault {
     }
 }
 
+/// Why a function could not be made ready. At submit it is a refusal, and on a worker a fault.
+#[derive(Debug, derive_more::From)]
+pub enum Unplanned {
+    Function(Problem),
+    Lookups(Fault),
+}
+
+impl From<Unplanned> for Fault {
+    fn from(unplanned: Unplanned) -> Self {
+        match unplanned {
+            Unplanned::Function(problem) => problem.into(),
+            Unplanned::Lookups(fault) => fault,
+        }
+    }
+}
+
+impl From<Unplanned> for Problem {
+    fn from(unplanned: Unplanned) -> Self {
+        let fault = match unplanned {
+            Unplanned::Function(problem) => return problem,
+            Unplanned::Lookups(fault) => fault,
+        };
+        let text = fault.to_string();
+        match (fault, text.split_once("\nhint: ")) {
+            (Fault::Store(_), _) => Self::unavailable(text).hint("try again"),
+            (_, Some((message, hint))) => Self::invalid(message).hint(hint),
+            (_, None) => Self::invalid(format!("cannot load the function's lookups: {text}")),
+        }
+    }
+}
+
 impl From<rebundle_columnar::Error> for Fault {
     fn from(error: rebundle_columnar::Error) -> Self {
         use rebundle_columnar::Error;

@@ -11,6 +11,9 @@ use futures::{StreamExt, TryStreamExt, future};
 use crate::Fault;
 use crate::sql::Pushdown;
 
+/// Keeps a batch in the processor's cache.
+pub const BATCH_ROWS: usize = 8192;
+
 /// Nothing is computed until it is polled, so a reader that waits suspends the whole chain.
 pub type Batches = BoxStream<'static, Result<RecordBatch, Fault>>;
 
@@ -22,8 +25,13 @@ pub type Printer = Arc<dyn Fn(String) + Send + Sync>;
 /// It is loaded once for each run and slot, and then called for one piece of input at a time: some
 /// rows, some whole blocks or a whole bundle, as the run's splitting allows.
 pub trait Function: Send + Sync {
-    /// The columns to read, for each input. Unless it is [`Self::routed`], those are the run's sources.
+    /// The columns to read, for each input.
     fn reads(&self) -> &[SchemaRef];
+
+    /// Which of the run's sources an input is of.
+    fn source(&self, input: usize) -> usize {
+        input
+    }
 
     /// Dropping the stream abandons the call.
     fn call(self: Arc<Self>, call: Call) -> Batches;
@@ -33,9 +41,8 @@ pub trait Function: Send + Sync {
         None
     }
 
-    /// Set if each call must get one batch of whole blocks, with at most this many rows unless it
-    /// is one block, and cut where the input alone decides.
-    fn whole_blocks(&self) -> Option<u64> {
+    /// Set if it must get whole blocks in order, in batches that the input alone decides.
+    fn whole_blocks(&self) -> Option<Batching> {
         None
     }
 
@@ -52,21 +59,29 @@ pub trait Function: Send + Sync {
         true
     }
 
-    /// The most rows in a batch. The default keeps a batch in the processor's cache.
+    /// The most rows in a batch.
     fn batch_rows(&self) -> usize {
-        8192
+        BATCH_ROWS
     }
 
-    /// What the scan may leave out of one input, if there is only one source.
+    /// What the scan must leave out of one input.
     fn pushdown(&self, _input: usize) -> Option<&Pushdown> {
         None
     }
+}
 
-    /// The same function with an input for each of its routes through the only source. Those must
-    /// hold no row that fails their [`Self::pushdown`].
-    fn routed(&self) -> Option<Arc<dyn Function>> {
-        None
+impl dyn Function {
+    pub fn inputs_of(&self, source: usize) -> impl Iterator<Item = usize> {
+        (0..self.reads().len()).filter(move |input| self.source(*input) == source)
     }
+}
+
+#[derive(Clone, Copy)]
+pub struct Batching {
+    /// The most rows in a call, unless they are one block.
+    pub rows: u64,
+    /// A call has a batch for each block, not one for all.
+    pub by_block: bool,
 }
 
 pub struct Call {
@@ -76,10 +91,12 @@ pub struct Call {
     pub rows: Vec<u64>,
     /// An earlier call ended in [`Fault::Memory`], so trade speed for memory if that is possible.
     pub frugal: bool,
+    /// The bytes that its operators may hold, if that is less than the slot has for them.
+    pub memory: Option<usize>,
     pub print: Printer,
 }
 
-/// One source's part of a call. It can be read any number of times, as a self-join must.
+/// Some of a source's part of a call. It can be read any number of times, as a self-join must.
 #[derive(Clone)]
 pub struct Input(Arc<dyn Fn() -> Batches + Send + Sync>);
 

@@ -6,9 +6,11 @@
 mod batches;
 mod budget;
 mod check;
+mod compare;
 mod fault;
 mod function;
 mod language;
+mod lookup;
 mod python;
 mod sample;
 mod slot;

@@ -7,13 +7,13 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use rebundle_columnar::{Error, ScanOptions, little_endian_columns, scan_schema};
+use rebundle_columnar::{Error, Route, ScanOptions, little_endian_columns, scan_schema};
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, list_ranges};
 
 use crate::batches::{unpin, visible_bytes};
 use crate::task::{Source, Stores, census};
-use crate::{Fault, Input};
+use crate::{Fault, Function, Input};
 
 /// About what the first range of a bundle has of its largest source.
 pub const SAMPLE_ROWS: usize = 8192;
@@ -94,6 +94,16 @@ impl Sample {
     pub fn inputs(&self, blocks: BlockRange) -> Vec<Input> {
         let input = |(pin, source, read): &(_, _, _)| self.input(pin, source, blocks).select(read);
         self.sources.iter().map(input).collect()
+    }
+
+    /// Each of the function's inputs, likewise.
+    pub fn routes(&self, blocks: BlockRange, function: &dyn Function) -> Vec<Input> {
+        let input = |(at, read): (usize, &SchemaRef)| {
+            let (pin, source, _) = &self.sources[function.source(at)];
+            let predicates = function.pushdown(at).cloned().unwrap_or_default().predicates;
+            self.input(pin, &source.only(Route { schema: Arc::clone(read), predicates }), blocks)
+        };
+        function.reads().iter().enumerate().map(input).collect()
     }
 
     /// The next range of the only source that has rows and fits in one batch.

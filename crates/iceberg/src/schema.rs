@@ -43,7 +43,8 @@ impl Shape {
         let width =
             if *block_field.field_type == Type::Primitive(PrimitiveType::Int) { 4 } else { 8 };
         let block_column = BlockColumn { id: block_field.id, width };
-        Ok(Self { schemas, spec, block_column, last_column_id: target.last_field_id })
+        let last_column_id = current.highest_field_id();
+        Ok(Self { schemas, spec, block_column, last_column_id })
     }
 
     pub fn schemas(&self) -> impl Iterator<Item = &Schema> {

@@ -11,6 +11,7 @@ use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Result, read};
 use rebundle_model::api::tables::IcebergLocation;
 use rebundle_model::{Problem, TableId};
+use tokio::sync::broadcast;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::folder::{Folder, Stored};
@@ -27,6 +28,8 @@ const SMALL_TABLE_BUNDLES: u64 = 2000;
 const FILES_AT_ONCE: u32 = 500_000;
 /// How long a replaced `metadata.json` stays usable, unless its data files go sooner.
 const GRACE: Duration = Duration::from_secs(3600);
+/// A listener that falls further behind is told so.
+const FINISHED_KEPT: usize = 1024;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
@@ -43,6 +46,7 @@ struct Inner {
     /// Tables whose finished runs may not be in their metadata yet.
     due: Mutex<BTreeSet<TableId>>,
     became_due: Notify,
+    finished: broadcast::Sender<TableId>,
 }
 
 impl Warehouse {
@@ -62,6 +66,7 @@ impl Warehouse {
             files: Semaphore::new(FILES_AT_ONCE as usize),
             due: Mutex::default(),
             became_due: Notify::new(),
+            finished: broadcast::Sender::new(FINISHED_KEPT),
         }))
     }
 
@@ -69,6 +74,12 @@ impl Warehouse {
     pub fn run_finished(&self, table: TableId) {
         self.0.due.lock().insert(table);
         self.0.became_due.notify_one();
+        let _unheard = self.0.finished.send(table);
+    }
+
+    /// The tables that [`Self::run_finished`] is told of from now on.
+    pub fn finished_tables(&self) -> broadcast::Receiver<TableId> {
+        self.0.finished.subscribe()
     }
 
     /// Writes the metadata of each table that a run finishes. Returns only when the term is over.
@@ -91,6 +102,13 @@ impl Warehouse {
             }
             self.0.became_due.notified().await;
         }
+    }
+
+    /// Returns once every run that has finished can be read without the catalog.
+    pub async fn flush(&self) -> Result<()> {
+        let moment = &self.moment().await?;
+        let mut failures = for_each(targets(moment).await?, |it| self.catch_up(moment, it)).await;
+        failures.pop().map_or(Ok(()), |(_, problem)| Err(problem))
     }
 
     /// Unlists expired snapshots and deletes old metadata. Call it between expiry and the sweep.

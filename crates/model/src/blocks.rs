@@ -122,6 +122,11 @@ impl Span {
 pub struct BundleSet(Vec<BlockRange>);
 
 impl BundleSet {
+    /// Every bundle that a table can have.
+    pub fn every() -> Self {
+        Self::covering([BlockRange { start: 0, end: i64::MAX as u64 }])
+    }
+
     pub fn ranges(&self) -> &[BlockRange] {
         &self.0
     }

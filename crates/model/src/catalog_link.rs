@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::api::runs::{FunctionRun, Repeat};
 use crate::digest::{DigestKey, RowDigest};
 use crate::job::{Manifest, Outcome};
 use crate::schema::Column;
@@ -54,6 +55,9 @@ pub enum Call {
     Describe {
         sources: Vec<TableName>,
         target: TableName,
+        /// For a dry run. The call is refused as an open would be that read these bundles.
+        #[serde(default)]
+        reads: Vec<(TablePin, BundleSet)>,
     },
     Open(Box<Open>),
     /// Changes nothing. The rows in the run's bundles, but for those that newer runs hold.
@@ -95,17 +99,45 @@ impl Open {
 pub enum OpenKind {
     Function {
         sources: Vec<TablePin>,
+        /// The tables that every bundle sees whole.
+        #[serde(default)]
+        lookups: Vec<TablePin>,
         /// The function's output, without field IDs.
         columns: Vec<Column>,
         block_column: String,
         evolve_schema: bool,
         /// The target's identity, if this run creates it.
         new_table: TableId,
+        #[serde(default)]
+        intent: Intent,
     },
     /// Undoes that run, with [`Manifest::Restore`]. The catalog chooses the bundles.
     Rollback(RunId),
     /// Likewise undoes every run after that one.
     Restore(RunId),
+}
+
+/// What a later refresh of a run's table must know of its submit. Both ends store it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Intent {
+    pub repeats: Option<Repeat>,
+    /// It named no first block, so blocks that its sources gain before theirs are wanted too.
+    pub from_start: bool,
+    pub skip_gaps: bool,
+    pub allow_shrink: bool,
+    pub priority: i8,
+}
+
+impl From<&FunctionRun> for Intent {
+    fn from(run: &FunctionRun) -> Self {
+        Self {
+            repeats: run.repeats.as_deref().cloned(),
+            from_start: run.blocks.is_empty() || run.blocks.iter().any(|it| it.start.is_none()),
+            skip_gaps: run.skip_gaps,
+            allow_shrink: run.allow_shrink,
+            priority: run.priority,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,8 +167,8 @@ pub enum JobAnswer {
     Open,
     /// Still open, as the catalog is at its limit of swaps.
     Deferred,
-    /// Still open, as a file was not found, and not yet for long enough to be sure. That is the
-    /// job's own trouble, and no sign of a busy catalog.
+    /// Still open, as a file was not found, and not yet for long enough to be sure, or as its lookup
+    /// is far slower than the others. That is the job's own trouble, and no sign of a busy catalog.
     Doubted,
     /// The request broke the protocol, such as with a second manifest under one ID.
     Rejected(String),

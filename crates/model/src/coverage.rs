@@ -132,6 +132,16 @@ impl Coverage {
         self.blocks.intersection(&self.missing().widened())
     }
 
+    /// What this one of a function's `sources` lacks of `wanted`: its gaps, and apart from those,
+    /// the blocks of a bundle in which all the sources begin or end together.
+    pub fn gaps_among(&self, sources: &[&Self], wanted: &BlockSet) -> (BlockSet, BlockSet) {
+        let outside = self.missing().difference(&self.blocks.gaps()).intersection(wanted);
+        let others = sources.iter().map(|other| other.known.intersection(&outside));
+        let apart = others.fold(BlockSet::default(), |all, blocks| all.union(&blocks));
+        let together = outside.difference(&apart.widened());
+        (wanted.difference(&self.blocks).difference(&together), together)
+    }
+
     #[must_use]
     pub fn union(&self, other: &Self) -> Self {
         Self { blocks: self.blocks.union(&other.blocks), known: self.known.union(&other.known) }

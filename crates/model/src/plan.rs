@@ -44,15 +44,38 @@ pub enum Splitting {
     Rows,
     /// Between blocks. A position is a block's offset in the bundle.
     Blocks,
+    /// Between blocks, with one source and the positions of `Rows`, so that the two can share a
+    /// task. A block belongs to the span in which it starts. Users know it as `Blocks`.
+    BlocksByRow,
     /// Nowhere. The only span is `0..1`.
     Never,
 }
 
 impl Splitting {
+    /// What a new run of a function of this class is given.
+    pub fn for_run(self, language: Language, sources: usize) -> Self {
+        match (self, language, sources) {
+            (Self::Blocks, Language::Sql, 1) => Self::BlocksByRow,
+            _ => self,
+        }
+    }
+
+    pub fn is_by_block(self) -> bool {
+        matches!(self, Self::Blocks | Self::BlocksByRow)
+    }
+
+    /// Whether a position means the same to both.
+    pub fn counts_like(self, other: Self) -> bool {
+        let by_row = |it| matches!(it, Self::Rows | Self::BlocksByRow);
+        self == other || (by_row(self) && by_row(other))
+    }
+
     /// The length of a bundle's input. Never zero, so that an empty input has a result too.
     pub fn extent<'a>(self, files: impl IntoIterator<Item = &'a SourceFile>) -> u64 {
         match self {
-            Self::Rows => files.into_iter().map(|file| file.rows).sum::<u64>().max(1),
+            Self::Rows | Self::BlocksByRow => {
+                files.into_iter().map(|file| file.rows).sum::<u64>().max(1)
+            }
             Self::Blocks => BUNDLE_BLOCKS,
             Self::Never => 1,
         }
@@ -68,6 +91,9 @@ pub struct RunPlan {
     pub lock: Option<String>,
     pub splitting: Splitting,
     pub sources: Vec<TablePin>,
+    /// The tables that every bundle sees whole. Their files are in [`crate::layout::listing`].
+    #[serde(default)]
+    pub lookups: Vec<TablePin>,
     pub target: TableId,
     /// The output's columns, in the target's order and with its field IDs.
     pub columns: Vec<Column>,

@@ -58,7 +58,7 @@ pub struct Column {
     pub name: String,
     #[serde(rename = "type")]
     pub ty: ColumnType,
-    /// Set while every run into this binary column has given numbers of that type.
+    /// Set while every row of this binary column comes from a run that gave numbers of that type.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub number: Option<Number>,
 }

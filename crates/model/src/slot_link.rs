@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::comparison::{Comparison, Difference};
 use crate::connection::StoreAccess;
 use crate::plan::{Function, RunPlan, Splitting};
 use crate::schema::Column;
@@ -26,6 +27,21 @@ pub struct SlotSetup {
     /// This slot's own folder for spills. Its parent process removes it.
     pub scratch: PathBuf,
     pub python: PythonSetup,
+    pub lookups: LookupSetup,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LookupSetup {
+    /// Shared by all slots of one parent process, which removes it.
+    pub folder: PathBuf,
+    /// For the files there together. Their pages do not count as any slot's memory.
+    pub memory: u64,
+}
+
+impl LookupSetup {
+    pub fn for_one_run(&self) -> u64 {
+        self.memory / 4
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,6 +60,8 @@ pub enum ToSlot {
     Sources(Function),
     /// The answer is [`FromSlot::Checked`].
     Check(Box<Check>),
+    /// The answer is [`FromSlot::Compared`].
+    Compare(Box<Comparison>),
     Plan(Arc<RunPlan>),
     /// Tasks run in order. One that waits may have its first bytes fetched meanwhile.
     Run(Task),
@@ -62,6 +80,7 @@ pub enum ToSlot {
 pub enum FromSlot {
     Sources(Result<Vec<TableName>, Problem>),
     Checked(Result<Checked, Problem>),
+    Compared(Result<Difference, Problem>),
     Report(Report),
     /// Sent when a task starts, and a few times a second while it runs.
     Progress {
@@ -80,7 +99,11 @@ pub const SAMPLE_TIME: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Check {
     pub function: Function,
+    /// That of an earlier run of this function, whose packages are to be kept.
+    pub earlier_lock: Option<String>,
     pub sources: Vec<TablePin>,
+    /// As in [`RunPlan::lookups`].
+    pub lookups: Vec<TablePin>,
     /// The target's columns, if it exists. Output is cast to them where nothing is lost.
     pub target: Option<Vec<Column>>,
     /// The output's block column.

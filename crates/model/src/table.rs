@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::schema::Columns;
-use crate::{BlockRange, BlockSet, BundleSet, Coverage, TableId, TableName};
+use crate::{BlockRange, BlockSet, BundleSet, Coverage, Problem, TableId, TableName};
 
 /// Counts a table's changes: one for each swap, import or added column.
 #[derive(
@@ -30,7 +30,44 @@ pub struct TablePin {
     pub id: TableId,
     pub version: TableVersion,
     pub columns: Columns,
+    /// [`NO_BLOCK_COLUMN`] for a lookup.
     pub block_column: String,
+}
+
+/// What a lookup has for a block column. It covers no bundle, and its files stand for no blocks.
+pub const NO_BLOCK_COLUMN: &str = "";
+
+impl TablePin {
+    pub fn is_lookup(&self) -> bool {
+        self.block_column == NO_BLOCK_COLUMN
+    }
+}
+
+/// The most Parquet in a table that is seen whole, since each worker reads it all.
+pub const MAX_WHOLE_BYTES: u64 = 4 << 30;
+pub const MAX_WHOLE_FILES: usize = 100_000;
+
+/// `what` names the table.
+pub fn check_whole_size<'a>(
+    what: &str,
+    files: impl IntoIterator<Item = &'a SourceFile>,
+) -> Result<(), Problem> {
+    let add = |(count, bytes), file: &SourceFile| (count + 1, file.bytes.saturating_add(bytes));
+    let (count, bytes) = files.into_iter().fold((0, 0), add);
+    if count <= MAX_WHOLE_FILES && bytes <= MAX_WHOLE_BYTES {
+        return Ok(());
+    }
+    Err(Problem::invalid(format!(
+        "{what} has {bytes} bytes in {count} files, and the limit for a table that is seen whole \
+         is {} GiB in {MAX_WHOLE_FILES} files",
+        MAX_WHOLE_BYTES >> 30
+    ))
+    .hint("make a table of just the rows and columns that are needed"))
+}
+
+/// Whether nine tenths of the rows would go, which a run or a publish must be allowed to do.
+pub fn loses_most_rows(rows: u64, rows_before: u64) -> bool {
+    rows_before > 0 && rows <= rows_before / 10
 }
 
 /// A Parquet file that a function may read.

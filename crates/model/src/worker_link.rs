@@ -9,11 +9,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::comparison::{Comparison, ComparisonId, Difference};
 use crate::digest::{DigestKey, RowDigest};
 use crate::job::DataFile;
 use crate::plan::RunPlan;
 use crate::table::SourceFile;
-use crate::{AttemptId, BundleId, Epoch, JobId, RunId, Span, TaskId, WorkerId};
+use crate::{AttemptId, BundleId, Epoch, JobId, Problem, RunId, Span, TaskId, WorkerId};
 
 /// One span of one bundle, read once for every job in it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +22,7 @@ pub struct Task {
     pub id: TaskId,
     pub bundle: BundleId,
     pub span: Span,
-    /// Several only when their runs have the same pinned sources and splitting.
+    /// Several only when their runs have the same files, and count positions alike.
     pub jobs: Vec<JobId>,
     /// The files that overlap the bundle, for each of [`RunPlan::sources`] in order.
     pub inputs: Vec<Vec<SourceFile>>,
@@ -74,6 +75,8 @@ pub enum ToWorker {
     },
     /// The run needs no more work: drop its plan and its child processes.
     Forget(RunId),
+    /// For a diff. The answer is [`ToScheduler::Compared`], unless the link closes first.
+    Compare(Box<Comparison>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +86,7 @@ pub enum ToScheduler {
     Report(Report),
     /// Lease nothing more: this worker is about to stop.
     Draining,
+    Compared(ComparisonId, Result<Difference, Problem>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -74,7 +74,7 @@ impl Secrets {
 async fn set_up(cluster: &Cluster) -> Result<(), Halt> {
     let settings = cluster.settings(Role::Catalog, &[], &[]);
     settings.validate()?;
-    let data_store = rebundle_s3::connect(&settings.store)?;
+    let data_store = Arc::new(rebundle_s3::connect(&settings.store)?);
     let state_store = Arc::new(rebundle_s3::connect(settings.state_access())?);
     let data = Bucket::new(&data_store, &settings.store);
     let state = Bucket::new(&state_store, settings.state_access());
@@ -84,7 +84,7 @@ async fn set_up(cluster: &Cluster) -> Result<(), Halt> {
 
     let home = |role| Home::new(state_store.clone(), cluster.id, role);
     let (catalog, scheduler) = (home(Role::Catalog), home(Role::Scheduler));
-    let directory = Directory::new(state_store.clone(), cluster.id);
+    let directory = Directory::new(state_store.clone(), data_store.clone(), cluster.id);
     let tokens = [
         (Caller::Operator, &cluster.operator_token),
         (Caller::Scheduler, &cluster.scheduler_token),
@@ -224,15 +224,16 @@ pub async fn run(args: Args) -> anyhow::Result<Created> {
         .with_context(|| format!("cannot write to {}", dir.display()))?;
 
     let cluster = Cluster::new(new, secrets);
-    let settings_of =
-        |role| Settings { allow_shared_state, ..cluster.settings(role, &schedulers, &catalogs) };
+    let settings_of = |role, schedulers, catalogs| Settings {
+        allow_shared_state,
+        ..cluster.settings(role, schedulers, catalogs)
+    };
     // Without the URLs: a node judges those when it starts, once its `[tls]` has been filled in.
-    let stores = Settings { allow_shared_state, ..cluster.settings(Role::Catalog, &[], &[]) };
-    require_isolation(&stores).await?;
+    require_isolation(&settings_of(Role::Catalog, &[], &[])).await?;
     set_up(&cluster).await?;
     let mut settings_files = Vec::new();
     for (role, listen) in listeners {
-        let mut settings = settings_of(role);
+        let mut settings = settings_of(role, &schedulers, &catalogs);
         settings.listen = listen.unwrap_or(settings.listen);
         settings.tls.ca_certificate =
             ca_certificate.as_ref().map(std::path::absolute).transpose()?;

@@ -10,6 +10,7 @@ use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_TYPE, UPGRADE};
 use axum::http::request::Parts;
+use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
@@ -30,7 +31,7 @@ use crate::http::{Answers, BodyCredit, Json, body};
 use crate::isolation::Isolation;
 use crate::link::Dialer;
 use crate::state::Home;
-use crate::users::Directory;
+use crate::users::{Directory, Gateway};
 use crate::witness::Witness;
 use crate::{ApiError, Caller, Ended, FairSemaphore, Halt, Settings, State};
 
@@ -75,10 +76,14 @@ impl Node {
         let node = Self(Arc::new(Inner {
             role,
             url: listener.url.clone(),
-            store,
+            store: store.clone(),
             state_store: state_store.clone(),
             home: Home::new(state_store.clone(), settings.cluster, role),
-            directory: Directory::new(state_store.clone(), settings.cluster),
+            directory: Directory::new(
+                state_store.clone(),
+                Arc::new(store.clone()),
+                settings.cluster,
+            ),
             settings,
             witness: Arc::default(),
             routes: OnceLock::new(),
@@ -90,7 +95,7 @@ impl Node {
             bodies: body::budget(),
             answers: Arc::default(),
         }));
-        let serving = listener.serve(node.router(), node.0.server.clone());
+        let serving = listener.serve(node.router()?, node.0.server.clone());
         let served = node.clone();
         tokio::spawn(async move {
             tokio::select! {
@@ -208,14 +213,18 @@ impl Node {
             .hint(format!("try the other {role}s, or again in a few seconds"))
     }
 
-    fn router(&self) -> Router {
-        Router::new()
+    fn router(&self) -> Result<Router, Halt> {
+        let router = Router::new()
             .route("/health", get("ok\n"))
             .route("/ready", get(ready))
             .route("/metrics", get(metrics))
             .route("/api/v1/node", get(status))
             .fallback(role_routes)
-            .layer(Extension(self.clone()))
+            .layer(Extension(self.clone()));
+        let keys = self.settings().read_only_store.as_ref();
+        let Some(keys) = keys.filter(|_| self.0.role == Role::Catalog) else { return Ok(router) };
+        Ok(router
+            .layer(from_fn_with_state(Arc::new(Gateway::new(self, keys)?), Gateway::intercept)))
     }
 }
 

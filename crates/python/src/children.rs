@@ -19,6 +19,8 @@ use crate::shared::Shared;
 const CROWDED: f64 = 0.75;
 /// About what an interpreter takes once it has imported pyarrow and numpy.
 const NEWCOMER_BYTES: u64 = 100 << 20;
+/// What a process maps of files beyond this is taken to be lookups, which are not the slot's memory.
+const CODE_BYTES: u64 = 128 << 20;
 const WATCH_PAUSE: Duration = Duration::from_millis(10);
 
 /// While a clone of it exists, the children that were started with it are not evicted.
@@ -152,5 +154,7 @@ impl Drop for Child {
 }
 
 fn resident(process: &Process) -> u64 {
-    process.statm().map_or(0, |statm| statm.resident * procfs::page_size())
+    let Ok(statm) = process.statm() else { return 0 };
+    let [all, of_files] = [statm.resident, statm.shared].map(|pages| pages * procfs::page_size());
+    all.saturating_sub(of_files.saturating_sub(CODE_BYTES))
 }

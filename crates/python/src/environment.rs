@@ -158,8 +158,13 @@ impl Environment {
         }
     }
 
-    /// Runs `script`, which is in `home`, the only folder that it can write.
-    pub(crate) fn command(&self, script: &Path, home: &Path) -> std::io::Result<Command> {
+    /// Runs `script`, which is in `home`, the only folder that it can write. It can read `lookups`.
+    pub(crate) fn command(
+        &self,
+        script: &Path,
+        home: &Path,
+        lookups: &[PathBuf],
+    ) -> std::io::Result<Command> {
         let packages = self.installation.as_ref().map(|installation| &installation.folder);
         let mut command = Command::new(&self.interpreter.executable);
         command.env_clear().envs(VARIABLES.iter().copied()).env("HOME", home).env("TMPDIR", home);
@@ -168,7 +173,7 @@ impl Environment {
         command.arg(script).args(packages);
         if self.sandboxed {
             let mut readable = self.interpreter.files();
-            readable.extend(packages.cloned());
+            readable.extend(packages.into_iter().chain(lookups).cloned());
             sandbox::confine(&mut command, &readable, home)?;
         }
         Ok(command)

@@ -20,6 +20,7 @@ mod uv;
 pub use children::Hold;
 pub use environment::Host;
 pub use failure::Failure;
+pub use plain::schema as plain_schema;
 pub use session::{Columns, Description, Entry, Event, Print, Session};
 pub use starter::Starter;
 pub use uv::Packages;

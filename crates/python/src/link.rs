@@ -29,7 +29,8 @@ pub mod kind {
     pub const LOAD: u8 = b'L';
     /// To the process: call `transform_bundle`. An empty batch of each source follows.
     pub const BUNDLE: u8 = b'W';
-    /// Either way: an Arrow IPC stream of one batch. Unasked for, it calls `transform`.
+    /// Either way: an Arrow IPC stream. One from the process has one batch. Unasked for, it calls
+    /// `transform` on each of its batches.
     pub const BATCH: u8 = b'B';
     /// Either way: stands for a batch in shared memory, by two `u32`s: its start and its length.
     pub const SHARED: u8 = b'S';
@@ -39,6 +40,8 @@ pub mod kind {
     pub const END: u8 = b'E';
     /// From the process: it wants the next batch of the source with this number.
     pub const NEED: u8 = b'N';
+    /// From the process: the number of a lookup, as a `u32`, and a batch of keys. It wants their rows.
+    pub const FIND: u8 = b'I';
     /// To the process: say where calls have left state. The answer is an `END`, with JSON.
     pub const KEPT: u8 = b'K';
     /// To the process: forget all calls. The answer is an `END`, with whether it could.
@@ -64,8 +67,8 @@ impl Link {
         self.write(kind, &[payload]).await
     }
 
-    pub async fn send_batch(&mut self, batch: &RecordBatch) -> io::Result<()> {
-        let parts = encode(batch).map_err(invalid)?;
+    pub async fn send_batches(&mut self, batches: &[RecordBatch]) -> io::Result<()> {
+        let parts = encode(batches).map_err(invalid)?;
         let parts: Vec<_> = parts.iter().map(Buffer::as_slice).collect();
         if !self.is_vacant || length_of(&parts) > INPUT_BYTES {
             return self.write(kind::BATCH, &parts).await;
@@ -132,10 +135,14 @@ pub fn invalid(why: impl ToString) -> io::Error {
 }
 
 /// The parts of an IPC stream. Most are the arrays' own buffers.
-fn encode(batch: &RecordBatch) -> Result<Vec<Buffer>, ArrowError> {
-    let batch = plain::batch(batch)?;
-    let mut encoder = StreamEncoder::try_new(batch.schema_ref())?;
-    Ok([encoder.encode(&batch)?, encoder.finish()?].concat())
+fn encode(batches: &[RecordBatch]) -> Result<Vec<Buffer>, ArrowError> {
+    let batches = batches.iter().map(plain::batch).collect::<Result<Vec<_>, _>>()?;
+    let (mut encoder, mut parts) = (StreamEncoder::try_new(batches[0].schema_ref())?, Vec::new());
+    for batch in &batches {
+        parts.extend(encoder.encode(batch)?);
+    }
+    parts.extend(encoder.finish()?);
+    Ok(parts)
 }
 
 pub fn decode(payload: Vec<u8>) -> io::Result<RecordBatch> {

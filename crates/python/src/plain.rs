@@ -19,12 +19,16 @@ const INLINE_BYTES: usize = 12;
 const STRIDE: usize = 32;
 
 pub fn batch(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
-    let schema = Schema::new(batch.schema_ref().fields().iter().map(field).collect::<Fields>());
+    let schema = schema(batch.schema_ref());
     let columns = batch.columns().iter().zip(schema.fields());
     let columns = columns.map(|(array, field)| column(array, field.data_type()));
     let columns = columns.collect::<Result<_, _>>()?;
     let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(schema.into(), columns, &rows)
+}
+
+pub fn schema(viewed: &Schema) -> Schema {
+    Schema::new(viewed.fields().iter().map(field).collect::<Fields>())
 }
 
 fn field(viewed: &FieldRef) -> FieldRef {

@@ -1,7 +1,8 @@
 """Tells whether a function keeps state: whether a call leaves anything behind for the next.
 
 `Watch` decides it, by comparing all that the function's file can reach with how it was when it
-had just been loaded. `suspect` only foretells it from the text, so that the run is planned for it.
+had just been loaded. What it cannot look into counts as state, and so does a library that is not
+known to keep none. `suspect` only foretells state, so that the run is planned for it.
 """
 
 import ast
@@ -15,7 +16,6 @@ import re
 import shutil
 import struct
 import sys
-import threading
 import types
 import zlib
 from collections.abc import Iterator
@@ -23,26 +23,22 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
+from rebundle_libraries import Uses
 
 CONTAINERS = (dict, list, set, bytearray, collections.deque)
 MUTATORS = re.compile(
     r"add|(append|extend|pop)(left)?|clear|discard|insert|popitem|remove|reverse|rotate|"
     r"setdefault|sort|subtract|\w*update"
 )
-CHANGES_TABLES = re.compile(
-    r"\b(insert\s+(or\s+\w+\s+)?into|create\s+(or\s+replace\s+)?(temp\w*\s+)?(table|sequence)|"
-    r"update\s+\S+\s+set|delete\s+from)\b",
-    re.IGNORECASE,
-)
 # Nothing that they hold can change a result, so it is enough that each is still the same object.
 CONSTANTS = (
     *(pa.Array, pa.ChunkedArray, pa.RecordBatch, pa.Table, pa.Scalar),
     *(pa.Schema, pa.Field, pa.DataType, pc.Expression, pc.FunctionOptions),
     *(type, types.ModuleType, types.GetSetDescriptorType, types.MemberDescriptorType),
-    *(property, functools.cached_property, struct.Struct),
-    *(type(threading.Lock()), type(threading.RLock()), type(sys.stdout)),
+    struct.Struct,
 )
 CACHE = type(functools.cache(print))
+CACHES = ("functools.cache", "functools.lru_cache")
 # The global random numbers of these modules, which a file can seed.
 GENERATORS = {"random": "getstate", "numpy.random": "get_state"}
 FOLDER = "files in its working folder"
@@ -53,30 +49,20 @@ class Outline:
 
     def __init__(self, tree: ast.Module) -> None:
         self.tree = tree
-        self.modules: set[str] = set()
-        self.imported: set[str] = set()
+        self.uses = Uses(tree)
+        self.paths = sorted({path for path, _ in self.uses.paths})
         self.attributes: set[str] = set()
-        self.words: set[str] = set()
-        assigned: set[str] = set()
-        texts: set[str] = set()
-        for node in ast.walk(tree):
-            if isinstance(node, ast.Import | ast.ImportFrom):
-                names = {alias.name for alias in node.names}
-                self.modules |= {node.module or ""} if isinstance(node, ast.ImportFrom) else names
-                self.imported |= {(it.asname or it.name).partition(".")[0] for it in node.names}
-                self.words |= names
-            elif isinstance(node, ast.Attribute):
+        self.words = {word for path in self.paths for word in path.split(".")}
+        self.assigned: set[str] = set()
+        for node in self.uses.nodes:
+            if isinstance(node, ast.Attribute):
                 (self.words if isinstance(node.ctx, ast.Load) else self.attributes).add(node.attr)
             elif isinstance(node, ast.Name):
-                (self.words if isinstance(node.ctx, ast.Load) else assigned).add(node.id)
-            elif isinstance(node, ast.Constant) and isinstance(node.value, str):
-                texts.add(node.value)
-        self.imported -= assigned
-        if self.words & {"setattr", "vars", "__dict__"}:
-            self.attributes |= texts
-        if "environ" in self.words:
-            self.attributes.add("environ")
-        self.changes_tables = "duckdb" in self.modules and any(map(CHANGES_TABLES.search, texts))
+                (self.words if isinstance(node.ctx, ast.Load) else self.assigned).add(node.id)
+
+    def is_own(self, name: str) -> bool:
+        """Whether a variable of the module is neither an import nor Python's."""
+        return name in self.assigned or not (name in self.uses.names or name.endswith("__"))
 
 
 class Fingerprint(pickle.Pickler):
@@ -103,19 +89,24 @@ class Fingerprint(pickle.Pickler):
         """What can change in a value that pickling would only name, or would refuse."""
         if isinstance(value, types.FunctionType):
             if self.module not in (value.__module__, value.__globals__.get("__name__")):
-                return []
+                # One that wraps a function of the file, as `singledispatch` does, holds that.
+                return [vars(value).get("__wrapped__")]
             return [value.__defaults__, value.__kwdefaults__, value.__closure__, vars(value)]
         if isinstance(value, type) and value.__module__ == self.module:
             members = vars(value).items()
             own = [it for name, it in members if callable(it) or not is_internal(name)]
             return [*own, value.__bases__]
         if isinstance(value, CACHE):
-            return [value.__wrapped__, *self.mutable_results(value)]
+            return [value.__wrapped__, tuple(value.cache_info())]
         if isinstance(value, types.CellType | types.MappingProxyType | classmethod | staticmethod):
             return gc.get_referents(value)
+        if isinstance(value, property):
+            return [value.fget, value.fset, value.fdel]
+        if isinstance(value, functools.cached_property):
+            return [value.func]
         if isinstance(value, types.MethodType):
             return [value.__func__, value.__self__]
-        if isinstance(value, CONSTANTS):
+        if isinstance(value, CONSTANTS) or value is sys.stdout or value is sys.stderr:
             return []
         if inspect.isroutine(value):
             return [getattr(value, "__self__", None)]
@@ -126,20 +117,9 @@ class Fingerprint(pickle.Pickler):
             return [rows, list(getattr(value, "columns", ()))]
         return [] if polars and isinstance(value, polars.Expr) else None
 
-    def mutable_results(self, cache: Any) -> Iterator[object]:
-        """Remembering a result changes no answer, unless the result is then changed."""
-        parts = [part for part in gc.get_referents(cache) if part is not vars(cache)]
-        # The last dict is the cache's own table. A bounded cache also lists its results.
-        at = max(at for at, part in enumerate(parts) if isinstance(part, dict))
-        table = parts.pop(at)
-        for result in (*parts, *table.values()):
-            is_own = type(result).__module__ == self.module
-            if isinstance(result, CONTAINERS) or (is_own and not isinstance(result, tuple)):
-                yield result
-
 
 def is_internal(name: str) -> bool:
-    return name.startswith(("__", "_abc_")) or name[0] == "_" == name[-1]
+    return name.startswith("_abc_") or name[0] == "_" == name[-1]
 
 
 class Checksum:
@@ -157,27 +137,26 @@ class Watch:
     def __init__(self, module: types.ModuleType, outline: Outline, home: str) -> None:
         self.module, self.outline, self.home = module, outline, home
         self.alive: list[object] = []
+        self.doubt = outline.uses.doubt()
         self.inside = self.fingerprints(self.own(), self.alive)
         self.outside = self.fingerprints(self.borrowed(), self.alive)
 
     def opaque(self) -> str | None:
         """Something that cannot be looked into, and so may always have changed."""
-        if self.outline.changes_tables:
-            return "DuckDB's tables"
-        return next((name for name, it in (self.inside | self.outside).items() if it is None), None)
+        values = (self.inside | self.outside).items()
+        return self.doubt or next((name for name, it in values if it is None), None)
 
     def changed(self) -> str | None:
         """Where a call has left something."""
-        now = self.fingerprints(self.own(), [])
-        return self.opaque() or difference(self.inside, now) or self.changed_outside()
+        return self.changed_outside() or difference(self.inside, self.fingerprints(self.own(), []))
 
     def changed_outside(self) -> str | None:
-        """Running the file again would not undo this."""
-        return difference(self.outside, self.fingerprints(self.borrowed(), []))
+        """Running the file again might not undo this."""
+        return self.opaque() or difference(self.outside, self.fingerprints(self.borrowed(), []))
 
     def own(self) -> Iterator[tuple[str, object]]:
         for name, value in list(vars(self.module).items()):
-            if not name.startswith("__") and name not in self.outline.imported:
+            if self.outline.is_own(name):
                 yield f"`{name}`", value
         if "seed" in self.outline.words:
             for name, getter in GENERATORS.items():
@@ -186,13 +165,19 @@ class Watch:
         yield FOLDER, sorted(files_in(self.home))
 
     def borrowed(self) -> Iterator[tuple[str, object]]:
-        """What the file sets on the modules that it imports."""
-        for name in self.outline.modules & sys.modules.keys():
-            members = vars(sys.modules[name])
-            for attribute in self.outline.attributes & members.keys():
-                value = members[attribute]
-                if not (callable(value) or isinstance(value, types.ModuleType)):
-                    yield f"`{name}.{attribute}`", dict(value) if value is os.environ else value
+        """The libraries' containers that the file names, and what it may set on their members."""
+        if "environ" in self.outline.words:
+            yield "`os.environ`", dict(os.environ)
+        for path in self.outline.paths:
+            library, *names = path.split(".")
+            owner = sys.modules.get(library)
+            for name in names:
+                owner = getattr(owner, "__dict__", {}).get(name)
+                if isinstance(owner, CONTAINERS):
+                    yield f"`{path}`", owner
+                members = getattr(owner, "__dict__", {})
+                for attribute in self.outline.attributes.intersection(members):
+                    yield f"`{name}.{attribute}`", members[attribute]
 
     def fingerprints(
         self, values: Iterator[tuple[str, object]], alive: list[object]
@@ -211,9 +196,6 @@ class Watch:
         """Lets go of the module's tables, since two copies may not fit, and of its files."""
         self.alive.clear()
         vars(self.module).clear()
-        if self.outline.changes_tables and "duckdb" in sys.modules:
-            connection = sys.modules["duckdb"].default_connection
-            (connection() if callable(connection) else connection).close()
         empty(self.home)
 
 
@@ -226,6 +208,7 @@ def files_in(folder: str) -> Iterator[tuple[str, int, int]]:
     with os.scandir(folder) as entries:
         for entry in entries:
             if entry.is_dir(follow_symlinks=False):
+                yield entry.path, 0, 0
                 yield from files_in(entry.path)
             else:
                 facts = entry.stat(follow_symlinks=False)
@@ -241,6 +224,9 @@ def empty(folder: str) -> None:
 
 def suspect(outline: Outline, variables: dict[str, object]) -> str | None:
     """A variable that `transform`, or code that it names, would change if it ran."""
+    for cache in CACHES:
+        if cache in outline.paths:
+            return f"`{cache}`"
     kinds = ast.FunctionDef | ast.ClassDef
     unread = {node.name: node for node in outline.tree.body if isinstance(node, kinds)}
     pending = ["transform"]

@@ -23,7 +23,7 @@ import threading
 import traceback
 import types
 import weakref
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Generator, Iterable, Iterator, Mapping
 from typing import Any
 
 gc.disable()  # Imports leave hardly any garbage, and would be searched for it many times.
@@ -32,15 +32,17 @@ for locked_packages in sys.argv[1:-1]:
 
 import pyarrow as pa
 import pyarrow.compute  # Few functions do without it, and a spare process has the time.
+import rebundle
 import rebundle_state as state
 
 LOAD, BUNDLE, BATCH, END, NEED, FAILED = b"L", b"W", b"B", b"E", b"N", b"F"
-SHARED, VACANT, KEPT, RESET = b"S", b"V", b"K", b"R"
+SHARED, VACANT, KEPT, RESET, FIND = b"S", b"V", b"K", b"R", b"I"
 INPUT_BYTES, OUTPUT_BYTES = 16 << 20, 4 << 20
 HEADER = struct.Struct("<cI")
 PLACE = struct.Struct("<II")
 SLICE_BYTES = 4 << 20
 SLICE_ROWS = 32768
+GATHER_BYTES = 1 << 20
 BATCH_ROWS = 16384
 TRACEBACK_CHARS = 3000
 FILE_NAME = "function.py"
@@ -87,7 +89,7 @@ class Link:
                 os._exit(0)
         else:
             return kind, json.loads(self.read(length) or "null")
-        return BATCH, pa.ipc.open_stream(stream).read_next_batch()
+        return BATCH, pa.ipc.open_stream(stream)
 
     def read(self, length: int) -> bytes:
         payload = self.incoming.read(length)
@@ -106,6 +108,14 @@ class Link:
                 self.outgoing.write(HEADER.pack(VACANT, 0))
             self.outgoing.write(HEADER.pack(kind, len(payload)) + payload)
             self.outgoing.flush()
+
+    def find(self, lookup: int, keys: pa.RecordBatch) -> pa.RecordBatch:
+        stream = pa.BufferOutputStream()
+        stream.write(struct.pack("<I", lookup))
+        write_stream(keys, stream)
+        with self.lock:
+            self.write(FIND, stream.getvalue().to_pybytes())
+            return self.receive()[1].read_next_batch()
 
     def share(self, batch: pa.RecordBatch) -> bool:
         """Sends it by shared memory, unless it does not fit."""
@@ -136,6 +146,58 @@ class Link:
             self.outgoing.flush()
 
 
+class Output:
+    """Sends the output of consecutive calls. Small pieces go together, since each frame has a cost.
+
+    They are copied at once: the function may write over a piece as soon as it runs again.
+    """
+
+    def __init__(self, link: Link) -> None:
+        self.link = link
+        self.schema: pa.Schema | None = None
+        self.sink = pa.BufferOutputStream()
+        self.writer: Any = None
+
+    def add(self, result: object) -> None:
+        for batch in batches_of(result):
+            if not self.gather(batch):
+                for piece in slices_of(batch):
+                    self.put(piece)
+                del piece
+            del batch
+
+    def put(self, piece: pa.RecordBatch) -> None:
+        if self.gather(piece):
+            return
+        self.flush()
+        self.link.send_batch(piece)
+        self.schema = piece.schema
+
+    def gather(self, batch: pa.RecordBatch) -> bool:
+        """False unless it is small, and of the columns that were last sent."""
+        if self.schema is None or not self.schema.equals(batch.schema):
+            return False
+        if not batch.num_rows:
+            return True
+        if batch.num_rows > SLICE_ROWS or pa.ipc.get_record_batch_size(batch) > GATHER_BYTES // 4:
+            return False
+        if self.writer is None:
+            self.writer = pa.ipc.new_stream(self.sink, self.schema)
+        self.writer.write_batch(batch)
+        if self.sink.tell() > GATHER_BYTES:
+            self.flush()
+        return True
+
+    def flush(self) -> None:
+        if self.writer is None:
+            return
+        self.writer.close()
+        pieces = pa.ipc.open_stream(self.sink.getvalue()).read_all()
+        self.sink, self.writer = pa.BufferOutputStream(), None
+        for batch in pieces.combine_chunks().to_batches(SLICE_ROWS):
+            self.link.send_batch(batch)
+
+
 def write_stream(batch: pa.RecordBatch, sink: object) -> None:
     with pa.ipc.new_stream(sink, batch.schema) as writer:
         writer.write_batch(batch)
@@ -149,8 +211,8 @@ def batches_of(result: Any) -> Iterator[pa.RecordBatch]:
         yield result
     elif hasattr(result, "__arrow_c_stream__"):
         reader = reader_of(result)
-        yield from reader
-        yield no_rows(reader.schema)
+        if not (yield from some_of(reader)):
+            yield no_rows(reader.schema)
     elif hasattr(result, "__arrow_c_array__"):
         yield pa.record_batch(result)
     elif isinstance(result, Iterable) and not isinstance(result, Mapping | str | bytes):
@@ -163,6 +225,16 @@ def batches_of(result: Any) -> Iterator[pa.RecordBatch]:
             "give a batch, a table or a data frame, such as `pa.table({...})`; "
             "`collect()` a lazy frame first",
         )
+
+
+def some_of(reader: pa.RecordBatchReader) -> Generator[pa.RecordBatch, None, bool]:
+    """Its batches, and then whether it had any."""
+    has_any = False
+    for batch in reader:
+        has_any = True
+        yield batch
+        del batch
+    return has_any
 
 
 def reader_of(result: Any) -> pa.RecordBatchReader:
@@ -325,52 +397,54 @@ class PandasOnDemand:
 class Function:
     """An analyst's file, run as a module of its own."""
 
-    def __init__(self, text: str, sources: list[str]) -> None:
+    def __init__(self, text: str, sources: list[str], lookups: list[str], files: list[str]) -> None:
         text = text.removeprefix("\ufeff")
         lines = [line + "\n" for line in re.split(r"\r\n?|\n", text)]
         linecache.cache[FILE_NAME] = (len(text), None, lines, FILE_NAME)
         self.code = compile(text, FILE_NAME, "exec")
         self.outline = state.Outline(ast.parse(text))
-        self.sources = sources
+        self.sources, self.lookups = sources, lookups
+        rebundle._tables = [pa.ipc.open_stream(pa.memory_map(file)).read_all() for file in files]
         self.home = os.getcwd()
         state.empty(self.home)
         module = self.run_file()
         self.columns = columns_of(module)
         self.schema = schema_of(module)
         self.batch_rows = batch_rows_of(module)
-        self.is_stateful = bool(getattr(module, "STATEFUL", False))
+        self.is_stateful = None if (it := getattr(module, "STATEFUL", None)) is None else bool(it)
 
     def run_file(self) -> types.ModuleType:
         module = sys.modules["function"] = types.ModuleType("function")
         module.__file__ = FILE_NAME
         exec(self.code, vars(module))  # noqa: S102
-        self.entry = entry_of(module, self.sources)
+        self.entry = entry_of(module, self.sources, self.lookups)
         self.watch = state.Watch(module, self.outline, self.home)
         self.is_as_loaded = True
         return module
 
     def call(self, *batch: pa.RecordBatch, **sources: pa.RecordBatchReader) -> object:
         self.is_as_loaded = False
-        return getattr(self.watch.module, self.entry)(*batch, **sources)
+        lookups = dict(zip(self.lookups, rebundle._tables, strict=True))
+        return getattr(self.watch.module, self.entry)(*batch, **sources, **lookups)
 
     def foretell(self) -> str | None:
         """Where calls are likely to leave something."""
-        if self.is_stateful:
-            return "ways of its own (`STATEFUL`)"
+        if self.is_stateful is not None:
+            return "ways of its own (`STATEFUL`)" if self.is_stateful else None
         return self.watch.opaque() or state.suspect(self.outline, vars(self.watch.module))
 
     def kept(self) -> str | None:
         """Where calls have left something."""
-        changed = None if self.is_as_loaded else self.watch.changed()
+        if self.is_as_loaded:
+            return None
+        changed = self.watch.changed() if self.is_stateful is None else self.foretell()
         self.is_as_loaded = changed is None
         return changed
 
     def reset(self) -> bool:
         """Forgets all calls. False if only a new process can."""
-        if self.is_stateful and not self.is_as_loaded:
-            return False
         if self.kept():
-            if self.watch.changed_outside():
+            if self.is_stateful or self.watch.changed_outside():
                 return False
             self.watch.clear()
             gc.collect(1)
@@ -378,8 +452,11 @@ class Function:
         return True
 
 
-def entry_of(module: types.ModuleType, sources: list[str]) -> str:
-    forms = {"transform": "batch", "transform_bundle": ", ".join(sources)}
+def entry_of(module: types.ModuleType, sources: list[str], lookups: list[str]) -> str:
+    forms = {
+        "transform": ", ".join(["batch", *lookups]),
+        "transform_bundle": ", ".join(sources + lookups),
+    }
     defined = [name for name in forms if callable(getattr(module, name, None))]
     if len(defined) != 1:
         amount = "both `transform` and" if defined else "neither `transform` nor"
@@ -391,9 +468,9 @@ def entry_of(module: types.ModuleType, sources: list[str]) -> str:
         raise Misuse(f"`{name}` is async", hint)
     try:
         if name == "transform":
-            inspect.signature(function).bind(None)
+            inspect.signature(function).bind(None, **dict.fromkeys(lookups))
         else:
-            inspect.signature(function).bind(**dict.fromkeys(sources))
+            inspect.signature(function).bind(**dict.fromkeys(sources + lookups))
     except TypeError as error:
         raise Misuse(f"`{name}` cannot be called with ({forms[name]}): {error}", hint) from None
     return name
@@ -414,12 +491,12 @@ def columns_of(module: types.ModuleType) -> list[str] | dict[str, list[str]] | N
     return None if columns is None else names(columns)
 
 
-def batch_rows_of(module: types.ModuleType) -> int:
-    rows = getattr(module, "BATCH_ROWS", BATCH_ROWS)
-    if not isinstance(rows, int) or not 1 <= rows <= BATCH_ROWS:
+def batch_rows_of(module: types.ModuleType) -> int | None:
+    rows = getattr(module, "BATCH_ROWS", None)
+    if rows is not None and not (isinstance(rows, int) and 1 <= rows <= BATCH_ROWS):
         raise Misuse(
             f"`BATCH_ROWS` is not a whole number from 1 to {BATCH_ROWS}",
-            "write `BATCH_ROWS = 1` to get one block in each call",
+            "leave it out to get one block in each call",
         )
     return rows
 
@@ -446,10 +523,10 @@ def readers(link: Link, sources: list[str]) -> Iterator[dict[str, pa.RecordBatch
                 if not is_open:
                     raise RuntimeError("this reader's bundle is over")
                 link.send(NEED, source)
-                kind, batch = link.receive()
+                kind, stream = link.receive()
             if kind == END:
                 return
-            yield batch
+            yield from stream
 
     schemas = [link.receive()[1].schema for _ in sources]
     try:
@@ -493,14 +570,24 @@ def shortened(text: str, most: int) -> str:
     return text if len(text) <= most else f"{text[: most // 2]} … {text[-most // 2 :]}"
 
 
-def serve(link: Link) -> None:
-    def emit(result: object) -> None:
-        for batch in batches_of(result):
+def transform_each(link: Link, function: Function, batches: pa.RecordBatchReader) -> None:
+    output = Output(link)
+    for batch in batches:
+        output.add(function.call(batch))
+    output.flush()
+
+
+def transform_bundle(link: Link, function: Function) -> None:
+    with readers(link, function.sources) as sources:
+        for batch in batches_of(function.call(**sources)):
             for piece in slices_of(batch):
                 link.send_batch(piece)
             del batch, piece
 
+
+def serve(link: Link) -> None:
     function: Function | None = None
+    rebundle._ask = link.find
     while True:
         kind, request = link.receive()
         answer: tuple[bytes, object] = (END, None)
@@ -518,10 +605,9 @@ def serve(link: Link) -> None:
             elif kind == RESET:
                 answer = (END, function.reset())
             elif kind == BUNDLE:
-                with readers(link, function.sources) as sources:
-                    emit(function.call(**sources))
+                transform_bundle(link, function)
             else:
-                emit(function.call(request))
+                transform_each(link, function, request)
         except BaseException as error:  # noqa: BLE001
             answer = (FAILED, failure(error))
         del request

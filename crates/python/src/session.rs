@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -49,8 +50,8 @@ pub enum Columns {
 pub struct Description {
     pub entry: Entry,
     pub columns: Option<Columns>,
-    /// The most rows in a batch of several blocks.
-    pub rows: u64,
+    /// Its `BATCH_ROWS`: the most rows in a batch of several blocks.
+    pub rows: Option<u64>,
     /// Where its text or its variables suggest that it keeps state, such as "`seen`".
     pub keeps: Option<String>,
     #[serde(skip)]
@@ -62,6 +63,8 @@ pub enum Event {
     Output(RecordBatch),
     /// Answer with [`Session::give`], for the source with this number.
     Need(usize),
+    /// Answer with [`Session::give`]: the rows that the lookup with this number has for these keys.
+    Find(usize, RecordBatch),
     Done,
 }
 
@@ -75,19 +78,26 @@ pub struct Session {
 }
 
 impl Session {
-    pub(crate) fn start(environment: &Arc<Environment>, hold: &Hold) -> Result<Self, Failure> {
+    pub(crate) fn start(
+        environment: &Arc<Environment>,
+        hold: &Hold,
+        lookups: &[PathBuf],
+    ) -> Result<Self, Failure> {
         let start = || {
             let home =
                 tempfile::Builder::new().prefix("python-").tempdir_in(&environment.scratch)?;
             let script = home.path().join(RUNNER);
             fs::write(&script, include_str!("runner.py"))?;
             fs::write(home.path().join("rebundle_state.py"), include_str!("rebundle_state.py"))?;
+            let libraries = include_str!("rebundle_libraries.py");
+            fs::write(home.path().join("rebundle_libraries.py"), libraries)?;
+            fs::write(home.path().join("rebundle.py"), include_str!("rebundle.py"))?;
             let (ours, theirs) = UnixStream::pair()?;
             for socket in [&ours, &theirs] {
                 rustix::net::sockopt::set_socket_send_buffer_size(socket, CREDIT_BYTES)?;
             }
             let (printed, printing) = io::pipe()?;
-            let mut command = environment.command(&script, home.path())?;
+            let mut command = environment.command(&script, home.path(), lookups)?;
             let shared = Arc::new(Shared::new()?);
             shared.pass_to(&mut command)?;
             command.stdin(OwnedFd::from(theirs)).stdout(printing.try_clone()?).stderr(printing);
@@ -102,14 +112,17 @@ impl Session {
         start().map_err(|error| Failure::new(format!("cannot start Python: {error}")))
     }
 
-    /// Runs the function's file, once. `sources` are `transform_bundle`'s keywords.
+    /// Runs the function's file, once. `sources` are `transform_bundle`'s keywords, and `lookups`
+    /// either form's. A process that is never called needs no `files` for those.
     pub async fn load(
         &mut self,
         text: &str,
         sources: &[String],
+        lookups: &[String],
+        files: &[PathBuf],
         print: Print<'_>,
     ) -> Result<Description, Failure> {
-        let request = serde_json::json!({ "text": text, "sources": sources }).to_string();
+        let request = serde_json::json!({ "text": text, "sources": sources, "lookups": lookups, "files": files }).to_string();
         self.exchange(print, async |link| link.send(kind::LOAD, request.as_bytes()).await).await?;
         let mut schema = None;
         loop {
@@ -125,15 +138,15 @@ impl Session {
         }
     }
 
-    /// Starts `transform`, or answers [`Event::Need`]. `None` is the end of a source.
+    /// Calls `transform` on each in turn, or answers [`Event::Need`]. No batches end a source.
     pub async fn give(
         &mut self,
-        batch: Option<RecordBatch>,
+        batches: Vec<RecordBatch>,
         print: Print<'_>,
     ) -> Result<(), Failure> {
-        self.exchange(print, async move |link| match batch {
-            Some(batch) => link.send_batch(&batch).await,
-            None => link.send(kind::END, &[]).await,
+        self.exchange(print, async move |link| match batches.is_empty() {
+            true => link.send(kind::END, &[]).await,
+            false => link.send_batches(&batches).await,
         })
         .await
     }
@@ -142,7 +155,7 @@ impl Session {
     pub async fn open(&mut self, sources: &[SchemaRef], print: Print<'_>) -> Result<(), Failure> {
         self.exchange(print, async |link| link.send(kind::BUNDLE, &[]).await).await?;
         for schema in sources {
-            self.give(Some(RecordBatch::new_empty(Arc::clone(schema))), print).await?;
+            self.give(vec![RecordBatch::new_empty(Arc::clone(schema))], print).await?;
         }
         Ok(())
     }
@@ -151,6 +164,11 @@ impl Session {
         let event = match self.receive(print).await? {
             (kind::BATCH, payload) => decode(payload).map(Event::Output),
             (kind::NEED, json) => serde_json::from_slice(&json).map(Event::Need).map_err(invalid),
+            (kind::FIND, payload) => match payload.split_first_chunk() {
+                Some((number, keys)) => decode(keys.to_vec())
+                    .map(|keys| Event::Find(u32::from_le_bytes(*number) as usize, keys)),
+                None => Err(invalid("a frame names no lookup")),
+            },
             (kind::END, _) => Ok(Event::Done),
             _ => Err(invalid("a frame is out of turn")),
         };

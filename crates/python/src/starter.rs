@@ -1,6 +1,7 @@
 //! Starts one function's processes. The first may be a spare: one that was started ahead of time,
 //! in a sandbox of its own, and has only imported pyarrow. It too serves one function and no other.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ impl Starter {
     pub(crate) fn with_spare(environment: Arc<Environment>) -> Self {
         let starter = Self::new(environment);
         // If it cannot start now, the next function is told why.
-        *starter.spare.lock() = Session::start(&starter.environment, &starter.hold).ok();
+        *starter.spare.lock() = Session::start(&starter.environment, &starter.hold, &[]).ok();
         let spare = Arc::downgrade(&starter.spare);
         tokio::spawn(async move {
             sleep(HEAD_START).await;
@@ -44,9 +45,10 @@ impl Starter {
         self.spare.lock().is_some()
     }
 
-    pub fn start(&self) -> Result<Session, Failure> {
-        let spare = self.spare.lock().take().filter(Session::resume);
-        spare.map_or_else(|| Session::start(&self.environment, &self.hold), Ok)
+    /// The process can read the files of `lookups`, which a spare's sandbox has not been told of.
+    pub fn start(&self, lookups: &[PathBuf]) -> Result<Session, Failure> {
+        let spare = self.spare.lock().take().filter(|spare| lookups.is_empty() && spare.resume());
+        spare.map_or_else(|| Session::start(&self.environment, &self.hold, lookups), Ok)
     }
 
     /// Keeps the function's processes from being evicted.

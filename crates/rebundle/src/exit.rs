@@ -100,6 +100,12 @@ impl From<&rebundle_client::Error> for Exit {
     }
 }
 
+impl From<rebundle_client::Error> for Exit {
+    fn from(error: rebundle_client::Error) -> Self {
+        Self::from(&error)
+    }
+}
+
 /// Drops `work` at Ctrl-C, so that it removes what it has half made.
 pub async fn unless_interrupted<T>(
     work: impl Future<Output = anyhow::Result<T>>,

@@ -15,7 +15,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser, Subcommand};
 use rebundle_model::{JobId, RunId, TableName};
 
-use commands::{cluster, files, query, runs, setup, submit, tables, tokens, users};
+use commands::{cluster, diff, files, query, refresh, runs, setup, submit, tables, tokens, users};
 use global::Global;
 
 #[global_allocator]
@@ -82,6 +82,14 @@ enum Command {
     },
     /// Start a new run with an earlier run's function
     Redo(submit::RedoArgs),
+    /// List the bundles that are missing or out of date, and why
+    #[command(after_help = "Example:\n  rebundle stale --json | jq -r '.[].table'")]
+    Stale {
+        /// [default: every table]
+        table: Option<TableName>,
+    },
+    /// Run a table's latest function over just its stale and missing bundles
+    Refresh(refresh::RefreshArgs),
     /// Undo a run, copying no data
     Rollback(submit::RollbackArgs),
     /// Undo a table's last drop, publish or import, or put it back as a run left it
@@ -120,6 +128,8 @@ enum Command {
     },
     /// Run one SELECT over whole tables, and print its rows
     Query(query::QueryArgs),
+    /// Show what a run changed, or how two tables differ
+    Diff(diff::DiffArgs),
     /// List tables
     #[command(after_help = "Example:\n  rebundle tables --json | jq -r '.[].name'")]
     Tables,
@@ -195,6 +205,8 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Resume { run } => runs::resume(global, &run).await,
         Command::Close { run } => runs::close(global, &run).await,
         Command::Redo(args) => submit::redo(global, args).await,
+        Command::Stale { table } => refresh::stale(global, table).await,
+        Command::Refresh(args) => refresh::refresh(global, args).await,
         Command::Rollback(args) => submit::rollback(global, args).await,
         Command::Restore(args) => submit::restore(global, args).await,
         Command::Runs { all } => runs::list(global, all).await,
@@ -206,6 +218,7 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Export(args) => files::export(global, args).await,
         Command::Verify { table } => files::verify(global, &table).await,
         Command::Query(args) => query::query(global, args).await,
+        Command::Diff(args) => diff::diff(global, args).await,
         Command::Tables => tables::list(global).await,
         Command::Table { name } => tables::show(global, &name).await,
         Command::Publish(args) => tables::publish(global, args).await,
@@ -245,6 +258,8 @@ fn execute(cli: Cli) -> anyhow::Result<()> {
     let is_control_plane = matches!(cli.command, Command::Catalog(_) | Command::Scheduler(_));
     let runtime = if is_control_plane {
         runtime::for_control_plane()?
+    } else if matches!(cli.command, Command::Worker(_)) {
+        runtime::for_worker()?
     } else {
         tokio::runtime::Runtime::new()?
     };

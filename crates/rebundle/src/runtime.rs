@@ -1,4 +1,4 @@
-//! The runtimes of the processes that need more than the default one.
+//! The runtimes of the processes that do not take the default one.
 //!
 //! A catalog's or scheduler's size must follow what it holds. These run for months, and
 //! mix blocks that are cached for minutes with buffers that last a moment.
@@ -29,6 +29,11 @@ pub fn run_query<T: Send>(query: impl AsyncFnOnce() -> T + Send) -> io::Result<T
     });
     runtime.shutdown_background();
     outcome
+}
+
+/// A worker only passes messages on. More threads would mostly wake each other.
+pub fn for_worker() -> io::Result<Runtime> {
+    Builder::new_current_thread().enable_all().build()
 }
 
 pub fn for_control_plane() -> io::Result<Runtime> {

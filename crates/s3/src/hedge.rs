@@ -15,38 +15,50 @@ const LEAST_SAMPLES: usize = 4;
 const TIMES_USUAL: f64 = 2.5;
 /// Shorter delays are mostly a busy machine's own.
 const LEAST_WAIT: Duration = Duration::from_millis(100);
-/// A part's round trip counts as this many more bytes.
+/// An upload's round trip counts as this many more bytes.
 const ROUND_TRIP_BYTES: usize = 8 << 20;
 /// The share of requests that may be copied, and how many may be at once.
 const BUDGET: f64 = 0.05;
 const BURST: f64 = 4.0;
 
-/// The requests of which a second copy changes nothing, however late it arrives.
+/// The requests that are timed.
 #[derive(Clone, Copy)]
 pub enum Kind {
     Read,
     Part(usize),
+    /// A PUT that replaces nothing. The copy that loses is refused, and its sender looks whose the
+    /// object is.
+    Creation(usize),
     Completion,
 }
 
 impl Kind {
-    /// None for a PUT of a whole object, conditional or not, and for the start of an upload.
+    /// None for a PUT that may replace an object, and for the start of an upload.
     pub fn of(request: &HttpRequest) -> Option<Self> {
         let query = request.uri().query().unwrap_or_default();
         let is_of_an_upload = query.split('&').any(|pair| pair.starts_with("uploadId="));
         match request.method().as_str() {
             "GET" | "HEAD" => Some(Self::Read),
             "PUT" if is_of_an_upload => Some(Self::Part(request.body().content_length())),
+            "PUT" if request.headers().contains_key("if-none-match") => {
+                Some(Self::Creation(request.body().content_length()))
+            }
             "POST" if is_of_an_upload => Some(Self::Completion),
             _ => None,
         }
+    }
+
+    /// Whether two copies may be out at once. MinIO deletes a part when its second copy fails, even
+    /// while the upload is being completed, and the object then has a hole that no `HEAD` shows.
+    pub fn may_overlap(self) -> bool {
+        !matches!(self, Self::Part(_))
     }
 
     /// Its place among the samples, and what its time is in proportion to.
     fn measure(self) -> (usize, f64) {
         match self {
             Self::Read => (0, 1.0),
-            Self::Part(bytes) => (1, (bytes + ROUND_TRIP_BYTES) as f64),
+            Self::Part(bytes) | Self::Creation(bytes) => (1, (bytes + ROUND_TRIP_BYTES) as f64),
             Self::Completion => (2, 1.0),
         }
     }
@@ -61,8 +73,6 @@ struct State {
     samples: [VecDeque<f64>; 3],
     /// Copies that later requests have not paid for yet.
     debt: f64,
-    /// Under SSE-KMS each copy of a part has its own ETag, so a late one spoils the upload.
-    uses_kms: bool,
 }
 
 impl Hedging {
@@ -72,8 +82,6 @@ impl Hedging {
             state.debt = BURST;
             return;
         }
-        let encryption = reply.headers().get("x-amz-server-side-encryption");
-        state.uses_kms |= encryption.is_some_and(|it| it.as_bytes().starts_with(b"aws:kms"));
         state.debt = (state.debt - BUDGET).max(0.0);
         state.samples[place].truncate(SAMPLES - 1);
         state.samples[place].push_front(took.as_secs_f64() / size);
@@ -83,7 +91,7 @@ impl Hedging {
     pub fn late_after(&self, kind: Kind) -> Option<Duration> {
         let (state, (place, size)) = (self.0.lock(), kind.measure());
         let mut samples = Vec::from(state.samples[place].clone());
-        if samples.len() < LEAST_SAMPLES || (state.uses_kms && matches!(kind, Kind::Part(_))) {
+        if samples.len() < LEAST_SAMPLES || !kind.may_overlap() {
             return None;
         }
         let rank = (samples.len() - 1) * 3 / 4;

@@ -17,7 +17,8 @@ mod transport;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum, S3ConditionalPut};
-use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use object_store::{BackoffConfig, Certificate, ClientOptions, RetryConfig};
+use parking_lot::Mutex;
 use rebundle_model::Problem;
 use rebundle_model::connection::{StoreAccess, is_loopback};
 use url::Url;
@@ -40,6 +41,17 @@ const RETRY: RetryConfig = RetryConfig {
     max_retries: 60,
     retry_timeout: Duration::from_secs(30),
 };
+
+static AUTHORITIES: Mutex<Vec<Certificate>> = Mutex::new(Vec::new());
+
+/// From now on, this process's clients trust this PEM certificate beside the system's. An analyst's
+/// endpoint is a catalog, whose authority may be private.
+pub fn trust(authority: &str) -> Result<(), Problem> {
+    let certificates = Certificate::from_pem_bundle(authority.as_bytes())
+        .map_err(|error| Problem::invalid(format!("`ca_certificate` is not valid: {error}")))?;
+    AUTHORITIES.lock().extend(certificates);
+    Ok(())
+}
 
 /// A client for the bucket that `access` names. Nothing is sent yet.
 pub fn connect(access: &StoreAccess) -> Result<AmazonS3, Problem> {
@@ -72,6 +84,9 @@ pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Pr
     if is_loopback(&endpoint) {
         // The only way to ignore HTTP_PROXY is to name another proxy, and exclude ourselves from it.
         options = options.with_proxy_url(endpoint.as_str()).with_proxy_excludes(LOOPBACK);
+    }
+    for authority in AUTHORITIES.lock().iter() {
+        options = options.with_root_certificate(authority.clone());
     }
     AmazonS3Builder::new()
         .with_client_options(options)

@@ -2,7 +2,8 @@
 //!
 //! Such a request is hedged, not cancelled: a copy goes on another connection, and the first
 //! answer counts. So a store that is merely slow still works. Any write may arrive twice or late
-//! as it is, since a reply can be lost; `journal/late-requests.md` says why each is safe.
+//! as it is, since a reply can be lost; `journal/late-requests.md` says why each is safe. Only a
+//! part of an upload is given up before it is sent again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -112,7 +113,8 @@ impl Transport {
         let mut deadline = Instant::now() + SILENCE + sending;
         let mut copies = FuturesUnordered::from_iter([self.send(request.clone(), upload)]);
         let (mut hedges, mut _permit) = (0, None);
-        let late_after = Kind::of(request).and_then(|kind| self.hedging.late_after(kind));
+        let kind = Kind::of(request);
+        let late_after = kind.and_then(|kind| self.hedging.late_after(kind));
         let mut late_after = late_after.filter(|it| *it < self.latency.patience(upload));
         loop {
             let stalled = async move {
@@ -137,6 +139,9 @@ impl Transport {
                     }
                 }
                 permit = stalled, if hedges < upload.map_or(SMALL_HEDGES, |_| 1) => {
+                    if kind.is_some_and(|kind| !kind.may_overlap()) {
+                        copies.clear();
+                    }
                     copies.push(self.send(request.clone(), upload));
                     (hedges, _permit) = (hedges + 1, permit);
                     // The two share the line.

@@ -1,6 +1,6 @@
 //! Prints how good the scheduler's decisions are in virtual time, and what they cost in real time.
 //!
-//! `cargo bench -p rebundle-scheduler-core [-- hot|straggler|tail|sharing|small|pacing|lookups|scale]`
+//! `cargo bench -p rebundle-scheduler-core [-- hot|straggler|tail|store|sharing|small|pacing|lookups|scale]`
 
 #[allow(dead_code, unused_imports, reason = "the tests use the rest")]
 #[path = "../tests/core/harness/mod.rs"]
@@ -17,10 +17,11 @@ use rebundle_model::plan::Splitting;
 use rebundle_scheduler_core::{Config, Rare};
 
 fn main() {
-    let parts: [(&str, fn()); 8] = [
+    let parts: [(&str, fn()); 9] = [
         ("hot", hot_bundles),
         ("straggler", stragglers),
         ("tail", tails),
+        ("store", bounded_store),
         ("sharing", sharing),
         ("small", small_runs),
         ("pacing", pacing),
@@ -53,6 +54,18 @@ fn tails() {
     for is_one_slow in [false, true] {
         let runs: Vec<_> = (10..13).map(|seed| scenes::tail(is_one_slow, seed)).collect();
         println!("the dozen, a slow machine {is_one_slow}: (ms, the last 5%'s part) {runs:.2?}");
+    }
+}
+
+fn bounded_store() {
+    for rate in [100.0, 300.0, 10_000.0] {
+        let runs: Vec<_> = (10..13).map(|seed| scenes::hot_files(rate, seed)).collect();
+        println!("the dozen on 800 slots, {rate} MB/s a store machine: {runs:.2?}");
+    }
+    for (small_runs, with_dozen) in [(1, false), (0, true), (3, true)] {
+        let runs = (10..13).map(|seed| scenes::saturated_store(small_runs, with_dozen, seed));
+        let runs: Vec<_> = runs.collect();
+        println!("a saturated store, the dozen {with_dozen}: (small runs' ms, all) {runs:?}");
     }
 }
 

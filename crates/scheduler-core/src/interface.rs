@@ -100,8 +100,8 @@ pub enum Lookup {
 pub enum Command {
     /// The status of the run with this ID and body, or `NotFound` if the ID is free.
     Attach { run: RunId, submit: Submit },
-    /// Asks the catalog for these tables' current versions.
-    Describe { sources: Vec<TableName>, target: TableName },
+    /// Asks the catalog for these tables' current versions, and whether a run could read `reads`.
+    Describe { sources: Vec<TableName>, target: TableName, reads: Vec<(TablePin, BundleSet)> },
     /// Answered once the run is accepted, or once nothing is left of it.
     Submit(Box<Submission>),
     /// It does nothing if another order has been recorded since `revision`.
@@ -127,9 +127,19 @@ pub enum Answer {
 #[derive(Clone, Debug)]
 pub struct Described {
     pub sources: Vec<TablePin>,
+    /// The tables that every bundle sees whole, once [`Self::set_apart`] has found them.
+    pub lookups: Vec<TablePin>,
     pub target: Option<TablePin>,
     /// The versions are no older than this.
     pub asked_at: Tick,
+}
+
+impl Described {
+    /// Takes the lookups, and the tables that `whole` names, out of the sources.
+    pub fn set_apart(&mut self, whole: &[TableName]) {
+        let is_whole = |pin: &mut TablePin| pin.is_lookup() || whole.contains(&pin.name);
+        self.lookups.extend(self.sources.extract_if(.., is_whole));
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -177,6 +177,7 @@ impl Run {
                 lock: spec.lock.clone(),
                 splitting: spec.splitting,
                 sources: spec.sources.clone(),
+                lookups: spec.lookups.clone(),
                 target: opened.table,
                 columns: opened.columns.iter().filter(is_written).cloned().collect(),
                 block_column: spec.block_column.clone(),

@@ -11,9 +11,10 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rebundle_model::api::runs::RunStatus;
 use rebundle_model::catalog_link::Request;
 use rebundle_model::state::Record;
+use rebundle_model::table::TablePin;
 use rebundle_model::time::Now;
 use rebundle_model::worker_link::ToWorker;
-use rebundle_model::{Problem, RunId, TableName};
+use rebundle_model::{BundleSet, Problem, RunId, TableName};
 use rebundle_node::link::Sender;
 use rebundle_node::{Ended, State, now};
 use rebundle_scheduler_core::{
@@ -103,8 +104,9 @@ impl Core {
         &self,
         sources: Vec<TableName>,
         target: TableName,
+        reads: Vec<(TablePin, BundleSet)>,
     ) -> Result<Described, Problem> {
-        match self.call(Command::Describe { sources, target }).await? {
+        match self.call(Command::Describe { sources, target, reads }).await? {
             Answer::Described(described) => Ok(described),
             Answer::Run(_) => unreachable!("`Describe` is about no run"),
         }

@@ -6,6 +6,8 @@
 //! - [`api`] serves the users, and answers only while this process is still the active one.
 
 mod api;
+mod damage;
+mod diff;
 mod driver;
 mod links;
 mod listings;

@@ -2,6 +2,7 @@
 //!
 //! Each link has its own task and its own bounded queue, so a slow peer holds up only itself.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use axum::Router;
@@ -15,14 +16,16 @@ use rebundle_node::link::{Dialer, Link, Upgrade, WORKER_PATH};
 use rebundle_node::{ApiError, Caller, Halt};
 use rebundle_scheduler_core::{Event, LinkId};
 
+use crate::damage::DamageReports;
+use crate::diff::Places;
 use crate::driver::{Core, Input};
 
-pub fn worker_routes(core: Core) -> Router {
-    Router::new().route(WORKER_PATH, get(accept_worker)).with_state(core)
+pub fn worker_routes(core: Core, places: Arc<Places>, damage: DamageReports) -> Router {
+    Router::new().route(WORKER_PATH, get(accept_worker)).with_state((core, places, damage))
 }
 
 async fn accept_worker(
-    State(core): State<Core>,
+    State((core, places, damage)): State<(Core, Arc<Places>, DamageReports)>,
     caller: Caller,
     upgrade: Upgrade,
 ) -> Result<Response, ApiError> {
@@ -31,10 +34,18 @@ async fn accept_worker(
     caller.require_worker()?;
     let link = LinkId(NEXT_LINK.fetch_add(1, Ordering::Relaxed));
     Ok(upgrade.accept(move |Link { tx, mut rx }: Link<ToWorker, ToScheduler>| async move {
-        core.post(Input::WorkerUp(link, tx)).await;
+        core.post(Input::WorkerUp(link, tx.clone())).await;
+        let mut offer = None;
         while let Some(message) = rx.recv().await {
             log_worker(&message);
-            core.event(Event::FromWorker { link, message }).await;
+            damage.notice(&message);
+            if let ToScheduler::Hello(hello) = &message {
+                offer = Some(places.offer(tx.clone(), hello.slots));
+            }
+            match (message, &offer) {
+                (ToScheduler::Compared(id, answer), Some(offer)) => offer.answer(id, answer),
+                (message, _) => core.event(Event::FromWorker { link, message }).await,
+            }
         }
         core.event(Event::LinkClosed(link)).await;
     }))
@@ -67,7 +78,10 @@ fn log_worker(message: &ToScheduler) {
             let (job, task) = (&attempt.job, attempt.task);
             tracing::warn!(run = %job.run, %job, %task, cause = failure.cause, "an attempt failed");
         }
-        ToScheduler::Heartbeat(_) | ToScheduler::Report(_) | ToScheduler::Draining => {}
+        ToScheduler::Heartbeat(_)
+        | ToScheduler::Report(_)
+        | ToScheduler::Draining
+        | ToScheduler::Compared(..) => {}
     }
 }
 

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use crate::driver::{Core, look_up, stopping};
 
+#[derive(Clone)]
 pub struct Runs {
     core: Core,
     state: State,
@@ -96,9 +97,15 @@ impl Runs {
     pub async fn function(&self, run: &RunId) -> Result<FunctionRun, Problem> {
         let status = self.status(run).await?;
         let records = look_up(&self.state, Lookup::Key(stored::spec_key(run))).await?;
-        decode(move || stored::function(&status, &records)).await?.ok_or_else(|| {
-            Problem::invalid(format!("run `{run}` is a rollback, which has no function"))
-        })
+        decode(move || stored::function(&status, &records)).await?.ok_or_else(|| no_function(run))
+    }
+
+    /// With its digest. These records are never deleted, however long ago the run expired.
+    pub async fn pinned(&self, run: &RunId) -> Result<(String, stored::Pinned), Problem> {
+        let RunStatus { run: id, digest, .. } = self.status(run).await?;
+        let records = look_up(&self.state, Lookup::Key(stored::spec_key(run))).await?;
+        let pinned = decode(move || stored::pinned(&id, &records)).await?;
+        Ok((digest, pinned.ok_or_else(|| no_function(run))?))
     }
 
     pub async fn columns(&self, run: &RunId) -> Result<Vec<Column>, Problem> {
@@ -112,6 +119,10 @@ impl Runs {
         let records = self.state.scan(&stored::logs_prefix(run)).await?;
         decode(move || stored::logs(&records)).await
     }
+}
+
+fn no_function(run: &RunId) -> Problem {
+    Problem::invalid(format!("run `{run}` is a rollback, which has no function"))
 }
 
 /// A run may have a million records, which is too many for a thread that also serves heartbeats.

@@ -10,6 +10,8 @@ use rebundle_scheduler_core::{Config, Scheduler, stored};
 use rebundle_slot::Launcher;
 
 use crate::api::{self, App, Health};
+use crate::damage::DamageReports;
+use crate::diff::{Diffs, Places};
 use crate::driver::Core;
 use crate::listings::Listings;
 use crate::runs::Runs;
@@ -33,7 +35,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let catalogs = Catalogs::new(node.settings())?;
     let dialer = node.dialer(Role::Catalog)?;
     let targets = Targets::new(node.settings())?;
-    let sessions = Sessions::new(node.settings().token.as_ref().expect("the dialer needs it too"));
+    let token = node.settings().token.as_ref().expect("the dialer needs it too");
+    let damage = DamageReports::start(Catalogs::new(node.settings())?, token.clone());
+    let sessions = Sessions::new(token);
     let probes = Arc::new(Probes::new(node.settings())?);
     // The page is served here too, so that a reload after a takeover finds the active scheduler.
     let health = Health::new(probes.clone(), None);
@@ -44,9 +48,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let listings = Listings::new(Arc::new(node.store().clone()));
     let (core, core_stopped) = Core::start(scheduler, state.clone(), listings.clone())?;
     let runs = Runs::new(core.clone(), state.clone());
-    let submitter = Submitter::new(core.clone(), listings, targets, Checker::new(launcher));
+    let submitter =
+        Submitter::new(core.clone(), runs.clone(), listings, targets, Checker::new(launcher));
     tokio::spawn(metrics::keep_current(node.clone(), core.clone()));
+    let places = Places::new();
     let app = Arc::new(App {
+        diffs: Diffs::new(places.clone()),
         core: core.clone(),
         state: state.clone(),
         runs,
@@ -57,7 +64,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         schedulers: node.settings().schedulers.clone(),
     });
     let users = api::router(app, Health::new(probes, Some(core.clone())));
-    node.activate(users.merge(links::worker_routes(core.clone())).merge(web::routes()));
+    node.activate(
+        users.merge(links::worker_routes(core.clone(), places, damage)).merge(web::routes()),
+    );
 
     Err(tokio::select! {
         ended = state.ended() => ended,

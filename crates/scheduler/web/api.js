@@ -17,7 +17,8 @@ async function request(method, path, authorization, query = "") {
     response = await fetch(url, { method, headers: { authorization }, signal });
     body = await response.json();
   } catch {
-    throw new Problem({ kind: "unavailable", message: "the scheduler does not answer" });
+    const problem = new Problem({ kind: "unavailable", message: "the scheduler does not answer" });
+    throw Object.assign(problem, { isSilence: true });
   }
   if (!response.ok) throw new Problem(body);
   return body;

@@ -65,11 +65,12 @@ function signInView() {
   );
 }
 
-function showOutOfDate(cause) {
+// The page's guess at a silence gives way to what it knows of the store. A reply's own cause does not.
+function showOutOfDate(cause, isGuess) {
   if (shown !== location.hash) main.replaceChildren();
   const what = main.hasChildNodes() ? "is out of date" : "cannot be loaded";
   const links = otherSchedulers().map(({ url }) => [" ", h("a", { href: linkTo(url) }, url)]);
-  if (!isActive("store")) cause = "the store did not answer the scheduler";
+  if (isGuess && !isActive("store")) cause = "the store did not answer the scheduler";
   show("trouble", `This page ${what}: ${cause}.`, links.length > 0 && [" After a takeover, try", links]);
 }
 
@@ -101,7 +102,7 @@ async function load() {
 async function refresh() {
   clearTimeout(timer);
   const turn = ++latest;
-  timer = setTimeout(showOutOfDate, LATE_MILLIS, "the scheduler or its store is slow to answer");
+  timer = setTimeout(showOutOfDate, LATE_MILLIS, "the scheduler or its store is slow to answer", true);
   let content, problem;
   try {
     content = await load();
@@ -115,7 +116,7 @@ async function refresh() {
     // During an outage the last answer stays, marked as old. With none to lose, go where there is one.
     const active = otherSchedulers().find(({ state }) => state === "active");
     if (active && user && !shown) return location.replace(linkTo(active.url));
-    showOutOfDate(problem.message);
+    showOutOfDate(problem.message, problem.isSilence);
   } else if (problem?.kind === "unauthenticated") {
     show("trouble");
     showUser(undefined);

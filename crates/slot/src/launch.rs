@@ -3,10 +3,11 @@
 use std::ffi::OsStr;
 use std::path::{self, Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::{env, fs, io};
 
 use rebundle_model::connection::StoreAccess;
-use rebundle_model::slot_link::{PythonSetup, SlotSetup};
+use rebundle_model::slot_link::{LookupSetup, PythonSetup, SlotSetup};
 use rebundle_node::{Halt, Settings};
 use tokio::process::Command;
 
@@ -47,6 +48,8 @@ pub struct Launcher {
     scratch: PathBuf,
     scratch_limit: u64,
     python: PythonSetup,
+    lookups: Arc<Scratch>,
+    lookup_memory: u64,
 }
 
 impl Launcher {
@@ -73,7 +76,10 @@ impl Launcher {
         };
         let memory = settings.worker.slot_memory.as_u64();
         let scratch_limit = settings.worker.slot_scratch.as_u64();
-        Ok(Self { store: settings.store.clone(), memory, scratch, scratch_limit, python })
+        let lookups = Arc::new(Scratch::create(&scratch).map_err(unusable)?);
+        let (store, lookup_memory) =
+            (settings.store.clone(), settings.worker.lookup_memory.as_u64());
+        Ok(Self { store, memory, scratch, scratch_limit, python, lookups, lookup_memory })
     }
 
     pub fn start(&self) -> io::Result<Slot> {
@@ -105,6 +111,10 @@ impl Launcher {
             memory: self.memory,
             scratch: scratch.path().to_owned(),
             python: self.python.clone(),
+            lookups: LookupSetup {
+                folder: self.lookups.path().to_owned(),
+                memory: self.lookup_memory,
+            },
         };
         Ok(Slot::supervise(child, setup, scratch, self.scratch_limit))
     }

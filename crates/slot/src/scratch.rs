@@ -1,4 +1,4 @@
-//! A slot's private folder. Its parent holds a lock on it, so an unlocked one is abandoned.
+//! A folder for one slot, or for a node's lookups. The node holds a lock on it, so an unlocked one is abandoned.
 
 use std::fs::{self, File, Permissions};
 use std::io;
@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 const PREFIX: &str = "rebundle-slot-";
 
 /// Removed when dropped.
+#[derive(Debug)]
 pub struct Scratch {
     path: PathBuf,
     _lock: File,

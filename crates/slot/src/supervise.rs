@@ -109,7 +109,7 @@ async fn watch(
     };
     let cause = tokio::select! {
         status = child.wait() => status.map_or(ExitCause::Stopped, ExitCause::from),
-        cause = watchdog::memory_and_threads(pid, setup.memory) => cause,
+        cause = watchdog::memory_and_threads(pid, setup.memory, &setup.lookups.folder) => cause,
         cause = watchdog::scratch(pid, &setup.scratch, scratch_limit) => cause,
         () = killed.cancelled() => ExitCause::Stopped,
         why = garbled => ExitCause::Garbled(why),

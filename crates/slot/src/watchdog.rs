@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use procfs::process::{Process, StatFlags};
+use procfs::process::{MMapPath, MemoryMap, Process, StatFlags};
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
@@ -19,6 +19,7 @@ use crate::ExitCause;
 const BYTES_PER_SECOND: f64 = 16e9;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const SURVEY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Room for a few libraries that each start a thread for every core.
 const MAX_THREADS: i64 = 1024;
@@ -28,9 +29,11 @@ const LONGEST_SCRATCH_PAUSE: Duration = Duration::from_secs(2);
 /// What even an empty file counts as, so that a disk's bytes run short before its inodes do.
 const LEAST_FILE_BYTES: u64 = 32 << 10;
 
-/// Returns once the family of `pid` holds more than `limit` bytes, or has too many threads.
-pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
+/// Returns once the family of `pid` holds more than `limit` bytes, or has too many threads. The
+/// files in `lookups` have a limit of their own, and all slots map the same pages of them.
+pub async fn memory_and_threads(pid: i32, limit: u64, lookups: &Path) -> ExitCause {
     let (mut processes, mut listed) = (family(pid), Instant::now());
+    let (mut mapped, mut surveyed) = (0, Instant::now());
     loop {
         // Listing reads a file for each thread, so it is done less often than measuring.
         if listed.elapsed() >= LONGEST_PAUSE {
@@ -40,14 +43,39 @@ pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
                 return ExitCause::TooManyThreads { limit: MAX_THREADS };
             }
         }
-        let pages: u64 =
-            processes.iter().flat_map(Process::statm).map(|statm| statm.resident).sum();
-        let Some(headroom) = limit.checked_sub(pages * procfs::page_size()) else {
+        let (mut resident, of_files) = resident_bytes(&processes);
+        mapped = of_files.min(mapped);
+        // A survey walks every page, so it is made only when it could change the verdict.
+        if resident - mapped > limit || mapped > 0 && surveyed.elapsed() >= SURVEY_PAUSE {
+            (mapped, surveyed) = (mapped_bytes(&processes, lookups), Instant::now());
+            // What has been unmapped meanwhile is in neither figure.
+            resident = resident.min(resident_bytes(&processes).0);
+        }
+        let Some(headroom) = limit.checked_sub(resident.saturating_sub(mapped)) else {
             return ExitCause::OutOfMemory { limit };
         };
         let pause = Duration::from_secs_f64(headroom as f64 / BYTES_PER_SECOND);
         tokio::time::sleep(pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
     }
+}
+
+/// In all, and of files.
+fn resident_bytes(processes: &[Process]) -> (u64, u64) {
+    let pages = processes.iter().flat_map(Process::statm).map(|it| (it.resident, it.shared));
+    let (all, of_files) = pages.fold((0, 0), |sum, pages| (sum.0 + pages.0, sum.1 + pages.1));
+    (all * procfs::page_size(), of_files.min(all) * procfs::page_size())
+}
+
+/// What is resident of the files under `folder`, but for private copies of their pages.
+fn mapped_bytes(processes: &[Process], folder: &Path) -> u64 {
+    let Ok(folder) = folder.canonicalize() else { return 0 };
+    let is_inside =
+        |map: &MemoryMap| matches!(&map.pathname, MMapPath::Path(it) if it.starts_with(&folder));
+    let shared = |map: MemoryMap| {
+        let bytes = |name| map.extension.map.get(name).copied().unwrap_or(0);
+        bytes("Rss").saturating_sub(bytes("Anonymous"))
+    };
+    processes.iter().flat_map(Process::smaps).flatten().filter(is_inside).map(shared).sum()
 }
 
 /// Returns once the files of the family of `pid` take more than `limit` bytes, or more than their

@@ -5,18 +5,22 @@ use arrow::compute::{CastOptions, cast_with_options, min};
 use arrow::datatypes::{DataType, Schema};
 use rebundle_columnar::{Input, Keep, Scan, ScanOptions};
 use rebundle_model::schema::{Columns, SourceColumn};
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{BlockRange, Problem};
 
 use crate::stores::read_problem;
 
 pub fn check_column(schema: &Schema, column: &str) -> Result<(), Problem> {
+    if column == NO_BLOCK_COLUMN {
+        return Ok(());
+    }
     let Ok(field) = schema.field_with_name(column) else {
         let mut names = schema.fields().iter().map(|field| field.name());
         let hint = match names.find(|name| name.to_ascii_lowercase().contains("block")) {
             Some(likely) => format!("name the block column, such as `--block-column {likely}`"),
-            None => {
-                "name the block column with `--block-column`, or choose files with `--only`".into()
-            }
+            None => "pass `--lookup` if it has no blocks; or name the block column with \
+                     `--block-column`, or choose files with `--only`"
+                .into(),
         };
         return Err(Problem::invalid(format!("there is no column `{column}`")).hint(hint));
     };

@@ -1,34 +1,32 @@
 //! Tells shards of a block range, which may overlap, from copies of it, which would double rows.
 //!
-//! Only files that overlap are read, and rows are compared in a sample of their blocks: each file's
-//! first and last, and evenly spaced ones. A small source is compared in every block.
+//! Every row counts, at any size. Two rows can be the same only if their block and index are, so
+//! those two columns are read first, and the others only in blocks where they repeat.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::{Arc, LazyLock};
+mod passes;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use std::sync::LazyLock;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, SchemaRef, UInt64Type};
+use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
 use itertools::Itertools;
-use rebundle_columnar::{Footer, Input};
+use rebundle_columnar::Footer;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet, Problem};
 use regex::Regex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::passes::{Entries, PASS_BYTES, Passes, Tally};
 use crate::columns::plain;
-use crate::steps::{Progress, concurrently, scanning};
+use crate::steps::{Progress, concurrently};
 use crate::stores::read_problem;
 use crate::{File, Version, blocks};
 
-/// About as many rows as are compared, beside those of first and last blocks.
-const SAMPLE_ROWS: u64 = 500_000;
-/// Of one block of one file, the rows with the lowest hashes are kept.
-const ROWS_PER_BLOCK: usize = 64;
-
 /// With its block, each of these names a log.
-const LOG_INDEX: [&str; 4] = ["logindex", "logidx", "evtindex", "eventindex"];
+pub(crate) const LOG_INDEX: [&str; 4] = ["logindex", "logidx", "evtindex", "eventindex"];
 /// Some extractors count logs within a transaction, and some files hold several chains.
 const TRANSACTION: [&str; 5] =
     ["transactionindex", "txindex", "transactionhash", "txhash", "evttxhash"];
@@ -40,69 +38,270 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!("(?i)^_|_at$|(^|_)({words})|file_?name|source_file")).expect("it is valid")
 });
 
-/// For each sampled block of a file, how often it has the row with each hash, in order of hash.
-type Sample = BTreeMap<u64, Vec<(u64, u32)>>;
-
-struct Probes {
-    /// Blocks that two files may both have rows of.
-    contested: BlockSet,
-    ends: BTreeSet<u64>,
-    stride: u64,
-}
-
-impl Probes {
-    fn has(&self, block: u64) -> bool {
-        (block.is_multiple_of(self.stride) || self.ends.contains(&block))
-            && self.contested.overlaps(BlockRange { start: block, end: block + 1 })
-    }
-}
+/// Only raw logs have these, and they have one row for each log.
+const TOPICS: [&str; 2] = ["topic0", "topics"];
 
 pub(crate) async fn refuse(version: &Version<'_>, progress: &dyn Progress) -> anyhow::Result<()> {
-    let contested = contested(version.files);
-    let suspects = version.files.iter().filter(|file| contested.overlaps(file.input.file.blocks));
-    let suspects: Vec<&File> = suspects.collect();
-    if suspects.is_empty() {
-        return Ok(());
-    }
-    let owned = suspects.iter().copied().cloned().collect();
-    let schemas = concurrently(owned, || (), schema_of).await?;
-    let bounds = || suspects.iter().map(|file| file.input.file.blocks);
-    let rows = suspects.iter().fold(0, |sum, file| file.input.file.rows.saturating_add(sum));
-    let probes = Arc::new(Probes {
-        contested,
-        ends: bounds().flat_map(|blocks| [blocks.start, blocks.end - 1]).collect(),
-        // Odd, so that shards by a power of two are all met.
-        stride: (rows / SAMPLE_ROWS) | 1,
-    });
-    let samples = async |columns: Vec<SourceColumn>| {
-        progress.begin("comparing", suspects.len());
-        let inputs = suspects.iter().map(|file| file.input.clone()).collect();
-        let block_column = version.block_column;
-        let sample = |input| sample(input, columns.clone(), block_column.into(), probes.clone());
-        scanning(inputs, || progress.file_done(), sample).await
+    let (new, contested) = new_and_contested(version.files);
+    let index = first_of(version.columns, &LOG_INDEX);
+    let suspect = if index.is_some() { &new } else { &contested };
+    let files = version.files.iter().filter(|file| suspect.overlaps(file.input.file.blocks));
+    let files = files.collect_vec();
+    let schemas = concurrently(files.iter().copied().cloned().collect(), || (), schema_of).await?;
+    let among = |is_chosen: &dyn Fn(&File, &SchemaRef) -> bool| {
+        let chosen = files.iter().copied().zip(&schemas).filter(|(file, it)| is_chosen(file, it));
+        let (files, schemas) = chosen.unzip();
+        Comparison { version, files, schemas, progress }
     };
 
-    let mut shared = version.columns.to_vec();
-    shared.retain(|column| schemas.iter().all(|it| it.column_with_name(&column.name).is_some()));
-    let mut by_key = None;
-    if let Some(key) = log_key(&shared, version.block_column) {
-        let samples = samples(key).await?;
-        // A table may have several rows for each log.
-        let mut rows = samples.iter().flat_map(BTreeMap::values).flatten();
-        by_key = rows.all(|(_, count)| *count == 1).then(|| twins(&samples, |_, _| true));
-    }
-    let (found, what) = match by_key {
-        Some(found) => (found, "logs"),
-        None => {
-            shared.retain(|it| it.name == version.block_column || !STAMP.is_match(&it.name));
-            // Shards of a table without a key have some equal rows by chance.
-            (twins(&samples(shared).await?, |twins, rows| 2 * twins >= rows), "rows")
-        }
+    let has_index = |schema: &SchemaRef| {
+        index.as_ref().is_some_and(|index| schema.column_with_name(&index.name).is_some())
     };
-    let Some((a, b, block)) = found else { return Ok(()) };
-    let (a, b) = (a.min(b), a.max(b));
-    let files = [a, b].map(|place| (&*suspects[place].name, &schemas[place]));
-    Err(refusal(files, &format!("the same {what} of block {block}")).into())
+    let is_keyed = among(&|_, schema| has_index(schema)).refuse_logs(&new).await?;
+    let overlapping = among(&|file, _| contested.overlaps(file.input.file.blocks));
+    if is_keyed && overlapping.schemas.iter().copied().all(has_index) {
+        return Ok(());
+    }
+    overlapping.refuse_rows(&contested).await
+}
+
+struct Comparison<'a> {
+    version: &'a Version<'a>,
+    files: Vec<&'a File>,
+    schemas: Vec<&'a SchemaRef>,
+    progress: &'a dyn Progress,
+}
+
+impl Comparison<'_> {
+    fn passes(&self) -> Passes<'_> {
+        let Self { version, files, progress, .. } = self;
+        Passes { files, block_column: version.block_column, bytes: PASS_BYTES, progress: *progress }
+    }
+
+    /// The columns that tell what a row holds, as opposed to when it was extracted.
+    fn content(&self) -> Vec<SourceColumn> {
+        let Version { columns, block_column, .. } = self.version;
+        let is_content = |it: &&SourceColumn| it.name == *block_column || !STAMP.is_match(&it.name);
+        columns.iter().filter(is_content).cloned().collect()
+    }
+
+    fn shared(&self, mut columns: Vec<SourceColumn>) -> Vec<SourceColumn> {
+        let schemas = self.schemas.iter().dedup().collect_vec();
+        columns
+            .retain(|it| schemas.iter().all(|schema| schema.column_with_name(&it.name).is_some()));
+        columns
+    }
+
+    /// With the block column, and each once.
+    fn to_read(&self, columns: &[SourceColumn]) -> Vec<SourceColumn> {
+        let block = blocks::column(self.version.columns, self.version.block_column);
+        block.iter().chain(columns).unique_by(|column| &column.name).cloned().collect()
+    }
+
+    /// The blocks in which two rows agree on `key`, which starts with an index.
+    async fn repeats(&self, blocks: &BlockSet, key: &[SourceColumn]) -> anyhow::Result<BlockSet> {
+        let mut found = Vec::<BlockRange>::new();
+        let note = |entries: &Entries<u64, Seen>| {
+            for (&(start, _), _) in entries.iter().filter(|(_, seen)| seen.repeats) {
+                match found.last_mut().filter(|last| last.end >= start) {
+                    Some(last) => last.end = start + 1,
+                    None => found.push(BlockRange { start, end: start + 1 }),
+                }
+            }
+            Ok(())
+        };
+        self.passes().run(blocks, &self.to_read(key), Indexes(names(key)), note).await?;
+        Ok(found.into())
+    }
+
+    /// Refuses a log that is there twice. Returns whether the key tells all rows apart.
+    async fn refuse_logs(&self, blocks: &BlockSet) -> anyhow::Result<bool> {
+        let shared = self.shared(self.version.columns.to_vec());
+        let Some(index) = first_of(&shared, &LOG_INDEX) else { return Ok(false) };
+        let more = [first_of(&shared, &TRANSACTION), first_of(&shared, &CHAIN)];
+        let key = [index].into_iter().chain(more.into_iter().flatten()).collect_vec();
+        let mut blocks = self.repeats(blocks, &key[..1]).await?;
+        if key.len() > 1 {
+            blocks = self.repeats(&blocks, &key).await?;
+        }
+
+        let is_raw = first_of(&shared, &TOPICS).is_some() && first_of(&shared, &["data"]).is_some();
+        let content = if is_raw { key.clone() } else { self.content() };
+        let (mut is_keyed, mut has_several_rows_a_log, mut extracted_again) = (true, false, None);
+        let judge = |entries: &Entries<Row, u32>| {
+            for ((block, log), rows) in
+                &entries.iter().chunk_by(|((block, it), _)| (*block, it.log))
+            {
+                if log == NO_LOG {
+                    is_keyed = false;
+                    continue;
+                }
+                let rows = rows.map(|((_, row), count)| (*row, *count)).collect_vec();
+                let twice =
+                    rows.iter().filter(|(_, count)| *count > 1).map(|(row, _)| (*row, *row));
+                let pairs = || rows.iter().map(|(row, _)| *row).tuple_windows::<(Row, Row)>();
+                let is_new = |(a, b): &(Row, Row)| self.is_new(a.file) || self.is_new(b.file);
+                let equal = pairs().filter(|(a, b)| a.content == b.content);
+                if let Some((a, b)) = twice.chain(equal).find(is_new) {
+                    return Err(self.refusal(a.file, b.file, "logs", block));
+                }
+                has_several_rows_a_log |= !rows.iter().map(|(row, _)| row.file).all_unique();
+                extracted_again = extracted_again.or(pairs().find(is_new).map(|it| (it, block)));
+            }
+            Ok(())
+        };
+        let rows = Rows { log: names(&key), content: names(&content) };
+        self.passes().run(&blocks, &self.to_read(&[key, content].concat()), rows, judge).await?;
+        match extracted_again.filter(|_| !has_several_rows_a_log) {
+            Some(((a, b), block)) => Err(self.refusal(a.file, b.file, "logs", block).into()),
+            None => Ok(is_keyed && !has_several_rows_a_log),
+        }
+    }
+
+    /// Refuses a file if others have half of its rows, in the blocks that others have rows of.
+    /// Shards of a table without a key have some equal rows by chance.
+    async fn refuse_rows(&self, blocks: &BlockSet) -> anyhow::Result<()> {
+        let content = self.shared(self.content());
+        if let Some(index) = first_of(&content, &TRANSACTION)
+            && self.repeats(blocks, &[index]).await?.is_empty()
+        {
+            return Ok(());
+        }
+        let mut tallies = vec![(0_u64, 0_u64, None); self.files.len()];
+        let count = |entries: &Entries<Row, u32>| {
+            for (block, rows) in &entries.iter().chunk_by(|((block, _), _)| *block) {
+                let rows = rows.map(|((_, row), count)| (row.content, *count, row.file));
+                let rows = rows.sorted_unstable().collect_vec();
+                if rows.iter().map(|(.., file)| file).all_equal() {
+                    continue;
+                }
+                for equal in rows.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
+                    for &(.., file) in equal {
+                        let (twins, rows, example) = &mut tallies[file as usize];
+                        *rows += 1;
+                        if let Some(&(.., other)) = equal.iter().find(|other| other.2 != file) {
+                            *twins += 1;
+                            example.get_or_insert((file, other, block));
+                        }
+                    }
+                }
+            }
+            Ok(())
+        };
+        let rows = Rows { log: Vec::new(), content: names(&content) };
+        self.passes().run(blocks, &content, rows, count).await?;
+        let mut copies = tallies.into_iter().filter(|(twins, rows, _)| 2 * twins >= *rows);
+        match copies.find_map(|(.., example)| example) {
+            Some((a, b, block)) => Err(self.refusal(a, b, "rows", block).into()),
+            None => Ok(()),
+        }
+    }
+
+    /// What only the previous version's files repeat was accepted then.
+    fn is_new(&self, file: u32) -> bool {
+        self.files[file as usize].schema.is_some()
+    }
+
+    fn refusal(&self, a: u32, b: u32, what: &str, block: u64) -> Problem {
+        let files = [a.min(b), a.max(b)].map(|place| place as usize);
+        let files = files.map(|place| (&*self.files[place].name, self.schemas[place]));
+        if a != b {
+            return refusal(files, &format!("the same {what} of block {block}"));
+        }
+        Problem::invalid(format!("{} holds a log of block {block} twice", files[0].0)).hint(
+            "export it again with each log once. If both rows are meant, pass \
+             `--allow-duplicates`; nothing was imported",
+        )
+    }
+}
+
+/// A bit for each index, so that 64 logs of a block take one entry. Names the index, and then the
+/// key's other columns.
+#[derive(Clone)]
+struct Indexes(Vec<String>);
+
+#[derive(Clone, Copy)]
+struct Seen {
+    bits: u64,
+    repeats: bool,
+}
+
+impl Tally for Indexes {
+    type Key = u64;
+    type Value = Seen;
+
+    fn entries(&self, _: usize, batch: &RecordBatch) -> Result<Vec<(u64, Seen)>, ArrowError> {
+        let index = &batch[&self.0[0]];
+        if !index.data_type().is_integer() {
+            let entry = |hash| (hash, Seen { bits: 1, repeats: false });
+            return Ok(hashes(batch, &self.0)?.into_iter().map(entry).collect());
+        }
+        let index = arrow::compute::cast(index, &DataType::UInt64)?;
+        let rows = index.as_primitive::<UInt64Type>().iter().zip(hashes(batch, &self.0[1..])?);
+        let entry = |(index, rest): (Option<u64>, u64)| {
+            let index = index.unwrap_or(u64::MAX);
+            (rest.wrapping_add(index / 64), Seen { bits: 1 << (index % 64), repeats: false })
+        };
+        Ok(rows.map(entry).collect())
+    }
+
+    fn merge(a: Seen, b: Seen) -> Seen {
+        Seen { bits: a.bits | b.bits, repeats: a.repeats || b.repeats || a.bits & b.bits != 0 }
+    }
+}
+
+/// Counts each file's equal rows. Names the columns of a [`Row`]'s hashes.
+#[derive(Clone)]
+struct Rows {
+    log: Vec<String>,
+    content: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Row {
+    log: u64,
+    content: u64,
+    file: u32,
+}
+
+/// For a row without an index.
+const NO_LOG: u64 = 0;
+
+impl Tally for Rows {
+    type Key = Row;
+    type Value = u32;
+
+    fn entries(&self, file: usize, batch: &RecordBatch) -> Result<Vec<(Row, u32)>, ArrowError> {
+        let nulls = self.log.first().and_then(|index| batch[index].logical_nulls());
+        let rows = hashes(batch, &self.log)?.into_iter().zip(hashes(batch, &self.content)?);
+        let entry = |(place, (log, content))| {
+            let log = if nulls.as_ref().is_some_and(|it| it.is_null(place)) { NO_LOG } else { log };
+            (Row { log, content, file: file as u32 }, 1)
+        };
+        Ok(rows.enumerate().map(entry).collect())
+    }
+
+    fn merge(a: u32, b: u32) -> u32 {
+        a.saturating_add(b)
+    }
+}
+
+fn hashes(batch: &RecordBatch, columns: &[String]) -> Result<Vec<u64>, ArrowError> {
+    if columns.is_empty() {
+        return Ok(vec![NO_LOG; batch.num_rows()]);
+    }
+    let columns: Vec<ArrayRef> = columns.iter().map(|name| batch[name].clone()).collect();
+    let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
+    let rows = RowConverter::new(fields.collect())?.convert_columns(&columns)?;
+    Ok(rows.iter().map(|row| xxh3_64(row.as_ref())).collect())
+}
+
+fn names(columns: &[SourceColumn]) -> Vec<String> {
+    columns.iter().map(|column| column.name.clone()).collect()
+}
+
+pub(crate) fn first_of(columns: &[SourceColumn], names: &[&str]) -> Option<SourceColumn> {
+    names.iter().find_map(|name| columns.iter().find(|it| plain(&it.name) == *name)).cloned()
 }
 
 pub fn refusal([(a, ours), (b, theirs)]: [(&str, &SchemaRef); 2], what: &str) -> Problem {
@@ -119,8 +318,8 @@ pub fn refusal([(a, ours), (b, theirs)]: [(&str, &SchemaRef); 2], what: &str) ->
     )
 }
 
-/// Where a new file overlaps any other.
-fn contested(files: &[File]) -> BlockSet {
+/// The new files' blocks, and those where one overlaps any other file.
+fn new_and_contested(files: &[File]) -> (BlockSet, BlockSet) {
     let (mut overlaps, mut reach) = (Vec::new(), 0);
     let with_rows = || files.iter().filter(|file| file.input.file.rows > 0);
     for blocks in with_rows().map(|file| file.input.file.blocks).sorted() {
@@ -128,7 +327,9 @@ fn contested(files: &[File]) -> BlockSet {
         reach = reach.max(blocks.end);
     }
     let new = with_rows().filter(|file| file.schema.is_some()).map(|file| file.input.file.blocks);
-    BlockSet::from(overlaps).intersection(&new.collect())
+    let new: BlockSet = new.collect();
+    let contested = BlockSet::from(overlaps).intersection(&new);
+    (new, contested)
 }
 
 async fn schema_of(File { input, schema, .. }: File) -> anyhow::Result<SchemaRef> {
@@ -137,86 +338,4 @@ async fn schema_of(File { input, schema, .. }: File) -> anyhow::Result<SchemaRef
     }
     let SourceFile { key, bytes, etag, .. } = &input.file;
     Ok(Footer::read(&input.store, key, *bytes, etag).await.map_err(read_problem)?.schema().clone())
-}
-
-/// The columns that name a log, if these are logs.
-fn log_key(columns: &[SourceColumn], block_column: &str) -> Option<Vec<SourceColumn>> {
-    let first_of = |names: &[&str]| {
-        names.iter().find_map(|name| columns.iter().find(|it| plain(&it.name) == *name)).cloned()
-    };
-    let mut key = blocks::column(columns, block_column);
-    key.push(first_of(&LOG_INDEX)?);
-    key.extend(first_of(&TRANSACTION).into_iter().chain(first_of(&CHAIN)));
-    Some(key.into_iter().unique_by(|column| column.name.clone()).collect())
-}
-
-async fn sample(
-    input: Input,
-    columns: Vec<SourceColumn>,
-    block_column: String,
-    probes: Arc<Probes>,
-) -> anyhow::Result<Sample> {
-    let within = BlockSet::from(input.file.blocks).intersection(&probes.contested).hull();
-    let mut sample = Sample::new();
-    let visit = |batch: &RecordBatch, blocks: &[i64]| {
-        let probed = || blocks.iter().map(|block| *block as u64);
-        let kept: Vec<bool> = probed().map(|block| probes.has(block)).collect();
-        let hashes = hashes(batch, &kept).map_err(|error| Problem::invalid(error.to_string()))?;
-        let blocks = probed().zip(&kept).filter_map(|(block, kept)| kept.then_some(block));
-        for (block, hash) in blocks.zip(hashes) {
-            let rows = sample.entry(block).or_default();
-            match rows.binary_search_by_key(&hash, |(hash, _)| *hash) {
-                Ok(place) => rows[place].1 = rows[place].1.saturating_add(1),
-                Err(place @ ..ROWS_PER_BLOCK) => {
-                    rows.truncate(ROWS_PER_BLOCK - 1);
-                    rows.insert(place, (hash, 1));
-                }
-                Err(_) => {}
-            }
-        }
-        Ok(())
-    };
-    blocks::scan(input, columns, &block_column, within, visit).await?;
-    Ok(sample)
-}
-
-fn hashes(batch: &RecordBatch, kept: &[bool]) -> arrow::error::Result<Vec<u64>> {
-    let batch = arrow::compute::filter_record_batch(batch, &kept.to_vec().into())?;
-    let fields = batch.columns().iter().map(|column| SortField::new(column.data_type().clone()));
-    let rows = RowConverter::new(fields.collect())?.convert_columns(batch.columns())?;
-    Ok(rows.iter().map(|row| xxh3_64(row.as_ref())).collect())
-}
-
-/// A file that `is_copy`, given how many of its rows another file has too and how many it has in
-/// blocks that another has rows of. With it come such another file, and a block.
-fn twins(samples: &[Sample], is_copy: impl Fn(u64, u64) -> bool) -> Option<(usize, usize, u64)> {
-    let mut by_block: BTreeMap<u64, Vec<_>> = BTreeMap::new();
-    for (file, sample) in samples.iter().enumerate() {
-        sample
-            .iter()
-            .for_each(|(block, rows)| by_block.entry(*block).or_default().push((file, rows)));
-    }
-    let mut tallies = vec![(0, 0, None); samples.len()];
-    for (block, files) in by_block.into_iter().filter(|(_, files)| files.len() > 1) {
-        // Above this hash, some file's rows were left out.
-        let full = files.iter().filter_map(|(_, rows)| rows.get(ROWS_PER_BLOCK - 1));
-        let limit = full.map(|(hash, _)| *hash).min().unwrap_or(u64::MAX);
-        let mut holders: HashMap<_, Vec<usize>> = HashMap::new();
-        for (file, rows) in files {
-            for row in rows.iter().take_while(|(hash, _)| *hash <= limit) {
-                holders.entry(row).or_default().push(file);
-            }
-        }
-        for files in holders.values() {
-            for file in files {
-                let (twins, rows, example) = &mut tallies[*file];
-                *rows += 1;
-                if let Some(other) = files.iter().find(|other| *other != file) {
-                    *twins += 1;
-                    example.get_or_insert((*file, *other, block));
-                }
-            }
-        }
-    }
-    tallies.into_iter().find_map(|(twins, rows, example)| example.filter(|_| is_copy(twins, rows)))
 }

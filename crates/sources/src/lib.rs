@@ -7,7 +7,9 @@ pub mod blocks;
 pub mod columns;
 pub mod copies;
 mod listed;
+pub mod lookups;
 mod losses;
+mod shards;
 pub mod steps;
 pub mod stores;
 
@@ -16,6 +18,7 @@ use rebundle_columnar::Input;
 use rebundle_model::Coverage;
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::schema::SourceColumn;
+use rebundle_model::table::NO_BLOCK_COLUMN;
 
 pub use self::listed::{check_listing, with_previous};
 use self::steps::Progress;
@@ -45,6 +48,10 @@ pub struct Version<'a> {
 }
 
 impl Version<'_> {
+    fn is_lookup(&self) -> bool {
+        self.block_column == NO_BLOCK_COLUMN
+    }
+
     /// Refuses what would lose or double rows, unless `flags` say that it is meant.
     pub async fn check(
         &self,
@@ -55,12 +62,22 @@ impl Version<'_> {
         if !flags.allow_missing_columns {
             columns::refuse_renamed(self.files, previous)?;
         }
-        if !flags.allow_duplicates {
-            copies::refuse(self, progress).await?;
+        if let Some(previous) = previous.filter(|_| !flags.replace) {
+            lookups::refuse_other_kind(previous, self.block_column)?;
         }
-        match previous {
-            Some(previous) if !flags.replace => losses::refuse(&previous.listing, self).await,
-            Some(_) | None => Ok(()),
+        if self.is_lookup() {
+            lookups::check(self, previous, flags).await?;
+        } else {
+            if !flags.allow_duplicates {
+                copies::refuse(self, progress).await?;
+            }
+            if let Some(previous) = previous.filter(|_| !flags.replace) {
+                losses::refuse(&previous.listing, self).await?;
+            }
         }
+        if !flags.allow_missing_shards {
+            shards::refuse(self).await?;
+        }
+        Ok(())
     }
 }

@@ -9,15 +9,16 @@ use object_store::path::Path;
 use rebundle_columnar::{Footer, Input};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::connection::StoreAccess;
-use rebundle_model::table::{Listing, SourceFile};
+use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Problem, ProblemKind};
 
 use crate::steps::{concurrently, scanning};
 use crate::stores::{inputs, read_problem, store_problem};
-use crate::{File, Version, blocks, columns};
+use crate::{File, Version, blocks, columns, lookups};
 
 /// The version that appending makes. A file that is listed again is there once.
 pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Problem> {
+    lookups::refuse_other_kind(previous, &import.block_column)?;
     if import.block_column != previous.block_column {
         let message = format!("the source's block column is `{}`", previous.block_column);
         return Err(Problem::invalid(message).hint("appended files must have the same"));
@@ -82,7 +83,7 @@ pub async fn check_listing(
                     }
                     Ok(())
                 };
-                if !has_statistics {
+                if !has_statistics && name != NO_BLOCK_COLUMN {
                     blocks::scan(file.input.clone(), column, &name, None, widen).await?;
                 }
                 Ok((file, bounds))
@@ -161,7 +162,7 @@ async fn read_footer(
     blocks::check_column(footer.schema(), &block_column)
         .map_err(|problem| Problem { message: format!("{}: {problem}", file.name), ..problem })?;
     file.schema = Some(footer.schema().clone());
-    Ok((file, footer.block_bounds(&block_column)))
+    Ok((file, footer.block_bounds(&block_column).filter(|_| block_column != NO_BLOCK_COLUMN)))
 }
 
 fn uncovered_end(blocks: BlockRange, covered: &BlockSet) -> Option<u64> {

@@ -10,6 +10,8 @@ pub enum Patch {
     CastNames,
     CheckedOperators,
     DecimalLiterals,
+    DecimalProducts,
+    ExactDoubles,
     ExactFrames,
     FalseJoins,
     FieldNames,

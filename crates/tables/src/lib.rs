@@ -1,5 +1,6 @@
 //! What a client does with a table's files. It needs only store keys that can read.
 
+mod csv;
 mod export;
 mod import;
 mod query;
@@ -8,6 +9,7 @@ mod verify;
 use rebundle_sources::{steps, stores};
 
 pub use export::{Exported, export};
+pub use import::lookup::{ImportedLookup, import_lookup};
 pub use import::{ImportOptions, Imported, import};
 pub use query::{Answer, Preview, query};
 pub use steps::Progress;

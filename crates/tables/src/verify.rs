@@ -27,6 +27,7 @@ pub struct Damage {
     /// The run whose function made the file. After a rollback that is not the job's run, and
     /// where a rerun kept the file it is that rerun.
     pub made_by: RunId,
+    pub file: String,
     pub cause: String,
 }
 
@@ -48,6 +49,7 @@ pub async fn verify(
                 first_block: job.bundle.first_block(),
                 made_by: job.run.clone(),
                 job,
+                file: file.key,
                 cause,
             }))
         }

@@ -183,6 +183,8 @@ def python(rng: Random) -> Question:
     entry, held = rng.choice(["transform", "transform_bundle"]), rng.choice([0, 1, 3])
     text = Path(__file__).with_name("echo.py").read_text()
     text += f"COLUMNS = {[*columns, 'edition']}\n{entry} = Echo('$RUN', COLUMNS, {held}).{entry}\n"
+    # Its mark on `sys` would otherwise end all splits, and all reuse of a process.
+    text += f"BATCH_ROWS = 16384\nSTATEFUL = {held > 0}\n"
     return Question(text, f"SELECT {', '.join(columns)} FROM logs", "py")
 
 

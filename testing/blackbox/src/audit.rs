@@ -16,6 +16,7 @@ use crate::clients::{AGAIN, MENDED, SAME, SHARED, TABLES, WIDE};
 use crate::oracle::Oracle;
 use crate::record::{Answer, Call, DONE, Inventory, Request, Time};
 use crate::recorder::Recorder;
+use crate::upkeep::is_kept_up;
 
 /// Waits until every run has ended and can't be resumed. None if that does not happen.
 pub fn settle(recorder: &Recorder<'_>) -> Option<Time> {
@@ -29,7 +30,7 @@ pub fn settle(recorder: &Recorder<'_>) -> Option<Time> {
 pub fn read_everything(recorder: &Recorder<'_>, oracle: Option<&Oracle>) {
     recorder.send(Request::Gc);
     let runs = recorder.send(Request::Runs);
-    for run in runs.statuses() {
+    for run in runs.statuses().iter().filter(|run| !is_kept_up(&run.table)) {
         let call = recorder.send(Request::Status(run.run.clone()));
         let bundles = call.statuses().iter().flat_map(|status| status.bundles.iter().flatten());
         bundles.for_each(|bundle| ask_about(recorder, &bundle.job));

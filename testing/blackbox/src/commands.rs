@@ -15,6 +15,7 @@ use serde_json::Value;
 use crate::oracle::LOGS;
 use crate::record::{Answer, Change, DONE, Mode, NOT_DONE, Request, Work, draft, name_of};
 use crate::source::CHURN;
+use crate::upkeep::Step;
 
 #[derive(Deserialize)]
 struct Verified {
@@ -87,12 +88,14 @@ pub fn command_line(shell: &Shell, request: &Request, folder: &str) -> String {
         | Request::Library(_)
         | Request::Damage { .. }
         | Request::Spoil(_)
+        | Request::WithKeys(_)
         | Request::Reserve(_)
         | Request::Outdated { .. }
         | Request::AsUser { .. } => unreachable!("{request:?} is no command"),
         Request::Query(table) => format!("query 'SELECT * FROM {table}'"),
         Request::Verify(table) => format!("verify {table}"),
         Request::Gc => "gc".into(),
+        Request::Upkeep { pipeline, step } => step.command_line(shell, pipeline, folder),
     }
 }
 
@@ -129,6 +132,14 @@ pub fn answer(request: &Request, output: &Output, folder: &Path) -> Answer {
             let (version, rows) = (table.summary.pin.version.0, table.summary.rows);
             Answer::Holders { version, bundles: holders.collect(), rows }
         }
+        Request::Upkeep { step, .. } => match step {
+            Step::Finish(_) => Answer::Runs(vec![output.json()]),
+            Step::Stale(_) => Answer::Stale(output.json()),
+            Step::Refresh { .. } => Answer::Refreshed(output.json()),
+            Step::DiffRun(_) | Step::DiffTables { .. } => Answer::Diff(output.json()),
+            Step::Read(_) => Answer::rows(None, &read_parquet(folder)),
+            _ => Answer::Nothing,
+        },
         _ => Answer::Nothing,
     }
 }

@@ -15,10 +15,12 @@ mod coverage;
 mod faults;
 mod function;
 mod iceberg;
+mod keeper;
 mod oracle;
 pub mod record;
 mod recorder;
 mod source;
+pub mod upkeep;
 mod users;
 
 use std::collections::BTreeMap;
@@ -39,6 +41,8 @@ pub use check::{Promise, Violation, check};
 use clients::Clients;
 use coverage::Coverage;
 use faults::Faults;
+pub use function::Function;
+use keeper::Keeper;
 use oracle::Oracle;
 use record::Record;
 use recorder::Recorder;
@@ -50,7 +54,17 @@ const MAX_ACTIVE: u32 = 5;
 const MAX_QUEUED: u32 = 3;
 const RUN_EXPIRY: Duration = Duration::from_secs(10);
 const ROUNDS_PER_EDITION: usize = 8;
+const KEEPERS: usize = 3;
 const VIOLATIONS_SHOWN: usize = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Workload {
+    /// Runs, reads, repairs and undoing
+    Runs,
+    /// Pipelines with lookups, `stale`, `refresh` and `diff`, and analysts' store keys
+    Upkeep,
+    Both,
+}
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -59,6 +73,9 @@ pub struct Options {
     pub binary: PathBuf,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Which clients are at work
+    #[arg(long, value_enum, default_value = "runs")]
+    pub workload: Workload,
     /// How long faults go on
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     pub duration: Duration,
@@ -80,12 +97,18 @@ pub struct Options {
     pub python: Option<PathBuf>,
 }
 
+impl Options {
+    fn source(&self) -> Source {
+        Source { bundles: self.bundles }
+    }
+}
+
 /// Runs the test. The error names the seed, the violations and the folder with the evidence.
 pub fn run(options: &Options) -> Result<Record, String> {
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let retention = Duration::from_secs(*[0, 3, 10].choose(&mut rng).unwrap());
     let retention = options.retention.unwrap_or(retention);
-    let cluster = deploy(options, retention, &mut rng);
+    let cluster = deploy(options, retention, None, &mut rng);
     let record = exercise(&cluster, options, retention, &mut rng);
     let violations = check(&record);
     if violations.is_empty() {
@@ -98,9 +121,37 @@ pub fn run(options: &Options) -> Result<Record, String> {
     Err(format!("{}The record and logs are in {}", report(&record, &violations), kept.display()))
 }
 
-fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deployment {
+/// Only the episode in which unchanged bundles lose a race, on catalogs that may play a bug. Only a
+/// binary that was built for tests has any.
+pub fn run_a_race(options: &Options, sabotage: Option<&str>) -> Record {
+    let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    let retention = options.retention.unwrap_or_default();
+    let cluster = deploy(options, retention, sabotage, &mut rng);
+    let (recorder, oracle) = (Recorder::new(&cluster), start_oracle(&cluster, options));
+    Clients::new(&recorder, options.source(), oracle.as_ref()).lose_a_race(&mut rng);
+    let settled_at = audit::settle(&recorder);
+    audit::read_everything(&recorder, None);
+    Record {
+        settled_at,
+        incidents: audit::crashes(&cluster),
+        ..record(&recorder, options, retention)
+    }
+}
+
+fn start_oracle(cluster: &Deployment, options: &Options) -> Option<Oracle> {
+    let python = options.python.as_ref()?;
+    Some(Oracle::start(python, cluster.path("oracle"), options.seed, options.source()))
+}
+
+fn deploy(
+    options: &Options,
+    retention: Duration,
+    sabotage: Option<&str>,
+    rng: &mut ChaCha8Rng,
+) -> Deployment {
     let lease = Duration::from_millis(rng.random_range(1000..5000));
     let shell = Shell::with_binary(std::path::absolute(&options.binary).unwrap());
+    let shell = sabotage.into_iter().fold(shell, |it, bug| it.env("REBUNDLE_TEST_SABOTAGE", bug));
     let store_file = shell.path("store.toml");
     Deployment::start(
         shell,
@@ -128,34 +179,27 @@ fn exercise(
     retention: Duration,
     rng: &mut ChaCha8Rng,
 ) -> Record {
-    let source = Source { bundles: options.bundles };
-    let recorder = Recorder::new(cluster);
-    let oracle = (options.python.as_ref())
-        .map(|python| Oracle::start(python, cluster.path("oracle"), options.seed, source));
-    let clients = Clients::new(&recorder, source, oracle.as_ref());
-    let users = Users::new(&recorder);
+    let (recorder, oracle) = (Recorder::new(cluster), start_oracle(cluster, options));
+    let clients = Clients::new(&recorder, options.source(), oracle.as_ref());
+    let users = Users::new(&recorder, options.workload != Workload::Runs);
     let faults = Faults::new(&recorder);
     let mut coverage = Coverage::default();
     let mut incidents = Vec::new();
 
-    clients.run_past_a_stalled_worker(rng);
-    // Its repairs come after the imports below, and must read those.
-    let to_mend = clients.fill_for_mending(rng);
-    clients.recycle(rng);
-    for round in 1..=options.rounds {
-        clients.examine(rng, true);
-        if round % ROUNDS_PER_EDITION == 0 {
-            clients.import_everything();
-        }
+    let Options { workload, .. } = *options;
+    let has_runs = workload != Workload::Upkeep;
+    if has_runs {
+        rehearse(&clients, cluster, options, &mut coverage, rng);
     }
-    clients.give_up(rng);
-    clients.mend(rng, &to_mend);
-    clients.spoil_a_job(rng);
-    clients.recycle(rng);
-    coverage.sample(cluster);
-    clients.go_back_to_a_backup(rng);
-    clients.widen(rng);
-    clients.think_twice(rng);
+    // Its own stream leaves the other clients' draws, and the faults, as they are without it.
+    let mut keepers_rng = ChaCha8Rng::seed_from_u64(options.seed);
+    keepers_rng.set_stream(1);
+    let count = if workload == Workload::Runs { 0 } else { KEEPERS };
+    let mut keepers: Vec<_> =
+        (0..count).map(|_| Keeper::new(&recorder, options.python.is_some())).collect();
+    if let Some(keeper) = keepers.first_mut() {
+        keeper.rehearse(&mut keepers_rng);
+    }
     coverage.sample(cluster);
     thread::scope(|scope| {
         let (clients, users, faults) = (&clients, &users, &faults);
@@ -163,7 +207,11 @@ fn exercise(
         let overlap = if options.seed % 2 == 1 { 2 } else { 1 };
         let mut fork = || ChaCha8Rng::from_rng(rng);
         let mut threads = Vec::new();
-        for (client, copies) in Clients::ALL {
+        for keeper in &mut keepers {
+            let mut rng = ChaCha8Rng::from_rng(&mut keepers_rng);
+            threads.push(scope.spawn(move || keeper.keep_up(&mut rng)));
+        }
+        for (client, copies) in Clients::ALL.into_iter().filter(|_| has_runs) {
             for mut rng in (0..copies).map(|_| fork()) {
                 threads.push(scope.spawn(move || client(clients, &mut rng)));
             }
@@ -177,7 +225,9 @@ fn exercise(
         threads.push(scope.spawn(move || users.come_and_go(&mut rng)));
 
         let end = Instant::now() + options.duration;
-        while Instant::now() < end || !coverage.missing().is_empty() && end.elapsed() < DEADLINE {
+        while Instant::now() < end
+            || !coverage.missing(workload).is_empty() && end.elapsed() < DEADLINE
+        {
             thread::sleep(Duration::from_millis(500));
             coverage.sample(cluster);
         }
@@ -197,16 +247,55 @@ fn exercise(
     let inventory = settled_at.and_then(|_| {
         users.visit_for_the_last_time();
         clients.import_for_the_last_time();
+        keepers.iter_mut().for_each(|keeper| keeper.visit_for_the_last_time(&mut keepers_rng));
         audit::inventory(cluster).map_err(|error| incidents.push(error.to_string())).ok()
     });
     incidents.extend(audit::crashes(cluster));
     coverage.sample(cluster);
-    incidents.extend(coverage.missing().iter().map(|path| format!("the test never saw {path}")));
+    incidents
+        .extend(coverage.missing(workload).iter().map(|path| format!("the test never saw {path}")));
+    let rare_paths = coverage.totals();
+    Record { settled_at, inventory, incidents, rare_paths, ..record(&recorder, options, retention) }
+}
+
+/// The episodes that come before the faults.
+fn rehearse(
+    clients: &Clients<'_>,
+    cluster: &Deployment,
+    options: &Options,
+    coverage: &mut Coverage,
+    rng: &mut ChaCha8Rng,
+) {
+    clients.run_past_a_stalled_worker(rng);
+    // Its repairs come after the imports below, and must read those.
+    let to_mend = clients.fill_for_mending(rng);
+    clients.recycle(rng);
+    for round in 1..=options.rounds {
+        clients.examine(rng, true);
+        if round % ROUNDS_PER_EDITION == 0 {
+            clients.import_everything();
+        }
+    }
+    clients.give_up(rng);
+    clients.mend(rng, &to_mend);
+    clients.spoil_a_job(rng);
+    clients.recycle(rng);
+    coverage.sample(cluster);
+    clients.go_back_to_a_backup(rng);
+    clients.widen(rng);
+    clients.think_twice(rng);
+    clients.lose_a_race(rng);
+    clients.run_past_late_requests(rng);
+    coverage.sample(cluster);
+}
+
+/// The calls and the faults, with no audit.
+fn record(recorder: &Recorder<'_>, options: &Options, retention: Duration) -> Record {
     let mut calls = std::mem::take(&mut *recorder.calls.lock());
     calls.sort_by_key(|call| call.end);
     Record {
         seed: options.seed,
-        source,
+        source: options.source(),
         max_active: MAX_ACTIVE as usize,
         max_unfinished: (MAX_ACTIVE + MAX_QUEUED) as usize,
         retention: retention.as_micros() as record::Time,
@@ -214,10 +303,10 @@ fn exercise(
         calls,
         forgotten: std::mem::take(&mut recorder.forgotten.lock()),
         faults: std::mem::take(&mut recorder.faults.lock()),
-        settled_at,
-        inventory,
-        incidents,
-        rare_paths: coverage.totals(),
+        settled_at: None,
+        inventory: None,
+        incidents: Vec::new(),
+        rare_paths: BTreeMap::new(),
     }
 }
 

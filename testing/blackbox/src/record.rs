@@ -6,7 +6,9 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, new_null_array};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use rebundle_model::api::diff::Diff;
 use rebundle_model::api::runs::RunStatus;
+use rebundle_model::api::stale::Stale;
 use rebundle_model::api::tables::JobStatus;
 use rebundle_model::{BUNDLE_BLOCKS, JobId, RunId, TableId};
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::function::Function;
 use crate::oracle::Question;
 use crate::source::{Row, Source};
+use crate::upkeep::{Refreshed, Step};
 
 /// Microseconds since the test began, on one monotonic clock.
 pub type Time = u64;
@@ -156,9 +159,16 @@ pub enum Request {
     /// A job's files were changed after it was sealed, and before the catalog heard of it.
     Spoil(JobId),
     Gc,
+    /// A step of the one client that keeps the tables in this namespace current.
+    Upkeep {
+        pipeline: String,
+        step: Step,
+    },
     /// Adds an analyst who may write nothing.
     AddUser(String),
     Revoke(String),
+    /// An S3 read at one catalog, signed with an analyst's own keys.
+    WithKeys(String),
     /// An HTTP request to one process, with an analyst's token or anybody's web session.
     AsUser {
         user: String,
@@ -219,6 +229,9 @@ pub enum Answer {
     Withdrawn,
     Job(JobStatus),
     HttpStatus(u16),
+    Stale(Vec<Stale>),
+    Refreshed(Vec<Refreshed>),
+    Diff(Box<Diff>),
     /// The run whose function made each damaged bundle.
     Damaged(BTreeMap<u64, RunId>),
     /// One version of a table. A bundle that is right has at most one part.

@@ -5,12 +5,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use object_store::aws::{AwsAuthorizer, AwsCredential};
+use object_store::client::{HttpRequest, HttpRequestBody};
 use parking_lot::Mutex;
 use rebundle_client::http_client;
 use rebundle_model::RunId;
 use rebundle_model::api::tables::TableDetail;
+use rebundle_model::connection::StoreAccess;
 use rebundle_testkit::{Deployment, Node, Output, Signal};
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 
 use crate::commands::{answer, command_line};
@@ -166,7 +169,7 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn send_as(&self, pass: &Pass, node: &Node, (method, path): (&str, &str)) {
-        let Pass { user, in_session, secret } = pass.clone();
+        let Pass { user, in_session, secret, .. } = pass.clone();
         let scheme = if in_session { "Session" } else { "Bearer" };
         let url = node.url();
         let http = (http_client(&url, None).unwrap())
@@ -175,6 +178,25 @@ impl<'a> Recorder<'a> {
             .timeout(HTTP_TIMEOUT);
         let request =
             Request::AsUser { user, in_session, method: method.into(), path: path.into() };
+        self.note_status(request, http);
+    }
+
+    /// One try, with none of an S3 client's retries.
+    pub fn read_with_keys(&self, user: &str, keys: &StoreAccess, catalog: &Node) {
+        let url = format!("{}/{}/identity.json", catalog.url(), keys.bucket);
+        let mut signed = HttpRequest::new(HttpRequestBody::empty());
+        *signed.uri_mut() = url.parse().unwrap();
+        let (key_id, secret_key) = (keys.access_key.clone(), keys.secret_key.expose().into());
+        let credential = AwsCredential { key_id, secret_key, token: None };
+        AwsAuthorizer::new(&credential, "s3", &keys.region)
+            .try_authorize(&mut signed, None)
+            .unwrap();
+        let http = http_client(&catalog.url(), None).unwrap().get(url);
+        let http = http.headers(signed.into_parts().0.headers).timeout(HTTP_TIMEOUT);
+        self.note_status(Request::WithKeys(user.into()), http);
+    }
+
+    fn note_status(&self, request: Request, http: RequestBuilder) {
         self.note(request, || match self.cluster.block_on(async { http.send().await }) {
             Ok(reply) if reply.status() == 503 => ((UNKNOWN, "503".into()), Answer::Nothing),
             Ok(reply) => ((DONE, String::new()), Answer::HttpStatus(reply.status().as_u16())),

@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use rebundle_model::api::nodes::Role;
-use rebundle_model::connection::Connection;
+use rebundle_model::connection::{Connection, StoreAccess};
 use rebundle_testkit::Node;
 
 use crate::record::{DONE, Request, name_of};
@@ -28,18 +28,21 @@ pub struct Pass {
     pub user: String,
     pub in_session: bool,
     pub secret: String,
+    /// The store keys that came with a token, if the workload uses them.
+    keys: Option<StoreAccess>,
 }
 
 pub struct Users<'a> {
     recorder: &'a Recorder<'a>,
     /// All that were given out, revoked or not.
     passes: Mutex<Vec<Pass>>,
+    uses_keys: bool,
 }
 
 impl<'a> Users<'a> {
     /// Adds one analyst who is revoked, and one of the same name who stays.
-    pub fn new(recorder: &'a Recorder<'a>) -> Self {
-        let users = Self { recorder, passes: Mutex::default() };
+    pub fn new(recorder: &'a Recorder<'a>, uses_keys: bool) -> Self {
+        let users = Self { recorder, passes: Mutex::default(), uses_keys };
         users.begin_session(OPERATOR, "web");
         let name = recorder.fresh_name("user");
         users.add(&name).into_iter().for_each(|user| users.revoke(user));
@@ -87,6 +90,9 @@ impl<'a> Users<'a> {
             (true, _) => return,
         };
         errands.into_iter().for_each(|errand| self.recorder.send_as(pass, node, errand));
+        if let (Some(keys), Role::Catalog) = (&pass.keys, node.role) {
+            self.recorder.read_with_keys(&pass.user, keys, node);
+        }
     }
 
     fn add(&self, name: &str) -> Option<String> {
@@ -95,9 +101,9 @@ impl<'a> Users<'a> {
             return None;
         }
         let file = fs::read(self.recorder.cluster.path(format!("{user}.json"))).unwrap();
-        let Connection { token, .. } = serde_json::from_slice(&file).unwrap();
-        let secret = token.expose().into();
-        self.passes.lock().push(Pass { user: user.clone(), in_session: false, secret });
+        let Connection { token, store, .. } = serde_json::from_slice(&file).unwrap();
+        let (secret, keys) = (token.expose().into(), self.uses_keys.then_some(store));
+        self.passes.lock().push(Pass { user: user.clone(), in_session: false, secret, keys });
         self.begin_session(&user, &format!("web --cluster {user}.json"));
         Some(user)
     }
@@ -108,7 +114,12 @@ impl<'a> Users<'a> {
             let link: serde_json::Value = output.json();
             let session = link["url"].as_str().and_then(|url| url.split_once("#session="));
             let secret = session.expect("the link holds a session").1.into();
-            self.passes.lock().push(Pass { user: user.into(), in_session: true, secret });
+            self.passes.lock().push(Pass {
+                user: user.into(),
+                in_session: true,
+                secret,
+                keys: None,
+            });
         }
     }
 

@@ -42,7 +42,7 @@ class Judge:
         self.error = error
         tables = data.make(seed)
         product.load(seed, tables)
-        self.product, self.seed, self.oracle = product, seed, Oracle(tables)
+        self.product, self.seed, self.oracle = product, seed, Oracle(tables, product.whole)
         self.prefix = f"-- without: {without}\n" if without else ""
         self.tally = Tally()
 
@@ -122,8 +122,9 @@ class Judge:
                     if still := self.difference(query, trial, outcome, Tally()):
                         swaps, wrong, shrinking = trial, still, True
         self.tally.add("wrong")
+        whole = " --whole" if self.product.whole else ""
         print(
-            f"WRONG --seed {self.seed} --only {number}: {wrong}\n"
+            f"WRONG --seed {self.seed} --only {number}{whole}: {wrong}\n"
             f"  shrunk: {query.sql.text(False, swaps)}\n   whole: {query.sql.text()}\n",
             flush=True,
         )

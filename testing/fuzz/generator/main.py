@@ -12,6 +12,7 @@ from product import started
 
 HEADINGS = ["ran", "refused at submit", "failed a bundle", "compared", "DuckDB cannot answer"]
 HEADINGS += ["DuckDB's optimiser is wrong"]
+WHOLE = [["txs", "pools"], ["blocks", "pools"], ["txs", "blocks", "pools"], ["logs"]]
 
 
 def arguments() -> argparse.Namespace:
@@ -24,6 +25,7 @@ def arguments() -> argparse.Namespace:
     add("--jobs", type=int, default=4, help="each keeps about one core busy")
     add("--by-commands", type=int, default=2, metavar="N", help="of each seed, through the cluster")
     add("--without", metavar="PATCH", help="switch off this patch over DataFusion")
+    add("--whole", action="store_true", help="every bundle sees some of a seed's tables whole")
     add("--error", metavar="REGEX", help="count such a refusal or failure as wrong, to shrink it")
     add("--examples", action="store_true", help="show the shortest query of each cause")
     add("--binaries", type=Path, required=True, help="the folder of rebundle and rebundle-fuzz")
@@ -35,7 +37,7 @@ def work(options: argparse.Namespace, start: int) -> Tally:
     numbers = range(min(options.per_seed, options.queries - start))
     if options.only is not None:
         numbers = range(options.only, options.only + 1)
-    with started(options.binaries) as product:
+    with started(options.binaries, WHOLE[seed % len(WHOLE)] if options.whole else []) as product:
         judge = Judge(product, seed, options.without, options.error)
         judge.judge(numbers, options.by_commands)
     return judge.tally

@@ -76,7 +76,7 @@ def _show(rows: Counter[Row]) -> str:
 
 
 class Oracle:
-    def __init__(self, tables: dict[str, pa.Table]) -> None:
+    def __init__(self, tables: dict[str, pa.Table], whole: list[str]) -> None:
         settings: dict[str, Any] = {"threads": 1, "autoinstall_known_extensions": False}
         self.database = duckdb.connect(config=settings | {"memory_limit": "1GB"})
         self.sessions: dict[tuple[str, bool], duckdb.DuckDBPyConnection] = {}
@@ -90,9 +90,8 @@ class Oracle:
                     for it in table.schema
                 ]
                 self.database.register("given", table.cast(pa.schema(wide)))
-                self.database.execute(
-                    f"CREATE TABLE {schema}.{name} AS FROM given WHERE {condition}"
-                )
+                seen = "true" if name in whole else condition
+                self.database.execute(f"CREATE TABLE {schema}.{name} AS FROM given WHERE {seen}")
             for optimised in (True, False):
                 session = self.sessions[schema, optimised] = self.database.cursor()
                 session.execute(f"{DIALECT}; USE {schema}")

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import select
 import subprocess
 from collections.abc import Iterator
@@ -23,8 +24,8 @@ PARTITIONS = 4
 
 
 class Product:
-    def __init__(self, binaries: Path, folder: Path) -> None:
-        self.binaries, self.folder = binaries, folder
+    def __init__(self, binaries: Path, folder: Path, whole: list[str]) -> None:
+        self.binaries, self.folder, self.whole = binaries, folder, whole
         self.cluster = folder / "cluster"
         self.driver: subprocess.Popen[str] | None = None
         self.serial = 0
@@ -49,7 +50,7 @@ class Product:
     def answer(self, queries: list[str]) -> list[Outcome]:
         """Queries that are asked together share scans."""
         if self.driver is None:
-            line = [self.binaries / "rebundle-fuzz", self.cluster]
+            line: list[str | Path] = [self.binaries / "rebundle-fuzz", self.cluster, *self.whole]
             pipe, quiet = subprocess.PIPE, subprocess.DEVNULL
             self.driver = subprocess.Popen(line, stdin=pipe, stdout=pipe, stderr=quiet, text=True)
             # `query` plans a partition for each core that it may use.
@@ -73,6 +74,7 @@ class Product:
         name, file = f"out{self.serial}", self.folder / "function.sql"
         file.write_text(query)
         submit: list[str | Path] = ["run", file, "--into", name, "--id", name]
+        submit += [f"--whole={table}" for table in self.whole if table in self.read_by(query)]
         done = self.command(*submit, check=False)
         per_bundle = done.returncode == EXIT_REFUSED and "--per-bundle" in done.stderr
         if per_bundle:
@@ -87,6 +89,10 @@ class Product:
             answer = {"Ok": [[_text(it) for it in row.values()] for row in rows]}
         return outcome | {"answers": {"cluster": answer}}
 
+    @staticmethod
+    def read_by(query: str) -> list[str]:
+        return re.findall(r"(?:FROM|JOIN) (\w+)", query)
+
     def stop_driver(self) -> None:
         if self.driver is not None:
             self.driver.kill()
@@ -99,9 +105,9 @@ def _text(value: Any) -> str | None:
 
 
 @contextmanager
-def started(binaries: Path) -> Iterator[Product]:
+def started(binaries: Path, whole: list[str]) -> Iterator[Product]:
     with TemporaryDirectory(prefix="rebundle-fuzz-") as folder:
-        product = Product(binaries, Path(folder))
+        product = Product(binaries, Path(folder), whole)
         line: list[str | Path] = [binaries / "rebundle", "--json", "up", "--dir", product.cluster]
         line += ["--workers", "1", "--slots", "2"]
         with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as up:

@@ -1,6 +1,6 @@
 //! Answers queries for the generator in `../generator`, which starts it and judges the answers.
 //!
-//! Its argument is the folder of a running `rebundle up`. For each line of input, a
+//! Its arguments are the folder of a running `rebundle up`, and any tables to see whole. For each line of input, a
 //! list of queries in JSON, it prints a list of [`ways::Outcome`]s. The tables are the cluster's.
 //! The slot and `query` run in this process, so a query costs no process and no commit.
 
@@ -22,8 +22,9 @@ const STACK_BYTES: usize = 64 << 20;
 
 fn main() -> Result<()> {
     let folder = env::args_os().nth(1).context("run `scripts/fuzz`, which starts this program")?;
+    let whole = env::args().skip(2).map(|name| name.parse()).collect::<Result<_, _>>()?;
     let serve = move || {
-        let mut driver = Driver::start(folder.as_ref())?;
+        let mut driver = Driver::start(folder.as_ref(), whole)?;
         for line in io::stdin().lines() {
             let queries: Vec<String> = serde_json::from_str(&line?)?;
             println!("{}", serde_json::to_string(&driver.answer(&queries)?)?);

@@ -46,15 +46,17 @@ async fn read(
 ) -> Result<impl IntoResponse, StatusCode> {
     let object = objects.lock().get(&key).cloned().ok_or(StatusCode::NOT_FOUND)?;
     let range = || {
-        let (first, last) =
-            headers.get(RANGE)?.to_str().ok()?.strip_prefix("bytes=")?.split_once('-')?;
+        let Some(range) = headers.get(RANGE) else { return Some((0, object.len() - 1)) };
+        let (first, last) = range.to_str().ok()?.strip_prefix("bytes=")?.split_once('-')?;
         Some((first.parse().ok()?, last.parse::<usize>().ok()?.min(object.len() - 1)))
     };
     let (first, last): (usize, usize) = range().ok_or(StatusCode::BAD_REQUEST)?;
+    let status =
+        if headers.contains_key(RANGE) { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
     let headers = [
         (CONTENT_RANGE, format!("bytes {first}-{last}/{}", object.len())),
         (ETAG, "\"1\"".into()),
         (LAST_MODIFIED, "Mon, 01 Jan 2024 00:00:00 GMT".into()),
     ];
-    Ok((StatusCode::PARTIAL_CONTENT, headers, object.slice(first..=last)))
+    Ok((status, headers, object.slice(first..=last)))
 }

@@ -12,7 +12,7 @@ use rebundle_engine::CHECKPOINT_INTERVAL;
 use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::plan::{Function, Language, RunPlan};
-use rebundle_model::slot_link::{Check, FromSlot, PythonSetup, SlotSetup, ToSlot};
+use rebundle_model::slot_link::{Check, FromSlot, LookupSetup, PythonSetup, SlotSetup, ToSlot};
 use rebundle_model::table::SourceFile;
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
 use rebundle_model::{
@@ -66,14 +66,21 @@ impl Slot {
             rebundle_engine::serve(BufReader::new(slot_input), slot_output, CHECKPOINT_INTERVAL)
         })?;
         let bucket = store.bucket.clone();
-        let setup =
-            SlotSetup { store, memory: MEMORY_BYTES, scratch, python: PythonSetup::default() };
+        let lookups = LookupSetup { folder: scratch.join("lookups"), memory: MEMORY_BYTES };
+        let python = PythonSetup::default();
+        let setup = SlotSetup { store, memory: MEMORY_BYTES, scratch, python, lookups };
         writeln!(input, "{}", serde_json::to_string(&setup)?)?;
         Ok(Self { input, output: BufReader::new(output).lines(), bucket, serial: 0 })
     }
 
     /// Checks `text` over those of `tables` that it names, and tells the slot of the run.
-    pub fn submit(&mut self, text: &str, tables: &[TableFiles]) -> Result<Result<Run, Problem>> {
+    /// Every bundle sees those that `whole` names whole.
+    pub fn submit(
+        &mut self,
+        text: &str,
+        tables: &[TableFiles],
+        whole: &[TableName],
+    ) -> Result<Result<Run, Problem>> {
         let function =
             Function { language: Language::Sql, text: text.into(), abis: BTreeMap::new() };
         self.send(&ToSlot::Sources(function.clone()))?;
@@ -86,10 +93,18 @@ impl Slot {
         let Some(used) = names.iter().map(table).collect::<Option<Vec<_>>>() else {
             return Ok(Err(Problem::not_found("there is no such table")));
         };
-        let sources: Vec<_> = used.iter().map(|table| table.pin.clone()).collect();
+        let (lookups, used): (Vec<_>, Vec<_>) =
+            used.into_iter().partition(|table| whole.contains(&table.pin.name));
+        if used.is_empty() {
+            return Ok(Err(Problem::invalid("it reads only tables that are seen whole")));
+        }
+        let pins = |tables: &[&TableFiles]| tables.iter().map(|it| it.pin.clone()).collect();
+        let (sources, lookups): (Vec<_>, Vec<_>) = (pins(&used), pins(&lookups));
         let mut check = Check {
+            earlier_lock: None,
             function: function.clone(),
             sources: sources.clone(),
+            lookups: lookups.clone(),
             target: None,
             block_column: BLOCK_COLUMN.into(),
             submitted_at: NOW,
@@ -113,10 +128,11 @@ impl Slot {
         (1..).zip(&mut checked.columns).for_each(|(id, column)| column.id = id);
         let plan = Arc::new(RunPlan {
             run: Uuid::new_v4().to_string().parse()?,
+            splitting: checked.splitting.for_run(function.language, sources.len()),
             function,
             lock: checked.lock,
-            splitting: checked.splitting,
             sources,
+            lookups,
             target: TableId(Uuid::nil()),
             columns: checked.columns,
             block_column: BLOCK_COLUMN.into(),

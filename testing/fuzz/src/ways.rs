@@ -15,7 +15,7 @@ use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::Connection;
 use rebundle_model::plan::Splitting;
 use rebundle_model::worker_link::Ending;
-use rebundle_model::{BundleId, Problem, Span};
+use rebundle_model::{BundleId, Problem, Span, TableName, layout};
 use serde::Serialize;
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,6 +45,7 @@ pub struct Outcome {
 pub struct Driver {
     client: Client,
     tables: Vec<TableFiles>,
+    whole: Vec<TableName>,
     objects: Objects,
     slot: Slot,
     runtime: Runtime,
@@ -52,7 +53,7 @@ pub struct Driver {
 
 impl Driver {
     /// Copies the files of the cluster's tables to memory.
-    pub fn start(cluster: &Path) -> Result<Self> {
+    pub fn start(cluster: &Path, whole: Vec<TableName>) -> Result<Self> {
         let mut connection: Connection =
             serde_json::from_slice(&fs::read(cluster.join("cluster.json"))?)?;
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -67,15 +68,18 @@ impl Driver {
         runtime.block_on(async {
             for table in client.tables().await? {
                 let table = client.table_files(&table.pin.name).await?;
-                for file in table.content.source_files(&client.connection().store.bucket) {
-                    let bytes = store.get(&file.key.as_str().into()).await?.bytes().await?;
-                    objects.lock().insert(file.key, bytes);
+                let files = table.content.source_files(&client.connection().store.bucket);
+                let listing = layout::listing(table.pin.id, table.pin.version);
+                let listing = whole.contains(&table.pin.name).then_some(listing);
+                for key in files.into_iter().map(|file| file.key).chain(listing) {
+                    let bytes = store.get(&key.as_str().into()).await?.bytes().await?;
+                    objects.lock().insert(key, bytes);
                 }
                 tables.push(table);
             }
             anyhow::Ok(())
         })?;
-        Ok(Self { client, tables, objects, slot, runtime })
+        Ok(Self { client, tables, whole, objects, slot, runtime })
     }
 
     pub fn answer(&mut self, queries: &[String]) -> Result<Vec<Outcome>> {
@@ -83,7 +87,7 @@ impl Driver {
         for (at, text) in queries.iter().enumerate() {
             let mut outcome = Outcome::default();
             outcome.answers.insert("query", self.query(text));
-            match self.slot.submit(text, &self.tables)? {
+            match self.slot.submit(text, &self.tables, &self.whole)? {
                 Ok(run) => runs.push((at, self.alone_and_split(&run, &mut outcome)?, run)),
                 Err(problem) => outcome.refused = Some(problem),
             }
@@ -92,7 +96,8 @@ impl Driver {
         // A scheduler would let these share.
         let kind = |run: &Run| {
             let sources: Vec<_> = run.plan.sources.iter().map(|pin| pin.name.clone()).collect();
-            (sources, run.plan.splitting as u8)
+            let own = run.plan.splitting;
+            (sources, if own.counts_like(Splitting::Rows) { Splitting::Rows } else { own } as u8)
         };
         runs.sort_by_key(|(.., run)| kind(run));
         for crew in runs.chunk_by(|a, b| kind(&a.2) == kind(&b.2)).filter(|crew| crew.len() > 1) {
@@ -136,7 +141,7 @@ impl Driver {
 
         let end = run.whole(BUSY).end;
         let last_cut = match run.plan.splitting {
-            Splitting::Rows => end - 1,
+            Splitting::Rows | Splitting::BlocksByRow => end - 1,
             Splitting::Blocks => BUSY_BLOCKS,
             Splitting::Never => 0,
         };

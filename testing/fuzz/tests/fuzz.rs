@@ -26,6 +26,16 @@ fn generated_queries_get_duckdbs_answers() {
     }
 }
 
+#[test]
+fn generated_queries_over_whole_tables_get_duckdbs_answers() {
+    let (right, report) = fuzz("--whole --seed 1 --queries 800 --per-seed 200 --by-commands 2");
+    assert!(!report.contains("the store"), "{report}");
+    assert!(right && report.contains("0 wrong of 800 queries"), "{report}");
+    for way in ["alone", "split", "shared", "cluster"] {
+        assert!(report.contains(&format!(" {way}\n")), "{report}");
+    }
+}
+
 /// `query` names a seed and a number that `scripts/fuzz --without PATCH` has printed. A change to the
 /// generator may call for new ones.
 fn is_found_only_without(patch: &str, query: &str) {

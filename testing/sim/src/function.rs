@@ -73,12 +73,15 @@ impl Behaviour {
         let effect = dice.pick(&[Raises, Raises, KillsItsSlot, Hangs, NeedsTheWholeSlot]);
         let flaw = Flaw { every: dice.pick(&[1, 1, 3, 1000]), effect };
         let odd = dice.pick(&[Shape::OneMore, Shape::OneMore, Shape::NoBlockColumn]);
+        let salt: u64 = dice.within(0..=999_999);
+        let blocks =
+            if salt.is_multiple_of(2) { Splitting::Blocks } else { Splitting::BlocksByRow };
         Self {
-            salt: dice.within(0..=999_999),
+            salt,
             splitting: if dice.chance(0.7) {
                 Splitting::Rows
             } else {
-                dice.pick(&[Splitting::Blocks, Splitting::Never])
+                dice.pick(&[blocks, Splitting::Never])
             },
             row_every: dice.chance(0.9).then(|| dice.pick(&[1, 1, 1, 7, 400])),
             ms_per_bundle: dice.within(ms_per_bundle / 2..=ms_per_bundle),

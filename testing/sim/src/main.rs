@@ -6,6 +6,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use rebundle_sim::{Failure, Path, Scenario, Survey, replay, survey};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulates a cluster under faults, and checks every promise.
 #[derive(Parser)]
 enum Command {

@@ -5,12 +5,19 @@ use std::ops::Range;
 use itertools::Itertools;
 use rebundle_catalog_core as catalog;
 use rebundle_scheduler_core as scheduler;
-use rebundle_sim::{Path, Promise, Scenario, Survey, replay, simulate, survey};
+use rebundle_sim::{Path, Promise, Scenario, Seen, Survey, replay, simulate, survey};
 
 const SHARE: Range<u64> = 0..600;
 
 /// A run is closed only once every commit that was ever sent has its outcome.
 const UNREACHABLE: [Path; 1] = [Path::Catalog(catalog::Rare::CommitAfterClose)];
+
+/// Too rare for the share. Each has a test of its own.
+const NAMED: [Path; 3] = [
+    Path::World(Seen::FailedFileCameBack),
+    Path::World(Seen::RestoreFailed),
+    Path::World(Seen::RestoreFailedBesideNewerSwap),
+];
 
 #[track_caller]
 fn assert_every_promise_held(survey: &Survey) {
@@ -27,8 +34,20 @@ fn assert_every_promise_held(survey: &Survey) {
 fn every_promise_holds_and_every_rare_path_is_taken() {
     let survey = survey(SHARE);
     assert_every_promise_held(&survey);
-    let never_taken = Path::all().filter(|path| survey.coverage.count(*path) == 0).collect_vec();
-    assert_eq!(never_taken, UNREACHABLE);
+    let never_taken = Path::all().filter(|path| survey.coverage.count(*path) == 0);
+    assert_eq!(never_taken.filter(|path| !NAMED.contains(path)).collect_vec(), UNREACHABLE);
+}
+
+/// Whether the share has one is chance, which any change of timing decides anew. So further
+/// shares are run until one has.
+#[test]
+fn every_promise_holds_where_a_restore_fails() {
+    let has_one = |share: u64| {
+        let survey = survey(share * SHARE.end..(share + 1) * SHARE.end);
+        assert_every_promise_held(&survey);
+        survey.coverage.count(Path::World(Seen::RestoreFailed)) > 0
+    };
+    assert!((1..20).any(has_one));
 }
 
 /// One seed in 200 is a crowd, so the share alone has too few.
@@ -39,6 +58,39 @@ fn every_promise_holds_while_long_runs_give_way_to_small_ones() {
     assert_every_promise_held(&survey);
     let gave_way = survey.coverage.count(Path::Scheduler(scheduler::Rare::GaveWayToSmallRun));
     assert!(gave_way >= 20, "only {gave_way} runs gave way");
+}
+
+/// Any change to a core changes what a seed does. So its settings, work and faults are played with one
+/// roll of the dice after another, until they take the path that it once took.
+#[track_caller]
+fn assert_holds_on(path: Seen, seed: u64) {
+    let taken = (seed..seed + 2000).find(|&dice| {
+        let mut scenario = Scenario::new(seed);
+        scenario.seed = dice;
+        let outcome = simulate(&scenario);
+        assert_eq!(outcome.violation, None, "scenario {seed} with the dice of {dice}");
+        outcome.coverage.count(path.into()) > 0
+    });
+    println!(
+        "scenario {seed} took {path} with the dice of {}",
+        taken.expect("no roll took the path")
+    );
+}
+
+#[test]
+fn a_job_stays_failed_though_a_late_copy_makes_its_lost_file_again() {
+    assert_holds_on(Seen::FailedFileCameBack, 5_002_882);
+    assert_every_promise_held(&survey([5_008_435, 5_009_862, 5_010_396]));
+}
+
+#[test]
+fn a_rollback_fails_in_the_write_that_swaps_a_newer_run_in() {
+    assert_holds_on(Seen::RestoreFailedBesideNewerSwap, 5_008_434);
+}
+
+#[test]
+fn a_rollback_is_conflicted_in_the_write_that_swaps_a_newer_run_in() {
+    assert_every_promise_held(&survey([4162]));
 }
 
 #[test]
@@ -137,6 +189,11 @@ fn keeping_files_whatever_their_rows_is_caught() {
 #[test]
 fn sealing_a_changed_bundle_without_its_digested_rows_is_caught() {
     assert_breaks(Promise::P1, in_scheduler(scheduler::Sabotage::SealWithoutDigestedRows));
+}
+
+#[test]
+fn acknowledging_a_changed_bundles_files_before_they_are_recorded_is_caught() {
+    assert_breaks(Promise::Rule3, in_scheduler(scheduler::Sabotage::AcknowledgeRewriteEarly));
 }
 
 #[test]

@@ -69,6 +69,9 @@ struct Link {
     occasions: AtomicU64,
     spoiled: AtomicU64,
     answered_too_late: AtomicU64,
+    /// The head of each stalled request whose client still waits for it.
+    stalled: parking_lot::Mutex<Vec<Vec<u8>>>,
+    hedged: AtomicU64,
 }
 
 impl Proxy {
@@ -84,6 +87,8 @@ impl Proxy {
             occasions: 0.into(),
             spoiled: 0.into(),
             answered_too_late: 0.into(),
+            stalled: Vec::new().into(),
+            hedged: 0.into(),
         });
         let serving = link.clone();
         tokio::spawn(async move {
@@ -126,6 +131,11 @@ impl Proxy {
     pub fn answered_too_late(&self) -> u64 {
         self.link.answered_too_late.load(Relaxed)
     }
+
+    /// How many copies of stalled requests came while their clients still waited for the first.
+    pub fn hedged(&self) -> u64 {
+        self.link.hedged.load(Relaxed)
+    }
 }
 
 impl Link {
@@ -158,6 +168,12 @@ fn lacks_body(request: &[u8]) -> bool {
     let head = String::from_utf8_lossy(&request[..end]).to_lowercase();
     let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
     request.len() - end - 4 < length.unwrap_or(0)
+}
+
+/// With its signature and its time, so that only a copy has the same.
+fn head(request: &[u8]) -> &[u8] {
+    let end = request.windows(4).position(|bytes| bytes == b"\r\n\r\n");
+    &request[..end.unwrap_or(request.len())]
 }
 
 fn first_line(request: &[u8]) -> std::borrow::Cow<'_, str> {
@@ -196,6 +212,8 @@ impl Connection<'_> {
                     self.link.spoiled.fetch_add(1, Relaxed);
                 }
             }
+            let is_copy = self.link.stalled.lock().iter().any(|it| it == head(request));
+            self.link.hedged.fetch_add(is_copy.into(), Relaxed);
             let is_put = request.starts_with(b"PUT ");
             match self.link.now() {
                 _ if length == 0 => return server.shutdown().await,
@@ -223,7 +241,9 @@ impl Connection<'_> {
                     if request.starts_with(start.as_bytes()) && self.link.strikes(one_in) =>
                 {
                     self.link.spoiled.fetch_add(1, Relaxed);
+                    self.link.stalled.lock().push(head(request).into());
                     let _closed_or_reset = client.read_to_end(&mut Vec::new()).await;
+                    self.link.stalled.lock().retain(|it| it != head(request));
                     return server.shutdown().await;
                 }
                 stranding @ Condition::Strands(method, one_in)

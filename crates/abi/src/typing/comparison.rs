@@ -28,12 +28,12 @@ pub enum Test {
 /// Takes operands that are all compared with the first.
 pub fn compare(operands: &mut [Operand], test: Test) -> Result<()> {
     let is_no_word = |it: &Operand| {
-        is_text(&it.ty) || constant_bytes(it.expr).is_some_and(|bytes| bytes.len() == ADDRESS)
+        is_text(&it.ty) || constant_bytes(it.expr).is_some_and(|bytes| bytes.len() > WORD)
     };
     let may_order_words = test == Test::Order && !operands.iter().any(is_no_word);
     align(operands, test)?;
     if may_order_words {
-        operands.iter_mut().for_each(guard);
+        guard(operands);
     }
     Ok(())
 }
@@ -61,15 +61,17 @@ fn align(operands: &mut [Operand], test: Test) -> Result<()> {
     Ok(())
 }
 
-/// Makes `operand` sort by its value.
-pub fn order(mut operand: Operand) -> Result<()> {
-    match operand.kind {
-        Kind::Number { signed: true } if is_bytes(&operand.ty) => operand.make_sort_key(true),
-        Kind::Mixed if is_bytes(&operand.ty) => return operand.not_a_number(),
-        _ if operand.ty.is_nested() => check_nested_order(&operand)?,
-        _ => {}
+/// Makes `operands`, which have one kind, sort by their values.
+pub fn order(operands: &mut [Operand]) -> Result<()> {
+    for operand in &mut *operands {
+        match operand.kind {
+            Kind::Number { signed: true } if is_bytes(&operand.ty) => operand.make_sort_key(true),
+            Kind::Mixed if is_bytes(&operand.ty) => return operand.not_a_number(),
+            _ if operand.ty.is_nested() => check_nested_order(operand)?,
+            _ => {}
+        }
     }
-    guard(&mut operand);
+    guard(operands);
     Ok(())
 }
 
@@ -155,10 +157,12 @@ fn fit(value: &Operand, other: &mut Operand, test: Test) -> Result<()> {
         return Ok(());
     }
     let is_short = bytes.len() < WORD && bytes.len() != ADDRESS;
-    if matches!(value.kind, Kind::Untyped { .. } | Kind::Mixed | Kind::Fixed(WORD))
-        && is_short
-        && (test == Test::Order || bytes.iter().all(|byte| *byte == 0))
-    {
+    let may_be_number = match value.kind {
+        Kind::Untyped { .. } | Kind::Mixed | Kind::Fixed(WORD) | Kind::CutWord => true,
+        Kind::Named(_) => test == Test::Order,
+        _ => false,
+    };
+    if may_be_number && is_short && (test == Test::Order || bytes.iter().all(|byte| *byte == 0)) {
         let (name, constant) = (value.shown(), other.shown());
         return refusal(
             format!("`{name}` would be compared with `{constant}` as bytes, and not as a number"),
@@ -170,6 +174,10 @@ fn fit(value: &Operand, other: &mut Operand, test: Test) -> Result<()> {
     match test {
         _ if other.odd => other.odd_digits(),
         Test::Equality => check_widths(value, other),
+        Test::Order if bytes.len() == ADDRESS && value.kind.width() == Some(WORD) => refusal(
+            format!("`{}` has 32 bytes, and would be ordered against 20", value.shown()),
+            "write `to_address(x)` for the address in a word, or `to_uint256(x)` for its number",
+        ),
         Test::Order => Ok(()),
     }
 }
@@ -213,7 +221,7 @@ pub fn spellings(value: &Operand, constant: &Operand) -> Result<Option<Vec<Expr>
 fn check_widths(a: &Operand, b: &Operand) -> Result<()> {
     let (Some(a_width), Some(b_width)) = (a.kind.width(), b.kind.width()) else { return Ok(()) };
     let name_misleads = |named: &Kind, other: &Kind| match (named, other) {
-        (Kind::Named(Convention::Address), Kind::Fixed(WORD)) => true,
+        (Kind::Named(Convention::Address), Kind::Fixed(WORD) | Kind::CutWord) => true,
         (Kind::Named(_), Kind::Fixed(len)) => *len < SELECTOR,
         _ => false,
     };

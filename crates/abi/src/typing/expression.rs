@@ -75,7 +75,7 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
             // With `DISTINCT`, a sort key must stay one of the arguments.
             for argument in call.params.args.iter_mut().filter(|_| call.params.distinct) {
                 if call.params.order_by.iter().any(|key| key.expr == *argument) {
-                    guard(&mut Operand::new(argument, scope));
+                    guard(&mut [Operand::new(argument, scope)]);
                 }
             }
             sort(&mut call.params.order_by, scope)?;
@@ -109,7 +109,7 @@ fn operands<'a>(exprs: impl IntoIterator<Item = &'a mut Expr>, scope: &Scope) ->
 }
 
 pub fn sort(keys: &mut [SortExpr], scope: &Scope) -> Result<()> {
-    keys.iter_mut().try_for_each(|key| order(Operand::new(&mut key.expr, scope)))
+    keys.iter_mut().try_for_each(|key| order(&mut [Operand::new(&mut key.expr, scope)]))
 }
 
 /// A longer list, if a constant in this one has several spellings.
@@ -208,7 +208,7 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
 /// The node that holds it turns the key of a signed `min` or `max` back into a word.
 fn aggregate(name: &str, arguments: &mut [Expr], scope: &Scope) -> Result<()> {
     match (name, arguments) {
-        ("min" | "max", [value]) => order(Operand::new(value, scope)),
+        ("min" | "max", [value]) => order(&mut [Operand::new(value, scope)]),
         ("lag" | "lead", [value, _, default]) => {
             let (value, mut default) = (Operand::new(value, scope), Operand::new(default, scope));
             match value.kind.sign().filter(|_| is_bytes(&value.ty) && default.is_number()) {
@@ -243,7 +243,9 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
         && let Some(word) = call.args.first()
     {
         match scope.kind(word) {
-            Kind::Number { signed: true } => call.func = Arc::new(conversion(true, convert.target)),
+            Kind::Number { signed: true } => {
+                call.func = Arc::new(Convert::new(true, convert.target, convert.gives_null).into());
+            }
             kind @ (Kind::Address | Kind::Fixed(_)) if kind.width() != Some(WORD) => {
                 let cause =
                     format!("`{}` takes 32 bytes, which `{}` has not", call.name(), shown(word));
@@ -269,9 +271,12 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
             unify(&mut operands(&mut *arguments, scope))?;
             if matches!(name, "greatest" | "least") {
                 let kind = Kind::any_of(arguments.iter().map(|it| scope.kind(it)));
-                for argument in arguments {
-                    order(Operand { kind: kind.clone(), ..Operand::new(argument, scope) })?;
+                let mut all = operands(arguments, scope);
+                // The guard needs the widths of what it does not watch.
+                for operand in all.iter_mut().filter(|_| !kind.may_hide_sign()) {
+                    operand.kind = kind.clone();
                 }
+                order(&mut all)?;
                 if kind.sign() == Some(true) {
                     return Ok(Some(from_sort_key(Expr::ScalarFunction(call.clone()))));
                 }
@@ -281,7 +286,7 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
             search(&Operand::new(list, scope), &mut Operand::new(item, scope))?;
         }
         ("array_min" | "array_max" | "array_sort", [list, ..]) => {
-            order(Operand::new(list, scope))?;
+            order(&mut [Operand::new(list, scope)])?;
         }
         ("array_element", [list, Expr::Literal(ScalarValue::Int64(Some(0)), _)]) => {
             let list = shown(list);

@@ -11,7 +11,7 @@ use super::kind::Kind;
 use super::operand::Operand;
 use super::scope::{Scope, constant_text};
 use crate::bytes::{after_prefix, is_text};
-use crate::refusal;
+use crate::{helpers, refusal};
 
 /// The digits of an address and of a hash, and the counts that are a slip away from them.
 const LENGTHS: [(usize, RangeInclusive<usize>); 2] = [(40, 38..=42), (64, 62..=65)];
@@ -72,6 +72,12 @@ pub fn ignore_case(operands: &mut [Operand]) -> Result<()> {
             constant_text(operand.expr).map_or(Ok(()), check_constant)?;
             operand.wrap(|text| lower().call(vec![text]));
         }
+    } else if operands.iter().any(|it| it.kind == Kind::HexText) {
+        // A list of addresses may have checksums, or no `0x`.
+        let is_stored = |it: &&mut Operand| {
+            it.kind == Kind::Unknown && is_text(&it.ty) && constant_text(it.expr).is_none()
+        };
+        operands.iter_mut().filter(is_stored).for_each(|it| it.wrap(helpers::respelt));
     }
     Ok(())
 }

@@ -4,6 +4,7 @@
 //! Where a type cannot be told, such an expression is refused. No node's names or types change.
 
 mod comparison;
+mod digits;
 mod expression;
 mod hex_text;
 mod kind;
@@ -30,6 +31,7 @@ use rebundle_model::schema;
 use self::comparison::{Test, compare};
 use self::kind::Kind;
 use self::operand::{Operand, shown};
+pub use self::order_guard::ORDER_GUARD;
 use self::scope::{Relation, Scope, constant_bytes, constant_text, find};
 pub use self::stored::OutputKinds;
 use crate::bytes::is_bytes;

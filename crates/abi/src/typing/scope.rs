@@ -105,6 +105,9 @@ impl Scope<'_> {
             {
                 Kind::any_of([self.kind(&it.left), self.kind(&it.right)])
             }
+            Expr::BinaryExpr(_) if is_bytes(&self.data_type(expr)) => {
+                Kind::Untyped { stored: true }
+            }
             _ => Kind::Unknown,
         }
     }
@@ -136,11 +139,15 @@ impl Scope<'_> {
                 (Slice::Substring, [key, _]) if self.kind(key) == Kind::SortKey => {
                     Kind::Number { signed: true }
                 }
-                (
-                    Slice::Substring,
-                    [_, _, Expr::Literal(ScalarValue::Int64(Some(len @ 1..=32)), _)],
-                ) => Kind::Fixed(*len as usize),
-                (Slice::Substring, _) => Kind::Untyped { stored: false },
+                (Slice::Substring, [whole, place @ ..]) => {
+                    let kind = self.kind(whole);
+                    let stored = kind.may_hide_sign() || kind == Kind::Unknown;
+                    match place.get(1).and_then(Expr::as_literal) {
+                        Some(ScalarValue::Int64(Some(32))) if stored => Kind::CutWord,
+                        Some(ScalarValue::Int64(Some(len @ 1..=32))) => Kind::Fixed(*len as usize),
+                        _ => Kind::Untyped { stored },
+                    }
+                }
                 _ => Kind::Unknown,
             };
         }
@@ -173,7 +180,7 @@ impl Scope<'_> {
             ("hex", _) => Kind::HexText,
             ("lower" | "btrim" | "ltrim" | "rtrim", [text]) => self.kind(text),
             ("keccak256" | "event_topic", _) => Kind::Named(Convention::Hash),
-            ("unhex", _) => Kind::Untyped { stored: false },
+            ("unhex" | "decode", _) => Kind::Untyped { stored: true },
             ("call_selector", _) => Kind::Fixed(4),
             (name, arguments) => self.passed(name, arguments),
         }

@@ -64,7 +64,6 @@ fn by_name(name: &str) -> Kind {
         "topic1" | "topic2" | "topic3" | "topics" => Kind::Named(Convention::Topic),
         "topic0" | "hash" | "block_hash" | "transaction_hash" => Kind::Named(Convention::Hash),
         _ if name == "address" || name.ends_with("_address") => Kind::Named(Convention::Address),
-        "data" | "input" | "output" => Kind::Untyped { stored: false },
-        _ => Kind::Untyped { stored: !name.ends_with("hash") },
+        _ => Kind::Untyped { stored: true },
     }
 }

@@ -40,8 +40,7 @@ async fn decimals_are_exact_or_null() {
     let most = 10_u128.pow(38) - 1;
     let session =
         with_data(&[word(1_500_000), word(most), word(most + 1), vec![0xff; 32], vec![1; 31]]);
-    let sql =
-        "SELECT uint256_to_decimal(data, 6), int256_to_decimal(data), int256_to_text(data) FROM t";
+    let sql = "SELECT try_uint256_to_decimal(data, 6), try_int256_to_decimal(data), try_int256_to_text(data) FROM t";
     let nines = "9".repeat(38);
     assert_eq!(
         rows(&session, sql).await,
@@ -83,7 +82,7 @@ async fn helpers_give_known_answers() {
 #[tokio::test]
 async fn a_scale_may_be_a_column() {
     let session = with_data(&[word(1_500_000)]);
-    let sql = "SELECT uint256_to_decimal(data, d), int256_to_decimal(data, d, 2) FROM t,
+    let sql = "SELECT try_uint256_to_decimal(data, d), try_int256_to_decimal(data, d, 2) FROM t,
                (VALUES (0), (6), (23), (24), (-1), (255), (NULL)) v(d) ORDER BY d";
     assert_eq!(
         rows(&session, sql).await,
@@ -98,6 +97,67 @@ async fn a_scale_may_be_a_column() {
         ]
     );
     // The optimiser finds this one to be constant.
+    let exact = "SELECT uint256_to_decimal(data, d), int256_to_decimal(data, d, 2) FROM t,
+                 (VALUES (0), (6), (NULL)) v(d) ORDER BY d";
+    let tried = exact.replace("uint", "try_uint").replace(" int", " try_int");
+    assert_eq!(rows(&session, exact).await, rows(&session, &tried).await);
     let sql = "SELECT uint256_to_decimal(data, d) FROM (SELECT data, 6 AS d FROM t)";
     assert_eq!(rows(&session, sql).await, ["1.500000000000000000"]);
+}
+
+#[tokio::test]
+async fn a_number_that_no_decimal_holds_fails_the_plain_form() {
+    let session = with_data(&[word(15), word(10_u128.pow(38))]);
+    for call in [
+        "uint256_to_decimal(data)",
+        "int256_to_decimal(data, 18)",
+        "uint256_to_decimal(data, 0, 0)",
+        "uint256_to_decimal(to_uint256(15), 1, 0)",
+    ] {
+        let frame = frame(&session, &format!("SELECT sum({call}) FROM t")).await.unwrap();
+        let error = frame.collect().await.unwrap_err().to_string();
+        assert!(error.contains("exactly in 38 digits; `try_"), "{call}: {error}");
+    }
+    let sql = "SELECT uint256_to_decimal(data, 1), uint256_to_decimal(data, NULL::INT) FROM t
+               WHERE to_uint256(data) < 1e38";
+    assert_eq!(rows(&session, sql).await, ["1.5,null"]);
+}
+
+#[tokio::test]
+async fn another_events_word_fails_no_decimal() {
+    let approval = (vec![topic("Approval(address,address,uint256)")], vec![0xff; 32]);
+    let session = with_logs(&[transfer(1, 2, word(3)), approval]);
+    let sql = format!(
+        "SELECT x FROM (SELECT uint256_to_decimal(e.value) AS x FROM
+         (SELECT decode_event({TRANSFER}, {LOG}) AS e FROM logs) WHERE e IS NOT NULL) WHERE x > 0"
+    );
+    assert_eq!(rows(&session, &sql).await, ["3"]);
+}
+
+#[tokio::test]
+async fn a_value_that_is_no_word_fails_the_plain_forms() {
+    for (target, seven) in [("text", "7"), ("decimal", "7"), ("double", "7.0")] {
+        for name in [format!("uint256_to_{target}"), format!("int256_to_{target}")] {
+            for odd in [vec![1], vec![1; 31], vec![1; 64]] {
+                let session = with_data(&[word(7), odd]);
+                for value in ["data", "hex(data)", "hex(data) || 'z'"] {
+                    let sql = format!("SELECT {name}({value}) FROM t");
+                    let error = frame(&session, &sql).await.unwrap().collect().await.unwrap_err();
+                    assert!(error.to_string().contains(&format!("`try_{name}` gives")), "{error}");
+                }
+                let sql = format!("SELECT try_{name}(data) FROM t");
+                assert_eq!(rows(&session, &sql).await, [seven, "null"]);
+            }
+            let sql = format!("SELECT {name}(data) FROM t");
+            assert_eq!(rows(&with_data(&[word(7), vec![]]), &sql).await, [seven, "null"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn plain_decimals_hold_38_digits() {
+    let session = with_data(&[word(10_u128.pow(38) - 1)]);
+    let sql = "SELECT uint256_to_decimal(data, 6), int256_to_decimal(-to_int256(data)) FROM t";
+    let nines = "9".repeat(38);
+    assert_eq!(rows(&session, sql).await, [format!("{}.999999,-{nines}", &nines[..32])]);
 }

@@ -157,6 +157,23 @@ fn a_missing_file_fails_its_job_only_after_seconds_and_holds_up_no_other() {
 }
 
 #[test]
+fn a_late_lookup_holds_up_no_other_job_and_never_fails_its_own() {
+    let mut catalog = with_run();
+    let late = catalog.stage("fix.0.0", 5);
+    let (key, found) = catalog.bucket.pop_first().unwrap();
+    catalog.bucket.insert(key.clone(), Sighting::Late);
+    let sound = catalog.stage("fix.1000.0", 6);
+    catalog.send_jobs(&[late.clone(), sound], &[]);
+    assert_eq!(catalog.job_answers(), [JobAnswer::Doubted, committed(6)]);
+    for _ in 0..10 {
+        catalog.wait(Duration::from_secs(10));
+        assert_eq!(catalog.commit(&late), JobAnswer::Doubted);
+    }
+    catalog.bucket.insert(key, found);
+    assert_eq!(catalog.commit(&late), committed(5));
+}
+
+#[test]
 fn a_false_404_or_a_store_error_leaves_the_job_open() {
     let mut catalog = with_run();
     let commit = catalog.stage("fix.0.0", 5);

@@ -252,9 +252,11 @@ impl Harness {
             bundles: bundles.map(BundleId).collect(),
             kind: OpenKind::Function {
                 sources: sources.iter().map(|source| self.table(source).pin()).collect(),
+                lookups: Vec::new(),
                 columns: output,
                 block_column: "block_number".into(),
                 evolve_schema: false,
+                intent: Default::default(),
                 new_table,
             },
         }

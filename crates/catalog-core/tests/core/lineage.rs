@@ -1,6 +1,7 @@
 use std::ops::Range;
 
 use rebundle_catalog_core::{Edit, Result, read};
+use rebundle_model::api::stale::Cause;
 use rebundle_model::catalog_link::{JobAnswer, Open, Opened};
 
 use crate::harness::{Harness, RETENTION, columns, committed, id, superseded};
@@ -18,7 +19,7 @@ impl Harness {
         self.try_open(&open)
     }
 
-    fn land(&mut self, run: &str, bundle: u64) -> JobAnswer {
+    pub fn land(&mut self, run: &str, bundle: u64) -> JobAnswer {
         let commit = self.stage(&format!("{run}.{}.0", bundle * 1000), 7);
         self.commit(&commit)
     }
@@ -30,7 +31,9 @@ impl Harness {
     }
 
     pub fn stale(&self, table: &str) -> Vec<String> {
-        let stale = read::detail(&self.state, &id(table)).unwrap().stale;
+        let mut stale = read::detail(&self.state, &id(table)).unwrap().stale;
+        // Here each run has a function of its own, and few cover their sources.
+        stale.retain(|it| ![Cause::OlderFunction, Cause::Missing].contains(&it.cause));
         stale.iter().map(|it| format!("{} {}", it.blocks, it.reason)).collect()
     }
 }
@@ -147,6 +150,27 @@ fn a_stopped_update_is_not_repeated_over_what_it_has_done() {
     assert!(catalog.open_over("twice", "swaps", "swaps", 0..2).is_err());
     catalog.derive("rest", "swaps", "swaps", 1..2);
     assert_eq!(catalog.stale("swaps"), NONE);
+}
+
+#[test]
+fn no_update_builds_on_what_a_stopped_run_has_done_until_that_is_finished() {
+    for sources in [&["swaps"][..], &[]] {
+        let mut catalog = Harness::new();
+        catalog.write("seed", "swaps", 0..5, 1);
+        let stopped = catalog.submit("add", "swaps", 0..4, columns(), sources);
+        catalog.try_open(&stopped).unwrap();
+        assert_eq!([0, 1].map(|it| catalog.land("add", it)), [committed(7), committed(7)]);
+        catalog.close("add");
+        for bundles in [0..2, 0..1, 1..3] {
+            let problem = catalog.open_over("twice", "swaps", "swaps", bundles).unwrap_err();
+            assert!(problem.message.contains("rewritten in blocks 2000:4000: run `add`"));
+        }
+        catalog.derive("outside", "swaps", "swaps", 4..5);
+        catalog.derive("some", "swaps", "swaps", 2..3);
+        assert!(catalog.open_over("twice", "swaps", "swaps", 0..2).is_err());
+        catalog.derive("rest", "swaps", "swaps", 3..4);
+        catalog.derive("next", "swaps", "swaps", 0..2);
+    }
 }
 
 #[test]

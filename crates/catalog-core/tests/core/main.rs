@@ -2,6 +2,7 @@
 
 mod collection;
 mod commits;
+mod evolution;
 mod faults;
 mod harness;
 mod histories;
@@ -13,6 +14,7 @@ mod revisions;
 mod rollback;
 #[cfg(feature = "sabotage")]
 mod sabotage;
+mod stale;
 mod tables;
 mod unchanged;
 mod uploads;

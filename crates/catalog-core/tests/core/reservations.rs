@@ -5,6 +5,7 @@ use rebundle_model::catalog_link::{JobAnswer, Open, OpenKind};
 use rebundle_model::{ProblemKind, RunSeq};
 
 use crate::harness::{Harness, columns, committed, id, superseded};
+use crate::rollback::assert_conflict;
 
 impl Harness {
     /// A submit that has reserved its number, and is on its way.
@@ -132,4 +133,31 @@ fn unused_reservations_lapse_and_only_their_own_user_can_crowd_them_out() {
     assert_eq!(catalog.withdraw("old", Some("bo")).unwrap_err().kind, ProblemKind::Forbidden);
     flood(&mut catalog, "ada", 30_000..30_001, u64::MAX);
     assert_eq!(catalog.refusal(&lapsed), ProblemKind::Invalid);
+}
+
+/// The simulator's scenario 5008434, with the dice of 5008506.
+#[test]
+fn a_late_rollback_is_left_only_to_a_newer_one_that_has_yet_to_reach_its_bundle() {
+    let mut catalog = Harness::new();
+    for (run, rows) in [("first", 1), ("second", 2), ("bug", 3), ("last", 4)] {
+        catalog.write(run, "t", 0..3, rows);
+    }
+    let [late, newer, newest] =
+        [("late", "bug"), ("newer", "last"), ("newest", "first")].map(|(run, undone)| Open {
+            kind: OpenKind::Rollback(id(undone)),
+            ..catalog.reserve(run, 0..0, false)
+        });
+    catalog.try_open(&newer).unwrap();
+    for job in ["newer.0.0", "newer.1000.0", "newer.2000.0"] {
+        assert_eq!(catalog.restore(job), committed(3));
+    }
+    catalog.try_open(&newest).unwrap();
+    assert_eq!(catalog.restore("newest.0.0"), superseded("newer"));
+
+    catalog.try_open(&late).unwrap();
+    assert_conflict(&catalog.restore("late.0.0"), "`newer` got there first");
+    assert_eq!(catalog.restore("late.1000.0"), superseded("newer"));
+    assert_eq!(catalog.restore("newest.1000.0"), committed(2));
+    catalog.close("newest");
+    assert_conflict(&catalog.restore("late.2000.0"), "`newer` got there first");
 }

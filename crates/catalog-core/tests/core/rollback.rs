@@ -86,6 +86,35 @@ fn rolling_back_a_rollback_brings_the_run_back() {
 }
 
 #[test]
+fn rolling_back_one_rollback_does_not_overrule_another() {
+    let roll_back = |catalog: &mut Harness, run: &str, undone: &str| {
+        let answers = catalog.undo(run, OpenKind::Rollback(id(undone)));
+        answers.map(|_| catalog.rows("swaps")[0].1).map_err(|it| it.message)
+    };
+    let refused =
+        |run, why| Err(format!("run `{run}` cannot be rolled back: it was {why} run `bad`"));
+    for first in [OpenKind::Rollback(id("bad")), OpenKind::Restore(id("good"))] {
+        let mut catalog = Harness::new();
+        catalog.write("good", "swaps", 0..1, 1);
+        catalog.write("bad", "swaps", 0..1, 2);
+        catalog.undo("first", first).unwrap();
+        for (run, undone, expected) in [
+            ("idle", "bad", Ok(1)),
+            ("no", "idle", refused("idle", "`first` that undid")),
+            ("back", "first", Ok(2)),
+            ("back-again", "first", Ok(2)),
+            ("no", "back-again", refused("back-again", "`back` that brought back")),
+            ("forth", "back", Ok(1)),
+            ("back-once-more", "first", Ok(2)),
+            ("last", "bad", Ok(1)),
+            ("no", "first", refused("first", "`last` that undid")),
+        ] {
+            assert_eq!(roll_back(&mut catalog, run, undone), expected, "{run} of {undone}");
+        }
+    }
+}
+
+#[test]
 fn a_bundle_that_a_rollback_left_absent_still_fences_older_runs_and_tells_them() {
     let mut catalog = Harness::new();
     catalog.open("oldest", "swaps", 0..2);

@@ -7,18 +7,23 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rebundle_catalog_core::collect::{self, OFFER_LIFE};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Answer, Command, Config, Edit, Records, Sabotaged, Sighting, read};
+use rebundle_catalog_core::{
+    Answer, Command, Config, Edit, Records, Result, Sabotaged, Sighting, read,
+};
 use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{BundleId, ProblemKind};
 
 use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, id};
 
+fn offer(catalog: &mut Harness, table: &str, contents: &[u64], seen: u64) -> Result<Answer> {
+    let digests = contents.iter().map(|content| Digest((*content).into())).collect();
+    catalog.command(Command::OfferUploads(id(table), digests, Some(seen)))
+}
+
 /// The first half of an import. Each number stands for the content of one file.
 fn upload(catalog: &mut Harness, table: &str, contents: &[u64]) -> Vec<SourceFile> {
-    let digests = contents.iter().map(|content| Digest((*content).into())).collect();
-    let Ok(Answer::Uploads(places)) = catalog.command(Command::OfferUploads(id(table), digests))
-    else {
+    let Ok(Answer::Uploads(places)) = offer(catalog, table, contents, catalog.revision()) else {
         panic!("no places were offered")
     };
     let put = |(place, content): (_, &u64)| {
@@ -113,6 +118,22 @@ fn an_import_that_was_given_up_on_is_refused_and_a_late_delete_spares_its_repeat
     assert!(is_garbage(&paused_collector, &slow[0].key));
     assert!(!is_garbage(&paused_collector, &repeat[0].key));
     catalog.import_files("logs", slow).unwrap_err();
+}
+
+#[test]
+fn an_overtaken_offer_holds_nothing_and_gives_only_the_places_of_held_files() {
+    let mut catalog = Harness::new();
+    let seen = catalog.revision();
+    let files = import(&mut catalog, "logs", &[0, 1]);
+    let Ok(Answer::Uploads(places)) = offer(&mut catalog, "logs", &[0, 1], seen) else {
+        panic!("a second import of the same files was refused")
+    };
+    assert!(places.iter().map(ToString::to_string).eq(files.iter().map(|it| it.key.clone())));
+    assert_eq!(offer(&mut catalog, "logs", &[1, 2], seen).unwrap_err().kind, ProblemKind::Conflict);
+
+    catalog.edit(Edit::Drop(id("logs"))).unwrap();
+    offer(&mut catalog, "logs", &[0, 1], seen).unwrap();
+    assert_eq!(kept_after(&mut catalog, RETENTION, &files), [false, false]);
 }
 
 #[test]

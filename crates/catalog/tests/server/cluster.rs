@@ -15,6 +15,7 @@ use rebundle_model::catalog_link::{
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::schema::{Column, ColumnType};
+use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, Epoch, JobId, Problem, TableId, layout};
 use rebundle_node::init::{self, NewCluster};
 use rebundle_node::link::Dialer;
@@ -108,6 +109,16 @@ impl Cluster {
     }
 
     pub async fn open(&mut self, run: &str, target: &str, bundles: Range<u64>) -> TableId {
+        self.open_over(run, Vec::new(), target, bundles).await
+    }
+
+    pub async fn open_over(
+        &mut self,
+        run: &str,
+        sources: Vec<TablePin>,
+        target: &str,
+        bundles: Range<u64>,
+    ) -> TableId {
         let open = Open {
             seq: None,
             run: id(run),
@@ -117,10 +128,12 @@ impl Cluster {
             target: id(target),
             bundles: bundles.map(BundleId).collect(),
             kind: OpenKind::Function {
-                sources: Vec::new(),
+                sources,
+                lookups: Vec::new(),
                 columns: vec![Column::new("block_number", ColumnType::Long)],
                 block_column: "block_number".into(),
                 evolve_schema: false,
+                intent: Default::default(),
                 new_table: TableId(Uuid::new_v4()),
             },
         };

@@ -66,7 +66,8 @@ impl Cluster {
 
     /// What a run that reads `source` now would find in the bucket.
     async fn listing(&mut self, source: &str) -> Listing {
-        let describe = Call::Describe { sources: vec![id(source)], target: id("other") };
+        let describe =
+            Call::Describe { sources: vec![id(source)], target: id("other"), reads: Vec::new() };
         let Ok(CallAnswer::Described { sources, target: None }) = self.call(describe).await else {
             panic!("{source} was not described")
         };
@@ -279,7 +280,7 @@ async fn an_upload_needs_no_key_and_a_digest_cannot_choose_its_place() {
         digests: vec![digest.into()],
         checksums: vec![],
     };
-    let upload = cluster.client.uploads(&request(&"ab".repeat(16))).await.unwrap().remove(0);
+    let upload = cluster.client.uploads(&request(&"ab".repeat(16)), None).await.unwrap().remove(0);
     let put = reqwest::Client::new()
         .put(upload.url)
         .headers(rebundle_s3::create_headers(None).unwrap())
@@ -289,7 +290,7 @@ async fn an_upload_needs_no_key_and_a_digest_cannot_choose_its_place() {
         .unwrap();
     assert!(put.status().is_success());
     assert_eq!(cluster.bucket.head(&upload.key.into()).await.unwrap().size, 4);
-    let outside = cluster.client.uploads(&request(&format!("{:a<32}", "../"))).await;
+    let outside = cluster.client.uploads(&request(&format!("{:a<32}", "../")), None).await;
     assert_eq!(refusal(outside), ProblemKind::Invalid);
 }
 
@@ -317,8 +318,11 @@ async fn an_analyst_reads_everything_and_changes_only_their_own_tables() {
                 .await,
         ),
         refusal(
-            ada.uploads(&UploadRequest { table: id("logs"), digests: vec![], checksums: vec![] })
-                .await,
+            ada.uploads(
+                &UploadRequest { table: id("logs"), digests: vec![], checksums: vec![] },
+                None,
+            )
+            .await,
         ),
         refusal(
             ada.publish(&id("ada.swaps"), &Publish { name: id("swaps"), allow_shrink: false })

@@ -1,4 +1,4 @@
-//! Reads one top-level column of one row group: each route's rows, or which rows pass predicates.
+//! Reads one top-level column of one row group: each route's rows, and which rows pass predicates.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -8,17 +8,17 @@ use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, concat, take};
 use arrow::datatypes::{DataType, TimeUnit};
-use parquet::basic::Type;
 use parquet::errors::Result as ParquetResult;
 
 use super::ColumnPredicate;
-use super::byte_array::{ByteArrayDecoder, each};
 use super::chunk::ChunkBytes;
+use super::flat::{FlatDecoder, is_flat};
 use super::footer::guarded;
 use super::gather::Gather;
 use super::leaf::Leaf;
 use super::pages::Pages;
 use super::plan::OpenFile;
+use super::predicate::evaluate_each;
 use super::selection::Selection;
 use super::spill::SpillFile;
 use super::stock::StockDecoder;
@@ -34,6 +34,8 @@ pub(super) struct Limits {
     pub step_rows: usize,
     /// Decoded bytes for each Parquet column.
     pub leaf_bytes: usize,
+    /// Of pages that have been tested, and are kept to be delivered.
+    pub held_bytes: usize,
     /// Whether [`ColumnReader::spill`] is to come.
     pub spills: bool,
 }
@@ -46,16 +48,17 @@ pub(super) struct ColumnReader {
     root: usize,
     /// Applied to what [`StockDecoder`] gives.
     convert: fn(ArrayRef) -> ArrayRef,
-    /// The next row to decode, and how many the decoder must pass over to reach it.
+    /// The next row to deliver.
     row: usize,
-    skip: usize,
     most_bytes: usize,
     outputs: Vec<Output>,
+    /// For each predicate, a bit for each of the tested rows.
     passed: Vec<BooleanBufferBuilder>,
+    tested: Range<usize>,
 }
 
 enum Decoder {
-    ByteArray(Box<ByteArrayDecoder>),
+    Flat(Box<FlatDecoder>),
     Stock(Box<StockDecoder>),
 }
 
@@ -100,9 +103,9 @@ impl Output {
     }
 
     fn close(&mut self) -> ParquetResult<()> {
-        if let Some(ty) = self.dense.as_ref().filter(|_| !self.open.is_empty()) {
+        if !self.open.is_empty() {
             let bytes = self.open.memory();
-            self.arrays.push_back((self.open.finish(ty)?, bytes));
+            self.arrays.push_back((self.open.finish()?, bytes));
         }
         Ok(())
     }
@@ -142,22 +145,19 @@ impl ColumnReader {
         let layout = footer.metadata().file_metadata().schema_descr();
         let root = layout.get_column_root_idx(leaf_range.start);
         let ty = scan_type(footer.schema().field(root).data_type());
-        let is_bytes = !limits.spills
-            && layout.column(leaf_range.start).physical_type() == Type::BYTE_ARRAY
-            && matches!(ty, DataType::BinaryView | DataType::Utf8View);
         let metadata = footer.metadata().row_group(group);
         let pages = leaf_range.clone().zip(chunks);
         let mut pages = pages.map(|(leaf, bytes)| Pages::new(bytes, metadata.column(leaf)));
-        let decoder = if is_bytes {
+        let decoder = if !limits.spills && is_flat(footer, leaf_range.start) {
             let pages = pages.next().expect("a column has a leaf");
-            Decoder::ByteArray(Box::new(ByteArrayDecoder::new(pages, ty, limits)))
+            Decoder::Flat(Box::new(FlatDecoder::new(pages, ty, limits)))
         } else {
             let leaves = pages.map(|pages| Leaf::new(pages, has_nanoseconds(&ty))).collect();
             Decoder::Stock(Box::new(StockDecoder::new(file, group, leaf_range, leaves, limits)))
         };
         let (outputs, passed) = (Vec::new(), Vec::new());
         let (file, convert) = (file.clone(), std::convert::identity);
-        Self { file, decoder, root, convert, row: 0, skip: 0, most_bytes, outputs, passed }
+        Self { file, decoder, root, convert, row: 0, most_bytes, outputs, passed, tested: 0..0 }
     }
 
     pub fn name(&self) -> &String {
@@ -171,16 +171,15 @@ impl ColumnReader {
 
     /// Makes [`Self::read`] decode a route's rows, which it wants as `ty`.
     pub fn serve(&mut self, route: usize, ty: &DataType) {
-        let is_dense = matches!(ty, DataType::Binary | DataType::Utf8)
-            && matches!(self.decoder, Decoder::ByteArray(_));
+        let is_dense = matches!(ty, DataType::Binary | DataType::Utf8) && self.has_byte_strings();
         let stored = self.file.footer.schema().field(self.root).data_type();
         let dense = is_dense.then(|| dense_type(&scan_type(stored)));
-        self.outputs.push(Output {
-            route,
-            dense,
-            arrays: VecDeque::new(),
-            open: Gather::default(),
-        });
+        let open = Gather::new(&scan_type(stored));
+        self.outputs.push(Output { route, dense, arrays: VecDeque::new(), open });
+    }
+
+    fn has_byte_strings(&self) -> bool {
+        matches!(&self.decoder, Decoder::Flat(flat) if flat.has_byte_strings())
     }
 
     /// Decodes all of the column now, and then reads it from `file`.
@@ -189,21 +188,20 @@ impl ColumnReader {
         stock.spill(file).await
     }
 
-    /// Passes over the rows before `row`, and waits for some of those up to `end`.
-    async fn ready(&mut self, row: usize, end: usize) -> Result<usize, Error> {
-        self.skip += row - std::mem::replace(&mut self.row, row);
+    /// Waits for the first of `rows`, and gives those that are ready. None before `needed` is
+    /// asked for again.
+    async fn ready(&mut self, rows: Range<usize>, needed: usize) -> Result<Range<usize>, Error> {
         let ready = match &mut self.decoder {
-            Decoder::ByteArray(decoder) => decoder.ready(&mut self.skip).await?,
-            Decoder::Stock(stock) => stock.ready(&mut self.skip).await?,
+            Decoder::Flat(flat) => flat.ready(rows.start, needed).await?,
+            Decoder::Stock(stock) => stock.ready(rows.start).await?,
         };
-        Ok(ready.min(end - row))
+        Ok(rows.start..rows.end.min(rows.start + ready))
     }
 
     /// Decodes the selected rows before `until`, or as many as fit but at least one. Returns the
     /// row before which all are ready to take.
     pub async fn read(&mut self, selection: &Selection, until: usize) -> Result<usize, Error> {
-        let has_views = matches!(self.decoder, Decoder::ByteArray(_))
-            && !self.outputs.iter().any(Output::is_dense);
+        let has_views = self.has_byte_strings() && !self.outputs.iter().any(Output::is_dense);
         loop {
             let rest = self.row.max(selection.rows.start)..selection.rows.end;
             let gaps =
@@ -219,15 +217,16 @@ impl ColumnReader {
             }
             // A page is costly to bring back into the cache, so it gives views ahead of need.
             let ahead = if has_views { first + self.most_bytes / ROW_BYTES } else { until };
-            let rows = first..first + self.ready(first, ahead.clamp(until, rest.end)).await?;
-            self.row += guarded(&self.file.object.key, || match &mut self.decoder {
-                Decoder::ByteArray(it) => it.route(rows, until, selection, &mut self.outputs),
+            let rows = self.ready(first..ahead.clamp(until, rest.end), first).await?;
+            let count = guarded(&self.file.object.key, || match &mut self.decoder {
+                Decoder::Flat(it) => it.route(rows, until, selection, &mut self.outputs),
                 Decoder::Stock(stock) => {
                     let array = (self.convert)(stock.take(rows.len()));
                     let select = |it: &mut Output| it.select(&array, selection, rows.clone());
                     self.outputs.iter_mut().try_for_each(select).map(|()| array.len())
                 }
             })?;
+            self.row = first + count;
         }
     }
 
@@ -237,28 +236,43 @@ impl ColumnReader {
         guarded(&self.file.object.key, || output.expect("the route is served").take(rows))
     }
 
-    /// Judges `rows`, which follow those last judged, and keeps the answers for [`Self::passed`].
+    /// For each predicate, which rows from `start` on pass it. Only the `wanted` need be right.
+    /// It gives fewer, but at least one, if it could not keep their pages to deliver them.
     pub async fn test(
         &mut self,
-        rows: Range<usize>,
+        start: usize,
+        wanted: &BooleanBuffer,
         predicates: &[ColumnPredicate],
-    ) -> Result<(), Error> {
-        self.passed.resize_with(predicates.len(), || BooleanBufferBuilder::new(rows.len()));
-        while self.row < rows.end {
-            let count = self.ready(self.row.max(rows.start), rows.end).await?;
+    ) -> Result<Vec<BooleanBuffer>, Error> {
+        // Another column may have cut the last test short, so some of these rows may be done.
+        let end = start + wanted.len();
+        let (gone, kept) = (start - self.tested.start, self.tested.end.saturating_sub(start));
+        self.passed.resize_with(predicates.len(), || BooleanBufferBuilder::new(0));
+        for passed in &mut self.passed {
+            let before = std::mem::replace(passed, BooleanBufferBuilder::new(wanted.len())).build();
+            passed.append_buffer(&before.slice(gone.min(before.len()), kept));
+        }
+        self.tested = start..start + kept;
+        while self.tested.end < end {
+            let needed = if self.outputs.is_empty() { self.tested.end } else { start };
+            let is_full = matches!(&self.decoder, Decoder::Flat(flat) if flat.is_full(needed));
+            if is_full && !self.outputs.is_empty() && !self.tested.is_empty() {
+                break;
+            }
+            let rows = self.ready(self.tested.end..end, needed).await?;
+            let wanted = wanted.slice(rows.start - start, rows.len());
             let passed = guarded(&self.file.object.key, || match &mut self.decoder {
-                Decoder::ByteArray(decoder) => decoder.test(count, predicates),
-                Decoder::Stock(stock) => each(predicates, &(self.convert)(stock.take(count))),
+                _ if !wanted.has_true() => Ok(vec![wanted; predicates.len()]),
+                Decoder::Flat(flat) => flat.test(rows.start, &wanted, predicates),
+                Decoder::Stock(stock) => {
+                    evaluate_each(predicates, &(self.convert)(stock.take(rows.len())))
+                }
             })?;
             self.passed.iter_mut().zip(passed).for_each(|(all, more)| all.append_buffer(&more));
-            self.row += count;
+            self.tested.end = rows.end;
         }
-        Ok(())
-    }
-
-    /// For each predicate.
-    pub fn passed(&mut self) -> impl Iterator<Item = BooleanBuffer> {
-        self.passed.drain(..).map(BooleanBufferBuilder::build)
+        let count = self.tested.end.min(end) - start;
+        Ok(self.passed.iter().map(|passed| passed.finish_cloned().slice(0, count)).collect())
     }
 }
 

@@ -30,21 +30,25 @@ pub(super) struct GroupReader {
     /// The position of the row group's first row.
     first_row: u64,
     file: Arc<OpenFile>,
-    tests: Vec<(Tests, ColumnReader)>,
+    /// For the first of the readers.
+    tests: Vec<Tests>,
     /// For each route, whether any row could take it.
     open_routes: Vec<bool>,
     selection: Selection,
     /// Set until the readers have spilled.
     must_spill: bool,
-    /// The scan's columns that the file has. The one that last cut a batch short is first.
     readers: Vec<ColumnReader>,
+    /// Those of them that serve routes. The one that last cut a batch short is first.
+    delivered: Vec<usize>,
     _credit: Arc<Held>,
 }
 
 impl GroupReader {
     pub fn new(Planned { file, group, chunks, credit }: Planned, options: &ScanOptions) -> Self {
         let leaf_bytes = (options.memory / 4 / chunks.len().max(1)).min(MAX_LEAF_BYTES);
+        let shared = group.delivered.iter().filter(|at| **at < group.tests.len()).count();
         let limits = Limits {
+            held_bytes: options.memory / 8 / shared.max(1),
             step_rows: options.batch_rows.clamp(1, STEP_ROWS),
             leaf_bytes,
             spills: group.spills,
@@ -54,10 +58,9 @@ impl GroupReader {
             let reader = ColumnReader::new(&file, group.index, leaves, &mut chunks, limits);
             reader.reversing(&options.little_endian)
         };
-        let mut readers = group.columns.into_iter().map(reader);
-        let tests = group.tests.into_iter().zip(&mut readers).collect();
-        let mut readers: Vec<_> = readers.collect();
-        for reader in &mut readers {
+        let mut readers: Vec<_> = group.columns.into_iter().map(reader).collect();
+        for at in &group.delivered {
+            let reader = &mut readers[*at];
             for (route, Route { schema, .. }) in options.routes.iter().enumerate() {
                 if let Some((_, field)) = schema.column_with_name(reader.name()) {
                     reader.serve(route, field.data_type());
@@ -70,11 +73,12 @@ impl GroupReader {
             rows,
             first_row,
             file,
-            tests,
+            tests: group.tests,
             open_routes,
             selection,
             must_spill: limits.spills,
             readers,
+            delivered: group.delivered,
             _credit: credit,
         }
     }
@@ -85,7 +89,7 @@ impl GroupReader {
             ((self.rows.start - self.first_row) as usize, options.batch_rows.max(1));
         if self.must_spill {
             let file = SpillFile::create().map_err(|error| unspilled(&self.file, error))?;
-            for readers in self.readers.chunks_mut(SPILLED_AT_ONCE) {
+            for readers in self.readers[self.tests.len()..].chunks_mut(SPILLED_AT_ONCE) {
                 try_join_all(readers.iter_mut().map(|reader| reader.spill(&file))).await?;
             }
             self.must_spill = false;
@@ -95,11 +99,11 @@ impl GroupReader {
         }
         let until = self.selection.end_after(start, most) as u64;
         let mut until = until.min(end - self.first_row) as usize;
-        for place in 0..self.readers.len() {
-            let reached = self.readers[place].read(&self.selection, until).await?;
+        for place in 0..self.delivered.len() {
+            let reached = self.readers[self.delivered[place]].read(&self.selection, until).await?;
             if reached < until {
                 // It will then set the next batch's length before the others decode too much.
-                self.readers[..=place].rotate_right(1);
+                self.delivered[..=place].rotate_right(1);
                 until = reached;
             }
         }
@@ -114,17 +118,20 @@ impl GroupReader {
     }
 
     async fn select(&mut self, start: usize, batch_rows: usize) -> Result<Selection, Error> {
-        let count = self.rows.len().min(TESTED_ROWS.next_multiple_of(batch_rows) as u64) as usize;
-        for (tests, reader) in &mut self.tests {
-            reader.test(start..start + count, &tests.predicates).await?;
-        }
+        let mut count =
+            self.rows.len().min(TESTED_ROWS.next_multiple_of(batch_rows) as u64) as usize;
         let every = |is_open: &bool| match is_open {
             true => BooleanBuffer::new_set(count),
             false => BooleanBuffer::new_unset(count),
         };
         let mut masks: Vec<_> = self.open_routes.iter().map(every).collect();
-        for (tests, reader) in &mut self.tests {
-            for (routes, passed) in tests.routes.iter().zip(reader.passed()) {
+        for (tests, reader) in self.tests.iter().zip(&mut self.readers) {
+            let asking = tests.routes.iter().flat_map(|routes| &masks[routes.clone()]);
+            let wanted = asking.cloned().reduce(|any, mask| &any | &mask).expect("a route asks");
+            let passed = reader.test(start, &wanted, &tests.predicates).await?;
+            count = passed[0].len();
+            masks.iter_mut().for_each(|mask| *mask = mask.slice(0, count));
+            for (routes, passed) in tests.routes.iter().zip(passed) {
                 masks[routes.clone()].iter_mut().for_each(|mask| *mask &= &passed);
             }
         }
@@ -135,9 +142,9 @@ impl GroupReader {
         let key = &self.file.object.key;
         let mut columns = Vec::with_capacity(route.schema.fields().len());
         for field in route.schema.fields() {
-            let reader = self.readers.iter_mut().find(|reader| reader.name() == field.name());
-            columns.push(match reader.filter(|_| rows > 0) {
-                Some(reader) => deliver(reader.take(index, rows)?, field, key)?,
+            let at = self.delivered.iter().find(|at| self.readers[**at].name() == field.name());
+            columns.push(match at.filter(|_| rows > 0) {
+                Some(at) => deliver(self.readers[*at].take(index, rows)?, field, key)?,
                 None => new_null_array(field.data_type(), rows),
             });
         }

@@ -60,12 +60,12 @@ impl Leaf {
         Ok(())
     }
 
-    /// Passes over the first pages, without opening them, while they lie within `rows`.
-    pub async fn skip_pages(&mut self, rows: &mut usize) -> Result<(), Error> {
-        while *rows > 0 && self.rows == 0 {
+    /// Passes over the first pages, without opening them, while they lie between `row` and `end`.
+    pub async fn skip_pages(&mut self, row: &mut usize, end: usize) -> Result<(), Error> {
+        while *row < end && self.rows == 0 {
             let page = self.pages.next().await?;
-            match rows.checked_sub(page.values()) {
-                Some(rest) if !page.is_dictionary() => *rows = rest,
+            match *row + page.values() {
+                next if next <= end && !page.is_dictionary() => *row = next,
                 _ => self.enqueue(page)?,
             }
         }

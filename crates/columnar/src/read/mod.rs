@@ -5,10 +5,12 @@
 //! are evaluated first, and say which routes each row takes. The other columns are decoded only
 //! where a row takes one, and are copied straight into that route's arrays.
 
-mod byte_array;
-mod byte_page;
 mod chunk;
+mod codec;
 mod column;
+mod dictionary;
+mod flat;
+mod flat_page;
 mod footer;
 mod gather;
 mod group;
@@ -21,8 +23,10 @@ mod plan;
 mod predicate;
 mod runs;
 mod selection;
+mod snappy;
 mod spill;
 mod stock;
+mod validity;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -1,25 +1,17 @@
 //! One page: checked, decompressed once, and cut into levels and values.
 
-use std::cell::RefCell;
-use std::io::{self, Read};
-
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::Page;
-use parquet::compression::{CodecOptions, create_codec};
 use parquet::data_type::Int32Type;
 use parquet::encodings::decoding::{Decoder, DeltaBitPackDecoder};
 use parquet::errors::{ParquetError, Result};
 use parquet::schema::types::ColumnDescriptor;
 use parquet::util::bit_util::num_required_bits;
-use zstd::zstd_safe::{DCtx, get_error_name};
 
+use super::codec::decompress;
 use super::runs::Runs;
 use crate::page_header::{PageHeader, PageKind};
-
-thread_local! {
-    static ZSTD: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
-}
 
 pub(super) fn invalid(what: &str) -> ParquetError {
     ParquetError::General(what.to_owned())
@@ -80,41 +72,6 @@ pub(super) fn decode(
         check_lengths(encoding, Sections::of(&page, column)?.values, num_values)?;
     }
     Ok(page)
-}
-
-/// The first `plain` bytes of `body` are not compressed. The result has exactly `size` bytes.
-fn decompress(codec: Compression, body: Bytes, plain: usize, size: usize) -> Result<Bytes> {
-    if codec == Compression::UNCOMPRESSED {
-        return Ok(body);
-    }
-    let (Some((levels, packed)), Some(expected)) =
-        (body.split_at_checked(plain), size.checked_sub(plain))
-    else {
-        return Err(invalid("a page's levels are longer than the page"));
-    };
-    let mut out = Vec::with_capacity(size);
-    out.extend_from_slice(levels);
-    // The `parquet` crate would let these two streams grow without limit.
-    let mut bounded =
-        |stream: &mut dyn Read| stream.take(expected as u64 + 1).read_to_end(&mut out);
-    let written = match codec {
-        _ if expected == 0 => 0,
-        Compression::GZIP(_) => bounded(&mut flate2::bufread::MultiGzDecoder::new(packed))?,
-        Compression::BROTLI(_) => bounded(&mut brotli::Decompressor::new(packed, 4096))?,
-        Compression::ZSTD(_) => {
-            let mut end = io::Cursor::new(&mut out);
-            end.set_position(plain as u64);
-            ZSTD.with_borrow_mut(|zstd| zstd.decompress(&mut end, packed))
-                .map_err(|code| invalid(get_error_name(code)))?
-        }
-        _ => create_codec(codec, &CodecOptions::default())?
-            .ok_or_else(|| invalid("its codec is unknown"))?
-            .decompress(packed, &mut out, Some(expected))?,
-    };
-    if written != expected || out.len() != size {
-        return Err(invalid("a page is not the size that its header says"));
-    }
-    Ok(out.into())
 }
 
 /// The delta encodings of binary values begin with lists of lengths that state their own count.

@@ -45,6 +45,11 @@ impl StoredPage {
         self.header.values as usize
     }
 
+    /// Its size once it is open.
+    pub fn uncompressed_bytes(&self) -> usize {
+        self.header.uncompressed_bytes as usize
+    }
+
     /// Only once: it lets go of the stored bytes, which keep all that was fetched with them alive.
     pub fn open(&mut self, column: &ColumnDescPtr) -> ParquetResult<Page> {
         page::decode(&self.header, std::mem::take(&mut self.body), self.codec, column)

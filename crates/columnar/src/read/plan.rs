@@ -4,7 +4,8 @@
 //! and the rest for pages. Credit is taken before a request starts, and given back once its row
 //! groups have been decoded. When its half is used up, a scan borrows what its pool can spare.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::iter::zip;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -17,6 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::chunk::{ChunkBytes, WINDOWS, fetch};
+use super::flat::is_flat;
 use super::footer::{Footer, TAIL_BYTES, chunk_range};
 use super::object::Object;
 use super::{ColumnPredicate, Input, ScanOptions};
@@ -54,11 +56,15 @@ pub(super) struct Selected {
     /// The position of its first row.
     pub first_row: u64,
     pub rows: Span,
+    /// The smallest column is first, as each spares the later ones some rows.
     pub tests: Vec<Tests>,
     /// For each route, whether any row could take it.
     pub open_routes: Vec<bool>,
-    /// The leaves of each tested column, and then those of the scan's columns that the file has.
+    /// The leaves of each column that is decoded: the tested ones, and then those that are only
+    /// delivered. One that a stock decoder must both test and deliver is among both.
     pub columns: Vec<Range<usize>>,
+    /// Which of those are delivered.
+    pub delivered: Vec<usize>,
     /// Whether its columns are too many to decode side by side.
     pub spills: bool,
     /// Where each of those leaves lies in the file.
@@ -168,13 +174,21 @@ impl Planner {
     fn select(&self, file: &OpenFile) -> Result<Vec<Selected>, Error> {
         let (mut next_row, mut selected) = (file.first_row, Vec::new());
         let routes = &self.options.routes;
-        // A column that the file lacks is null, which passes no predicate.
+        // A column that the file lacks is null.
         let is_present = |it: &ColumnPredicate| !file.footer.leaves(&it.column).is_empty();
+        let may_pass = |it: &ColumnPredicate| it.passes_null || is_present(it);
         let open_routes: Vec<_> =
-            routes.iter().map(|route| route.predicates.iter().all(is_present)).collect();
+            routes.iter().map(|route| route.predicates.iter().all(may_pass)).collect();
         if !open_routes.contains(&true) {
             return Ok(selected);
         }
+        let open = routes.iter().zip(&open_routes).filter(|(_, is_open)| **is_open);
+        let names: HashSet<_> =
+            open.flat_map(|(route, _)| route.schema.fields()).map(|field| field.name()).collect();
+        let wanted: Vec<_> = zip(self.options.schema.fields(), &file.leaves)
+            .filter(|(field, leaves)| !leaves.is_empty() && names.contains(field.name()))
+            .map(|(_, leaves)| leaves.clone())
+            .collect();
         for (index, group) in file.footer.metadata().row_groups().iter().enumerate() {
             let first_row = next_row;
             next_row += group.num_rows() as u64;
@@ -205,18 +219,31 @@ impl Planner {
                 }
             }
             for (at, route) in routes.iter().enumerate().filter(|(at, _)| open_routes[*at]) {
-                route.predicates.iter().for_each(|predicate| add(predicate.clone(), at..at + 1));
+                let predicates = route.predicates.iter().filter(|it| is_present(it));
+                predicates.for_each(|predicate| add(predicate.clone(), at..at + 1));
             }
-            let present = file.leaves.iter().filter(|leaves| !leaves.is_empty()).cloned();
-            let tested = tests.keys().map(|column| file.footer.leaves(column));
-            let columns: Vec<_> = tested.chain(present).collect();
-            let leaves = columns.iter().cloned().flatten();
+            let mut tests: Vec<_> =
+                tests.into_iter().map(|(name, tests)| (file.footer.leaves(&name), tests)).collect();
+            tests.sort_by_key(|(leaves, _)| group.column(leaves.start).uncompressed_size());
+            let (mut columns, tests): (Vec<_>, Vec<_>) = tests.into_iter().unzip();
             let open =
                 |leaf| (group.column(leaf).uncompressed_size() as u64).min(OPEN_COLUMN_BYTES);
-            let spills = columns.len() >= MIN_SPILLED_COLUMNS
-                && leaves.clone().map(open).sum::<u64>() > 2 * self.share(1);
+            let leaves = columns.iter().chain(&wanted).cloned().flatten();
+            let spills = columns.len() + wanted.len() >= MIN_SPILLED_COLUMNS
+                && leaves.map(open).sum::<u64>() > 2 * self.share(1);
+            let deliver = |leaves: &Range<usize>| {
+                let tested = columns[..tests.len()].iter().position(|tested| tested == leaves);
+                tested.filter(|_| !spills && is_flat(&file.footer, leaves.start)).unwrap_or_else(
+                    || {
+                        columns.push(leaves.clone());
+                        columns.len() - 1
+                    },
+                )
+            };
+            let delivered = wanted.iter().map(deliver).collect();
+            let leaves = columns.iter().cloned().flatten();
             let chunks = leaves.map(|leaf| chunk_range(group.column(leaf))).collect();
-            let (tests, open_routes) = (tests.into_values().collect(), open_routes.clone());
+            let open_routes = open_routes.clone();
             selected.push(Selected {
                 index,
                 first_row,
@@ -224,6 +251,7 @@ impl Planner {
                 tests,
                 open_routes,
                 columns,
+                delivered,
                 spills,
                 chunks,
             });

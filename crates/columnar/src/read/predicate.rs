@@ -14,12 +14,13 @@ use crate::types::cast_stored;
 type Test = dyn Fn(&ArrayRef) -> Result<BooleanBuffer, String> + Send + Sync;
 
 /// A test that depends on nothing but one value, so a dictionary's entries can stand for the rows.
-/// Null never passes.
+/// Null fails, whatever the test says, unless [`Self::passing_null`] is used.
 #[derive(Clone)]
 pub struct ColumnPredicate {
     pub column: String,
     /// Takes values in a file's own type.
     test: Arc<Test>,
+    pub(super) passes_null: bool,
 }
 
 impl ColumnPredicate {
@@ -32,14 +33,30 @@ impl ColumnPredicate {
         let test = move |values: &ArrayRef| {
             test(cast_stored(values, field.data_type()).map_err(|loss| loss.to_string())?)
         };
-        Self { column, test: Arc::new(test) }
+        Self { column, test: Arc::new(test), passes_null: false }
     }
 
-    pub(super) fn evaluate(&self, values: &ArrayRef) -> parquet::errors::Result<BooleanBuffer> {
+    /// Lets nulls pass, and so every row of a file that lacks the column.
+    pub fn passing_null(self) -> Self {
+        Self { passes_null: true, ..self }
+    }
+
+    fn evaluate(&self, values: &ArrayRef) -> parquet::errors::Result<BooleanBuffer> {
         let failed = |why| invalid(&format!("column `{}` {why}", self.column));
         let passing = (self.test)(values).map_err(failed)?;
-        Ok(values.logical_nulls().map_or(passing.clone(), |valid| valid.inner() & &passing))
+        Ok(match values.logical_nulls() {
+            None => passing,
+            Some(valid) if self.passes_null => &!valid.inner() | &passing,
+            Some(valid) => valid.inner() & &passing,
+        })
     }
+}
+
+pub(super) fn evaluate_each(
+    predicates: &[ColumnPredicate],
+    values: &ArrayRef,
+) -> parquet::errors::Result<Vec<BooleanBuffer>> {
+    predicates.iter().map(|predicate| predicate.evaluate(values)).collect()
 }
 
 /// Keeps only the rows whose `column` is in `blocks`.
@@ -59,7 +76,7 @@ impl Keep {
             let inside = BooleanArray::from_unary(column.as_primitive::<UInt64Type>(), inside);
             Ok(is_true(&inside))
         };
-        ColumnPredicate { column: self.column.clone(), test: Arc::new(test) }
+        ColumnPredicate { column: self.column.clone(), test: Arc::new(test), passes_null: false }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use arrow::buffer::BooleanBuffer;
+use multiversion::multiversion;
 
 /// Rows are numbered within the row group.
 #[derive(Default)]
@@ -50,6 +51,7 @@ impl Selection {
 }
 
 /// The length of the longest start of `bits` that has at most `count` of them set.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 pub(super) fn extent(bits: &BooleanBuffer, count: usize) -> usize {
     let mut left = count;
     for (word, start) in bits.bit_chunks().iter_padded().zip((0..).step_by(64)) {
@@ -61,18 +63,24 @@ pub(super) fn extent(bits: &BooleanBuffer, count: usize) -> usize {
     bits.len()
 }
 
-fn set_places(bits: &BooleanBuffer) -> Vec<u32> {
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+pub(super) fn set_places(bits: &BooleanBuffer) -> Vec<u32> {
     let count = bits.count_set_bits();
     if count == bits.len() {
         return (0..count as u32).collect();
     }
-    let mut places = Vec::with_capacity(count);
+    // Places are written eight at a time, so that few branches depend on the bits.
+    let (mut places, mut end) = (vec![0; count + 8], 0);
     for (mut word, start) in bits.bit_chunks().iter_padded().zip((0..).step_by(64)) {
-        places.extend((0..word.count_ones()).map(|_| {
-            let place = start + word.trailing_zeros();
-            word &= word - 1;
-            place
-        }));
+        let count = word.count_ones() as usize;
+        for eight in &mut places[end..].as_chunks_mut::<8>().0[..count.div_ceil(8)] {
+            for place in eight {
+                *place = start + word.trailing_zeros();
+                word &= word.wrapping_sub(1);
+            }
+        }
+        end += count;
     }
+    places.truncate(count);
     places
 }

@@ -32,7 +32,9 @@ pub(super) struct StockDecoder {
     reader: Option<ParquetRecordBatchReader>,
     /// What is left of the last step.
     decoded: Option<ArrayRef>,
-    /// Rows of the row group after that.
+    /// The first row of that.
+    row: usize,
+    /// Rows of the row group after it.
     rows_left: usize,
     /// Steps that were decoded ahead, and come next.
     spilled: VecDeque<Spilled>,
@@ -56,17 +58,18 @@ impl StockDecoder {
             limits,
             reader: None,
             decoded: None,
+            row: 0,
             rows_left,
             spilled,
         }
     }
 
-    /// Counts `skip` down to nothing, and says how many of the rows after those can be taken.
-    pub async fn ready(&mut self, skip: &mut usize) -> Result<usize, Error> {
+    /// Passes over the rows before `row`, and says how many can then be taken.
+    pub async fn ready(&mut self, row: usize) -> Result<usize, Error> {
         if let (None, [leaf]) = (&self.reader, &mut self.leaves[..])
             && !leaf.is_repeated()
         {
-            leaf.skip_pages(skip).await?;
+            leaf.skip_pages(&mut self.row, row).await?;
             self.rows_left = leaf.rows_left();
         }
         loop {
@@ -75,8 +78,8 @@ impl StockDecoder {
                     self.decoded = Some(spilled.read().map_err(|it| unspilled(&self.file, it))?);
                 }
                 0 => self.decoded = Some(self.decode_step().await?),
-                rows if *skip == 0 => return Ok(rows),
-                rows => *skip -= self.take(rows.min(*skip)).len(),
+                rows if self.row == row => return Ok(rows),
+                rows => drop(self.take(rows.min(row - self.row))),
             }
         }
     }
@@ -94,6 +97,7 @@ impl StockDecoder {
     pub fn take(&mut self, rows: usize) -> ArrayRef {
         let array = self.decoded.take().expect("rows are taken only when ready");
         self.decoded = (rows < array.len()).then(|| array.slice(rows, array.len() - rows));
+        self.row += rows;
         array.slice(0, rows)
     }
 

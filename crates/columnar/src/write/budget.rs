@@ -1,9 +1,5 @@
 //! What one file's columns may spend between them: bytes to save time, and memory to save bytes.
 
-use std::collections::HashMap;
-
-use parquet::schema::types::ColumnPath;
-
 /// A slower way to write a page is always taken if it saves this share of it.
 const WORTHWHILE_SAVING: f64 = 0.25;
 /// Smaller savings are lost only while together they stay under this share of the file.
@@ -15,9 +11,6 @@ pub(super) struct EncodingBudget {
     pub file_bytes: u64,
     /// The part of the writer's memory that nothing holds.
     pub free_memory: usize,
-    /// For columns that had to be written again: the entries that their later dictionaries may reach
-    /// before they fall back.
-    pub min_entries: HashMap<ColumnPath, usize>,
     lost_bytes: f64,
 }
 

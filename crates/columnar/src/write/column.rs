@@ -13,6 +13,7 @@ use parquet::schema::types::ColumnDescPtr;
 
 use super::budget::EncodingBudget;
 use super::encoder::Encoder;
+use super::history::ColumnHistory;
 use super::packing::bounds;
 use super::row_group::Chunk;
 use super::values::{Physical, VECTOR_LEN, ValueBuffer, Values};
@@ -29,7 +30,12 @@ pub(super) struct FlatColumn {
 
 impl FlatColumn {
     /// `None` for booleans and nested types.
-    pub fn new(column: ColumnDescPtr, ty: &DataType, page_bytes: usize) -> Option<Self> {
+    pub fn new(
+        column: ColumnDescPtr,
+        ty: &DataType,
+        page_bytes: usize,
+        history: ColumnHistory,
+    ) -> Option<Self> {
         let physical = match (ty, column.physical_type()) {
             _ if ty.is_nested() => return None,
             (_, Type::BOOLEAN | Type::INT96) => return None,
@@ -40,7 +46,7 @@ impl FlatColumn {
             (_, Type::FIXED_LEN_BYTE_ARRAY) => Physical::Fixed(column.type_length() as usize),
             (_, Type::BYTE_ARRAY) => Physical::Bytes,
         };
-        let encoder = Encoder::new(column.clone(), physical, page_bytes);
+        let encoder = Encoder::new(column.clone(), physical, page_bytes, history);
         Some(Self { column, physical, encoder, nulls: 0, bounds: None })
     }
 
@@ -73,11 +79,12 @@ impl FlatColumn {
             let values = values(self.physical, &present, taken.clone(), scratch);
             self.encoder.add(nulls.as_ref(), values, budget)?;
         }
+        self.encoder.end_step();
         Ok(())
     }
 
-    pub fn finish(self, budget: &mut EncodingBudget) -> Result<Chunk> {
-        let pages = self.encoder.finish(budget)?;
+    pub fn finish(self, budget: &mut EncodingBudget) -> Result<(Chunk, ColumnHistory)> {
+        let (pages, history) = self.encoder.finish(budget)?;
         let ((low, high), nulls) = (self.bounds.unzip(), Some(self.nulls));
         let narrow = |bound: Option<i64>| bound.map(|bound| bound as i32);
         let statistics = match self.physical {
@@ -85,7 +92,7 @@ impl FlatColumn {
             _ => Statistics::int64(low, high, None, nulls, false),
         };
         let metadata = pages.metadata(self.column).set_statistics(statistics).build()?;
-        Ok(Chunk { metadata, pieces: pages.pieces })
+        Ok((Chunk { metadata, pieces: pages.pieces }, history))
     }
 }
 

@@ -5,23 +5,31 @@
 //! it is, or only Huffman-coded, if that loses little.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
+use parquet::basic::Encoding;
 
 use super::budget::EncodingBudget;
 use super::frame::{self, Codec, MAX_BLOCK_BYTES};
+use super::history::Memo;
 use super::huffman;
-use super::values::{ANY, Values};
+use super::values::{ANY, HEX_MARK, Values};
 
 const SAMPLES: usize = 4;
 const SAMPLE_BYTES: usize = 512;
+const GLANCE_BYTES: usize = 128;
 /// No block that zstd makes of fewer bytes is much smaller.
 const FEW_BYTES: usize = 64;
+/// Raw values of this size are copied once, not through the frame's buffer.
+const OWN_PIECE_BYTES: usize = 16 << 10;
 /// The shortest match that zstd's first level looks for, and about what it takes to store one.
 const MIN_MATCH: usize = 6;
 const MATCH_BITS: f64 = 18.0;
 /// Bytes that Huffman coding leaves this much of are not searched for short matches.
 const RANDOM: f64 = 0.98;
+/// What Huffman coding leaves of random hex digits, with or without marks.
+const HEX_RATIOS: Range<f64> = 0.49..0.53;
 /// Suffixes and their lengths already take more than padded words do under zstd, as other writers
 /// store them. So the bytes lost on them count for more.
 const SUFFIX_WEIGHT: f64 = 1.5;
@@ -33,19 +41,67 @@ enum Part {
     Other,
 }
 
+/// The last estimate for each part of a column's pages.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Estimates {
+    levels: Memo<Estimate>,
+    lengths: Memo<Estimate>,
+    values: Memo<Estimate>,
+    indices: Memo<Estimate>,
+    entries: Memo<Estimate>,
+}
+
+#[derive(Clone, Copy)]
+struct Estimate {
+    ratios: Ratios,
+    /// The size and the [`evenness`] of what it is for.
+    bytes: usize,
+    evenness: f32,
+}
+
+/// The last estimate if it is still trusted and these bytes look the same at a glance, or a new one.
+fn ratios(bytes: &[u8], last: &mut Memo<Estimate>) -> Ratios {
+    let evenness = evenness(bytes);
+    let applies =
+        |last: &Estimate| bytes.len() <= 4 * last.bytes && (evenness - last.evenness).abs() < 0.25;
+    if let Some(last) = last.recall(applies) {
+        return last.ratios;
+    }
+    let ratios = Ratios::estimate(bytes);
+    let is_alike = |last: &Estimate| (ratios.zstd / last.ratios.zstd - 1.0).abs() < 0.1;
+    last.record(Estimate { ratios, bytes: bytes.len(), evenness }, is_alike);
+    ratios
+}
+
+/// The collision entropy of a small sample: eight bits if bytes are random, and none if all equal.
+fn evenness(bytes: &[u8]) -> f32 {
+    let (mut counts, mut taken) = ([0_u16; 256], 0);
+    for part in bytes.chunks_exact(bytes.len() / SAMPLES) {
+        let sample = &part[part.len().saturating_sub(GLANCE_BYTES)..];
+        sample.iter().for_each(|byte| counts[usize::from(*byte)] += 1);
+        taken += sample.len() as u32;
+    }
+    let squares: u32 = counts.iter().map(|count| u32::from(*count).pow(2)).sum();
+    ((taken * (taken - 1)) as f32 / (squares - taken).max(1) as f32).log2()
+}
+
 /// A page's frame, in pieces. It empties `values`, and may keep their buffer.
 pub(super) fn page(
+    encoding: Encoding,
     levels: &[u8],
     head: &[u8],
     values: &mut Vec<u8>,
+    last: &mut Estimates,
     budget: &mut EncodingBudget,
 ) -> io::Result<Vec<Bytes>> {
     let part = if head.len() >= FEW_BYTES { Part::Suffixes } else { Part::Other };
-    let for_levels = choose(levels, Part::Other, budget);
-    let for_values = choose(values, part, budget);
+    let for_levels = choose(levels, Part::Other, &mut last.levels, budget);
+    let like =
+        if encoding == Encoding::RLE_DICTIONARY { &mut last.indices } else { &mut last.values };
+    let for_values = choose(values, part, like, budget);
     let for_head = match (for_levels, for_values) {
         (Codec::Zstd, Codec::Zstd) => Codec::Zstd,
-        _ => choose(head, Part::Lengths, budget),
+        _ => choose(head, Part::Lengths, &mut last.lengths, budget),
     };
     frame::build(levels.len() + head.len() + values.len(), |frame| {
         frame.push(levels, for_levels)?;
@@ -53,8 +109,17 @@ pub(super) fn page(
         let is_full = values.len() >= MAX_BLOCK_BYTES.max(values.capacity() / 8 * 7);
         if for_values == Codec::Raw && is_full {
             frame.push_owned(std::mem::take(values).into_boxed_slice().into());
+        } else if for_values == Codec::Raw && values.len() >= OWN_PIECE_BYTES {
+            frame.push_owned(Bytes::copy_from_slice(values));
+            values.clear();
         }
-        frame.push(values, for_values)?;
+        // Only the first value of a page has its mark among the suffixes.
+        let raw = match for_values {
+            Codec::Hex => HEX_MARK.len() + (values.len() - HEX_MARK.len()) % huffman::hex::DIGITS,
+            _ => 0,
+        };
+        frame.push(&values[..raw], Codec::Raw)?;
+        frame.push(&values[raw..], for_values)?;
         values.clear();
         Ok(())
     })
@@ -64,17 +129,19 @@ pub(super) fn page(
 pub(super) fn dictionary(
     entries: Values,
     has_lengths: bool,
+    last: &mut Estimates,
     budget: &mut EncodingBudget,
 ) -> io::Result<Vec<Bytes>> {
     let bytes = entries.bytes();
     if !has_lengths {
         return frame::build(bytes.len(), |frame| {
-            frame.push(bytes, choose(bytes, Part::Other, budget))
+            frame.push(bytes, choose(bytes, Part::Other, &mut last.entries, budget))
         });
     }
     frame::build(bytes.len() + 4 * entries.len(), |frame| {
         if let Some(width) = entries.width().filter(|width| frame::WIDTHS.contains(width))
-            && let codec @ (Codec::Raw | Codec::Huffman) = choose(bytes, Part::Other, budget)
+            && let codec @ (Codec::Raw | Codec::Hex | Codec::Huffman) =
+                choose(bytes, Part::Other, &mut last.entries, budget)
         {
             return frame.push_with_lengths(bytes, width, codec);
         }
@@ -94,11 +161,16 @@ pub(super) fn dictionary(
 }
 
 /// The fastest codec whose loss the budget allows.
-fn choose(bytes: &[u8], part: Part, budget: &mut EncodingBudget) -> Codec {
+fn choose(
+    bytes: &[u8],
+    part: Part,
+    last: &mut Memo<Estimate>,
+    budget: &mut EncodingBudget,
+) -> Codec {
     if bytes.len() < FEW_BYTES {
         return Codec::Raw;
     }
-    let Ratios { huffman, mut zstd, commonest } = Ratios::estimate(bytes);
+    let Ratios { huffman, mut zstd, commonest } = ratios(bytes, last);
     // Where most bytes are padding, zstd gains by matches that are too short for the estimate.
     if part != Part::Lengths {
         zstd = zstd.min(huffman * (1.5 - commonest));
@@ -107,13 +179,14 @@ fn choose(bytes: &[u8], part: Part, budget: &mut EncodingBudget) -> Codec {
     if budget.allows_loss(size, 1.0 - zstd) {
         Codec::Raw
     } else if huffman < 1.0 && budget.allows_loss(size * huffman, 1.0 - zstd / huffman) {
-        Codec::Huffman
+        if HEX_RATIOS.contains(&huffman) { Codec::Hex } else { Codec::Huffman }
     } else {
         Codec::Zstd
     }
 }
 
 /// The size of some bytes under each codec, over their own.
+#[derive(Clone, Copy)]
 pub(super) struct Ratios {
     huffman: f64,
     pub zstd: f64,

@@ -5,9 +5,10 @@ use std::iter::zip;
 
 use multiversion::multiversion;
 use parquet::util::bit_util::num_required_bits;
+use prefetch_index::prefetch_index;
 
 use super::packing::{Integer, pack};
-use super::values::{ANY, VECTOR_LEN, Values, reserve, specialised};
+use super::values::{ANY, HEX_MARK, VECTOR_LEN, Values, reserve, specialised};
 use crate::page_header::put_varint;
 
 const BLOCK_VALUES: usize = 128;
@@ -120,7 +121,9 @@ impl DeltaByteArray {
     /// Takes up to [`VECTOR_LEN`] values.
     pub fn extend(&mut self, values: Values) {
         if values.len() > 0 {
-            specialised!(values.width(), WIDTH => put_suffixes::<WIDTH>(self, values));
+            specialised!(values.width(), WIDTH => {
+                put_suffixes::<WIDTH, { if WIDTH == ANY { 32 } else { WIDTH } }>(self, values)
+            }, 20 32 42 66);
         }
     }
 
@@ -144,76 +147,125 @@ impl DeltaByteArray {
     }
 }
 
+/// A copy or a comparison of varying length is a call and a mispredicted branch. So each takes
+/// `STRIDE` bytes, where a value is no longer than that, and enough follows it.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2"))]
-fn put_suffixes<const WIDTH: usize>(page: &mut DeltaByteArray, values: Values<'_>) {
-    let (all, last) = (values.bytes(), values.len() - 1);
-    let mut prefixes = [0; VECTOR_LEN];
-    let prefixes = &mut prefixes[..=last];
-    prefixes[0] = common_prefix(&page.last, values.get::<WIDTH>(0));
-    let pairs = zip(values.iter::<WIDTH>(), values.slice(1..last + 1).iter::<WIDTH>());
-    for (prefix, (before, value)) in zip(&mut prefixes[1..], pairs) {
-        let is_hopeless = WIDTH == ANY && before.first_chunk::<4>() != value.first_chunk();
-        *prefix = if is_hopeless { 0 } else { common_prefix(before, value) };
-    }
-    values.get::<WIDTH>(last).clone_into(&mut page.last);
+fn put_suffixes<const WIDTH: usize, const STRIDE: usize>(
+    page: &mut DeltaByteArray,
+    values: Values<'_>,
+) {
+    const STAGED: usize = 2048;
+    let (all, count, out) = (values.bytes(), values.len(), &mut page.suffixes);
+    let (mut prefixes, mut lengths) = ([0; VECTOR_LEN], [0; VECTOR_LEN]);
+    let (prefixes, lengths) = (&mut prefixes[..count], &mut lengths[..count]);
+    let (mut staged, mut row) = ([0; STAGED + 128], 0);
+    let least = if all.starts_with(HEX_MARK) { HEX_MARK.len() } else { 0 };
+    while row < count {
+        let value = values.get::<WIDTH>(row);
+        let before = if row == 0 { &page.last } else { values.get::<WIDTH>(row - 1) };
+        let prefix = useful(common_prefix(before, value), least);
+        (prefixes[row], lengths[row]) = (prefix as i32, (value.len() - prefix) as i32);
+        reserve(out, value.len() - prefix);
+        out.extend_from_slice(&value[prefix..]);
 
-    let shared: i32 = prefixes.iter().sum();
-    reserve(&mut page.suffixes, all.len() - shared as usize);
-    let mut copied = 0;
-    if WIDTH != ANY && shared > 0 {
-        // A copy of varying length is a call and a mispredicted branch, so each takes a whole width.
-        let mut out = [[0; WIDTH]; 128];
-        for (prefixes, start) in prefixes[..last].chunks(out.len()).zip((0..).step_by(out.len())) {
-            let (out, mut end) = (out.as_flattened_mut(), 0);
-            for (prefix, pair) in
-                zip(prefixes, all[start * WIDTH..].windows(2 * WIDTH).step_by(WIDTH))
-            {
-                let prefix = (*prefix as usize).min(WIDTH);
-                out[end..end + WIDTH].copy_from_slice(&pair[prefix..prefix + WIDTH]);
-                end += WIDTH - prefix;
-            }
-            page.suffixes.extend_from_slice(&out[..end]);
+        let (mut before, mut end) = (values.start::<WIDTH>(row), 0);
+        let mut start = before + value.len();
+        row += 1;
+        while row < count && end < STAGED {
+            let length = values.start::<WIDTH>(row + 1) - start;
+            let Some(ahead) = all.get(start..start + 2 * STRIDE).filter(|_| length <= STRIDE)
+            else {
+                break;
+            };
+            let most = if WIDTH == ANY { length.min(start - before) } else { WIDTH };
+            let prefix = useful(equal_start::<STRIDE>(&all[before..], ahead).min(most), least);
+            staged[end..][..STRIDE].copy_from_slice(&ahead[prefix..][..STRIDE]);
+            // The page has left the cache since the last batch.
+            prefetch_index(&*out, out.len() + end);
+            (prefixes[row], lengths[row]) = (prefix as i32, (length - prefix) as i32);
+            (before, start, end, row) = (start, start + length, end + length - prefix, row + 1);
         }
-        copied = last * WIDTH + prefixes[last] as usize;
-    } else if shared > 0 {
-        for (row, prefix) in prefixes.iter().enumerate().filter(|(_, prefix)| **prefix > 0) {
-            page.suffixes.extend_from_slice(&all[copied..values.start::<WIDTH>(row)]);
-            copied = values.start::<WIDTH>(row) + *prefix as usize;
-        }
+        reserve(out, end);
+        out.extend_from_slice(&staged[..end]);
     }
-    page.suffixes.extend_from_slice(&all[copied..]);
-
+    values.get::<WIDTH>(count - 1).clone_into(&mut page.last);
     page.prefix_lengths.extend(prefixes.iter().copied());
-    for (prefix, value) in zip(&mut *prefixes, values.iter::<WIDTH>()) {
-        *prefix = value.len() as i32 - *prefix;
-    }
-    page.suffix_lengths.extend(prefixes.iter().copied());
+    page.suffix_lengths.extend(lengths.iter().copied());
 }
 
-/// Zero if it is too short to use.
+/// A short prefix is cut to the `least`, which nearly all values share.
 #[inline(always)]
-fn common_prefix(a: &[u8], b: &[u8]) -> i32 {
-    /// The bytes between branches. Nothing could predict where two values differ.
-    const STRETCH: usize = 72;
-    let length = a.len().min(b.len());
-    let mut shared = 0;
-    if length < 8 {
-        shared = zip(a, b).take_while(|(a, b)| a == b).count();
-    }
-    for start in (0..length).step_by(STRETCH).filter(|_| length >= 8) {
-        let end = length.min(start + STRETCH);
-        let (mut at, mut difference) = (end - 8, 0);
-        for offset in (0..(end - start).div_ceil(8)).rev() {
-            let here = (start + 8 * offset).min(end - 8);
-            let eight = |bytes: &[u8]| u64::from_le_bytes(bytes[here..here + 8].as_chunks().0[0]);
-            let found = eight(a) ^ eight(b);
-            at = select_unpredictable(found != 0, here, at);
-            difference = select_unpredictable(found != 0, found, difference);
-        }
-        shared = at + difference.trailing_zeros() as usize / 8;
-        if end == length || difference != 0 {
-            break;
+fn useful(prefix: usize, least: usize) -> usize {
+    select_unpredictable(prefix < MIN_PREFIX_BYTES, prefix.min(least), prefix)
+}
+
+fn common_prefix(a: &[u8], b: &[u8]) -> usize {
+    let (length, mut at) = (a.len().min(b.len()), 0);
+    while at + 32 <= length {
+        let equal = equal_start::<32>(&a[at..], &b[at..]);
+        at += equal;
+        if equal < 32 {
+            return at;
         }
     }
-    select_unpredictable(shared < MIN_PREFIX_BYTES, 0, shared as i32)
+    at + zip(&a[at..], &b[at..]).take_while(|(a, b)| a == b).count()
+}
+
+/// How many of the first `BYTES`, from 16 to 127, are equal before any differs. It takes no branch.
+#[inline(always)]
+fn equal_start<const BYTES: usize>(a: &[u8], b: &[u8]) -> usize {
+    let (a, b, mut equal) = (&a[..BYTES], &b[..BYTES], 0_u128);
+    for at in (0..BYTES.div_ceil(16)).map(|chunk| (16 * chunk).min(BYTES - 16)) {
+        equal |= u128::from(equal_bytes(a[at..].as_chunks().0[0], b[at..].as_chunks().0[0])) << at;
+    }
+    equal.trailing_ones() as usize
+}
+
+/// A bit for each byte.
+#[inline(always)]
+fn equal_bytes(a: [u8; 16], b: [u8; 16]) -> u16 {
+    #[cfg(target_arch = "x86_64")]
+    #[allow(unsafe_code)]
+    // SAFETY: every x86-64 processor has SSE2, and any 16 bytes are a valid vector.
+    unsafe {
+        use std::arch::x86_64::{__m128i, _mm_cmpeq_epi8, _mm_movemask_epi8};
+        let [a, b] = std::mem::transmute::<[[u8; 16]; 2], [__m128i; 2]>([a, b]);
+        _mm_movemask_epi8(_mm_cmpeq_epi8(a, b)) as u16
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    (0..16).fold(0, |bits, at| bits | u16::from(a[at] == b[at]) << at)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::write::values::ValueBuffer;
+
+    #[test]
+    fn suffixes_are_those_of_a_comparison_byte_by_byte() {
+        for seed in 0..2000 {
+            let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+            let longest = *[0, 3, 4, 8, 16, 20, 31, 32, 33, 42, 66, 200].choose(rng).unwrap();
+            let shortest = *[0, longest / 2, longest, longest].choose(rng).unwrap();
+            let (mut all, mut last) = (ValueBuffer::default(), Vec::new());
+            let (mut page, mut plain) = (DeltaByteArray::default(), DeltaByteArray::default());
+            for _ in 0..rng.random_range(1..1200) {
+                let mut value = last[..rng.random_range(0..=last.len())].to_vec();
+                value.resize_with(rng.random_range(shortest..=longest), || rng.random_range(0..3));
+                let prefix = useful(zip(&last, &value).take_while(|(a, b)| a == b).count(), 0);
+                plain.prefix_lengths.extend([prefix as i32].into_iter());
+                plain.suffix_lengths.extend([(value.len() - prefix) as i32].into_iter());
+                plain.suffixes.extend(&value[prefix..]);
+                all.push::<ANY>(&value);
+                last = value;
+            }
+            all.values().vectors().for_each(|values| page.extend(values));
+            let (mut head, mut plain_head) = (Vec::new(), Vec::new());
+            assert!(page.close(&mut head) == plain.close(&mut plain_head), "seed {seed}");
+            assert!(head == plain_head, "seed {seed}");
+        }
+    }
 }

@@ -6,60 +6,50 @@
 
 use std::iter::zip;
 
-use foldhash::fast::RandomState;
 use multiversion::multiversion;
 use prefetch_index::prefetch_index;
 
-use super::values::{ANY, VECTOR_LEN, ValueBuffer, Values, growth, hash, reserve, specialised};
+use super::hash::ValueHasher;
+use super::packing::{changes, pack_indices};
+use super::values::{VECTOR_LEN, ValueBuffer, Values, growth, reserve, specialised};
 
-/// A slot is zero, or has an entry's index in its low bits and a tag from its hash in the others.
+/// A slot has an entry's index in its low bits, and a tag from its hash in the others.
 const INDEX_BITS: u32 = 20;
 const INDEX_MASK: u32 = (1 << INDEX_BITS) - 1;
+/// No entry has this index.
+const EMPTY: u32 = u32::MAX;
 pub(super) const MAX_ENTRIES: usize = INDEX_MASK as usize;
-const SLOTS: usize = 8;
-/// Entries for each bucket. With this many, one bucket in fifty overflows into the next.
-const MAX_LOAD: usize = 4;
-const MIN_BUCKETS: usize = 128;
+/// At the least. A value whose slot is taken goes to the next.
+const SLOTS_PER_ENTRY: usize = 2;
+const MIN_SLOTS: usize = 1024;
 
-/// Its slots are compared all at once. The newest is first.
-#[derive(Clone, Copy, Default)]
-#[repr(align(32))]
-struct Bucket([u32; SLOTS]);
-
-impl Bucket {
-    /// The index in a slot that has this tag. If none has, a number above [`INDEX_MASK`].
-    #[inline(always)]
-    fn find(&self, tag: u32) -> u32 {
-        self.0.iter().fold(u32::MAX, |least, slot| least.min(slot ^ tag))
-    }
-
-    #[inline(always)]
-    fn is_full(&self) -> bool {
-        self.0[SLOTS - 1] != 0
-    }
-
-    #[inline(always)]
-    fn push(&mut self, slot: u32) {
-        self.0 = std::array::from_fn(|at| if at == 0 { slot } else { self.0[at - 1] });
-    }
+/// The index in a slot that has this hash's tag. Otherwise [`INDEX_MASK`] or more.
+#[inline(always)]
+fn index_in(slot: u32, hash: u64) -> u32 {
+    slot ^ tag(hash)
 }
 
 #[inline(always)]
 fn tag(hash: u64) -> u32 {
-    hash as u32 & !INDEX_MASK | 1 << 31
+    hash as u32 & !INDEX_MASK
 }
 
+/// The slot that a hash tries after so many others.
 #[inline(always)]
-fn home(hash: u64, buckets: &[Bucket]) -> usize {
-    (hash >> 32) as usize & (buckets.len() - 1)
+fn place(hash: u64, tried: usize, slots: &[u32]) -> usize {
+    ((hash >> 32) as usize + tried) & (slots.len() - 1)
 }
 
 #[derive(Default)]
 pub(super) struct Dictionary {
-    hasher: RandomState,
-    buckets: Vec<Bucket>,
+    hasher: ValueHasher,
+    slots: Vec<u32>,
     entries: ValueBuffer,
     indices: Vec<u32>,
+    /// The indices that differ from the one before. The first counts.
+    changes: usize,
+    /// The entries to make room for when it is next given values.
+    foreseen: usize,
 }
 
 impl Dictionary {
@@ -75,76 +65,137 @@ impl Dictionary {
         &self.indices
     }
 
-    pub fn clear_indices(&mut self) {
+    /// Ends the open page.
+    pub fn pack_indices(&mut self) -> Vec<u8> {
+        let changes = std::mem::take(&mut self.changes);
+        let packed = pack_indices(&self.indices, changes);
         self.indices.clear();
+        packed
     }
 
     pub fn memory(&self) -> usize {
-        self.entries.memory() + size_of_val(&self.buckets[..]) + 4 * self.indices.capacity()
+        self.entries.memory() + 4 * (self.slots.len() + self.indices.capacity())
     }
 
     /// What its buffers may grow by, beyond the values themselves, if it is given so many more.
     pub fn growth(&self, values: usize) -> usize {
-        let room = MAX_LOAD * self.buckets.len();
-        let buckets = match self.entries().len() + values > room {
-            true => buckets_for(room + 1) - self.buckets.len(),
-            false => 0,
-        };
-        self.entries.growth(values)
-            + size_of::<Bucket>() * buckets
-            + 4 * growth(&self.indices, values)
+        let (room, known) = (self.slots.len() / SLOTS_PER_ENTRY, self.entries());
+        let slots = if known.len() + values > room { slots_for(room + 1) } else { 0 };
+        let slots = slots.max(least_slots(self.foreseen)).saturating_sub(self.slots.len());
+        let foreseen = self.foreseen.saturating_sub(known.len()) * self.entry_bytes();
+        let entries = self.entries.growth(values).max(foreseen);
+        entries + 4 * (slots + growth(&self.indices, values))
     }
 
-    /// Takes up to [`VECTOR_LEN`] values.
-    pub fn extend(&mut self, values: Values) {
+    fn entry_bytes(&self) -> usize {
+        let known = self.entries();
+        known.width().unwrap_or_else(|| 4 + known.bytes().len() / known.len().max(1))
+    }
+
+    /// Plans for about so many entries, as far as `memory` goes. That spares hashing and copying
+    /// them again. The memory is taken only after [`Self::growth`] has had the chance to tell of it.
+    pub fn foresee(&mut self, entries: usize, memory: usize) {
+        let most = memory / (self.entry_bytes() + 8 * SLOTS_PER_ENTRY);
+        self.foreseen = (entries + entries / 8).min(most);
+    }
+
+    fn grow_table(&mut self, slots: usize) {
+        if slots > self.slots.len() {
+            self.slots = Vec::new();
+            self.slots = vec![EMPTY; slots];
+            specialised!(self.entries().width(), WIDTH => rehash::<WIDTH>(self));
+        }
+    }
+
+    /// Takes up to [`VECTOR_LEN`] values. Returns how many differ from the one before.
+    pub fn extend(&mut self, values: Values) -> usize {
+        let start = self.indices.len();
         let (width, count) = (self.entries().width(), self.entries().len());
         assert!(count + values.len() <= MAX_ENTRIES, "the row group should have been closed");
-        if count + values.len() >= MAX_LOAD * self.buckets.len() {
-            self.buckets = Vec::new();
-            self.buckets = vec![Bucket::default(); buckets_for(count + values.len() + 1)];
-            specialised!(width, WIDTH => rehash::<WIDTH>(self));
+        if let Some(more @ 1..) = std::mem::take(&mut self.foreseen).checked_sub(count) {
+            self.entries.reserve_exact(more);
+            self.grow_table(least_slots(count + more));
         }
+        if SLOTS_PER_ENTRY * (count + values.len()) >= self.slots.len() {
+            self.grow_table(slots_for(count + values.len() + 1));
+        }
+        reserve(&mut self.indices, values.len());
+        let distinct = if values.is_constant() { values.slice(0..1) } else { values };
         let alike = count == 0 || width == values.width();
-        specialised!(values.width().filter(|_| alike), WIDTH => look_up::<WIDTH>(self, values));
+        specialised!(values.width().filter(|_| alike), WIDTH => look_up::<WIDTH>(self, distinct));
+        if let Some(last) = self.indices.last().copied() {
+            self.indices.extend(std::iter::repeat_n(last, values.len() - distinct.len()));
+        }
+        let is_first = start == 0 && values.len() > 0;
+        let changes = changes(&self.indices[start.saturating_sub(1)..]) + usize::from(is_first);
+        self.changes += changes;
+        changes
     }
 }
 
 /// Small tables grow faster, since each time all entries are hashed again.
-fn buckets_for(entries: usize) -> usize {
+fn slots_for(entries: usize) -> usize {
     let factor = if entries < 1 << 15 { 2 } else { 1 };
-    (factor * entries.div_ceil(MAX_LOAD)).next_power_of_two().max(MIN_BUCKETS)
+    least_slots(factor * entries)
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn look_up<const WIDTH: usize>(dictionary: &mut Dictionary, values: Values<'_>) {
-    let Dictionary { hasher, buckets, entries, indices } = dictionary;
-    let (buckets, known) = (&mut buckets[..], entries.values());
-    let start = indices.len();
-    reserve(indices, values.len());
-    indices.resize(start + values.len(), 0);
-    let indices = &mut indices[start..];
-    let mut hashes = [0; VECTOR_LEN];
-    hash_all::<WIDTH>(hasher, buckets, values, &mut hashes);
+fn least_slots(entries: usize) -> usize {
+    (SLOTS_PER_ENTRY * entries).next_power_of_two().max(MIN_SLOTS)
+}
 
-    // A value whose tag is absent is compared with the last entry, which is as good as any.
-    let last = known.len().saturating_sub(1) as u32;
-    for (index, hash) in zip(&mut *indices, &hashes) {
-        *index = buckets[home(*hash, buckets)].find(tag(*hash)).min(last);
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2"))]
+fn look_up<const WIDTH: usize>(dictionary: &mut Dictionary, values: Values<'_>) {
+    let Dictionary { hasher, slots, entries, indices, .. } = dictionary;
+    let (slots, known) = (&mut slots[..], entries.values());
+    assert!(!slots.is_empty());
+    let mut hashes = [0; VECTOR_LEN];
+    hash_all::<WIDTH>(hasher, slots, values, &mut hashes);
+
+    // Common values came first, so they are in the first slot that they try. A value whose tag is
+    // not there is compared with the last entry, which is as good as any.
+    let (mut found, last) = ([0; VECTOR_LEN], known.len().saturating_sub(1) as u32);
+    let found = &mut found[..values.iter::<WIDTH>().len()];
+    for (index, hash) in zip(&mut *found, &hashes) {
+        *index = index_in(slots[place(*hash, 0, slots)], *hash).min(last);
         known.prefetch::<WIDTH>(*index as usize);
     }
 
-    let (mut misses, mut count) = ([0; VECTOR_LEN], 0);
-    for (row, index) in indices.iter().enumerate() {
-        misses[count % VECTOR_LEN] = row as u16;
+    let (mut rows, mut count) = ([0_u16; VECTOR_LEN], 0);
+    for (row, index) in found.iter().enumerate() {
+        rows[count % VECTOR_LEN] = row as u16;
         let is_found = known.len() > 0
             && is_equal::<WIDTH>(known.get::<WIDTH>(*index as usize), values.get::<WIDTH>(row));
         count += usize::from(!is_found);
     }
 
-    entries.reserve(count, count * WIDTH);
-    for row in misses[..count].iter().map(|row| usize::from(*row)) {
-        indices[row] = insert::<WIDTH>(buckets, entries, values.get::<WIDTH>(row), hashes[row]);
+    // Entries are in the order in which values came, which compresses best. The rows of the new
+    // ones replace those that were missed, and are copied afterwards.
+    let mut added = 0;
+    for at in 0..count {
+        let row = usize::from(rows[at % VECTOR_LEN]);
+        let (hash, mut tried) = (hashes[row % VECTOR_LEN], 0);
+        found[row] = loop {
+            let slot = &mut slots[place(hash, tried, slots)];
+            if *slot == EMPTY {
+                let index = (known.len() + added) as u32;
+                (*slot, rows[added % VECTOR_LEN]) = (tag(hash) | index, row as u16);
+                added += 1;
+                break index;
+            }
+            if let index @ ..INDEX_MASK = index_in(*slot, hash) {
+                let entry = match (index as usize).checked_sub(known.len()) {
+                    Some(new) => values.get::<WIDTH>(rows[new].into()),
+                    None => known.get::<WIDTH>(index as usize),
+                };
+                if is_equal::<WIDTH>(entry, values.get::<WIDTH>(row)) {
+                    break index;
+                }
+            }
+            tried += 1;
+        };
     }
+    entries.extend::<WIDTH>(values, &rows[..added]);
+    indices.extend_from_slice(found);
 }
 
 /// At a known width it takes no call and no branch, which `==` does beyond 32 bytes.
@@ -157,66 +208,33 @@ fn is_equal<const WIDTH: usize>(a: &[u8], b: &[u8]) -> bool {
     (0..WIDTH).step_by(32).fold(true, |all, at| all & same(at.min(WIDTH - 32)))
 }
 
-/// Also starts to fetch their buckets.
+/// Also starts to fetch their slots.
 #[inline(always)]
 fn hash_all<const WIDTH: usize>(
-    hasher: &RandomState,
-    buckets: &[Bucket],
+    hasher: &ValueHasher,
+    slots: &[u32],
     values: Values,
-    hashes: &mut [u64],
+    hashes: &mut [u64; VECTOR_LEN],
 ) {
-    let hasher = hasher.clone();
-    for (slot, value) in zip(hashes, values.iter::<WIDTH>()) {
-        *slot = hash(&hasher, value);
-        prefetch_index(buckets, home(*slot, buckets));
+    let hasher = *hasher;
+    for (row, hash) in hashes[..values.iter::<WIDTH>().len()].iter_mut().enumerate() {
+        *hash = hasher.hash::<WIDTH>(values, row);
+        prefetch_index(slots, place(*hash, 0, slots));
     }
 }
 
-/// The value's index. It gets an entry unless it has one.
-#[inline(always)]
-fn insert<const WIDTH: usize>(
-    buckets: &mut [Bucket],
-    entries: &mut ValueBuffer,
-    value: &[u8],
-    hash: u64,
-) -> u32 {
-    let (mut at, known) = (home(hash, buckets), entries.values());
-    loop {
-        let bucket = &mut buckets[at];
-        if bucket.find(tag(hash)) <= INDEX_MASK {
-            for index in bucket.0.map(|slot| slot ^ tag(hash)) {
-                if index <= INDEX_MASK
-                    && is_equal::<WIDTH>(known.get::<WIDTH>(index as usize), value)
-                {
-                    return index;
-                }
-            }
-        }
-        if !bucket.is_full() {
-            let index = known.len() as u32;
-            bucket.push(tag(hash) | index);
-            if WIDTH == ANY {
-                entries.reserve(1, value.len());
-            }
-            entries.push::<WIDTH>(value);
-            return index;
-        }
-        at = (at + 1) & (buckets.len() - 1);
-    }
-}
-
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2"))]
 fn rehash<const WIDTH: usize>(dictionary: &mut Dictionary) {
-    let Dictionary { hasher, buckets, entries, .. } = dictionary;
-    let (buckets, mut hashes, mut index) = (&mut buckets[..], [0; VECTOR_LEN], 0);
+    let Dictionary { hasher, slots, entries, .. } = dictionary;
+    let (slots, mut hashes, mut index) = (&mut slots[..], [0; VECTOR_LEN], 0);
     for values in entries.values().vectors() {
-        hash_all::<WIDTH>(hasher, buckets, values, &mut hashes);
+        hash_all::<WIDTH>(hasher, slots, values, &mut hashes);
         for hash in &hashes[..values.len()] {
-            let mut at = home(*hash, buckets);
-            while buckets[at].is_full() {
-                at = (at + 1) & (buckets.len() - 1);
+            let mut tried = 0;
+            while slots[place(*hash, tried, slots)] != EMPTY {
+                tried += 1;
             }
-            buckets[at].push(tag(*hash) | index);
+            slots[place(*hash, tried, slots)] = tag(*hash) | index;
             index += 1;
         }
     }

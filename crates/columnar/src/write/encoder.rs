@@ -3,6 +3,7 @@
 //! A chunk starts with a dictionary, and drops it if its first values do as well without, or if
 //! later ones are mostly new. From then on its distinct values are counted. Should that show that values do come
 //! back, however far apart, the chunk is written again with a dictionary. So no choice is final.
+//! The count is left out for some chunks of a column whose earlier ones gained nothing by it.
 
 use arrow::array::NullBufferBuilder;
 use arrow::buffer::NullBuffer;
@@ -12,9 +13,10 @@ use parquet::schema::types::ColumnDescPtr;
 use super::budget::EncodingBudget;
 use super::dictionary::Dictionary;
 use super::fallback::Fallback;
+use super::history::{Census, ColumnHistory};
 use super::hyperloglog::HyperLogLog;
-use super::packing::{changes, index_bytes};
-use super::pages::Pages;
+use super::packing::index_bytes;
+use super::pages::{Pages, Size};
 use super::read_back::ReadBack;
 use super::values::{ANY, Physical, VECTOR_LEN, ValueBuffer, Values};
 
@@ -26,6 +28,10 @@ const SAMPLE_VALUES: usize = 2 * VECTOR_LEN;
 const SAMPLE_BYTES: usize = 128 << 10;
 /// Lookups take time, so a dictionary must save this many bytes a value.
 const MIN_SAVING: f64 = 0.1;
+/// The most memory, in pages, that a dictionary takes before it needs it.
+const MAX_FORESEEN_PAGES: usize = 4;
+/// First values that repeat this much more than in the last census call for a new one.
+const NOVELTY_MARGIN: f64 = 0.05;
 const PAGE_ROWS: usize = 64 << 10;
 
 pub(super) struct Encoder {
@@ -43,35 +49,56 @@ pub(super) struct Encoder {
     rewritten: usize,
     /// The bytes that having no dictionary has cost, as far as the budget knows.
     lost_bytes: f64,
+    /// The entries that the dictionary may reach before it is weighed, and whether that is only recalled.
+    min_entries: (usize, bool),
+    /// See [`Census`].
+    novelty: f64,
+    history: ColumnHistory,
 }
 
 enum Open {
     Dictionary(Dictionary, Trial),
-    Fallback(Fallback, HyperLogLog),
+    Fallback(Fallback, Distinct),
+}
+
+/// How it is known what a dictionary would save.
+enum Distinct {
+    Counted(HyperLogLog),
+    Recalled(Census),
 }
 
 /// What a dictionary has been given since it was last weighed.
 #[derive(Default)]
 struct Trial {
     values: usize,
+    changes: usize,
     bytes: usize,
     /// Its entries at that time.
     entries: usize,
 }
 
 impl Encoder {
-    pub fn new(column: ColumnDescPtr, physical: Physical, page_bytes: usize) -> Self {
+    pub fn new(
+        column: ColumnDescPtr,
+        physical: Physical,
+        page_bytes: usize,
+        mut history: ColumnHistory,
+    ) -> Self {
+        let min_entries = history.min_entries.recall(|entries| *entries > 0);
         Self {
             column,
             physical,
             page_bytes,
             open: Open::Dictionary(Dictionary::default(), Trial::default()),
             valid: NullBufferBuilder::new(0),
-            pages: Pages::default(),
+            pages: Pages::new(history.estimates),
             longest_value: 0,
             closed_dictionary: 0,
             rewritten: 0,
             lost_bytes: 0.0,
+            min_entries: (min_entries.unwrap_or(0), min_entries.is_some()),
+            novelty: 1.0,
+            history,
         }
     }
 
@@ -97,13 +124,15 @@ impl Encoder {
         }
         self.longest_value = self.longest_value.max(values.longest());
         match &mut self.open {
-            Open::Fallback(fallback, sketch) => {
+            Open::Fallback(fallback, distinct) => {
                 fallback.reserve(self.page_bytes);
                 fallback.extend(values);
-                sketch.extend(values);
+                if let Distinct::Counted(sketch) = distinct {
+                    sketch.extend(values);
+                }
             }
             Open::Dictionary(dictionary, trial) => {
-                dictionary.extend(values);
+                trial.changes += dictionary.extend(values);
                 trial.values += values.len();
                 trial.bytes += values.bytes().len();
                 let due = if trial.entries == 0 { FIRST_TRIAL } else { LATER_TRIALS };
@@ -113,6 +142,14 @@ impl Encoder {
             }
         }
         Ok(())
+    }
+
+    /// A dictionary that has passed its first trial is likely to grow as the last one did.
+    pub fn end_step(&mut self) {
+        if let Open::Dictionary(dictionary, Trial { entries: 1.., .. }) = &mut self.open {
+            let entries = std::mem::take(&mut self.history.entries);
+            dictionary.foresee(entries, MAX_FORESEEN_PAGES * self.page_bytes);
+        }
     }
 
     fn page_rows(&self) -> usize {
@@ -129,17 +166,28 @@ impl Encoder {
             return Ok(());
         }
         self.close_page(budget)?;
-        let fallback = self.pages.fallback;
-        if let Open::Fallback(_, sketch) = &self.open
-            && self.pages.rows >= 2 * self.rewritten
-            && !budget.still_allows_loss(
-                fallback.compressed as f64,
-                sketch.saving(fallback),
-                &mut self.lost_bytes,
-            )
-            && budget.try_reserve(self.pages.bytes + 2 * self.closed_dictionary + sketch.memory())
-        {
-            self.rewrite(budget)?;
+        let (Open::Fallback(_, distinct), size) = (&mut self.open, self.pages.fallback) else {
+            return Ok(());
+        };
+        let mut allows =
+            |saving| budget.still_allows_loss(size.compressed as f64, saving, &mut self.lost_bytes);
+        match distinct {
+            Distinct::Counted(sketch) => {
+                let memory = || self.pages.bytes + 2 * self.closed_dictionary + sketch.memory();
+                if self.pages.rows >= 2 * self.rewritten
+                    && !allows(sketch.saving(size))
+                    && budget.try_reserve(memory())
+                {
+                    self.rewrite(budget)?;
+                }
+            }
+            // Values may come back further apart than in any chunk that was counted.
+            Distinct::Recalled(census) => {
+                if !allows(census.saving) || self.pages.rows > 4 * census.rows {
+                    *distinct = Distinct::Counted(HyperLogLog::new(self.longest_value));
+                    (self.pages.fallback, self.lost_bytes) = (Size::default(), 0.0);
+                }
+            }
         }
         Ok(())
     }
@@ -159,10 +207,9 @@ impl Encoder {
         let trial = std::mem::replace(trial, Trial { entries: entries.len(), ..Trial::default() });
         let is_first = trial.entries == 0 && self.pages.rows == 0;
         let indices = &indices[indices.len() - trial.values..];
-        let changes = changes(indices);
+        let changes = trial.changes.max(1);
         let is_repeating = !is_first && 2 * (entries.len() - trial.entries) <= changes;
-        let min_entries = budget.min_entries.get(self.column.path());
-        if is_repeating || min_entries.is_some_and(|min_entries| entries.len() < *min_entries) {
+        if is_repeating || entries.len() < self.min_entries.0 {
             return Ok(());
         }
         let new_bytes = entries.bytes().len() - entries.start::<ANY>(trial.entries);
@@ -183,17 +230,30 @@ impl Encoder {
             return Ok(());
         }
 
-        budget.min_entries.remove(self.column.path());
-        let mut sketch = HyperLogLog::new(self.longest_value);
+        self.min_entries = (0, false);
+        let sketch = || HyperLogLog::new(self.longest_value);
+        let distinct;
         if is_first && sample.len() == trial.values {
-            sample.vectors().for_each(|values| sketch.extend(values));
+            self.novelty = entries.len() as f64 / changes as f64;
+            let applies = |census: &Census| {
+                census.is_against_dictionary() && self.novelty > census.novelty - NOVELTY_MARGIN
+            };
+            distinct = match self.history.census.recall(applies) {
+                Some(census) => Distinct::Recalled(census),
+                None => {
+                    let mut sketch = sketch();
+                    sample.vectors().for_each(|values| sketch.extend(values));
+                    Distinct::Counted(sketch)
+                }
+            };
         } else {
+            distinct = Distinct::Counted(sketch());
             self.closed_dictionary = dictionary.memory();
             self.close_page(budget)?;
             self.close_dictionary(budget)?;
             fallback.close(&mut Vec::new()).clear();
         }
-        self.open = Open::Fallback(fallback, sketch);
+        self.open = Open::Fallback(fallback, distinct);
         Ok(())
     }
 
@@ -207,7 +267,8 @@ impl Encoder {
     fn rewrite(&mut self, budget: &mut EncodingBudget) -> Result<()> {
         (self.rewritten, self.closed_dictionary) = (self.pages.rows, 0);
         self.open = Open::Dictionary(Dictionary::default(), Trial::default());
-        let mut old = ReadBack::new(&self.column, std::mem::take(&mut self.pages))?;
+        let pages = Pages::new(self.pages.estimates);
+        let mut old = ReadBack::new(&self.column, std::mem::replace(&mut self.pages, pages))?;
         let (mut dictionary, page_rows) = (Dictionary::default(), self.page_rows());
         let rows = (self.page_bytes / self.longest_value.max(1)).clamp(1, VECTOR_LEN);
         while let Some((valid, values)) = old.next(rows)? {
@@ -218,7 +279,7 @@ impl Encoder {
             dictionary.extend(values.values());
         }
         let entries = dictionary.entries().len();
-        budget.min_entries.insert(self.column.path().clone(), 2 * entries);
+        self.min_entries = (2 * entries, false);
         self.open = Open::Dictionary(dictionary, Trial { entries, ..Trial::default() });
         Ok(())
     }
@@ -247,13 +308,31 @@ impl Encoder {
         self.pages.bytes + self.open_bytes()
     }
 
-    pub fn finish(mut self, budget: &mut EncodingBudget) -> Result<Pages> {
+    pub fn finish(mut self, budget: &mut EncodingBudget) -> Result<(Pages, ColumnHistory)> {
         self.end_page(budget)?;
         // If the chunk was written again, that has left a page open.
         if !self.valid.is_empty() {
             self.close_page(budget)?;
         }
+        let (entries, saving) = match &self.open {
+            Open::Dictionary(dictionary, _) => (dictionary.entries().len(), Some(1.0)),
+            Open::Fallback(_, Distinct::Counted(sketch)) if self.pages.fallback.compressed > 0 => {
+                (0, Some(sketch.saving(self.pages.fallback)))
+            }
+            Open::Fallback(..) => (0, None),
+        };
+        let mut history = ColumnHistory { entries, ..self.history };
+        if let Some(saving) = saving {
+            let census = Census { rows: self.pages.rows, novelty: self.novelty, saving };
+            history.census.record(census, |last| {
+                last.is_against_dictionary() == census.is_against_dictionary()
+            });
+        }
+        if let (entries, false) = self.min_entries {
+            history.min_entries.record(entries, |last| (*last > 0) == (entries > 0));
+        }
         self.close_dictionary(budget)?;
-        Ok(self.pages)
+        history.estimates = self.pages.estimates;
+        Ok((self.pages, history))
     }
 }

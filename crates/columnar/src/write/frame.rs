@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::iter::zip;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use zstd::stream::raw::{CParameter, Encoder, InBuffer, Operation, OutBuffer};
 use zstd::zstd_safe::compress_bound;
 
 use super::huffman;
+use super::values::{ANY, HEX_MARK, specialised};
 
 const LEVEL: i32 = 1;
 const WINDOW_LOG: u8 = 19;
@@ -32,6 +34,8 @@ pub(super) const WIDTHS: RangeInclusive<usize> = 16..=127;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Codec {
     Raw,
+    /// Four bits for each digit. What is not hex after all gets [`Self::Huffman`].
+    Hex,
     Huffman,
     Zstd,
 }
@@ -80,8 +84,8 @@ impl Frame {
             match codec {
                 Codec::Zstd => self.zstd_block(block)?,
                 // A block of literals alone ends with a count of no sequences.
-                Codec::Huffman if self.compressed_block(block, codec, &[0]) => {}
-                Codec::Huffman | Codec::Raw => {
+                Codec::Hex | Codec::Huffman if self.compressed_block(block, codec, &[0]) => {}
+                Codec::Hex | Codec::Huffman | Codec::Raw => {
                     self.output.extend(block_header(RAW, block.len(), false));
                     self.output.extend_from_slice(block);
                 }
@@ -101,28 +105,36 @@ impl Frame {
         }
     }
 
-    /// A whole dictionary page: each value after its length. Only the first length is stored. The
-    /// others are matches that are all alike, which takes almost no bits and no search.
+    /// A whole dictionary page: each value after its length. Only the first length is stored, and
+    /// the first `0x` if all have one. The others are matches that are all alike, which takes
+    /// almost no bits and no search.
     pub fn push_with_lengths(
         &mut self,
         values: &[u8],
         width: usize,
         codec: Codec,
     ) -> io::Result<()> {
-        let stride = width + LENGTH_BYTES;
-        self.push(&(width as u32).to_le_bytes(), Codec::Raw)?;
+        let is_marked = codec == Codec::Hex
+            && WIDTHS.contains(&(width - HEX_MARK.len()))
+            && values.chunks_exact(width).all(|value| value.starts_with(HEX_MARK));
+        let mark = if is_marked { HEX_MARK } else { &[] };
+        let (stride, own) = (width + LENGTH_BYTES, width - mark.len());
+        self.push(&[&(width as u32).to_le_bytes(), mark].concat(), Codec::Raw)?;
         let (followed, last) = values.split_at(values.len() - width);
         if let Some((first, others)) = followed.split_at_checked(width) {
-            self.compressed_block(first, Codec::Raw, &sequences(1, width, stride + 3));
+            let sequences = |count, offset| sequences(count, own, stride - own, offset);
+            self.compressed_block(&first[mark.len()..], Codec::Raw, &sequences(1, stride + 3));
+            let mut unmarked = Vec::new();
             for values in others.chunks(MAX_BLOCK_BYTES / stride * width) {
-                let sequences = sequences(values.len() / width, width, SAME_OFFSET);
+                let sequences = sequences(values.len() / width, SAME_OFFSET);
+                let values = if is_marked { unmark(values, width, &mut unmarked) } else { values };
                 if !self.compressed_block(values, codec, &sequences) {
                     self.compressed_block(values, Codec::Raw, &sequences);
                 }
                 self.end_full_piece();
             }
         }
-        self.push(last, Codec::Raw)
+        self.push(&last[mark.len()..], Codec::Raw)
     }
 
     /// Adds nothing if Huffman coding gains nothing.
@@ -132,7 +144,9 @@ impl Frame {
         if codec == Codec::Raw {
             output.extend(&((literals.len() as u32) << 4 | 0b1100).to_le_bytes()[..3]);
             output.extend_from_slice(literals);
-        } else if !huffman::encode(literals, output) {
+        } else if !(codec == Codec::Hex && huffman::hex::encode(literals, output)
+            || huffman::encode(literals, output))
+        {
             output.truncate(start);
             return false;
         }
@@ -184,8 +198,18 @@ fn block_header(kind: u32, size: usize, is_last: bool) -> [u8; 3] {
     header
 }
 
-/// So many times: `width` literals, and then the length that came before them.
-fn sequences(count: usize, width: usize, offset: usize) -> Vec<u8> {
+fn unmark<'a>(values: &[u8], width: usize, out: &'a mut Vec<u8>) -> &'a [u8] {
+    out.resize(values.len() / width * (width - HEX_MARK.len()), 0);
+    specialised!(Some(width), WIDTH => {
+        let width = if WIDTH == ANY { width } else { WIDTH };
+        let pairs = zip(out.chunks_exact_mut(width - HEX_MARK.len()), values.chunks_exact(width));
+        pairs.for_each(|(digits, value)| digits.copy_from_slice(&value[HEX_MARK.len()..]));
+    }, 42 66);
+    out
+}
+
+/// So many times: `width` literals, and then the `matched` bytes that came before them.
+fn sequences(count: usize, width: usize, matched: usize, offset: usize) -> Vec<u8> {
     let base = LITERAL_BASES.partition_point(|base| *base <= width) - 1;
     let literal_bits = (LITERAL_BASES[base + 1] - LITERAL_BASES[base]).ilog2() as usize;
     let offset_bits = offset.ilog2() as usize;
@@ -195,7 +219,7 @@ fn sequences(count: usize, width: usize, offset: usize) -> Vec<u8> {
         _ => (count as u16 | 0x8000).to_be_bytes().to_vec(),
     };
     // Each of the three tables has one code: for the literals, the offset and the match.
-    section.extend([0b0101_0100, 16 + base as u8, offset_bits as u8, LENGTH_BYTES as u8 - 3]);
+    section.extend([0b0101_0100, 16 + base as u8, offset_bits as u8, matched as u8 - 3]);
     let extra = (width - LITERAL_BASES[base]) | (offset - (1 << offset_bits)) << literal_bits;
     let mut section = BitWriter::new_from_buf(section);
     section.put_batch(&vec![extra as u16; count], literal_bits + offset_bits);
@@ -232,6 +256,31 @@ mod tests {
                 });
                 assert!(size < values.len() + count + 64, "{count} of {width}");
             }
+        }
+    }
+
+    #[test]
+    fn zstd_gives_back_hex_text_and_what_nearly_is() {
+        for seed in 0..600 {
+            let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+            let any = rng.random_range(WIDTHS);
+            let width = *[42, 66, 16, 17, 18, any].choose(rng).unwrap();
+            let count = *[1, 2, 3, 4, 500, 9001].choose(rng).unwrap();
+            let mut values: Vec<_> =
+                (0..count * width).map(|_| *b"0123456789abcdef".choose(rng).unwrap()).collect();
+            if rng.random() {
+                values.chunks_mut(width).for_each(|value| value[..2].copy_from_slice(HEX_MARK));
+            }
+            if rng.random() {
+                *values.choose_mut(rng).unwrap() = *b"/:`gAF\xB0\xE1\0".choose(rng).unwrap();
+            }
+            assert_yields(&values, |frame| frame.push(&values, Codec::Hex));
+            let length = (width as u32).to_le_bytes();
+            let page: Vec<_> = values.chunks(width).flat_map(|value| [&length, value]).collect();
+            let size = assert_yields(&page.concat(), |frame| {
+                frame.push_with_lengths(&values, width, Codec::Hex)
+            });
+            assert!(size < values.len() * 6 / 10 + count + 400, "seed {seed}");
         }
     }
 

@@ -1,6 +1,7 @@
 //! Huffman-coded literals of a zstd block (RFC 8878, 4.2). libzstd's stable API gives these only
 //! after a search for matches, which on hex text, digits and lengths costs most and finds nothing.
 
+pub(super) mod hex;
 mod stream;
 
 use parquet::util::bit_util::BitWriter;
@@ -49,44 +50,55 @@ pub(super) fn bits_per_byte(counts: &Histogram) -> f64 {
 
 /// Appends a literals section. If that would not be smaller than `bytes`, appends nothing.
 pub(super) fn encode(bytes: &[u8], out: &mut Vec<u8>) -> bool {
-    let start = out.len();
-    let mut attempt = |counts: &Histogram| {
-        out.truncate(start);
-        try_encode(bytes, counts, out).is_some()
-    };
+    let mut attempt = |counts: &Histogram| try_encode(bytes, counts, out).is_some();
     // If no byte is rare in a sample, then it probably has them all.
     let sample = (bytes.len() >= SAMPLED_BYTES)
         .then(|| histogram(bytes.chunks_exact(bytes.len() / 16).map(|part| &part[..256])));
-    let is_done = sample.is_some_and(|counts| !counts.contains(&1) && attempt(&counts))
-        || attempt(&histogram([bytes]));
-    let is_smaller = is_done && out.len() - start + HEADER_BYTES < bytes.len();
-    if !is_smaller {
-        out.truncate(start);
-    }
-    is_smaller
+    sample.is_some_and(|counts| !counts.contains(&1) && attempt(&counts))
+        || attempt(&histogram([bytes]))
 }
 
 /// Fails if a byte occurs that has no count.
 fn try_encode(bytes: &[u8], counts: &Histogram, out: &mut Vec<u8>) -> Option<()> {
-    let lengths = code_lengths(counts).filter(|_| bytes.len() >= 16 * STREAMS)?;
-    let start = out.len();
-    out.extend([0; HEADER_BYTES]);
-    describe(&lengths, out)?;
-
-    let (table, sizes) = (Table::new(&lengths), out.len());
-    out.extend([0; 2 * (STREAMS - 1)]);
-    for (index, bytes) in bytes.chunks(bytes.len().div_ceil(STREAMS)).enumerate() {
+    let lengths = code_lengths(counts)?;
+    let (table, longest) = (Table::new(&lengths), usize::from(*lengths.iter().max()?));
+    section(bytes, &lengths, out, |bytes, out| {
         let start = out.len();
-        out.resize(start + bytes.len() * usize::from(MAX_BITS) / 8 + SPARE_BYTES, 0);
-        let size = put_stream(bytes, &table, &mut out[start..])?;
-        out.truncate(start + size);
-        if index < STREAMS - 1 {
-            out[sizes + 2 * index..][..2].copy_from_slice(&(size as u16).to_le_bytes());
+        out.resize(start + (bytes.len() * longest).div_ceil(8) + SPARE_BYTES, 0);
+        put_stream(bytes, &table, &mut out[start..]).map(|size| out.truncate(start + size))
+    })
+}
+
+/// Appends the tree and the streams, or on a failure nothing.
+fn section(
+    bytes: &[u8],
+    lengths: &[u8; 256],
+    out: &mut Vec<u8>,
+    put_stream: impl Fn(&[u8], &mut Vec<u8>) -> Option<()>,
+) -> Option<()> {
+    let start = out.len();
+    let mut append = || {
+        out.extend([0; HEADER_BYTES]);
+        describe(lengths, out)?;
+        let sizes = out.len();
+        out.extend([0; 2 * (STREAMS - 1)]);
+        for (index, bytes) in bytes.chunks(bytes.len().div_ceil(STREAMS)).enumerate() {
+            let start = out.len();
+            put_stream(bytes, out)?;
+            if index < STREAMS - 1 {
+                let size = (out.len() - start) as u16;
+                out[sizes + 2 * index..][..2].copy_from_slice(&size.to_le_bytes());
+            }
         }
-    }
-    let end = out.len();
+        Some(out.len() - start - HEADER_BYTES)
+    };
+    let size = if bytes.len() >= 16 * STREAMS { append() } else { None };
+    let Some(size) = size.filter(|size| size + 2 * HEADER_BYTES < bytes.len()) else {
+        out.truncate(start);
+        return None;
+    };
     // Compressed, in four streams, with sizes of 18 bits.
-    let header = 0b1110 | (bytes.len() as u64) << 4 | ((end - start - HEADER_BYTES) as u64) << 22;
+    let header = 0b1110 | (bytes.len() as u64) << 4 | (size as u64) << 22;
     out[start..][..HEADER_BYTES].copy_from_slice(&header.to_le_bytes()[..HEADER_BYTES]);
     Some(())
 }

@@ -6,9 +6,10 @@ use foldhash::fast::FixedState;
 use multiversion::multiversion;
 use prefetch_index::prefetch_index;
 
+use super::hash::ValueHasher;
 use super::packing::index_bytes;
 use super::pages::Size;
-use super::values::{VECTOR_LEN, Values, hash, specialised};
+use super::values::{VECTOR_LEN, Values, specialised};
 
 /// The count is then out by about 3%.
 const REGISTERS: usize = 1024;
@@ -30,6 +31,7 @@ pub(super) struct HyperLogLog {
     /// The values that differ from the one before.
     changes: usize,
     last_hash: u32,
+    hasher: ValueHasher,
 }
 
 impl HyperLogLog {
@@ -42,6 +44,7 @@ impl HyperLogLog {
             bytes: 0,
             changes: 0,
             last_hash: 0,
+            hasher: ValueHasher::new(&FixedState::default()),
         }
     }
 
@@ -95,8 +98,11 @@ fn add<const WIDTH: usize>(sketch: &mut HyperLogLog, values: Values<'_>) {
     (0..REGISTERS).step_by(32).for_each(|at| prefetch_index(&registers[..], at));
     let mut hashes = [0; 1 + VECTOR_LEN];
     hashes[0] = sketch.last_hash;
-    for (hash, value) in zip(&mut hashes[1..], values.iter::<WIDTH>()) {
-        *hash = quick_hash(value);
+    for (row, (hash, value)) in zip(&mut hashes[1..], values.iter::<WIDTH>()).enumerate() {
+        *hash = mix(match value.len() {
+            4 | 8 | 16 | 20 | 32 => fold(value),
+            _ => sketch.hasher.hash::<WIDTH>(values, row),
+        });
     }
     sketch.last_hash = hashes[values.len()];
     let (before, hashes) = (&hashes[..values.len()], &hashes[1..=values.len()]);
@@ -119,16 +125,14 @@ fn add<const WIDTH: usize>(sketch: &mut HyperLogLog, values: Values<'_>) {
 
 /// Good enough to count by, and made of steps that the processor does to eight values at once.
 #[inline(always)]
-fn quick_hash(value: &[u8]) -> u32 {
-    let folded = match (value.len(), value.as_chunks()) {
-        (4 | 8 | 16 | 20 | 32, (words, rest)) => {
-            let rest = rest.first_chunk().map_or(0, |rest| u32::from_le_bytes(*rest).into());
-            words
-                .iter()
-                .fold(rest, |all: u64, word| all.rotate_left(23) ^ u64::from_le_bytes(*word))
-        }
-        _ => hash(&FixedState::default(), value),
-    };
+fn fold(value: &[u8]) -> u64 {
+    let (words, rest) = value.as_chunks();
+    let rest = rest.first_chunk().map_or(0, |rest| u32::from_le_bytes(*rest).into());
+    words.iter().fold(rest, |all: u64, word| all.rotate_left(23) ^ u64::from_le_bytes(*word))
+}
+
+#[inline(always)]
+fn mix(folded: u64) -> u32 {
     let stir = |half: u32, by: u32| (half ^ half >> 15).wrapping_mul(by);
     let halves = stir(folded as u32, 0x9E37_79B1) ^ stir((folded >> 32) as u32, 0x85EB_CA77);
     let mixed = stir(halves ^ 0x5BD1_E995, 0xC2B2_AE3D);

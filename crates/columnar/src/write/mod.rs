@@ -9,6 +9,8 @@ mod dictionary;
 mod encoder;
 mod fallback;
 mod frame;
+mod hash;
+mod history;
 mod huffman;
 mod hyperloglog;
 mod packing;
@@ -36,6 +38,7 @@ use rebundle_model::schema::Column;
 use rebundle_model::{BlockRange, Problem};
 
 use self::budget::EncodingBudget;
+pub use self::history::History;
 use self::row_group::{RowGroup, open_pages_bytes};
 use self::upload::{Upload, Uploaded};
 use crate::{Error, Io, conform_keeping_layouts, target_schema};
@@ -72,6 +75,7 @@ pub struct FileWriter {
     group: Option<RowGroup>,
     groups: Vec<RowGroupMetaData>,
     budget: EncodingBudget,
+    history: History,
     upload: Upload,
     /// A write failed or was dropped part way, so the file would lack rows or bytes.
     torn: bool,
@@ -100,6 +104,7 @@ impl FileWriter {
             group: None,
             groups: Vec::new(),
             budget: EncodingBudget::default(),
+            history: History::default(),
             upload,
             torn: false,
             schema,
@@ -110,6 +115,11 @@ impl FileWriter {
     pub fn with_io(mut self, io: Io) -> Self {
         self.upload.set_io(io);
         self
+    }
+
+    /// Has it learn from the other writers that were given this, which have the same columns.
+    pub fn with_history(self, history: History) -> Self {
+        Self { history, ..self }
     }
 
     /// Adds rows, cast to the target's columns. Waits while the store is slow.
@@ -133,7 +143,7 @@ impl FileWriter {
             let group = match &mut self.group {
                 Some(group) => group,
                 closed => closed.insert(
-                    RowGroup::new(&self.schema, self.layout.clone(), self.memory)
+                    RowGroup::new(&self.schema, self.layout.clone(), self.memory, &self.history)
                         .map_err(unwritable)?,
                 ),
             };
@@ -164,7 +174,7 @@ impl FileWriter {
         self.update_budget();
         if let Some(group) = self.group.take() {
             let closed = group
-                .finish(self.groups.len(), &mut self.upload, &mut self.budget)
+                .finish(self.groups.len(), &mut self.upload, &mut self.budget, &self.history)
                 .map_err(unwritable)?;
             self.groups.push(closed);
         }

@@ -28,10 +28,10 @@ pub(super) fn levels(valid: &mut NullBufferBuilder) -> Vec<u8> {
     [&(run.len() as u32).to_le_bytes(), &run[..]].concat()
 }
 
-/// How many differ from the one before. The first counts.
+/// How many differ from the one before.
 #[multiversion(targets("x86_64+avx2"))]
 pub(super) fn changes(indices: &[u32]) -> usize {
-    let mut changes = 1;
+    let mut changes = 0;
     for [before, index] in indices.array_windows() {
         changes += u32::from(before != index);
     }
@@ -44,9 +44,9 @@ pub(super) fn index_bytes(indices: usize, changes: usize, entries: usize) -> usi
     (indices * width / 8).min(changes * (width.div_ceil(8) + 2))
 }
 
-pub(super) fn pack_indices(indices: &[u32]) -> Vec<u8> {
+pub(super) fn pack_indices(indices: &[u32], changes: usize) -> Vec<u8> {
     let width = num_required_bits(indices.iter().fold(1, |all, index| all | index).into());
-    if indices.is_empty() || changes(indices) * SHORT_RUN < indices.len() {
+    if indices.is_empty() || changes * SHORT_RUN < indices.len() {
         let mut runs = RleEncoder::new_from_buf(width, vec![width]);
         indices.iter().for_each(|index| runs.put((*index).into()));
         return runs.consume();

@@ -8,10 +8,10 @@ use parquet::file::metadata::{ColumnChunkMetaData, ColumnChunkMetaDataBuilder, P
 use parquet::schema::types::ColumnDescPtr;
 
 use super::budget::EncodingBudget;
-use super::compress;
+use super::compress::{self, Estimates};
 use super::dictionary::Dictionary;
 use super::fallback::Fallback;
-use super::packing::{levels, pack_indices};
+use super::packing::levels;
 use super::values::{Physical, Values};
 use crate::page_header::{PageHeader, PageKind};
 
@@ -28,9 +28,10 @@ pub(super) struct Pages {
     /// The pages and their headers, in order.
     pub pieces: Vec<Bytes>,
     pub bytes: usize,
-    /// That of the pages that have no indices.
+    /// That of the pages whose distinct values are being counted.
     pub fallback: Size,
     pub rows: usize,
+    pub estimates: Estimates,
     dictionary_bytes: Option<usize>,
     uncompressed_bytes: usize,
     /// With these, Iceberg's readers skip a row group whose dictionary lacks the value they want.
@@ -38,6 +39,10 @@ pub(super) struct Pages {
 }
 
 impl Pages {
+    pub fn new(estimates: Estimates) -> Self {
+        Self { estimates, ..Self::default() }
+    }
+
     pub fn add_fallback(
         &mut self,
         page: &mut Fallback,
@@ -58,8 +63,7 @@ impl Pages {
         valid: &mut NullBufferBuilder,
         budget: &mut EncodingBudget,
     ) -> Result<()> {
-        let mut packed = pack_indices(dictionary.indices());
-        dictionary.clear_indices();
+        let mut packed = dictionary.pack_indices();
         self.add_data(Encoding::RLE_DICTIONARY, valid, &[], &mut packed, budget).map(drop)
     }
 
@@ -74,7 +78,7 @@ impl Pages {
     ) -> Result<Size> {
         let (rows, levels) = (valid.len(), levels(valid));
         let uncompressed = levels.len() + head.len() + values.len();
-        let frame = compress::page(&levels, head, values, budget)?;
+        let frame = compress::page(encoding, &levels, head, values, &mut self.estimates, budget)?;
         self.rows += rows;
         Ok(Size { compressed: self.add(DATA, encoding, rows, uncompressed, frame), uncompressed })
     }
@@ -87,7 +91,7 @@ impl Pages {
         budget: &mut EncodingBudget,
     ) -> Result<()> {
         let lengths = if physical == Physical::Bytes { 4 * entries.len() } else { 0 };
-        let frame = compress::dictionary(entries, lengths > 0, budget)?;
+        let frame = compress::dictionary(entries, lengths > 0, &mut self.estimates, budget)?;
         let (bytes, others) = (lengths + entries.bytes().len(), self.pieces.len());
         self.dictionary_bytes =
             Some(self.add(PageKind::Dictionary, Encoding::PLAIN, entries.len(), bytes, frame));

@@ -17,6 +17,7 @@ use super::boolean::BooleanColumn;
 use super::budget::EncodingBudget;
 use super::column::FlatColumn;
 use super::dictionary::MAX_ENTRIES;
+use super::history::History;
 use super::upload::Upload;
 use super::values::ValueBuffer;
 use crate::page_header::{PageHeader, PageKind};
@@ -56,14 +57,21 @@ enum ColumnWriter {
 }
 
 impl RowGroup {
-    pub fn new(schema: &Schema, layout: SchemaDescPtr, memory: usize) -> Result<Self> {
+    pub fn new(
+        schema: &Schema,
+        layout: SchemaDescPtr,
+        memory: usize,
+        history: &History,
+    ) -> Result<Self> {
         let leaves = layout.num_columns();
         let page_bytes = (open_pages_bytes(memory) / leaves).clamp(MIN_PAGE_BYTES, MAX_PAGE_BYTES);
         let first_leaves = (0..leaves).filter(|&leaf| {
             leaf == 0 || layout.get_column_root_idx(leaf) != layout.get_column_root_idx(leaf - 1)
         });
-        let columns = schema.fields().iter().zip(first_leaves).map(|(field, leaf)| {
-            match FlatColumn::new(layout.column(leaf), field.data_type(), page_bytes) {
+        let columns = schema.fields().iter().zip(first_leaves).enumerate();
+        let columns = columns.map(|(index, (field, leaf))| {
+            let history = history.get(index);
+            match FlatColumn::new(layout.column(leaf), field.data_type(), page_bytes, history) {
                 Some(flat) => Ok(ColumnWriter::Flat(Box::new(flat))),
                 None if field.data_type() == &DataType::Boolean => {
                     Ok(ColumnWriter::Boolean(Box::new(BooleanColumn::new(layout.column(leaf)))))
@@ -132,15 +140,20 @@ impl RowGroup {
         ordinal: usize,
         file: &mut Upload,
         budget: &mut EncodingBudget,
+        history: &History,
     ) -> Result<RowGroupMetaData> {
         let mut group = RowGroupMetaData::builder(self.layout)
             .set_num_rows(self.rows as i64)
             .set_ordinal(ordinal as i32)
             .set_file_offset(file.bytes() as i64);
         let mut uncompressed_bytes = 0;
-        for column in self.columns {
+        for (index, column) in self.columns.into_iter().enumerate() {
             let chunks = match column {
-                ColumnWriter::Flat(flat) => vec![flat.finish(budget)?],
+                ColumnWriter::Flat(flat) => {
+                    let (chunk, learnt) = flat.finish(budget)?;
+                    history.set(index, learnt);
+                    vec![chunk]
+                }
                 ColumnWriter::Boolean(booleans) => vec![booleans.finish(budget)?],
                 ColumnWriter::Stock(stock) => stock_chunks(*stock)?,
             };

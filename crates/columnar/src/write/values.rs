@@ -1,7 +1,7 @@
 //! Values laid end to end, which is the one form in which every encoder takes them.
 
-use std::hash::{BuildHasher, Hasher};
 use std::hint::select_unpredictable;
+use std::iter::zip;
 use std::ops::Range;
 
 use arrow::buffer::Buffer;
@@ -11,9 +11,10 @@ use prefetch_index::prefetch_index;
 /// The most values to take at once. They and the passes over them then stay in the nearest cache.
 pub(super) const VECTOR_LEN: usize = 512;
 /// A copy of varying length is a call and a mispredicted branch, so short ones take this much.
-const WORD: usize = 32;
+pub(super) const WORD: usize = 32;
 /// A view holds a value of up to this length itself.
 const INLINE_BYTES: usize = 12;
+pub(super) const HEX_MARK: &[u8] = b"0x";
 /// In place of a width: it is not known when compiling.
 pub(super) const ANY: usize = 0;
 
@@ -109,6 +110,11 @@ impl<'a> Values<'a> {
     /// That of every value, if there are some and they have the same.
     pub fn width(self) -> Option<usize> {
         (self.len > 0 && self.offsets.is_empty()).then_some(self.width)
+    }
+
+    pub fn is_constant(self) -> bool {
+        let Some(width) = self.width() else { return false };
+        self.bytes[width..] == self.bytes[..self.bytes.len() - width]
     }
 
     pub fn longest(self) -> usize {
@@ -244,6 +250,14 @@ impl ValueBuffer {
         }
     }
 
+    /// For so many more values like these.
+    pub fn reserve_exact(&mut self, values: usize) {
+        self.bytes.reserve_exact(values * (self.bytes.len() / self.len.max(1)));
+        if !self.offsets.is_empty() {
+            self.offsets.reserve_exact(values);
+        }
+    }
+
     /// `WIDTH` is [`ANY`], or that of this value and of those before it.
     #[inline(always)]
     pub fn push<const WIDTH: usize>(&mut self, value: &[u8]) {
@@ -257,6 +271,23 @@ impl ValueBuffer {
         if WIDTH == ANY && !self.offsets.is_empty() {
             self.offsets.push(self.bytes.len() as i32);
         }
+    }
+
+    /// Adds the values that `source` has at `rows`.
+    #[inline(always)]
+    pub fn extend<const WIDTH: usize>(&mut self, source: Values, rows: &[u16]) {
+        let values = rows.iter().map(|row| source.get::<WIDTH>(usize::from(*row)));
+        if WIDTH == ANY {
+            self.reserve(rows.len(), values.clone().map(<[u8]>::len).sum());
+            return values.for_each(|value| self.push::<ANY>(value));
+        }
+        let start = self.bytes.len();
+        self.reserve(rows.len(), rows.len() * WIDTH);
+        self.bytes.resize(start + rows.len() * WIDTH, 0);
+        for (entry, value) in zip(self.bytes[start..].as_chunks_mut::<WIDTH>().0, values) {
+            entry.copy_from_slice(value);
+        }
+        (self.len, self.width) = (self.len + rows.len(), WIDTH);
     }
 
     /// Holds only these integers, each as its first `width` bytes.
@@ -324,21 +355,5 @@ pub(super) fn reserve<T>(buffer: &mut Vec<T>, more: usize) {
 /// The spare room that [`reserve`] would add.
 pub(super) fn growth<T>(buffer: &Vec<T>, more: usize) -> usize {
     let (len, few) = (buffer.len(), (256 << 10) / size_of::<T>());
-    if len + more > buffer.capacity() { (2 * len).min(few).max(len / 2) } else { 0 }
-}
-
-/// The same whether or not the value's width is known when compiling.
-#[inline(always)]
-pub(super) fn hash(state: &impl BuildHasher, value: &[u8]) -> u64 {
-    let mut hasher = state.build_hasher();
-    match value.last_chunk() {
-        Some(last) if value.len() <= 80 => {
-            for chunk in value[..value.len() - 1].as_chunks().0 {
-                hasher.write_u128(u128::from_le_bytes(*chunk));
-            }
-            hasher.write_u128(u128::from_le_bytes(*last) ^ value.len() as u128);
-        }
-        _ => hasher.write(value),
-    }
-    hasher.finish()
+    if len + more > buffer.capacity() { len.min(few).max(len / 2) } else { 0 }
 }

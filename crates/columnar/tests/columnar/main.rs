@@ -1,6 +1,7 @@
 mod damage;
 mod heap;
 mod memory;
+mod nested;
 mod other_tools;
 mod pool;
 mod random;

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::compute::{cast, concat, nullif, take};
 use arrow::datatypes::DataType;
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use rebundle_columnar::{Footer, conform, target_schema};
+use rebundle_columnar::{FileWriter, Footer, History, conform, target_schema};
 
 use crate::reader::stock_read;
 use crate::support::{own_file, stock_file, write_options};
@@ -188,4 +190,54 @@ async fn a_chunk_changes_its_encoding_with_its_values() {
     };
     assert!(has(1, Encoding::RLE_DICTIONARY) && has(1, Encoding::DELTA_BYTE_ARRAY));
     assert!(has(2, Encoding::RLE_DICTIONARY) && !has(2, Encoding::DELTA_BYTE_ARRAY));
+}
+
+/// The size of each table's file, when their writers share a history or each starts afresh.
+async fn sizes(tables: &[RecordBatch], shares_history: bool) -> Vec<usize> {
+    let (shared, mut sizes) = (History::default(), Vec::new());
+    for batch in tables {
+        let (store, options) = (Arc::new(InMemory::new()), write_options(batch, 24 << 20));
+        let history = if shares_history { shared.clone() } else { History::default() };
+        let writer = FileWriter::new(store.clone(), "file".into(), &options).unwrap();
+        let mut writer = writer.with_history(history);
+        writer.write(batch).await.unwrap();
+        writer.finish().await.unwrap();
+        let file = store.get(&"file".into()).await.unwrap().bytes().await.unwrap();
+        sizes.push(file.len());
+        let schema = target_schema(&options.columns);
+        assert!(conform(&stock_read(file), &schema).unwrap() == conform(batch, &schema).unwrap());
+    }
+    sizes
+}
+
+fn ordered_table(values: &[ArrayRef], pick: Order, rng: &mut ChaCha8Rng) -> RecordBatch {
+    let picks = UInt32Array::from_iter_values((0..30_000).map(|row| pick(rng, row) as u32));
+    table(values.iter().map(|values| take(values, &picks, None).unwrap()).collect())
+}
+
+#[tokio::test]
+async fn a_history_misleads_for_at_most_seven_files() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(4);
+    let values = KINDS.map(|(_, make)| make(rng, 30_000));
+    let orders: [Order; 4] =
+        [|_, row| row, |_, row| row % 5000, |_, row| row, |rng, _| rng.random_range(0..300)];
+    let tables = orders.map(|pick| vec![ordered_table(&values, pick, rng); 10]).concat();
+    let (learnt, afresh) = (sizes(&tables, true).await, sizes(&tables, false).await);
+    for (file, (learnt, afresh)) in learnt.into_iter().zip(afresh).enumerate() {
+        // A few values show in each file's first rows, so the last change misleads none.
+        let is_settled = file % 10 >= 7 || !(10..30).contains(&file);
+        assert!(!is_settled || learnt < afresh + afresh / 20, "{learnt} for {afresh} in {file}");
+    }
+}
+
+#[tokio::test]
+async fn a_history_of_files_that_keep_changing_costs_little() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(5);
+    let values = KINDS.map(|(_, make)| make(rng, ROWS));
+    let table = |_| ordered_table(&values, ORDERS.choose(rng).unwrap().1, rng);
+    let tables: Vec<_> = (0..40).map(table).collect();
+    let (learnt, afresh) = (sizes(&tables, true).await, sizes(&tables, false).await);
+    let ratio = learnt.iter().sum::<usize>() as f64 / afresh.iter().sum::<usize>() as f64;
+    println!("{ratio:5.3} with a history");
+    assert!(ratio < 1.05, "{ratio:.3}");
 }

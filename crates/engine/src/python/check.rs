@@ -16,20 +16,35 @@ use rebundle_python::{Entry, Host};
 use tokio::time::timeout;
 
 use super::trials::{Findings, NamedRow, Trials, is_untyped};
-use super::{Lock, Program, PythonFunction, sources};
+use super::{BATCH_ROWS, Lock, Program, PythonFunction, Tables, sources};
 use crate::check::{Row, columns, read_share};
+use crate::fault::Unplanned;
+use crate::function::Batching;
+use crate::lookup::Lookups;
 use crate::task::Stores;
 use crate::{Function, Printer};
 
 const IMPORT_TIME: Duration = Duration::from_secs(120);
 
-pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
-    let packages = host.resolve(&check.function.text).await?;
-    let program = Program {
+pub async fn check(
+    host: &Host,
+    check: &Check,
+    stores: &Stores,
+    lookups: Lookups<'_>,
+) -> Result<Checked, Problem> {
+    let earlier = check.earlier_lock.as_deref().map(Lock::parse).transpose()?;
+    let packages = match earlier.and_then(|lock| lock.packages) {
+        Some(packages) => Some(packages),
+        None => host.resolve(&check.function.text).await?,
+    };
+    let tables = [&check.sources[..], &check.lookups].concat();
+    let mut program = Program {
         // Its hold is never taken, so a sample that hoards memory is evicted, and the check goes on.
         starter: host.starter(packages.as_ref()).await?,
         text: check.function.text.clone(),
-        keywords: sources::keywords(&check.sources)?,
+        keywords: sources::keywords(&tables)?,
+        sources: check.sources.len(),
+        tables: Tables::default(),
     };
     let print: Printer = Arc::new(drop);
     let (session, description) = timeout(IMPORT_TIME, program.start(&print))
@@ -42,32 +57,42 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
     let entry = description.entry;
     if entry == Entry::Transform && check.sources.len() > 1 {
         let keywords = program.keywords.join(", ");
-        return Err(Problem::invalid("`transform` takes the rows of one source only")
-            .hint(format!("write `def transform_bundle({keywords})`")));
+        return Err(Problem::invalid("`transform` takes the rows of one source only").hint(
+            format!("write `def transform_bundle({keywords})`, or name the others with `--whole`"),
+        ));
     }
-    let batch_rows = (entry == Entry::Transform).then_some(description.rows);
+    let several = description.rows.filter(|rows| *rows > 1);
+    let (rows, by_block) = (several.unwrap_or(BATCH_ROWS as u64), several.is_none());
+    let batching = (entry == Entry::Transform).then_some(Batching { rows, by_block });
     let declared = description.schema.map(|schema| columns(&schema, check)).transpose()?;
-    let reads = sources::reads(&check.sources, description.columns.as_ref())?;
+    let reads = sources::reads(&check.sources, &check.lookups, description.columns.as_ref())?;
 
     let mut explain = vec![program.starter.describe()];
     explain.extend(packages.iter().map(|all| format!("Packages: {}", all.pins().join(", "))));
     let read = program.keywords.iter().zip(&reads);
     explain.extend(read.map(|(source, names)| format!("Reads {source}: {}", names.join(", "))));
 
-    let schemas = sources::schemas(&check.sources, &reads)?;
-    let function = PythonFunction::new(program, entry, batch_rows, schemas);
-    function.give_back(session);
+    let mut schemas = sources::schemas(&tables, &reads)?;
+    let of_lookups = schemas.split_off(check.sources.len());
+    // The file says which columns to load, and only a new process can be let at them.
+    let session = of_lookups.is_empty().then_some(session);
+    program.tables = Tables::load(lookups, &of_lookups).await.map_err(Unplanned::Lookups)?;
+    explain.extend(program.tables.describe());
+    let function = PythonFunction::new(program, entry, batching, schemas);
+    session.into_iter().for_each(|session| function.give_back(session));
     let function = Arc::new(function);
     let known = declared.as_ref().or(check.target.as_ref()).map(Vec::as_slice);
-    let trials = Trials::new(Arc::clone(&function), check, stores, known, description.keeps);
+    let mut trials = Trials::new(Arc::clone(&function), check, stores, known, description.keeps);
+    trials.by_block = description.rows == Some(1);
     let share = timeout(SAMPLE_TIME, read_share(check, function.reads(), stores));
     let (share, found) = tokio::join!(share, trials.run());
     let mut found = found?;
+    let called = if by_block { "called for each block" } else { "called on whole blocks" };
     let (splitting, form) = match (entry, &found.kept) {
-        (Entry::Transform, None) => (Splitting::Blocks, "transform, called on whole blocks".into()),
+        (Entry::Transform, None) => (Splitting::Blocks, format!("transform, {called}")),
         (Entry::Transform, Some(place)) => (
             Splitting::Never,
-            format!("transform, called on whole blocks in one pass, as it keeps state in {place}"),
+            format!("transform, {called} in one pass, as it keeps state in {place}"),
         ),
         (Entry::TransformBundle, _) => {
             (Splitting::Never, "transform_bundle, called for each bundle".into())
@@ -75,7 +100,7 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
     };
     explain.insert(0, form);
     explain.extend(found.trouble.iter().map(|trouble| format!("On the sample: {trouble}")));
-    if entry == Entry::Transform && found.rows_seen == 0 {
+    if entry == Entry::Transform && !by_block && found.rows_seen == 0 {
         explain.push("The sample gave no rows to show that it treats each block alone".to_owned());
     }
     explain.extend(std::mem::take(&mut found.coverage).describe());
@@ -91,13 +116,12 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
         let cell = |name: &String| row.iter().find(|(its, _)| its == name)?.1.clone();
         columns.iter().map(|column| cell(&column.name)).collect::<Row>()
     };
+    let lock = Lock { batch_rows: batching.map(|it| it.rows), by_block, reads, packages };
     Ok(Checked {
         preview: found.preview.iter().map(in_order).collect(),
         columns,
         splitting,
-        lock: Some(
-            toml::to_string(&Lock { batch_rows, reads, packages }).expect("a lock is only text"),
-        ),
+        lock: Some(toml::to_string(&lock).expect("a lock is only text")),
         explain: explain.join("\n"),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })

@@ -1,6 +1,7 @@
 //! Refuses a `transform` whose output is seen to depend on which blocks share a batch.
 //!
-//! A run would give it the same batches in every attempt, but their bounds mean nothing.
+//! Called for each block, it would start over in each, which its author may not expect. And the
+//! bounds of the batches that `BATCH_ROWS` asks for mean nothing.
 
 use std::collections::BTreeSet;
 use std::slice::from_ref;
@@ -11,8 +12,9 @@ use rebundle_model::Problem;
 use tokio::time::Instant;
 
 use super::digest::{Aspect, Digest};
-use super::recut::{batches, copies};
+use super::recut::copies;
 use super::trials::{PATIENCE, Stop, Trials};
+use crate::task::census;
 
 /// What the probe gets even if the trials have used all the time.
 const PROBE_TIME: Duration = Duration::from_secs(1);
@@ -42,7 +44,9 @@ impl Trials<'_> {
 
     /// Looks for what the sample's own rows were too few to show.
     pub(super) async fn probe(&mut self, until: Instant) -> Result<(), Stop> {
-        let Some((batch, _)) = self.evidence.richest.take() else { return Ok(()) };
+        let Some((batch, _)) = self.evidence.richest.take().filter(|_| !self.by_block) else {
+            return Ok(());
+        };
         let until = Some(until.max(Instant::now() + PROBE_TIME));
         let many = copies(&batch, self.wanted_row(&batch, until).await?, self.block_column())?;
         let together = self.digest(from_ref(&many), until).await?;
@@ -79,8 +83,8 @@ impl Trials<'_> {
     ) -> Result<(), Stop> {
         // Few, while calls may be slow.
         let pieces = if batch.num_rows() <= 256 { 3 } else { 16 };
-        let cut = batches(batch, self.block_column(), batch.num_rows() / pieces)?;
-        if cut.len() < 2 {
+        let cut = census::cut(batch, self.block_column(), batch.num_rows() / pieces)?;
+        if cut.len() < 2 || self.by_block {
             return Ok(());
         }
         let in_pieces = self.digest(&cut, until).await?;
@@ -122,8 +126,8 @@ fn refusal(
          given again in pieces of whole blocks, {how}"
     ))
     .hint(format!(
-        "group, number and compare rows within a block or a transaction; to do so across blocks, \
-         write `def transform_bundle({})`, which reads a whole bundle",
+        "if each block is meant alone, add `BATCH_ROWS = 1`; to group, number or compare rows \
+         across blocks, write `def transform_bundle({})`, which reads a whole bundle",
         keywords.join(", ")
     ))
 }

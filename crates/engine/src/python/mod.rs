@@ -7,6 +7,7 @@
 mod check;
 mod cuts;
 mod digest;
+mod lookups;
 mod recut;
 mod sources;
 mod trials;
@@ -19,12 +20,15 @@ use arrow::datatypes::SchemaRef;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
-use rebundle_model::Problem;
 use rebundle_model::plan::{RunPlan, Splitting};
+use rebundle_model::{BUNDLE_BLOCKS, Problem};
 use rebundle_python::{Description, Entry, Event, Failure, Hold, Host, Packages, Session, Starter};
 use serde::{Deserialize, Serialize};
 
 pub use self::check::check;
+use self::lookups::Tables;
+use crate::function::Batching;
+use crate::lookup::Lookups;
 use crate::{Batches, Call, Fault, Function, Input, Printer};
 
 /// A call costs about a millisecond in the interpreter, whatever its size.
@@ -35,15 +39,26 @@ const BATCH_ROWS: usize = 16384;
 struct Lock {
     /// Set for a `transform` that gets whole blocks. One in a run of stored format 1 gets any rows.
     batch_rows: Option<u64>,
-    /// For each source.
+    /// It is called for each block, so that no bounds of ours can show in its rows. A file turns
+    /// this off with `BATCH_ROWS`, to spare a fixed cost for each call: see journal/python-cuts.md.
+    #[serde(default)]
+    by_block: bool,
+    /// For each source, and then each lookup.
     reads: Vec<Vec<String>>,
     packages: Option<Packages>,
+}
+
+impl Lock {
+    fn parse(text: &str) -> Result<Self, Problem> {
+        toml::from_str(text)
+            .map_err(|error| Problem::invalid(format!("cannot read the run's lock: {error}")))
+    }
 }
 
 pub struct PythonFunction {
     program: Program,
     entry: Entry,
-    batch_rows: Option<u64>,
+    batching: Option<Batching>,
     reads: Vec<SchemaRef>,
     idle: Mutex<Option<Session>>,
     /// There has been a call since [`Function::forget`].
@@ -54,35 +69,48 @@ pub struct PythonFunction {
 struct Program {
     starter: Starter,
     text: String,
+    /// Of the sources, and then of the lookups.
     keywords: Vec<String>,
+    sources: usize,
+    tables: Tables,
 }
 
 impl Program {
     async fn start(&self, print: &Printer) -> Result<(Session, Description), Failure> {
-        let mut session = self.starter.start()?;
-        let description = session.load(&self.text, &self.keywords, &**print).await?;
+        let (files, (sources, lookups)) =
+            (self.tables.files(), self.keywords.split_at(self.sources));
+        let mut session = self.starter.start(&files)?;
+        let description = session.load(&self.text, sources, lookups, &files, &**print).await?;
         Ok((session, description))
     }
 }
 
 impl PythonFunction {
-    pub async fn load(host: &Host, plan: &RunPlan) -> Result<Self, Problem> {
-        let lock: Lock = toml::from_str(plan.lock.as_deref().unwrap_or_default())
-            .map_err(|error| Problem::invalid(format!("cannot read the run's lock: {error}")))?;
+    pub async fn load(host: &Host, plan: &RunPlan, lookups: Lookups<'_>) -> Result<Self, Fault> {
+        let lock = Lock::parse(plan.lock.as_deref().unwrap_or_default())?;
+        let tables = [&plan.sources[..], &plan.lookups].concat();
+        let mut reads = sources::schemas(&tables, &lock.reads)?;
         let program = Program {
             starter: host.starter(lock.packages.as_ref()).await?,
             text: plan.function.text.clone(),
-            keywords: sources::keywords(&plan.sources)?,
+            keywords: sources::keywords(&tables)?,
+            sources: plan.sources.len(),
+            tables: Tables::load(lookups, &reads.split_off(plan.sources.len())).await?,
         };
-        let reads = sources::schemas(&plan.sources, &lock.reads)?;
         let is_transform = lock.batch_rows.is_some() || plan.splitting == Splitting::Rows;
         let entry = if is_transform { Entry::Transform } else { Entry::TransformBundle };
-        Ok(Self::new(program, entry, lock.batch_rows, reads))
+        let batching = lock.batch_rows.map(|rows| Batching { rows, by_block: lock.by_block });
+        Ok(Self::new(program, entry, batching, reads))
     }
 
-    fn new(program: Program, entry: Entry, batch_rows: Option<u64>, reads: Vec<SchemaRef>) -> Self {
+    fn new(
+        program: Program,
+        entry: Entry,
+        batching: Option<Batching>,
+        reads: Vec<SchemaRef>,
+    ) -> Self {
         let (idle, is_under_way) = Default::default();
-        Self { program, entry, batch_rows, reads, idle, is_under_way }
+        Self { program, entry, batching, reads, idle, is_under_way }
     }
 
     async fn take_session(&self, print: &Printer) -> Result<Session, Fault> {
@@ -109,8 +137,8 @@ impl PythonFunction {
         let start = async move {
             let mut session = self.take_session(&print).await?;
             let inputs = match argument {
-                Argument::Batch(batch) => {
-                    session.give(Some(batch), &*print).await?;
+                Argument::Batches(batches) => {
+                    session.give(batches, &*print).await?;
                     Vec::new()
                 }
                 Argument::Bundle(inputs) => {
@@ -126,7 +154,8 @@ impl PythonFunction {
 }
 
 enum Argument {
-    Batch(RecordBatch),
+    /// At least one. `transform` is called on each.
+    Batches(Vec<RecordBatch>),
     Bundle(Vec<Input>),
 }
 
@@ -147,7 +176,11 @@ impl Running {
                     let input =
                         input.ok_or_else(|| Fault::failed("the function has no such input"));
                     let batch = input?.try_next().await?;
-                    self.session.give(batch, &*self.print).await?;
+                    self.session.give(Vec::from_iter(batch), &*self.print).await?;
+                }
+                Event::Find(lookup, keys) => {
+                    let rows = self.function.program.tables.find(lookup, keys).await?;
+                    self.session.give(vec![rows], &*self.print).await?;
                 }
                 Event::Done => {
                     self.function.give_back(self.session);
@@ -166,7 +199,10 @@ impl Function for PythonFunction {
     fn call(self: Arc<Self>, Call { inputs, print, .. }: Call) -> Batches {
         with_rows(match self.entry {
             Entry::Transform => with_rows(inputs[0].open())
-                .map_ok(move |batch| self.clone().output(Argument::Batch(batch), print.clone()))
+                // The blocks of a call cross together. Other batches may not fit in memory so.
+                .try_chunks(if self.batching.is_some() { BUNDLE_BLOCKS as usize } else { 1 })
+                .map_err(|error| error.1)
+                .map_ok(move |some| self.clone().output(Argument::Batches(some), print.clone()))
                 .try_flatten()
                 .boxed(),
             Entry::TransformBundle => self.output(Argument::Bundle(inputs), print),
@@ -177,8 +213,8 @@ impl Function for PythonFunction {
         Some(self.program.starter.hold())
     }
 
-    fn whole_blocks(&self) -> Option<u64> {
-        self.batch_rows
+    fn whole_blocks(&self) -> Option<Batching> {
+        self.batching
     }
 
     fn forget(&self) {

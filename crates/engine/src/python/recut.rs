@@ -11,20 +11,6 @@ use crate::Fault;
 use crate::batches::assemble;
 use crate::task::census::block_numbers;
 
-/// Consecutive batches of at most `most` rows, or of one block. `batch` is in order.
-pub fn batches(batch: &RecordBatch, column: &str, most: usize) -> Result<Vec<RecordBatch>, Fault> {
-    let (mut cut, mut start, mut rows) = (Vec::new(), 0, 0);
-    for block in block_numbers(batch, column)?.values().chunk_by(|a, b| a == b) {
-        if rows > 0 && rows + block.len() > most {
-            cut.push(batch.slice(start, rows));
-            (start, rows) = (start + rows, 0);
-        }
-        rows += block.len();
-    }
-    cut.extend((rows > 0).then(|| batch.slice(start, rows)));
-    Ok(cut)
-}
-
 /// The batch with every row made like one, so that however rare that is, every block has it.
 ///
 /// Columns whose values each lie in one block stay, such as a transaction's hash. A function may

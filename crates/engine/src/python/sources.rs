@@ -22,8 +22,14 @@ pub fn keywords(sources: &[TablePin]) -> Result<Vec<String>, Problem> {
     }
 }
 
-/// The names of the columns to read from each source. One that `COLUMNS` omits is read whole.
-pub fn reads(sources: &[TablePin], columns: Option<&Columns>) -> Result<Vec<Vec<String>>, Problem> {
+/// The names of the columns to read from each source, and then from each lookup. One that `COLUMNS`
+/// omits is read whole.
+pub fn reads(
+    by_bundle: &[TablePin],
+    lookups: &[TablePin],
+    columns: Option<&Columns>,
+) -> Result<Vec<Vec<String>>, Problem> {
+    let sources = &[by_bundle, lookups].concat();
     let keywords = keywords(sources)?;
     if let Some(Columns::BySource(lists)) = columns
         && let Some(unknown) = lists.keys().find(|name| !keywords.contains(name))
@@ -35,7 +41,7 @@ pub fn reads(sources: &[TablePin], columns: Option<&Columns>) -> Result<Vec<Vec<
     }
     let names = |(pin, keyword): (&TablePin, &String)| {
         let listed = columns.and_then(|columns| match columns {
-            Columns::Same(names) => Some(names),
+            Columns::Same(names) => by_bundle.contains(pin).then_some(names),
             Columns::BySource(lists) => lists.get(keyword),
         });
         Ok(match listed {

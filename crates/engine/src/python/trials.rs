@@ -18,12 +18,11 @@ use tokio::time::{Instant, timeout_at};
 
 use super::cuts::Evidence;
 use super::digest::Digest;
-use super::recut::batches;
 use super::{Argument, PythonFunction};
 use crate::check::cells;
 use crate::sample::{Coverage, Held, Sample};
 use crate::task::Stores;
-use crate::task::census::block_numbers;
+use crate::task::census::{block_numbers, cut};
 use crate::{Fault, Function, Printer};
 
 /// No trial starts after [`SAMPLE_TIME`], and one that is under way gets this long in all.
@@ -77,6 +76,9 @@ impl<T: Into<Fault>> From<T> for Stop {
 pub struct Trials<'a> {
     pub(super) function: Arc<PythonFunction>,
     pub(super) evidence: Evidence,
+    /// Otherwise blocks share a batch, even for a `transform` that a run would call for each. That
+    /// is quicker, and shows whether its author expects to see across blocks.
+    pub(super) by_block: bool,
     check: &'a Check,
     stores: &'a Stores,
     print: Printer,
@@ -100,6 +102,7 @@ impl<'a> Trials<'a> {
             has_input: function.entry != Entry::Transform,
             function,
             evidence: Evidence::default(),
+            by_block: false,
             check,
             stores,
             print: Arc::new(drop),
@@ -230,7 +233,7 @@ impl<'a> Trials<'a> {
             self.started = Instant::now();
         }
         let Some(held) = held else { return Ok(()) };
-        let first = |rows| Ok(batches(&held.rows, self.block_column(), rows)?.swap_remove(0));
+        let first = |rows| Ok(cut(&held.rows, self.block_column(), rows)?.swap_remove(0));
         let trials: Vec<RecordBatch> =
             TRIAL_ROWS.into_iter().map(first).try_collect::<_, _, Fault>()?;
         let earlier_rows = self.found.preview.len();
@@ -284,7 +287,16 @@ impl<'a> Trials<'a> {
         }
         self.found.coverage.add(blocks);
         self.found.coverage.is_inexact |= !held.is_whole;
-        let digest = self.pass(from_ref(batch), None, true).await?;
+        let shown = self.found.preview.len();
+        let mut digest = self.pass(from_ref(batch), None, true).await;
+        // It may insist on what a run would give it.
+        let is_owed_blocks = self.function.batching.is_some_and(|it| it.by_block) && !self.by_block;
+        if is_owed_blocks && matches!(digest, Err(Stop::Failed(_))) {
+            self.by_block = true;
+            self.found.preview.truncate(shown);
+            digest = self.pass(from_ref(batch), None, true).await;
+        }
+        let digest = digest?;
         if self.found.kept.is_none() {
             let kept = timeout_at(self.deadline(TRIAL_TIME), self.function.kept(&self.print));
             self.found.kept = kept.await.map_err(|_| Stop::Slow)??;
@@ -307,16 +319,15 @@ impl<'a> Trials<'a> {
         until: Option<Instant>,
         shown: bool,
     ) -> Result<Digest, Stop> {
-        let most = self.function.batch_rows.map_or(usize::MAX, |rows| rows as usize);
+        let most = self.function.batching.map_or(usize::MAX, |it| it.rows as usize);
         // The block column comes last, unless the function reads it.
         let read = (0..self.function.reads[0].fields().len()).collect_vec();
         let mut digest = Digest::default();
         self.function.forget();
         for piece in pieces {
-            for batch in batches(piece, self.block_column(), most)? {
-                self.call(Argument::Batch(batch.project(&read)?), &mut digest, until, shown)
-                    .await?;
-            }
+            let batches = cut(piece, self.block_column(), if self.by_block { 1 } else { most })?;
+            let batches = batches.iter().map(|batch| batch.project(&read)).try_collect()?;
+            self.call(Argument::Batches(batches), &mut digest, until, shown).await?;
         }
         Ok(digest)
     }

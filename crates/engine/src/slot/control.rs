@@ -46,6 +46,7 @@ impl Board {
         Some(match message {
             ToSlot::Sources(function) => Request::Sources(function),
             ToSlot::Check(check) => Request::Check(check),
+            ToSlot::Compare(comparison) => Request::Compare(comparison),
             ToSlot::Plan(plan) => Request::Plan(plan),
             ToSlot::Forget(run) => Request::Forget(run),
             ToSlot::Run(task) => {

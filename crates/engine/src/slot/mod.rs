@@ -5,6 +5,7 @@
 //! nor a transfer.
 
 mod control;
+pub(crate) mod heap;
 mod outbox;
 mod queue;
 
@@ -68,6 +69,8 @@ pub fn serve(
         .thread_stack_size(STACK_BYTES)
         .enable_all()
         .build()?;
+    heap::keep_freed_pages();
+    transfers.spawn(heap::tend(setup.memory));
     let io = Io::on(transfers.handle().clone());
     let result = runtime.block_on(queue::work(setup, requests, outbox, checkpoint_interval, io));
     runtime.shutdown_background();

@@ -8,20 +8,24 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::FutureExt;
 use rebundle_columnar::Io;
+use rebundle_model::comparison::Comparison;
 use rebundle_model::plan::{self, RunPlan};
 use rebundle_model::slot_link::{Check, FromSlot, SlotSetup};
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{Problem, RunId};
+use tokio::sync::Mutex;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
 use super::Outbox;
 use crate::Fault;
+use crate::compare::compare;
 use crate::language::Languages;
-use crate::task::{LeasedTask, Loaded, Runner, ending};
+use crate::task::{LeasedTask, Loaded, Runner, Stores, ending};
 
 pub enum Request {
     Sources(plan::Function),
     Check(Box<Check>),
+    Compare(Box<Comparison>),
     Plan(Arc<RunPlan>),
     Forget(RunId),
     Run(Arc<LeasedTask>),
@@ -37,9 +41,12 @@ pub async fn work(
     io: Io,
 ) -> anyhow::Result<()> {
     let languages = Languages::new(&setup)?;
-    let runner = Runner::new(setup, checkpoint_interval, io);
+    let runner = Runner::new(setup.clone(), checkpoint_interval, io);
     // `Runner::prepare` waits for memory, which bounds this queue.
     let (ready, mut waiting) = mpsc::unbounded_channel();
+
+    // Loading a lookup takes the memory and the thread that a running task has.
+    let turn = Mutex::new(());
 
     let prepare = async {
         let ready = ready;
@@ -54,10 +61,14 @@ pub async fn work(
                     let checked = planning(languages.check(&check, runner.stores())).await;
                     outbox.send(&FromSlot::Checked(checked));
                 }
+                Request::Compare(comparison) => {
+                    let compared = planning(compare(&comparison, &setup, runner.stores())).await;
+                    outbox.send(&FromSlot::Compared(compared));
+                }
                 Request::Plan(plan) => runs.add(plan),
                 Request::Forget(run) => drop(runs.0.remove(&run)),
                 Request::Run(lease) => {
-                    let consumers = runs.load(&lease, &languages).await;
+                    let consumers = runs.load(&lease, &languages, runner.stores(), &turn).await;
                     if let Some(task) = runner.prepare(lease, consumers).await {
                         ready.send(task).ok().context("the runner has stopped")?;
                     }
@@ -73,6 +84,7 @@ pub async fn work(
     };
     let run = async {
         while let Some(task) = waiting.recv().await {
+            let _turn = turn.lock().await;
             runner.run(task).await;
         }
         runner.finish().await;
@@ -98,6 +110,8 @@ impl Runs {
         &mut self,
         lease: &LeasedTask,
         languages: &Languages,
+        stores: &Stores,
+        turn: &Mutex<()>,
     ) -> Vec<(usize, Arc<Loaded>)> {
         let mut consumers = Vec::new();
         for (at, job) in lease.task.jobs.iter().enumerate() {
@@ -106,9 +120,11 @@ impl Runs {
                 continue;
             };
             if loaded.is_none() {
-                match planning(async { Loaded::new(plan, languages.load(plan).await?) }).await {
+                let _turn = if plan.lookups.is_empty() { None } else { Some(turn.lock().await) };
+                let load = async { Ok(Loaded::new(plan, languages.load(plan, stores).await?)?) };
+                match planning(load).await {
                     Ok(run) => *loaded = Some(Arc::new(run)),
-                    Err(problem) => lease.end(at, ending(problem.into(), false)),
+                    Err(fault) => lease.end(at, ending(fault, false)),
                 }
             }
             consumers.extend(loaded.iter().map(|loaded| (at, Arc::clone(loaded))));
@@ -118,9 +134,9 @@ impl Runs {
 }
 
 /// Planning evaluates the function's constants, so it can panic as the function can.
-async fn planning<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<T, Problem> {
+async fn planning<T, E: From<Problem>>(work: impl Future<Output = Result<T, E>>) -> Result<T, E> {
     AssertUnwindSafe(work)
         .catch_unwind()
         .await
-        .unwrap_or_else(|panic| Err(Problem::invalid(Fault::panicked(&*panic).to_string())))
+        .unwrap_or_else(|panic| Err(Problem::invalid(Fault::panicked(&*panic).to_string()).into()))
 }

@@ -118,7 +118,8 @@ fn local(plan: &LogicalPlan) -> Option<Local> {
             })
         }
         // In `NOT IN`, one null anywhere changes every row's answer.
-        LogicalPlan::Join(join) if !join.null_aware => local_join(join),
+        LogicalPlan::Join(join) if !join.null_aware || is_constant(&join.right) => local_join(join),
+        LogicalPlan::AsOfJoin(join) if is_constant(&join.right) => local(&join.left),
         _ => None,
     }
 }
@@ -138,7 +139,7 @@ fn local_join(join: &Join) -> Option<Local> {
     };
     let (left, right) = (local(&join.left), local(&join.right));
     let row_wise = match (&left, &right) {
-        // A lookup in a constant table, whose unmatched rows are not output.
+        // A join to a lookup or to constants, whose unmatched rows are not output.
         (Some(left), _) if from_left && is_constant(&join.right) => left.row_wise,
         (_, Some(right)) if from_right && is_constant(&join.left) => right.row_wise,
         (Some(left), Some(right)) => {
@@ -155,7 +156,7 @@ fn local_join(join: &Join) -> Option<Local> {
 }
 
 /// Whether `plan` gives the same rows whenever it runs, whatever the input.
-fn is_constant(plan: &LogicalPlan) -> bool {
+pub fn is_constant(plan: &LogicalPlan) -> bool {
     let varies = |node: &LogicalPlan| match node {
         LogicalPlan::TableScan(scan) => SourceTable::of(scan).is_some(),
         // It stands for a query that is planned elsewhere.

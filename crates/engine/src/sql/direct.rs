@@ -3,30 +3,29 @@
 //! Unlike DataFusion's operators this has nothing to set up for each bundle, and never copies the
 //! bytes behind a view.
 
+mod common;
+
 use std::cell::OnceCell;
 use std::iter::zip;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, BooleanBufferBuilder,
-    FixedSizeBinaryArray, RecordBatch,
-};
-use arrow::buffer::{BooleanBuffer, OffsetBuffer};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::{FilterBuilder, FilterPredicate};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaBuilder, SchemaRef};
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
+use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use futures::{StreamExt, TryStreamExt, future};
 use itertools::Itertools;
-use rebundle_abi::dense::FieldReader;
+use rebundle_abi::dense::{FieldReader, even_width, with_offsets};
 use rebundle_columnar::is_true;
 
-use super::pipeline::{Pipeline, Step, column, columns_used, is_cheap, position};
+use super::pipeline::{Step, column, columns_used, is_cheap, position};
 use crate::batches::assemble;
 use crate::{Batches, Fault};
 
@@ -45,14 +44,6 @@ struct Stage {
 }
 
 impl Direct {
-    /// `None` if the plan holds anything but filters and projections over one source.
-    pub fn compile(plan: &LogicalPlan, session: &SessionState) -> Result<Option<Self>> {
-        let Some(Pipeline { steps, .. }) = Pipeline::of(plan)? else { return Ok(None) };
-        let mut direct = Self::default();
-        steps.iter().try_for_each(|step| direct.push(step, &step.input, session))?;
-        Ok(Some(direct.named_as(plan.schema().inner())))
-    }
-
     /// Adds a step whose input has the types of `input`.
     pub fn push(&mut self, step: &Step, input: &Schema, session: &SessionState) -> Result<()> {
         let (cheap, costly): (Vec<_>, Vec<_>) = step.conditions.iter().partition(|e| is_cheap(e));
@@ -122,20 +113,7 @@ fn filter(array: &ArrayRef, rows: &Selection) -> Result<ArrayRef> {
     let even =
         array.as_binary_opt::<i32>().filter(|_| rows.count() < array.len()).and_then(even_width);
     let Some(even) = even else { return Ok(rows.filter.filter(array)?) };
-    let kept = rows.filter.filter(&even)?;
-    let (width, values, nulls) = kept.as_fixed_size_binary().clone().into_parts();
-    let offsets = OffsetBuffer::from_repeated_length(width as usize, rows.count());
-    Ok(Arc::new(BinaryArray::try_new(offsets, values, nulls)?))
-}
-
-fn even_width(array: &BinaryArray) -> Option<FixedSizeBinaryArray> {
-    let offsets = &array.offsets()[..];
-    let width = offsets.get(1)? - offsets[0];
-    let differences = zip(offsets, &offsets[1..]).fold(0, |any, (a, b)| any | ((b - a) ^ width));
-    let length = (offsets[array.len()] - offsets[0]) as usize;
-    let values = array.values().slice_with_length(offsets[0] as usize, length);
-    (differences == 0 && width > 0)
-        .then(|| FixedSizeBinaryArray::new(width, values, array.nulls().cloned()))
+    Ok(Arc::new(with_offsets(rows.filter.filter(&even)?.as_fixed_size_binary())))
 }
 
 /// Some rows of a batch.
@@ -186,6 +164,8 @@ struct Evaluator {
     columns: Vec<usize>,
     /// The columns, and then the fields.
     input: SchemaRef,
+    /// Each adds a column to the input, which then has that schema.
+    common: Vec<(Arc<dyn PhysicalExpr>, SchemaRef)>,
     exprs: Vec<Arc<dyn PhysicalExpr>>,
 }
 
@@ -213,27 +193,45 @@ impl Evaluator {
             None => schema.field(*at).clone().with_name(at.to_string()),
             Some(field) => Field::new(at.to_string(), fields[field].1.data_type(), true),
         };
-        let input = used.iter().map(field).collect();
-        let input = DFSchema::from_unqualified_fields(input, schema.metadata().clone())?;
+        let all = used.iter().map(field).collect_vec();
+        let input = Arc::new(Schema::new_with_metadata(all, schema.metadata().clone()));
         let planning = PhysicalPlanningContext::default();
-        let bind = |e| create_physical_expr(e, &input, session.execution_props(), &planning);
-        let exprs = exprs.iter().map(bind).try_collect()?;
+        let bind = |expr, input: &SchemaRef| {
+            let input = DFSchema::try_from(Arc::clone(input))?;
+            create_physical_expr(expr, &input, session.execution_props(), &planning)
+        };
+        let (definitions, exprs) = common::eliminate(&exprs, width + fields.len())?;
+        let (mut common, mut widest) = (Vec::new(), Arc::clone(&input));
+        for (definition, at) in zip(&definitions, width + fields.len()..) {
+            let bound = bind(definition, &widest)?;
+            let mut wider = SchemaBuilder::from(&*widest);
+            wider.push(Field::clone(&*bound.return_field(&widest)?).with_name(at.to_string()));
+            widest = Arc::new(wider.finish());
+            common.push((bound, Arc::clone(&widest)));
+        }
+        let exprs = exprs.iter().map(|expr| bind(expr, &widest)).try_collect()?;
         let columns = used.into_iter().filter(|at| *at < width).collect();
-        Ok(Self { fields, columns, input: Arc::clone(input.inner()), exprs })
+        Ok(Self { fields, columns, input, common, exprs })
     }
 
     fn schema(&self) -> Result<SchemaRef> {
-        let fields = self.exprs.iter().map(|expr| expr.return_field(&self.input));
+        let input = self.common.last().map_or(&self.input, |(_, schema)| schema);
+        let fields = self.exprs.iter().map(|expr| expr.return_field(input));
         Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
     }
 
     fn evaluate(&self, batch: &RecordBatch, rows: &Selection) -> Result<Vec<ArrayRef>> {
         let columns = self.columns.iter().map(|at| filter(batch.column(*at), rows));
         let field = |(at, reader): &(usize, FieldReader)| {
-            Ok(reader.read(batch.column(*at).as_binary(), rows.vector()))
+            let chosen = (rows.count() < batch.num_rows()).then(|| rows.vector());
+            Ok(reader.read(batch.column(*at).as_binary(), chosen))
         };
         let columns = columns.chain(self.fields.iter().map(field));
-        let input = assemble(&self.input, columns.try_collect()?, rows.count())?;
+        let mut input = assemble(&self.input, columns.try_collect()?, rows.count())?;
+        for (expr, schema) in &self.common {
+            let column = expr.evaluate(&input)?.into_array(rows.count())?;
+            input = assemble(schema, [input.columns(), &[column]].concat(), rows.count())?;
+        }
         self.exprs.iter().map(|expr| expr.evaluate(&input)?.into_array(rows.count())).collect()
     }
 

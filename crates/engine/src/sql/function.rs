@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use datafusion::execution::SessionState;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
@@ -15,15 +16,16 @@ use rebundle_model::{Problem, UnixMillis};
 use rebundle_sql::{OutputKinds, Select, Table, any_node, duplicate, problem};
 
 use super::class::classify;
-use super::direct::Direct;
+use super::lookups::LookupTable;
 use super::operators::Operators;
+use super::pipeline::Pipeline;
 use super::routed::Routed;
-use super::table::SourceTable;
-use super::{Pushdown, cross_bundle};
+use super::table::{Scans, SourceTable};
+use super::{Lock, Pushdown, cross_bundle};
+use crate::fault::Unplanned;
+use crate::lookup::Lookups;
 use crate::{Batches, Call, Function};
 
-/// The lock of a run that is right only while certain hashes are not null.
-const CHECKS_HASHES: &str = "checks hashes";
 const MAX_EXPLAIN_LINE_CHARS: usize = 2000;
 
 pub struct SqlFunction {
@@ -33,26 +35,51 @@ pub struct SqlFunction {
     /// The run's lock, or why its rows would differ from those of one query over whole tables.
     pub lock: Result<Option<String>, Problem>,
     plan: LogicalPlan,
-    reads: Vec<SchemaRef>,
-    pushdown: Option<Pushdown>,
-    routed: Option<Arc<dyn Function>>,
+    /// On its lookups.
+    notes: Vec<String>,
+    /// Those that it reads of each source.
+    pub columns: Vec<SchemaRef>,
     executor: Executor,
 }
 
 enum Executor {
-    Direct(Arc<Direct>),
+    /// The plan is nothing but pipelines, and `UNION ALL`.
+    Pipelines(Routed),
     Operators(Arc<Operators>),
 }
 
+impl Executor {
+    async fn compile(
+        plan: &LogicalPlan,
+        session: &SessionState,
+        splitting: Splitting,
+    ) -> datafusion::error::Result<Self> {
+        if let Some(pipelines) = Pipeline::branches(plan)? {
+            return Routed::compile(pipelines, |_| false, session).map(Self::Pipelines);
+        }
+        let scans = Scans::of(plan, true, session)?;
+        let operators = Operators::compile(plan.clone(), scans, session, splitting).await?;
+        Ok(Self::Operators(Arc::new(operators)))
+    }
+
+    fn routed(&self) -> &Routed {
+        match self {
+            Self::Pipelines(routed) => routed,
+            Self::Operators(operators) => &operators.scans.routed,
+        }
+    }
+}
+
 impl SqlFunction {
-    /// With `per_bundle`, the rows need not be those of one query.
+    /// Unless `lock` checks hashes, the rows need not be those of one query.
     pub async fn plan(
         function: &plan::Function,
         sources: &[TablePin],
+        mut lookups: Lookups<'_>,
         now: UnixMillis,
-        per_bundle: bool,
+        lock: Lock,
         runtime: &RuntimeEnv,
-    ) -> Result<Self, Problem> {
+    ) -> Result<Self, Unplanned> {
         let select = Select::parse(&function.text)?;
         select.sources()?;
         let mut schemas = Vec::new();
@@ -66,39 +93,44 @@ impl SqlFunction {
                 Table { rows: Arc::new(table), columns: pin.columns.clone() },
             );
         }
-        let session = select.session(config(), runtime, &function.abis, now)?;
+        let (mut known, exact_decimals) = (schemas.clone(), lock.exact_decimals);
+        for pin in lookups.tables {
+            let schema = rebundle_columnar::scan_schema(&pin.columns)?;
+            known.push(Arc::clone(&schema));
+            let rows = Arc::new(LookupTable { pin: pin.clone(), schema });
+            tables.insert(pin.name.clone(), Table { rows, columns: pin.columns.clone() });
+        }
+        let mut session = select.session(config(), runtime, &function.abis, now)?;
+        if !lock.exact_decimals {
+            rebundle_abi::restore_null_decimals(&mut session);
+        }
         let (plan, kinds) = select.plan(&session, &tables).await?;
         let plan = session.optimize(&plan).map_err(problem)?;
         let output = Arc::clone(plan.schema().inner());
-        check_names(&output, &function.text, &schemas)?;
+        check_names(&output, &function.text, &known)?;
 
-        let pushdown = Pushdown::of_plan(&plan, &session).map_err(problem)?;
-        let pushdown = Some(pushdown).filter(|_| sources.len() == 1);
         let splitting = classify(&plan, sources.len());
-        let needs = if per_bundle { Ok(Vec::new()) } else { cross_bundle::prove(&plan) };
+        let needs = if lock.checks_hashes { cross_bundle::prove(&plan) } else { Ok(Vec::new()) };
         let plan = cross_bundle::with_checks(plan, needs.as_deref().unwrap_or_default())
             .map_err(problem)?;
-        let lock = needs.map(|needs| (!needs.is_empty()).then(|| CHECKS_HASHES.to_owned()));
-        let routed = match splitting {
-            Splitting::Rows => Routed::compile(&plan, &session).map_err(problem)?,
-            Splitting::Blocks | Splitting::Never => None,
-        };
-        let executor = match Direct::compile(&plan, &session).map_err(problem)? {
-            Some(direct) if sources.len() == 1 => Executor::Direct(Arc::new(direct)),
-            _ => {
-                let operators = Operators::compile(plan.clone(), &session, splitting).await;
-                Executor::Operators(Arc::new(operators.map_err(problem)?))
-            }
-        };
+        let lock = needs.map(|needs| Lock { checks_hashes: !needs.is_empty(), ..lock }.text());
+        let (written, run) =
+            (plan, format!("{:?}", (function, sources, lookups.tables, now, exact_decimals)));
+        // A run that is refused need not wait for its lookups.
+        if !lookups.tables.is_empty() {
+            lock.clone()?;
+        }
+        let plan = super::fields::read_first(written.clone(), &session).map_err(problem)?;
+        let (plan, notes) = super::lookups::load(&plan, &run, &session, &mut lookups).await?;
+        let executor = Executor::compile(&plan, &session, splitting).await.map_err(problem)?;
         Ok(Self {
             output,
             kinds,
             splitting,
             lock,
-            reads: columns_read(&plan, &schemas),
-            plan,
-            pushdown,
-            routed: routed.map(|routed| Arc::new(routed) as _),
+            columns: columns_read(&plan, &schemas),
+            plan: written,
+            notes,
             executor,
         })
     }
@@ -106,30 +138,33 @@ impl SqlFunction {
     pub fn explain(&self) -> String {
         // A constant such as `range(1000000)` is written out in full.
         let plan = crate::check::with_hex(&self.plan.display_indent().to_string());
-        plan.lines().map(|line| crate::check::shorten(line, MAX_EXPLAIN_LINE_CHARS)).join("\n")
+        let lines = plan.lines().map(|line| crate::check::shorten(line, MAX_EXPLAIN_LINE_CHARS));
+        lines.chain(self.notes.iter().cloned()).join("\n")
     }
 }
 
 impl Function for SqlFunction {
     fn reads(&self) -> &[SchemaRef] {
-        &self.reads
+        &self.executor.routed().reads
     }
 
-    fn pushdown(&self, _: usize) -> Option<&Pushdown> {
-        self.pushdown.as_ref()
+    fn source(&self, input: usize) -> usize {
+        self.executor.routed().sources[input]
+    }
+
+    fn pushdown(&self, input: usize) -> Option<&Pushdown> {
+        self.executor.routed().pushdowns.get(input)
     }
 
     fn orders_rows(&self) -> bool {
         any_node(&self.plan, |node| matches!(node, LogicalPlan::Sort(_)))
     }
 
-    fn routed(&self) -> Option<Arc<dyn Function>> {
-        self.routed.clone()
-    }
-
     fn call(self: Arc<Self>, call: Call) -> Batches {
         match &self.executor {
-            Executor::Direct(direct) => Arc::clone(direct).run(call.inputs[0].open()),
+            Executor::Pipelines(routed) => {
+                stream::iter(routed.run(call.inputs)).flat_map(|rows| rows.open()).boxed()
+            }
             Executor::Operators(operators) => {
                 let operators = Arc::clone(operators);
                 let start = async move { operators.execute(call).await };

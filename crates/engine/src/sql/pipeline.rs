@@ -1,5 +1,7 @@
 //! The filters and projections above a scan, as steps that name their columns by position.
 
+mod fuse;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -10,15 +12,21 @@ use datafusion::error::Result;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
+use rebundle_abi::dense;
 use rebundle_sql::any_node;
 
+use self::fuse::fuse;
 use super::table::SourceTable;
 
 #[derive(Clone)]
 pub struct Pipeline {
+    /// Its place among the run's sources.
+    pub source: usize,
     /// The columns that the scan gives.
     pub scan: SchemaRef,
     pub steps: Vec<Step>,
+    /// The columns that it was planned to give.
+    pub output: SchemaRef,
 }
 
 /// A filter, and then a projection of the rows that pass.
@@ -47,7 +55,19 @@ impl Pipeline {
             }
             _ => true,
         };
-        (!any_node(plan, is_other)).then(|| collect(plan)).transpose()
+        let fused = |branch: Self| {
+            let output = Arc::clone(plan.schema().inner());
+            Ok(Self { steps: fuse(branch.steps)?, output, ..branch })
+        };
+        let all = || collect(plan)?.into_iter().map(fused).collect();
+        (!any_node(plan, is_other)).then(all).transpose()
+    }
+
+    /// `None` unless the plan is a scan of a source, whose limit is then left to others.
+    pub fn of_scan(plan: &LogicalPlan) -> Option<Self> {
+        let LogicalPlan::TableScan(scan) = plan else { return None };
+        let (source, scan) = (SourceTable::of(scan)?.index, Arc::clone(plan.schema().inner()));
+        Some(Self { source, output: Arc::clone(&scan), scan, steps: Vec::new() })
     }
 }
 
@@ -60,18 +80,15 @@ fn collect(plan: &LogicalPlan) -> Result<Vec<Pipeline>> {
             (positional(&projection.expr, projection.input.schema())?, &*projection.input)
         }
         filter @ LogicalPlan::Filter(_) => (Step::every_column(filter.schema().inner()), filter),
-        scan => {
-            return Ok(vec![Pipeline { scan: Arc::clone(scan.schema().inner()), steps: vec![] }]);
-        }
+        scan => return Ok(Vec::from_iter(Pipeline::of_scan(scan))),
     };
-    let (mut conditions, below) = match under_aliases(input) {
+    let (conditions, below) = match under_aliases(input) {
         LogicalPlan::Filter(filter) => (
             positional(split_conjunction(&filter.predicate), filter.input.schema())?,
             &*filter.input,
         ),
         other => (Vec::new(), other),
     };
-    conditions.sort_by_key(|condition| !is_cheap(condition));
     let step = Step { input: Arc::clone(below.schema().inner()), conditions, outputs };
     let mut branches = collect(below)?;
     branches.iter_mut().for_each(|branch| branch.steps.push(step.clone()));
@@ -158,11 +175,15 @@ pub fn is_cheap(condition: &Expr) -> bool {
     let plain = |expr: &Expr| matches!(expr, Expr::Column(_) | Expr::Literal(..));
     match condition {
         Expr::IsNull(inner) | Expr::IsNotNull(inner) => plain(inner),
+        Expr::Not(inner) => is_cheap(inner),
+        Expr::BinaryExpr(binary) if matches!(binary.op, And | Or) => {
+            is_cheap(&binary.left) && is_cheap(&binary.right)
+        }
         Expr::BinaryExpr(binary) => {
             matches!(binary.op, Eq | NotEq | Lt | LtEq | Gt | GtEq)
                 && plain(&binary.left)
                 && plain(&binary.right)
         }
-        other => plain(other),
+        other => plain(other) || dense::compared(other).is_some_and(|all| all.iter().all(plain)),
     }
 }

@@ -1,6 +1,6 @@
-//! A row-wise plan, lowered to run on dense columns of rows that the scan has already routed.
+//! The pipelines of a plan, lowered to run on dense columns of rows that the scan has already routed.
 //!
-//! Each scan of the plan becomes one input, which holds only the rows that pass its [`Pushdown`],
+//! Each becomes one input, which holds only the rows that pass its [`Pushdown`],
 //! with bytes and text laid end to end. Decoding functions read those as they are, and give
 //! fixed-width arrays to each other and to the writer. Any other expression stays DataFusion's, and
 //! gets the views that it was planned for.
@@ -11,8 +11,8 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Expr, LogicalPlan, cast};
-use futures::{StreamExt, stream};
+use datafusion::logical_expr::{Expr, cast};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rebundle_abi::dense;
 use rebundle_columnar::dense_type;
@@ -20,61 +20,72 @@ use rebundle_columnar::dense_type;
 use super::direct::Direct;
 use super::pipeline::{Pipeline, Step, column, position};
 use super::pushdown::{Pushdown, named};
-use crate::{Batches, Call, Function};
+use crate::Input;
+use crate::batches::slices;
+use crate::function::BATCH_ROWS;
 
 /// Each route costs the scan a little for every page, whether or not it has rows there.
 const MAX_BRANCHES: usize = 64;
 
+#[derive(Default)]
 pub struct Routed {
-    reads: Vec<SchemaRef>,
-    pushdowns: Vec<Pushdown>,
+    /// For each input.
+    pub sources: Vec<usize>,
+    pub reads: Vec<SchemaRef>,
+    pub pushdowns: Vec<Pushdown>,
     branches: Vec<Arc<Direct>>,
 }
 
 impl Routed {
-    /// `None` unless the plan is only filters, projections and `UNION ALL`.
-    pub fn compile(plan: &LogicalPlan, session: &SessionState) -> Result<Option<Self>> {
-        let Some(pipelines) = Pipeline::branches(plan)?.filter(|all| all.len() <= MAX_BRANCHES)
-        else {
-            return Ok(None);
-        };
-        let mut routed = Self { reads: Vec::new(), pushdowns: Vec::new(), branches: Vec::new() };
+    /// The input of a pipeline that `is_plain` has all rows, as views.
+    pub fn compile(
+        pipelines: Vec<Pipeline>,
+        is_plain: impl Fn(&Pipeline) -> bool,
+        session: &SessionState,
+    ) -> Result<Self> {
+        let (mut routed, are_many) = (Self::default(), pipelines.len() > MAX_BRANCHES);
         for pipeline in pipelines {
-            let pushdown = Pushdown::of(&pipeline, session)?;
+            let is_plain = are_many || is_plain(&pipeline);
+            let pushdown =
+                if is_plain { Pushdown::default() } else { Pushdown::of(&pipeline, session)? };
             let mut steps = pipeline.steps.into_iter();
             let first = steps.next().unwrap_or_else(|| Step::identity(&pipeline.scan));
             let first = without_tested(first, &pushdown.tests)?.narrowed()?;
             let dense = |field: &Field| field.clone().with_data_type(dense_type(field.data_type()));
             let read = first.input.fields().iter().map(|field| dense(field)).collect_vec();
-            let read = Arc::new(Schema::new(read));
+            let read =
+                if is_plain { Arc::clone(&first.input) } else { Arc::new(Schema::new(read)) };
 
             let mut direct = Direct::default();
             for step in std::iter::once(first).chain(steps) {
-                for step in with_hex_read_once(trusting_matches(step)?)? {
+                for step in with_hex_read_once(step)? {
                     let input = Arc::clone(direct.output().unwrap_or(&read));
                     direct.push(&lower_step(step, &input)?, &input, session)?;
                 }
             }
-            routed.branches.push(Arc::new(direct.named_as(plan.schema().inner())));
+            routed.branches.push(Arc::new(direct.named_as(&pipeline.output)));
+            routed.sources.push(pipeline.source);
             routed.pushdowns.push(pushdown);
             routed.reads.push(read);
         }
-        Ok(Some(routed))
-    }
-}
-
-impl Function for Routed {
-    fn reads(&self) -> &[SchemaRef] {
-        &self.reads
+        Ok(routed)
     }
 
-    fn pushdown(&self, input: usize) -> Option<&Pushdown> {
-        self.pushdowns.get(input)
+    /// The columns that an input's pipeline gives, with bytes and text in any layout.
+    pub fn output(&self, input: usize) -> &SchemaRef {
+        self.branches[input].output().expect("a branch has a first step")
     }
 
-    fn call(self: Arc<Self>, call: Call) -> Batches {
-        let branches = self.branches.clone().into_iter().zip(call.inputs);
-        stream::iter(branches).flat_map(|(branch, input)| branch.run(input.open())).boxed()
+    /// What each pipeline makes of its input.
+    pub fn run(&self, inputs: Vec<Input>) -> Vec<Input> {
+        let run = |(branch, input): (&Arc<Direct>, Input)| {
+            let (branch, cut) =
+                (Arc::clone(branch), |it| stream::iter(slices(it, BATCH_ROWS)).map(Ok));
+            Input::new(move || {
+                Arc::clone(&branch).run(input.open().map_ok(cut).try_flatten().boxed())
+            })
+        };
+        self.branches.iter().zip(inputs).map(run).collect()
     }
 }
 
@@ -82,32 +93,9 @@ impl Function for Routed {
 fn without_tested(mut step: Step, tests: &[Expr]) -> Result<Step> {
     let scan = Arc::clone(&step.input);
     step.conditions.retain(|it| !named(it.clone(), &scan).is_ok_and(|it| tests.contains(&it)));
-    let assume = |expr: Expr| {
-        let Some(Expr::Column(topic0)) = dense::topic0_argument(&expr) else {
-            return Ok(Transformed::no(expr));
-        };
-        let test = dense::addressed(&expr, scan.field(position(topic0)));
-        Ok(match test.is_some_and(|test| tests.contains(&test)) {
-            true => Transformed::yes(dense::with_own_topic0(expr)),
-            false => Transformed::no(expr),
-        })
-    };
+    let field = |column: &_| scan.field(position(column));
+    let assume = |expr| Ok(Transformed::yes(dense::assuming(expr, tests, field)));
     step.rewrite(|expr| expr.transform_up(assume).data())
-}
-
-/// A condition sees only rows that passed those before it, so its fields need not match them again.
-fn trusting_matches(step: Step) -> Result<Step> {
-    let mut known = Vec::new();
-    let mut conditions = step.conditions.len();
-    step.rewrite(|expr| {
-        let trust = |expr| Ok(Transformed::yes(dense::trusting(expr, &known)));
-        let expr = expr.transform_up(trust).data()?;
-        if let Some(left) = conditions.checked_sub(1) {
-            conditions = left;
-            known.push(expr.clone());
-        }
-        Ok(expr)
-    })
 }
 
 /// Every match and every field would parse the hex text that it decodes. So a step before them does.
@@ -162,8 +150,9 @@ fn lower(expr: Expr, may_be_dense: bool, planned: &Schema, actual: &Schema) -> R
         other => dense::fixed_width(other).is_some(),
     };
     let expr = dense::equality(&expr, is_dense_bytes).unwrap_or(expr);
-    let takes_dense =
-        matches!(expr, Expr::IsNull(_) | Expr::IsNotNull(_)) || dense::takes_dense(&expr);
+    let takes_dense = matches!(expr, Expr::IsNull(_) | Expr::IsNotNull(_))
+        || dense::takes_dense(&expr)
+        || super::lookups::takes_dense(&expr);
     let operand = |operand| lower(operand, takes_dense, planned, actual).map(Transformed::yes);
     let expr = stacker::maybe_grow(64 << 10, 1 << 20, || expr.map_children(operand))?.data;
     Ok(match dense::fixed_width(&expr) {

@@ -1,4 +1,5 @@
-//! Feeds a Python `transform` batches of whole blocks, in order. Every attempt makes the same calls.
+//! Feeds a Python `transform` its blocks in order: each as a batch, or several if it asks for that.
+//! Every attempt makes the same calls.
 //!
 //! The rows of each block decide how a bundle falls into sections. A section belongs to the span
 //! that has its first block, and is cut into calls by nothing but its own input and output.
@@ -13,16 +14,16 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
 use futures::TryStreamExt;
-use rebundle_columnar::Scan;
 use rebundle_model::BlockRange;
 use rebundle_model::plan::Splitting;
 
-use super::census::{Census, block_numbers, divide, leading, only, sorted};
+use super::census::{block_numbers, cut, divide, leading, only, sorted};
 use super::shared_scan::{Load, OUTPUT_BYTES, SharedScan};
-use super::shelves::{Scans, Shelves};
-use super::source::{Reader, Source};
+use super::shelves::{Counted, Scans, Shelves};
+use super::source::Source;
 use super::spool::Spool;
 use super::{Halt, LeasedTask};
+use crate::function::Batching;
 use crate::{Fault, Input};
 
 /// So that a bundle which is costly, but not large, can still be shared among slots.
@@ -35,25 +36,22 @@ const INPUT_BYTES: u64 = 12 << 20;
 const LOOK_SHARE: u32 = 20;
 
 pub struct Start {
-    first: First,
+    scans: Scans,
     is_splittable: bool,
-    batch_rows: u64,
-}
-
-enum First {
-    Bundle(Scans),
-    /// A part of the bundle does not know its blocks until all have been counted.
-    Count(Scan),
+    batching: Batching,
 }
 
 impl Start {
-    pub fn new(source: &Source, lease: &LeasedTask, splitting: Splitting, batch_rows: u64) -> Self {
-        let blocks = lease.task.bundle.blocks();
-        let first = match lease.unclaimed().len() == splitting.extent([]) {
-            true => First::Bundle(Scans::start(source, blocks)),
-            false => First::Count(source.scan_blocks(blocks)),
-        };
-        Self { first, is_splittable: splitting == Splitting::Blocks, batch_rows }
+    pub fn new(
+        source: &Source,
+        lease: &LeasedTask,
+        splitting: Splitting,
+        batching: Batching,
+    ) -> Self {
+        // A part of the bundle does not know its blocks until all have been counted.
+        let is_whole = lease.unclaimed().len() == splitting.extent([]);
+        let scans = Scans::start(source, lease.task.bundle.blocks(), is_whole);
+        Self { scans, is_splittable: splitting == Splitting::Blocks, batching }
     }
 }
 
@@ -63,9 +61,10 @@ pub async fn feed(
     start: Start,
 ) -> Result<(), Halt> {
     let (lease, is_splittable) = (shared_scan.lease, start.is_splittable);
+    let by_block = start.batching.by_block;
     let opened = lease.stop.run_until_cancelled(open(shared_scan, source, start)).await;
     let Some((shelves, sections)) = opened.transpose()? else { return Ok(()) };
-    let mut feeder = Feeder { shared_scan, source, shelves };
+    let mut feeder = Feeder { shared_scan, source, shelves, by_block };
     let mut sections = sections.into_iter();
     let outcome = async {
         if is_splittable && !feeder.while_stateless(&mut sections).await? {
@@ -85,41 +84,27 @@ pub async fn feed(
 async fn open(
     shared_scan: &SharedScan<'_>,
     source: &Source,
-    Start { first, batch_rows, .. }: Start,
+    Start { scans, batching, is_splittable }: Start,
 ) -> Result<(Shelves, Vec<BlockRange>), Fault> {
     let (lease, runner) = (shared_scan.lease, shared_scan.runner);
     let bundle = lease.task.bundle.blocks();
-    let sections = |census: &Census| {
-        let rows = census.rows(bundle).div_ceil(MIN_SECTIONS).max(MIN_SECTION_ROWS);
-        divide(bundle, rows.min(batch_rows), |block| census.rows_in(block))
-    };
-    let shelve = |scans, blocks| {
-        Shelves::open(source, scans, blocks, lease, &runner.scratch, runner.budget.spool())
-    };
-    match first {
-        First::Bundle(scans) => {
-            let shelves = shelve(scans, bundle).await?;
-            let sections = sections(shelves.census());
-            Ok((shelves, sections))
-        }
-        First::Count(scan) => {
-            let (mut census, mut reader) = (Census::new(bundle), Reader::new(scan, lease));
-            while let Some(read) = reader.next().await? {
-                census.add(&block_numbers(&read.batch, &source.block_column)?)?;
-            }
-            let (mut own, span) = (sections(&census), lease.unclaimed());
-            own.retain(|it| (span.start..span.end).contains(&(it.start - bundle.start)));
-            let start = own.first().map_or(bundle.start, |first| first.start);
-            let blocks = BlockRange { start, end: own.last().map_or(start, |last| last.end) };
-            Ok((shelve(Scans::start(source, blocks), blocks).await?, own))
-        }
+    let counted = Counted::new(source, scans, lease, runner.budget.spool()).await?;
+    let (census, span) = (&counted.census, lease.unclaimed());
+    let rows = census.rows(bundle).div_ceil(MIN_SECTIONS).max(MIN_SECTION_ROWS);
+    let mut own = divide(bundle, rows.min(batching.rows), |block| census.rows_in(block));
+    if is_splittable {
+        own.retain(|it| (span.start..span.end).contains(&(it.start - bundle.start)));
     }
+    let start = own.first().map_or(bundle.start, |first| first.start);
+    let blocks = BlockRange { start, end: own.last().map_or(start, |last| last.end) };
+    Ok((counted.shelve(blocks, None, &runner.scratch).await?, own))
 }
 
 struct Feeder<'a, 'b> {
     shared_scan: &'a mut SharedScan<'b>,
     source: &'a Source,
     shelves: Shelves,
+    by_block: bool,
 }
 
 impl Feeder<'_, '_> {
@@ -194,7 +179,7 @@ impl Feeder<'_, '_> {
         let Some(parts) = lease.stop.run_until_cancelled(self.parts(blocks)).await else {
             return Ok(false);
         };
-        // The first call gets one block, since each row may give millions.
+        // The first batch is one block, since each row may give millions.
         let mut most_rows = 0;
         for (mut rest, input) in parts? {
             let batches: Vec<RecordBatch> = input.open().try_collect().await?;
@@ -203,9 +188,12 @@ impl Feeder<'_, '_> {
             let (all, mut fed) = (sorted(all.map_err(Fault::from)?, column)?, 0);
             while fed < all.num_rows() {
                 let census = self.shelves.census();
-                let call = leading(rest, most_rows, |block| census.rows_in(block));
+                let rows_in = |block| census.rows_in(block);
+                let call = if self.by_block { rest } else { leading(rest, most_rows, rows_in) };
                 let rows = census.rows(call);
-                let inputs = [Input::of(vec![all.slice(fed, rows as usize)])];
+                let batch = all.slice(fed, rows as usize);
+                let batches = if self.by_block { cut(&batch, column, 1)? } else { vec![batch] };
+                let inputs = [Input::of(batches)];
                 self.shared_scan.feed(&inputs, Load::Fixed).await?;
                 if lease.ended(0).is_cancelled() {
                     return Ok(false);
@@ -220,7 +208,7 @@ impl Feeder<'_, '_> {
 
     /// A section's rows, in parts that fit in memory unless they are one block.
     async fn parts(&mut self, blocks: BlockRange) -> Result<Vec<(BlockRange, Input)>, Fault> {
-        let (input, _) = self.shelves.take(blocks).await?;
+        let input = self.shelves.take(blocks).await?.0.remove(0);
         let (column, runner) = (&self.source.block_column, self.shared_scan.runner);
         let (mut held, mut bytes, mut batches) = (Vec::new(), 0, input.open());
         while bytes <= INPUT_BYTES {

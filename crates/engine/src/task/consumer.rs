@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared};
 use futures::{FutureExt, TryStreamExt};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-use rebundle_columnar::{FileWriter, Io, WriteOptions, scan_schema};
+use rebundle_columnar::{FileWriter, History, Io, WriteOptions, scan_schema};
 use rebundle_digest::Digester;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{Ending, Failure};
@@ -29,17 +29,20 @@ pub struct Loaded {
     /// All columns of each source.
     pub schemas: Vec<SchemaRef>,
     pub pace: Mutex<Pace>,
-    orders_rows: bool,
+    history: History,
 }
 
 impl Loaded {
     pub fn new(plan: &Arc<RunPlan>, function: Arc<dyn Function>) -> Result<Self, Problem> {
         let schemas = plan.sources.iter().map(|pin| scan_schema(&pin.columns));
         let schemas = schemas.collect::<Result<_, _>>()?;
-        let orders_rows = function.orders_rows();
-        let routed = function.routed().filter(|_| plan.splitting == Splitting::Rows);
-        let function = routed.unwrap_or(function);
-        Ok(Self { plan: Arc::clone(plan), function, schemas, pace: Mutex::default(), orders_rows })
+        let (pace, history) = Default::default();
+        Ok(Self { plan: Arc::clone(plan), function, schemas, pace, history })
+    }
+
+    /// Whether any rows will do for a call.
+    pub fn is_row_wise(&self) -> bool {
+        self.plan.splitting == Splitting::Rows
     }
 }
 
@@ -77,6 +80,7 @@ pub struct Terms {
     /// The position at which the consumer's next result starts. It names the file.
     pub since: u64,
     pub frugal: bool,
+    pub memory: Option<usize>,
     /// In a shared scan: the time that the call may take, and the size of an output batch.
     pub limits: Option<(Duration, usize)>,
 }
@@ -98,7 +102,7 @@ impl Consumer {
         });
         let (spent, charged) = (Duration::ZERO, Duration::ZERO);
         let inputs = (0..run.function.reads().len()).collect();
-        let ordered_by = run.orders_rows.then_some(run.plan.block_column.as_str());
+        let ordered_by = run.function.orders_rows().then_some(run.plan.block_column.as_str());
         let digester = (lease.task.digests.as_ref())
             .map(|digests| Digester::new(digests.key, &run.plan.columns, ordered_by));
         Self {
@@ -128,14 +132,15 @@ impl Consumer {
 
     async fn call(&mut self, inputs: &[Input], terms: Terms) -> Result<usize, Fault> {
         let function = Arc::clone(&self.run.function);
-        let inputs =
-            self.inputs.iter().zip(function.reads()).map(|(at, read)| inputs[*at].select(read));
+        let input = |(at, read): (&usize, _)| inputs[*at].select(read);
+        let inputs = self.inputs.iter().zip(function.reads()).map(input);
         let files = self.lease.task.inputs.iter();
         let rows = files.map(|files| files.iter().map(|file| file.rows).sum()).collect();
         let call = Call {
             inputs: inputs.collect(),
             rows,
             frugal: terms.frugal,
+            memory: terms.memory,
             print: Arc::clone(&self.print),
         };
         self.digester.iter_mut().for_each(Digester::begin_call);
@@ -190,7 +195,8 @@ impl Consumer {
             memory: self.output.memory,
         };
         let (store, key) = (Arc::clone(&self.output.store), format!("{folder}/{since}.parquet"));
-        Ok(FileWriter::new(store, key, &options)?.with_io(self.output.io.clone()))
+        let file = FileWriter::new(store, key, &options)?;
+        Ok(file.with_io(self.output.io.clone()).with_history(self.run.history.clone()))
     }
 
     pub fn discard(&mut self) {

@@ -6,7 +6,7 @@
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use futures::future::poll_fn;
+use futures::future::{join_all, poll_fn};
 use parking_lot::Mutex;
 use rebundle_model::digest::RowDigest;
 use rebundle_model::job::DataFile;
@@ -141,6 +141,15 @@ impl LeasedTask {
 
     pub fn ended(&self, at: usize) -> &CancellationToken {
         &self.ended[at]
+    }
+
+    /// `None` if every attempt ends first.
+    pub async fn while_live<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = join_all(self.ended.iter().map(CancellationToken::cancelled)) => None,
+            done = work => Some(done),
+        }
     }
 
     fn is_live(&self) -> bool {

@@ -7,6 +7,7 @@ mod batches;
 mod blocks;
 pub mod census;
 mod consumer;
+mod cursor;
 mod lease;
 mod pace;
 mod routes;
@@ -26,7 +27,7 @@ use std::time::Duration;
 
 use arrow::datatypes::{FieldRef, Fields, Schema};
 use futures::FutureExt;
-use rebundle_columnar::{Io, Limits, Prune, Route, Scan, ScanOptions, little_endian_columns};
+use rebundle_columnar::{Io, Limits, Prune, Scan, ScanOptions, little_endian_columns};
 use rebundle_model::Problem;
 use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::slot_link::SlotSetup;
@@ -46,6 +47,9 @@ use crate::budget::Budget;
 
 /// Even an empty read holds a connection and its buffers.
 const MIN_CREDIT: usize = 1 << 20;
+/// The scan routes this many batches' worth of rows at a time. A page is then mostly used while it
+/// is in the cache, and a route that takes few rows still gets enough to be worth a call.
+const BATCHES_AT_ONCE: usize = 8;
 
 pub struct Runner {
     stores: Stores,
@@ -60,7 +64,7 @@ pub struct Runner {
 pub struct Prepared {
     lease: Arc<LeasedTask>,
     consumers: Vec<Consumer>,
-    /// The first consumer's. The others are cut alike.
+    /// The one that must be cut most coarsely. All count positions alike.
     run: Arc<Loaded>,
     sources: Vec<Source>,
     scans: FirstScans,
@@ -121,12 +125,12 @@ impl Runner {
         let bytes: u64 = lease.task.inputs.iter().flatten().map(|file| file.bytes).sum();
         let credit = self.prefetch_credits.take(bytes.try_into().unwrap_or(usize::MAX)).await;
         runs.retain(|(at, _)| !lease.ended(*at).is_cancelled());
-        let run = Arc::clone(&runs.first()?.1);
-        let row_wise = run.plan.splitting == Splitting::Rows;
+        let run = Arc::clone(&runs.iter().min_by_key(|(_, run)| run.is_row_wise())?.1);
+        let row_wise = runs.iter().any(|(_, run)| run.is_row_wise());
         for (at, _) in runs.split_off(runs.len().min(self.budget.consumers(row_wise))) {
             lease.end(at, Ending::Unshared);
         }
-        let opened = self.sources(&lease, &runs).and_then(|s| Ok((s, self.stores.data()?)));
+        let opened = self.sources(&lease, &run, &runs).and_then(|s| Ok((s, self.stores.data()?)));
         let (mut sources, store) = match opened {
             Ok(opened) => opened,
             Err(problem) => {
@@ -142,17 +146,8 @@ impl Runner {
         let output = Output { store, io: self.stores.io.clone(), memory };
         let consumer = |(at, run)| Consumer::new(&lease, at, run, output.clone());
         let mut consumers: Vec<_> = runs.into_iter().map(consumer).collect();
-        if row_wise && run.function.whole_blocks().is_none() {
-            let mut routes = Routes::default();
-            consumers
-                .iter_mut()
-                .for_each(|consumer| consumer.inputs = routes.add(&*consumer.run.function));
-            sources[0].options.routes = routes.finish();
-        } else if let [consumer] = &consumers[..]
-            && let Some(pushdown) = consumer.run.function.pushdown(0)
-        {
-            let (options, predicates) = (&mut sources[0].options, pushdown.predicates.clone());
-            options.routes = vec![Route { schema: Arc::clone(&options.schema), predicates }];
+        if run.function.whole_blocks().is_none() {
+            route(&mut sources, &mut consumers);
         }
         let scans = first_scans(&run, &sources, &lease);
         Some(Prepared { lease, consumers, run, sources, scans, limits, credit })
@@ -162,31 +157,31 @@ impl Runner {
     fn sources(
         &self,
         lease: &LeasedTask,
+        run: &Loaded,
         runs: &[(usize, Arc<Loaded>)],
     ) -> Result<Vec<Source>, Problem> {
-        let plan = &runs[0].1.plan;
+        let plan = &run.plan;
         let functions = || runs.iter().map(|(_, run)| &run.function);
-        let inputs = || functions().flat_map(|f| (0..f.reads().len()).map(move |input| (f, input)));
-        let skips: Option<Vec<Prune>> =
-            inputs().map(|(function, input)| function.pushdown(input)?.prune.clone()).collect();
-        let prune = skips.map(|all| -> Prune { Arc::new(move |g| all.iter().all(|skip| skip(g))) });
-        let by_block = plan.splitting == Splitting::Blocks
-            || functions().any(|function| function.whole_blocks().is_some());
+        let is_python = plan.function.language != Language::Sql;
+        let by_block = plan.splitting.is_by_block() || run.function.whole_blocks().is_some();
         let source = |index: usize| {
-            let (all, block_column) =
-                (&runs[0].1.schemas[index], &plan.sources[index].block_column);
+            let inputs = || functions().flat_map(|f| f.inputs_of(index).map(move |at| (f, at)));
+            let skips: Option<Vec<Prune>> =
+                inputs().map(|(function, input)| function.pushdown(input)?.prune.clone()).collect();
+            let prune =
+                skips.map(|all| -> Prune { Arc::new(move |g| all.iter().all(|skip| skip(g))) });
+            let (all, block_column) = (&run.schemas[index], &plan.sources[index].block_column);
             let wanted = |field: &&FieldRef| {
                 (by_block && field.name() == block_column)
-                    || inputs()
-                        .filter(|(_, input)| *input == index || plan.sources.len() == 1)
-                        .any(|(f, input)| f.reads()[input].fields().find(field.name()).is_some())
+                    || inputs().any(|(f, at)| f.reads()[at].fields().find(field.name()).is_some())
             };
             let columns: Fields = all.fields().iter().filter(wanted).cloned().collect();
             let mut options = ScanOptions::new(Arc::new(Schema::new(columns)));
             options.little_endian = little_endian_columns(&plan.sources[index].columns);
             options.memory = self.budget.scan() / plan.sources.len();
             options.batch_rows = functions().map(|f| f.batch_rows()).min().unwrap_or(1);
-            options.prune = prune.clone();
+            options.batch_rows *= if is_python { 1 } else { BATCHES_AT_ONCE };
+            options.prune = prune;
             Source::new(&self.stores, &lease.task.inputs[index], block_column, options)
         };
         (0..plan.sources.len()).map(source).collect()
@@ -206,9 +201,9 @@ impl Runner {
             run.function.forget();
             let feed = async {
                 match scans {
-                    FirstScans::Rows(scan) => rows::feed(&mut shared_scan, &sources[0], scan).await,
+                    FirstScans::Rows(scan) => rows::feed(&mut shared_scan, scan).await,
                     FirstScans::Blocks(scans) => {
-                        blocks::feed(&mut shared_scan, &sources, scans).await
+                        blocks::feed(&mut shared_scan, &sources, scans, run.plan.splitting).await
                     }
                     FirstScans::Whole(scans) => {
                         whole::feed(&mut shared_scan, &sources, scans).await
@@ -235,14 +230,39 @@ impl Runner {
     }
 }
 
+/// Gives each source its routes, and each consumer their numbers, counted through all sources.
+fn route(sources: &mut [Source], consumers: &mut [Consumer]) {
+    let mut before = 0;
+    for (index, source) in sources.iter_mut().enumerate() {
+        let mut routes = Routes::default();
+        let blocks = source.options.schema.fields().find(&source.block_column);
+        for Consumer { run, inputs, .. } in consumers.iter_mut() {
+            let blocks =
+                blocks.map(|(_, field)| field).filter(|_| run.plan.splitting.is_by_block());
+            for input in run.function.inputs_of(index) {
+                let pushdown = run.function.pushdown(input).cloned().unwrap_or_default();
+                let read = run.function.reads()[input].fields();
+                inputs[input] = before + routes.add(read, pushdown, blocks);
+            }
+        }
+        let (routes, by_block) = routes.finish();
+        if !routes.is_empty() {
+            (source.options.routes, source.by_block) = (routes, by_block);
+        }
+        before += source.options.routes.len();
+    }
+}
+
 fn first_scans(run: &Loaded, sources: &[Source], lease: &LeasedTask) -> FirstScans {
     let (splitting, each) = (run.plan.splitting, sources.iter());
-    if let Some(rows) = run.function.whole_blocks() {
-        return FirstScans::Batches(batches::Start::new(&sources[0], lease, splitting, rows));
+    if let Some(batching) = run.function.whole_blocks() {
+        return FirstScans::Batches(batches::Start::new(&sources[0], lease, splitting, batching));
     }
     match splitting {
         Splitting::Rows => FirstScans::Rows(rows::scan(&sources[0], lease)),
-        Splitting::Blocks => FirstScans::Blocks(each.map(|it| blocks::scan(it, lease)).collect()),
+        Splitting::Blocks | Splitting::BlocksByRow => {
+            FirstScans::Blocks(each.map(|it| blocks::scan(it, lease, splitting)).collect())
+        }
         Splitting::Never => FirstScans::Whole(each.map(|it| whole::scan(it, lease)).collect()),
     }
 }

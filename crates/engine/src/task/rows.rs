@@ -1,62 +1,51 @@
 //! Feeds row-wise functions: any rows will do for a call, and a position is a row's ordinal.
 
+use arrow::array::RecordBatch;
+use itertools::Itertools;
 use rebundle_columnar::Scan;
 
+use super::cursor::Cursor;
 use super::shared_scan::{Load, SharedScan};
 use super::source::{Reader, Source};
 use super::{Halt, LeasedTask};
 use crate::Input;
-use crate::batches::slices;
-
-/// The scan routes this many batches' worth of rows at a time. A page is then mostly used while it
-/// is in the cache, and a route that takes few rows still gets enough to be worth a call.
-const BATCHES_AT_ONCE: usize = 8;
 
 pub fn scan(source: &Source, lease: &LeasedTask) -> Scan {
-    source.scan(lease.task.bundle.blocks(), |options| {
-        options.span = Some(lease.unclaimed());
-        options.batch_rows *= BATCHES_AT_ONCE;
-    })
+    source.scan(lease.task.bundle.blocks(), |options| options.span = Some(lease.unclaimed()))
 }
 
-pub async fn feed(
-    shared_scan: &mut SharedScan<'_>,
-    source: &Source,
-    first: Scan,
-) -> Result<(), Halt> {
-    let (lease, batch_rows) = (shared_scan.lease, source.options.batch_rows);
-    let mut reader = Reader::new(first, lease);
-    loop {
-        let unclaimed = lease.unclaimed();
-        if unclaimed.is_empty() {
-            return Ok(());
+pub async fn feed(shared_scan: &mut SharedScan<'_>, first: Scan) -> Result<(), Halt> {
+    let lease = shared_scan.lease;
+    let mut cursor = Cursor::new(Reader::new(first, lease));
+    // A split may come at any time, and leave the rest of what has been read to another task.
+    while !lease.unclaimed().is_empty() {
+        cursor.stop_at(lease.unclaimed().end);
+        if step(shared_scan, &mut cursor, u64::MAX).await?.is_none() {
+            break;
         }
-        reader.scan.stop_at(unclaimed.end);
-        let next = lease.stop.run_until_cancelled(reader.next_routed()).await;
-        let Some(next) = next else { return Ok(()) };
-        let Some(routes) = next? else {
-            // Whatever is left holds no rows for the functions.
-            if let Some(rest) = lease.claim(unclaimed.end) {
-                shared_scan.reach(rest.end);
-            }
-            return Ok(());
-        };
-        // A split may come at any time, and leave the rest of the batches to another task.
-        let mut fed = vec![0_usize; routes.len()];
-        loop {
-            let end =
-                |(at, rows): (usize, _)| routes[at].position_after(fed[at].saturating_add(rows));
-            let end = shared_scan.paces().map(end).min().unwrap_or(routes[0].position);
-            let Some(span) = lease.claim(end) else { break };
-            let (mut inputs, mut counts) = (Vec::new(), Vec::new());
-            for (read, fed) in routes.iter().zip(&mut fed) {
-                let rows = read.rows_before(span.end) - *fed;
-                inputs.push(Input::of(slices(read.batch.slice(*fed, rows), batch_rows).collect()));
-                counts.push(rows);
-                *fed += rows;
-            }
-            shared_scan.feed(&inputs, Load::Rows(&counts)).await?;
-            shared_scan.reach(span.end);
-        }
+        shared_scan.reach(cursor.position());
     }
+    Ok(())
+}
+
+/// Claims the next rows before `end`, and feeds them to the row-wise consumers. Returns them by
+/// route, or `None` if nothing could be claimed.
+pub async fn step(
+    shared_scan: &mut SharedScan<'_>,
+    cursor: &mut Cursor,
+    end: u64,
+) -> Result<Option<Vec<RecordBatch>>, Halt> {
+    let lease = shared_scan.lease;
+    let Some(filled) = lease.stop.run_until_cancelled(cursor.fill()).await else { return Ok(None) };
+    filled?;
+    let Some(span) = lease.claim(cursor.reach(shared_scan.paces()).min(end)) else {
+        return Ok(None);
+    };
+    let batches = cursor.take(span.end);
+    if !batches.is_empty() {
+        let counts = batches.iter().map(RecordBatch::num_rows).collect_vec();
+        let inputs = batches.iter().map(|batch| Input::of(vec![batch.clone()]));
+        shared_scan.feed(&inputs.collect_vec(), Load::Rows(&counts)).await?;
+    }
+    Ok(Some(batches))
 }

@@ -30,6 +30,8 @@ pub struct SharedScan<'a> {
     /// The input that has been computed since the last result.
     done: Span,
     pub frugal: bool,
+    /// The task has the budget of a row-wise one.
+    streams: bool,
     started: Instant,
     last_result: Instant,
     /// Time in consumers, those that have left included.
@@ -41,9 +43,9 @@ pub struct SharedScan<'a> {
 /// The size of one piece of input.
 #[derive(Clone, Copy)]
 pub enum Load<'a> {
-    /// The rows of each input.
+    /// For row-wise consumers: the rows of each input.
     Rows(&'a [usize]),
-    /// `fullness` is its bytes over those that a piece should have.
+    /// For the others. `fullness` is its bytes over those that a piece should have.
     Blocks { rows: u64, fullness: f64 },
     /// One whose size does not follow the pace.
     Fixed,
@@ -59,6 +61,7 @@ impl<'a> SharedScan<'a> {
         Self {
             runner,
             lease,
+            streams: consumers.iter().any(|consumer| consumer.run.is_row_wise()),
             consumers,
             done: Span { start, end: start },
             frugal: false,
@@ -69,19 +72,31 @@ impl<'a> SharedScan<'a> {
         }
     }
 
-    pub fn is_shared(&self) -> bool {
+    fn is_shared(&self) -> bool {
         self.consumers.len() > 1
     }
 
-    /// The rows that every consumer can take in one call.
-    pub fn pace(&self) -> u64 {
-        self.consumers.iter().map(|consumer| consumer.run.pace.lock().rows()).min().unwrap_or(1)
+    /// What block-local consumers' operators have, unless it is all that the slot has for them.
+    pub fn memory(&self) -> Option<usize> {
+        let is_mixed = self.consumers.iter().any(|consumer| !consumer.run.is_row_wise());
+        (self.streams && is_mixed && !self.frugal).then(|| self.runner.budget.guest_operators())
     }
 
-    /// Each input of each consumer, with the rows of it that the consumer can take in one call.
+    pub fn has_row_wise(&self) -> bool {
+        self.consumers.iter().any(|consumer| consumer.run.is_row_wise())
+    }
+
+    /// The source rows that every block-local consumer can take in one call.
+    pub fn pace(&self) -> u64 {
+        let by_block = self.consumers.iter().filter(|consumer| !consumer.run.is_row_wise());
+        by_block.map(|consumer| consumer.run.pace.lock().rows()).min().unwrap_or(u64::MAX)
+    }
+
+    /// Each input of each row-wise consumer, with the rows of it that one call can take.
     pub fn paces(&self) -> impl Iterator<Item = (usize, usize)> {
-        self.consumers.iter().flat_map(|consumer| {
-            let rows = (consumer.run.pace.lock().rows() as usize).div_ceil(consumer.inputs.len());
+        self.consumers.iter().filter(|consumer| consumer.run.is_row_wise()).flat_map(|consumer| {
+            let rows = consumer.run.pace.lock().rows() as usize;
+            let rows = rows.div_ceil(consumer.inputs.len().max(1));
             consumer.inputs.iter().map(move |input| (*input, rows))
         })
     }
@@ -93,14 +108,25 @@ impl<'a> SharedScan<'a> {
             let rows_of = |all: &[usize], consumer: &Consumer| -> u64 {
                 consumer.inputs.iter().map(|input| all[*input] as u64).sum()
             };
-            if matches!(load, Load::Rows(all) if rows_of(all, &self.consumers[turn]) == 0) {
+            let consumer = &self.consumers[turn];
+            let is_for_it = match load {
+                Load::Rows(all) => consumer.run.is_row_wise() && rows_of(all, consumer) > 0,
+                Load::Blocks { .. } => !consumer.run.is_row_wise(),
+                Load::Fixed => true,
+            };
+            if !is_for_it {
                 continue;
             }
             let (at, spent) = (self.consumers[turn].at, self.consumers[turn].spent);
             let shared = self.live().any(|other| other.at != at);
             let limits =
                 shared.then(|| (self.time_left(at, spent), self.runner.budget.operators() / 2));
-            let terms = Terms { since: self.done.start, frugal: self.frugal, limits };
+            let terms = Terms {
+                since: self.done.start,
+                frugal: self.frugal,
+                memory: self.memory(),
+                limits,
+            };
             let consumer = &mut self.consumers[turn];
             let call = self.lease.ended(at).run_until_cancelled(consumer.feed(inputs, terms)).await;
             self.in_consumers += consumer.spent - spent;

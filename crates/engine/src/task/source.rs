@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use arrow::datatypes::{FieldRef, Fields, Schema};
 use futures::{StreamExt, stream};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-use rebundle_columnar::{Io, Keep, Scan, ScanBatch, ScanOptions};
+use rebundle_columnar::{Io, Keep, Route, Scan, ScanBatch, ScanOptions};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, Problem, layout};
@@ -53,7 +54,10 @@ impl Stores {
 pub struct Source {
     files: Vec<(Arc<dyn ObjectStore>, SourceFile)>,
     pub block_column: String,
+    /// It has at least one route.
     pub options: ScanOptions,
+    /// For each route, whether a function takes it by block.
+    pub by_block: Vec<bool>,
 }
 
 impl Source {
@@ -63,10 +67,25 @@ impl Source {
         block_column: &str,
         options: ScanOptions,
     ) -> Result<Self, Problem> {
-        let options = ScanOptions { io: stores.io.clone(), ..options };
+        let routes = vec![Route { schema: Arc::clone(&options.schema), predicates: Vec::new() }];
+        let options = ScanOptions { io: stores.io.clone(), routes, ..options };
         let open = |file: &SourceFile| Ok((stores.bucket(&file.bucket)?, file.clone()));
         let files = files.iter().map(open).collect::<Result<_, Problem>>()?;
-        Ok(Self { files, block_column: block_column.to_owned(), options })
+        Ok(Self { files, block_column: block_column.to_owned(), options, by_block: vec![true] })
+    }
+
+    pub fn routes_by_block(&self) -> usize {
+        self.by_block.iter().filter(|by_block| **by_block).count()
+    }
+
+    /// The same files, with nothing read but what `route` takes.
+    pub fn only(&self, route: Route) -> Self {
+        let is_read = |field: &&FieldRef| route.schema.column_with_name(field.name()).is_some();
+        let columns: Fields =
+            self.options.schema.fields().iter().filter(is_read).cloned().collect();
+        let (schema, routes) = (Arc::new(Schema::new(columns)), vec![route]);
+        let options = ScanOptions { schema, routes, ..self.options.clone() };
+        Self { options, by_block: vec![true], ..self.clone() }
     }
 
     pub fn files(&self) -> impl Iterator<Item = &SourceFile> {
@@ -83,14 +102,17 @@ impl Source {
         Scan::start(inputs.collect(), options)
     }
 
-    /// As [`Self::scan`], for the block column alone.
+    /// The block column of every row.
+    pub fn block_route(&self) -> Route {
+        let all = &self.options.schema;
+        let narrow = all.index_of(&self.block_column).and_then(|at| all.project(&[at]));
+        let schema = Arc::new(narrow.expect("a source has its block column"));
+        Route { schema, predicates: Vec::new() }
+    }
+
+    /// As [`Self::scan`], for that alone.
     pub fn scan_blocks(&self, blocks: BlockRange) -> Scan {
-        self.scan(blocks, |options| {
-            let column = options.schema.index_of(&self.block_column);
-            let narrow = column.and_then(|at| options.schema.project(&[at]));
-            options.schema = Arc::new(narrow.expect("a source has its block column"));
-            options.routes.iter_mut().for_each(|route| route.schema = Arc::clone(&options.schema));
-        })
+        self.only(self.block_route()).scan(blocks, |options| options.prune = None)
     }
 }
 

@@ -58,13 +58,6 @@ impl Spool {
         writer.write(&unpin(batch)?).map_err(Fault::scratch)
     }
 
-    pub async fn fill(mut self, mut batches: Batches) -> Result<Self, Fault> {
-        while let Some(batch) = batches.try_next().await? {
-            self.push(batch)?;
-        }
-        Ok(self)
-    }
-
     /// The file goes when the input and its readers do.
     pub fn finish(self) -> Result<Input, Fault> {
         let held = Input::of(self.held);

@@ -33,6 +33,7 @@ fn consumer(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
         lock: None,
         splitting: Splitting::Never,
         sources: Vec::new(),
+        lookups: Vec::new(),
         target: TableId(uuid::Uuid::nil()),
         columns: Vec::new(),
         block_column: "block_number".into(),
@@ -69,8 +70,13 @@ async fn a_consumer_that_panics_or_never_answers_leaves_the_others_to_finish() {
         region: "unused".into(),
         bucket: "unused".into(),
     };
-    let setup =
-        SlotSetup { store, memory: 512 << 20, scratch: PathBuf::new(), python: Default::default() };
+    let setup = SlotSetup {
+        store,
+        memory: 512 << 20,
+        scratch: PathBuf::new(),
+        python: Default::default(),
+        lookups: Default::default(),
+    };
     let (said, pipe) = std::io::pipe().unwrap();
     let runner = Runner::new(setup, Duration::MAX, Io::default());
     let lease = Arc::new(LeasedTask::new(task, Outbox::new(pipe)));

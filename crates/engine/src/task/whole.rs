@@ -10,10 +10,21 @@ use super::shared_scan::{Load, SharedScan};
 use super::source::{Reader, Source};
 use super::spool::Spool;
 use super::{Halt, LeasedTask};
-use crate::Input;
+use crate::{Fault, Input};
+
+/// Whether one read fills a spool for each route. Otherwise each is read when the plan opens it.
+fn is_spooled(source: &Source, lease: &LeasedTask) -> bool {
+    let routes = &source.options.routes;
+    lease.task.jobs.len() > 1
+        || (routes.len() > 1 && routes.iter().all(|route| !route.predicates.is_empty()))
+}
 
 pub fn scan(source: &Source, lease: &LeasedTask) -> Scan {
-    source.scan(lease.task.bundle.blocks(), |_| {})
+    let blocks = lease.task.bundle.blocks();
+    match is_spooled(source, lease) {
+        true => source.scan(blocks, |_| {}),
+        false => source.only(source.options.routes[0].clone()).scan(blocks, |_| {}),
+    }
 }
 
 pub async fn feed(
@@ -25,12 +36,15 @@ pub async fn feed(
     let work = async {
         let mut inputs = Vec::new();
         for (source, first) in sources.iter().zip(scans) {
-            let mut input = from_store(source, first, lease);
-            if shared_scan.is_shared() {
-                let spool = Spool::new(&runner.scratch, runner.budget.spool() / sources.len());
-                input = spool.fill(input.open()).await?.finish()?;
+            if is_spooled(source, lease) {
+                let memory = runner.budget.spool() / sources.len() / source.options.routes.len();
+                let spools =
+                    source.options.routes.iter().map(|_| Spool::new(&runner.scratch, memory));
+                inputs.extend(fill(spools.collect(), Reader::new(first, lease)).await?);
+            } else {
+                let (mut first, routes) = (Some(first), source.options.routes.iter().cloned());
+                inputs.extend(routes.map(|it| from_store(source.only(it), first.take(), lease)));
             }
-            inputs.push(input);
         }
         shared_scan.feed(&inputs, Load::Fixed).await?;
         // Claimed last, so that progress never shows a running call as complete.
@@ -42,9 +56,16 @@ pub async fn feed(
     lease.stop.run_until_cancelled(work).await.unwrap_or(Ok(()))
 }
 
+async fn fill(mut spools: Vec<Spool>, mut reader: Reader) -> Result<Vec<Input>, Fault> {
+    while let Some(routes) = reader.next_routed().await? {
+        spools.iter_mut().zip(routes).try_for_each(|(spool, read)| spool.push(read.batch))?;
+    }
+    spools.into_iter().map(Spool::finish).collect()
+}
+
 /// Reads the store again each time that it is opened.
-fn from_store(source: &Source, first: Scan, lease: &Arc<LeasedTask>) -> Input {
-    let shared = Arc::new((source.clone(), Arc::clone(lease), Mutex::new(Some(first))));
+fn from_store(source: Source, first: Option<Scan>, lease: &Arc<LeasedTask>) -> Input {
+    let shared = Arc::new((source, Arc::clone(lease), Mutex::new(first)));
     Input::new(move || {
         let shared = Arc::clone(&shared);
         // A plan opens all of its scans at once, but seldom reads many at once.

@@ -16,12 +16,12 @@ const ROWS: usize = 3000;
 const TYPES: [&str; 9] =
     ["address", "uint256", "int256", "uint160", "int24", "uint48", "bool", "bytes32", "bytes4"];
 /// `_` stands for a decoding, `@` for another, and `LOGS` for the source.
-const QUERIES: [&str; 11] = [
+const QUERIES: [&str; 18] = [
     "SELECT block_number, address, e.a AS a, e.b AS b, e.c AS c, e.d AS d \
      FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL",
     "SELECT block_number, topic0, data, e.a AS a, e.c AS c FROM (SELECT *, _ AS e FROM LOGS)",
     "SELECT block_number, e.b AS b, hex(e.v) AS h, uint256_to_text(e.v) AS t, int256_to_double(e.v) AS f, \
-     uint256_to_decimal(e.v, 18) AS x FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL",
+     try_uint256_to_decimal(e.v, 18) AS x FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL",
     "SELECT block_number, e.a AS a, e.v AS v FROM (SELECT *, _ AS e FROM LOGS) \
      WHERE e IS NOT NULL AND e.v > 3 AND uint256_to_double(e.v) < 1e40 AND e.a IS NOT NULL",
     "SELECT block_number, e FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL",
@@ -36,6 +36,19 @@ const QUERIES: [&str; 11] = [
     "SELECT block_number, e.a = e.a AS same, e.v <> f.v AS other, address IN (CONTRACT1, CONTRACT2) AS known, \
      address NOT IN (CONTRACT1, NULL) AS never, CONTRACT2 <> address AS rest, topic1 = topic3 AS t \
      FROM (SELECT *, _ AS e, @ AS f FROM LOGS)",
+    "SELECT block_number, e.a AS a, hex(e.v) AS h, hex(e.v) AS again FROM (SELECT *, _ AS e FROM LOGS) \
+     WHERE uint256_to_double(e.v) > 1e9 OR NOT e.v IN (1, 2)",
+    "SELECT block_number, e.v AS v, f.v AS w FROM (SELECT *, _ AS e, @ AS f FROM LOGS) \
+     WHERE e.v > 3 OR f.v > 3 OR block_number % 50 = 0",
+    "SELECT block_number, e.v AS v FROM (SELECT *, _ AS e FROM LOGS) WHERE NOT (e.v > 3 AND block_number % 2 = 0) \
+     AND (e.v < 9) IS NOT TRUE AND coalesce(uint256_to_double(e.v), 1) > 0 AND concat(hex(e.v), '') <> 'x'",
+    "SELECT block_number, CASE WHEN n > 0 THEN 60 / n END AS a, CASE WHEN n > 1 THEN 60 / n END AS b, n + n AS c \
+     FROM (SELECT block_number, block_number % 4 AS n FROM LOGS)",
+    "SELECT block_number, address, topic1 FROM LOGS WHERE address NOT IN (CONTRACT1, CONTRACT2) AND topic1 IS NOT NULL",
+    "SELECT block_number, t, length(t) AS n FROM (SELECT *, upper(hex(e.v)) AS t FROM (SELECT *, _ AS e FROM LOGS)) \
+     WHERE t LIKE '0X00%' AND t > '0X0'",
+    "SELECT block_number, uint256_to_decimal(e.v, 18) AS x FROM (SELECT *, _ AS e FROM LOGS) \
+     WHERE e IS NOT NULL AND uint256_to_double(e.v) < 1e37",
 ];
 
 struct Event {
@@ -169,6 +182,62 @@ fn routed_functions_alone_and_together_equal_the_general_path() {
                 let rows = world.rows(&attempt.results);
                 assert!(rows.iter().sorted().eq(expected.iter().sorted()), "seed {seed}: {text}");
             }
+        }
+    }
+}
+
+/// As [`QUERIES`], but the decoding passes through operators.
+const ON_OPERATORS: [&str; 7] = [
+    "SELECT block_number, e.a AS a, hex(e.v) AS v, e.d AS d FROM (SELECT *, rank() OVER (PARTITION BY \
+     block_number, hex(e.v) ORDER BY hex(address)) AS r FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL) WHERE r = 1",
+    "SELECT block_number, e, e.b AS b, count(e.c) OVER (PARTITION BY block_number) AS n \
+     FROM (SELECT *, _ AS e FROM LOGS)",
+    "SELECT l.block_number, l.e.a AS a, r.e.b AS b, r.e IS NULL AS alone FROM (SELECT *, _ AS e FROM LOGS) l \
+     LEFT JOIN (SELECT *, @ AS e FROM LOGS) r ON l.block_number = r.block_number AND hex(l.e.v) = hex(r.e.v)",
+    "SELECT block_number, l.e.a AS a FROM (SELECT *, _ AS e FROM LOGS) l WHERE EXISTS (SELECT 1 FROM \
+     (SELECT *, @ AS e FROM LOGS) r WHERE r.block_number = l.block_number AND r.e.d IS NOT NULL)",
+    "SELECT block_number, i, e.c AS c, hex(e.v) AS v FROM (SELECT block_number, e, unnest(range(block_number % 3)) AS i \
+     FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL) WHERE i > 0 OR e.a IS NULL",
+    "SELECT block_number, hex(e.v) AS v, count(e.a) AS n, max(hex(address)) AS a \
+     FROM (SELECT *, _ AS e FROM LOGS) WHERE address IN (CONTRACT1, CONTRACT2) GROUP BY 1, 2",
+    "SELECT block_number, e.a AS a, e.d AS d FROM (SELECT * FROM (SELECT *, _ AS e FROM LOGS) \
+     WHERE e IS NOT NULL ORDER BY block_number, hex(e.v), hex(topic1), hex(topic2), hex(topic3), hex(data) LIMIT 100)",
+];
+
+#[test]
+fn routes_and_fields_under_operators_equal_the_general_path() {
+    let world = World::new();
+    let mut slot = world.slot();
+    for seed in 0..6 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let events = (0..3).map(|_| Event::new(random)).collect_vec();
+        let quote = if seed % 3 == 2 { "'" } else { "" };
+        let logs = world.table("logs", &[logs(&events, seed % 3 == 2, random)], 1100);
+        for query in ON_OPERATORS {
+            let [one, other] = [(); 2].map(|()| &events.choose(random).unwrap().signature);
+            let mut rows = |source: &str, around: &str| {
+                let decode = |signature| {
+                    let call = format!(
+                        "decode_event('{signature}', topic0, topic1, topic2, topic3, data)"
+                    );
+                    around.replace('?', &call)
+                };
+                let contract = |n: u8| format!("{quote}0x{}{quote}", hex(&[n; 20]));
+                let text = (query.replace(" _ ", &format!(" {} ", decode(one))))
+                    .replace('@', &decode(other))
+                    .replace("CONTRACT1", &contract(1))
+                    .replace("CONTRACT2", &contract(2));
+                let run = slot.submit(&text.replace("LOGS", source), &[&logs]);
+                world
+                    .rows(&slot.complete(&run, run.all()).results)
+                    .into_iter()
+                    .sorted()
+                    .collect_vec()
+            };
+            // No filter passes a limit, and no field is read from inside a `CASE`.
+            let general = "(SELECT * FROM logs LIMIT 1000000)";
+            let expected = rows(general, "CASE WHEN block_number > 0 THEN ? END");
+            assert!(!expected.is_empty() && rows("logs", "?") == expected, "seed {seed}: {query}");
         }
     }
 }

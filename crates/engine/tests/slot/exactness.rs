@@ -512,3 +512,34 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
         slot.check(&text, &[&logs], None, 0).expect(&text);
     }
 }
+
+#[test]
+fn a_run_from_before_decimals_were_exact_keeps_its_nulls() {
+    let world = World::new();
+    let logs = world.table("logs", &[logs(&Shape::default())], 500);
+    let text = "SELECT block_number, UINT256_TO_DECIMAL(keccak256(data)) IS NULL AS x \
+                FROM logs WHERE id = 2";
+    let mut slot = world.slot();
+    let mut run = slot.submit(text, &[&logs]);
+    let Ending::Failed(failure) = slot.attempt(&run, run.all()).ending else { panic!("it ran") };
+    assert!(failure.cause.contains("`try_uint256_to_decimal` gives null"), "{failure:?}");
+
+    run.plan.lock = None;
+    let rows = world.rows(&world.slot().complete(&run, run.all()).results);
+    assert!(matches!(&rows[..], [row] if row.ends_with("true")), "{rows:?}");
+}
+
+#[test]
+fn a_run_from_before_words_were_checked_keeps_its_nulls() {
+    let world = World::new();
+    let logs = world.table("logs", &[logs(&Shape::default())], 500);
+    let text = "SELECT block_number, uint256_to_double(kind) IS NULL AS x FROM logs WHERE id = 2";
+    let mut slot = world.slot();
+    let mut run = slot.submit(text, &[&logs]);
+    let Ending::Failed(failure) = slot.attempt(&run, run.all()).ending else { panic!("it ran") };
+    assert!(failure.cause.contains("`try_uint256_to_double` gives null"), "{failure:?}");
+
+    run.plan.lock = None;
+    let rows = world.rows(&world.slot().complete(&run, run.all()).results);
+    assert!(matches!(&rows[..], [row] if row.ends_with("true")), "{rows:?}");
+}

@@ -16,7 +16,9 @@ use rebundle_columnar::Footer;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::plan::{Function, Language, RunPlan};
 use rebundle_model::schema::{Column, Columns};
-use rebundle_model::slot_link::{Check, Checked, FromSlot, PythonSetup, SlotSetup, ToSlot};
+use rebundle_model::slot_link::{
+    Check, Checked, FromSlot, LookupSetup, PythonSetup, SlotSetup, ToSlot,
+};
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
 use rebundle_model::*;
@@ -132,7 +134,8 @@ impl World {
         let scratch = self.dir.path().join(Uuid::new_v4().to_string());
         let interpreter = std::env::var_os("REBUNDLE_TEST_PYTHON").map(Into::into);
         let python = PythonSetup { interpreter, ..PythonSetup::default() };
-        let setup = SlotSetup { store, memory, scratch, python };
+        let lookups = LookupSetup { folder: self.dir.path().join("lookups"), memory: 4 << 30 };
+        let setup = SlotSetup { store, memory, scratch, python, lookups };
         writeln!(input, "{}", serde_json::to_string(&setup).unwrap()).unwrap();
         let (sender, messages) = mpsc::channel();
         thread::spawn(move || {
@@ -240,8 +243,10 @@ impl Slot {
         preview_rows: usize,
     ) -> Result<Checked, Problem> {
         self.send(ToSlot::Check(Box::new(Check {
+            earlier_lock: None,
             function,
             sources: used.iter().map(|table| table.pin.clone()).collect(),
+            lookups: Vec::new(),
             target,
             block_column: "block_number".into(),
             submitted_at: SUBMITTED_AT,
@@ -276,6 +281,7 @@ impl Slot {
             lock: checked.lock,
             splitting: checked.splitting,
             sources: used.iter().map(|table| table.pin.clone()).collect(),
+            lookups: Vec::new(),
             target: TableId(Uuid::new_v4()),
             columns: checked.columns,
             block_column: "block_number".into(),

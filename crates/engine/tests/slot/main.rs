@@ -9,6 +9,7 @@ mod distant;
 mod exactness;
 mod failures;
 mod harness;
+mod kinds;
 mod memory;
 mod nested;
 mod operators;

@@ -85,10 +85,13 @@ fn a_join_by_block_fits_on_sorted_unsorted_and_one_block_input() {
     for shape in [Shape::default(), unsorted, Shape { blocks: 1500..1501, ..Shape::default() }] {
         let world = World::new();
         let (logs, mut slot) = cramped(&world, shape);
-        let run = slot.submit(&text, &[&logs]);
-        assert_eq!(run.plan.splitting, Splitting::Blocks);
-        let rows = world.rows(&slot.complete(&run, run.all()).results);
-        assert!(rows.len() as u64 == ROWS && rows.iter().all(|row| row.ends_with("|true")));
+        for positions in [Splitting::Blocks, Splitting::BlocksByRow] {
+            let mut run = slot.submit(&text, &[&logs]);
+            assert_eq!(run.plan.splitting, Splitting::Blocks);
+            run.plan.splitting = positions;
+            let rows = world.rows(&slot.complete(&run, run.all()).results);
+            assert!(rows.len() as u64 == ROWS && rows.iter().all(|row| row.ends_with("|true")));
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use datafusion::prelude::SessionContext;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rebundle_model::Span;
-use rebundle_model::plan::Splitting;
+use rebundle_model::plan::{Language, Splitting};
 
 use crate::data::{Shape, logs};
 use crate::harness::{World, text_rows};
@@ -134,10 +134,15 @@ fn split_output_equals_unsplit(seed: u64, sorted: bool, width: usize) {
     let mut slot = world.slot_with(world.access(), 512 << 20, checkpoints);
 
     let classes = [(Splitting::Rows, ROWS), (Splitting::Blocks, BLOCKS), (Splitting::Never, NEVER)];
-    for (class, text) in classes.iter().flat_map(|(c, all)| all.iter().map(move |text| (*c, *text)))
-    {
-        let run = slot.submit(text, &[&logs, &txs]);
+    let queries = classes.iter().flat_map(|(c, all)| all.iter().map(move |text| (*c, *text)));
+    // The positions that a new run gets, after those that a stored one may have.
+    let again = BLOCKS.iter().map(|text| ((Splitting::Blocks, *text), true));
+    for ((class, text), is_new) in queries.map(|query| (query, false)).chain(again) {
+        let mut run = slot.submit(text, &[&logs, &txs]);
         assert_eq!(run.plan.splitting, class, "{text}");
+        if is_new {
+            run.plan.splitting = class.for_run(Language::Sql, run.plan.sources.len());
+        }
         let end = run.all().end;
         let mut cuts: Vec<u64> = (0..4).map(|_| rng.random_range(0..end)).chain([0, end]).collect();
         cuts.sort_unstable();
@@ -208,18 +213,21 @@ fn row_groups_that_statistics_rule_out_are_not_read() {
     let rows = logs(&Shape { rows: 40_000, width: 400, ..Shape::default() });
     let logs = world.table("logs", std::slice::from_ref(&rows), 2000);
     let mut slot = world.slot();
-    let conditions = [
-        "id BETWEEN 5999 AND 6000",
-        "block_number = 1500 AND n IS NULL",
-        &format!("id = 39999 OR kind > 'swap' OR data > X'ffffffffffff{}'", "00".repeat(26)),
-    ];
+    let above = |zeros| {
+        format!("id = 39999 OR kind > 'swap' OR data > X'ffffffffffff{}'", "00".repeat(zeros))
+    };
+    // An untyped word may be negative, so its statistics rule nothing out.
+    let word = above(26);
+    let conditions =
+        ["id BETWEEN 5999 AND 6000", "block_number = 1500 AND n IS NULL", &above(27), &word];
     for (condition, order) in conditions.iter().flat_map(|c| [(c, ""), (c, "ORDER BY 1, 2")]) {
         let text = format!("SELECT block_number, id, data FROM logs WHERE {condition} {order}");
         let run = slot.submit(&text, &[&logs]);
         let results = slot.complete(&run, run.all()).results;
         let tables = [("logs", &rows), ("chain.txs", &rows)];
         assert!(world.rows(&results) == world.runtime.block_on(expected(&text, &tables)), "{text}");
-        assert!(results[0].bytes_read < logs.files[0].bytes / 3, "{text}: {results:?}");
+        let has_skipped = results[0].bytes_read < logs.files[0].bytes / 3;
+        assert!(has_skipped || *condition == word, "{text}: {results:?}");
     }
 }
 

@@ -32,7 +32,8 @@ def transform(batch):
 
 /// A run of `code` as the check would plan one that showed nothing on its sample.
 fn unchecked(slot: &mut Slot, code: &str, table: &Table) -> Run {
-    let mut run = slot.submit_function(python(&for_each_row("", "0")), std::slice::from_ref(table));
+    let harmless = for_each_row(code.lines().find(|it| it.starts_with("BATCH")).unwrap_or(""), "0");
+    let mut run = slot.submit_function(python(&harmless), std::slice::from_ref(table));
     assert_eq!(run.plan.splitting, Splitting::Blocks);
     run.plan.function = python(code);
     run
@@ -76,7 +77,8 @@ fn batches_are_whole_blocks_in_order_and_the_same_wherever_the_bundle_is_split()
         vec![shape(7, 300, 1000..2000, false, 150_000)],
     ];
     // `x` is the first ID of its batch.
-    let checks = "def first(batch, blocks):
+    let checks = "BATCH_ROWS = 16384
+def first(batch, blocks):
     assert len(set(blocks)) == 1 or len(batch) <= 16384 and batch.nbytes < 13 << 20
     return batch['id'][0].as_py()";
     let code = for_each_row(checks, "x")
@@ -88,6 +90,7 @@ fn batches_are_whole_blocks_in_order_and_the_same_wherever_the_bundle_is_split()
         let whole = numbers(&world, &in_spans(&mut slot, &run, &[0, 1000]));
         assert!(whole.iter().map(|row| (row[0], row[1])).eq(in_order(&files)));
         assert!(whole.iter().map(|row| (row[0], row[2])).dedup().map(|it| it.0).all_unique());
+        assert!(whole.iter().map(|row| row[2]).unique().count() < 500, "batches of one block");
         // The two slots number their attempts alike.
         run.plan.run = Uuid::new_v4().to_string().parse().unwrap();
         let cuts = [0, 1, 2, 137, 500, 501, 999, 1000];
@@ -95,8 +98,47 @@ fn batches_are_whole_blocks_in_order_and_the_same_wherever_the_bundle_is_split()
     }
 }
 
+#[test]
+fn work_across_blocks_that_no_sample_showed_sees_each_block_alone() {
+    let world = World::new();
+    let files = [logs(&Shape { rows: 5000, sorted: false, ..Shape::default() })];
+    let (table, rows) = (world.table("logs", &files, 700), in_order(&files));
+    let mut slot = world.slot();
+    // It takes its input's buffer to start at the first row, and uses its own again.
+    let code = "import numpy as np
+STATEFUL = False
+room = np.zeros(5000, np.int64)
+def transform(batch):
+    ids = np.frombuffer(batch['id'].buffers()[1], np.int64, len(batch))
+    total = np.cumsum(ids, out=room[:len(ids)])
+    return pa.record_batch({'block_number': batch['block_number'], 'id': ids, 'x': total})";
+    let totals = |block: &[(i64, i64)]| {
+        let total = |upto: usize| block[..=upto].iter().map(|row| row.1).sum();
+        (0..block.len()).map(|at| [block[at].0, block[at].1, total(at)]).collect_vec()
+    };
+    let wanted = rows.chunk_by(|a, b| a.0 == b.0).flat_map(totals).collect_vec();
+    let run = unchecked(&mut slot, code, &table);
+    for cuts in [&[0, 1000][..], &[0, 1, 137, 500, 1000]] {
+        assert!(numbers(&world, &in_spans(&mut slot, &run, cuts)) == wanted);
+    }
+}
+
+#[test]
+fn a_transform_may_insist_on_one_block() {
+    let world = World::new();
+    let table = [world.table("logs", &[logs(&Shape::default())], 500)];
+    let mut slot = world.slot();
+    let code = "def transform(batch):
+    [block] = batch['block_number'].unique().to_pylist()
+    return pa.table({'block_number': [block], 'id': [0], 'x': [len(batch)]})";
+    let run = slot.submit_function(python(code), &table);
+    let rows = numbers(&world, &slot.complete(&run, run.all()).results);
+    assert!(rows.iter().map(|row| row[0]).all_unique());
+    assert_eq!(rows.iter().map(|row| row[2]).sum::<i64>(), 2000);
+}
+
 /// Ways to count rows, as what the file defines and what gives the next number.
-const COUNTERS: [(&str, &str); 17] = [
+const COUNTERS: &[(&str, &str)] = &[
     ("n = 0\ndef step():\n global n; n += 1; return n", "step()"),
     ("seen = []", "seen.append(i) or len(seen)"),
     ("counter = itertools.count(1)", "next(counter)"),
@@ -122,14 +164,58 @@ const COUNTERS: [(&str, &str); 17] = [
     ),
 ];
 
+/// The same, inside a library or an object that no variable shows.
+const HIDDEN_COUNTERS: &[(&str, &str)] = &[
+    (
+        "import logging\nlog = logging.getLogger",
+        "log('x').addFilter(lambda: 0) or len(log('x').filters)",
+    ),
+    (
+        "import duckdb\nduckdb.sql('CREATE ' + 'SEQUENCE s')",
+        "duckdb.sql(\"select nextval('s')\").fetchall()[0][0]",
+    ),
+    (
+        "import sqlite3\ndb = sqlite3.connect(':memory:')\ndb.execute('create table t (n)')",
+        "db.execute('insert into t values (0)').lastrowid",
+    ),
+    ("@functools.cache\ndef see(i): return 0", "see(i) or see.cache_info().currsize"),
+    ("def step(m): m.n = getattr(m, 'n', 0) + 1; return m.n", "step(os.path)"),
+    ("def step(f): f.n = getattr(f, 'n', 0) + 1; return f.n", "step(random.Random)"),
+    ("import sys\nfirst = len(sys.path)", "sys.path.append('') or len(sys.path) - first"),
+    (
+        "from typing import EXCLUDED_ATTRIBUTES as it\nfirst = len(it)",
+        "it.append('') or len(it) - first",
+    ),
+    ("import decimal\ndef step(c): c.prec += 1; return c.prec - 28", "step(decimal.getcontext())"),
+    (
+        "import numpy as np\ndef edge(): return np.get_printoptions()['edgeitems']",
+        "np.set_printoptions(edgeitems=edge() + 1) or edge() - 3",
+    ),
+    ("__seen = []", "__seen.append(i) or len(__seen)"),
+    ("class C:\n n = property(lambda _, c=itertools.count(1): next(c))", "C().n"),
+    (
+        "with open('n', 'w') as out: out.writelines(f'{n}\\n' for n in range(1, 9999))\ndel out\nlines = open('n')",
+        "int(lines.readline())",
+    ),
+];
+
 #[test]
 fn a_function_that_keeps_state_gets_one_pass_in_order_and_starts_each_bundle_afresh() {
+    count_every_bundle_from_one(COUNTERS);
+}
+
+#[test]
+fn state_inside_a_library_is_no_different() {
+    count_every_bundle_from_one(HIDDEN_COUNTERS);
+}
+
+fn count_every_bundle_from_one(counters: &[(&str, &str)]) {
     let world = World::new();
     let files = [logs(&Shape { rows: 600, sorted: false, ..Shape::default() })];
     let table = [world.table("logs", &files, 100)];
     let wanted = (1..).zip(in_order(&files)).map(|(n, (block, id))| [block, id, n]).collect_vec();
     let mut slot = world.slot_with(world.access(), 4 << 30, Duration::ZERO);
-    for (top, value) in COUNTERS {
+    for (top, value) in counters {
         let run = slot.submit_function(python(&for_each_row(top, value)), &table);
         assert_eq!(run.plan.splitting, Splitting::Never, "{top}");
         for _ in 0..2 {
@@ -153,7 +239,7 @@ fn state_that_only_a_rare_row_sets_is_foretold_from_the_text() {
 }
 
 #[test]
-fn tables_caches_and_helpers_are_no_state() {
+fn tables_settings_and_helpers_are_no_state() {
     let world = World::new();
     let table = [world.table("logs", &[logs(&Shape::default())], 500)];
     let mut slot = world.slot();
@@ -163,9 +249,8 @@ from collections import namedtuple
 TABLE = {}
 def register(n): TABLE[n] = n
 for n in range(100): register(n)
-@functools.cache
+decimal.getcontext().prec = 78; np.seterr(all='ignore')
 def twice(n): return 2 * n
-@functools.lru_cache(16)
 def text(n): return str(n)
 @dataclasses.dataclass
 class Log:
@@ -178,11 +263,11 @@ class Base(abc.ABC):
     def get(self): return 1
 class Row(typing.NamedTuple): n: int
 Pair, T, Ids = namedtuple('Pair', 'a b'), typing.TypeVar('T'), list[int] | None
-WORD, HEX, TEN, log = struct.Struct('>I'), re.compile('0x'), decimal.Decimal(10), logging.getLogger('f')
+WORD, HEX, TEN = struct.Struct('>I'), re.compile('0x'), decimal.Decimal(10)
 SCALES, FRAME, PANDAS = np.arange(9).reshape(3, 3).T, pl.DataFrame({'a': [1]}), pd.DataFrame({'a': [1]})
 WANTED, COLUMN, base, DOUBLE = pa.array([1]), pl.col('a') + 1, Base(), functools.partial(twice)
 def work(i):
-    seen = {}; seen[i] = 1; log.debug('x')
+    seen = {}; seen[i] = 1; logging.debug('x')
     if i % 500 == 0:
         FRAME.select(COLUMN), PANDAS['a'].sum(), pc.add(WANTED, 1), SCHEMA.append(SCHEMA[0]), Kind(1)
     return DOUBLE(i) + len(text(i)) + Log(i).half + Row(i).n + Pair(1, 2).a + base.get() + int(SCALES[0, 0])";
@@ -191,6 +276,18 @@ def work(i):
     assert_eq!(checked.splitting, Splitting::Blocks, "{}", checked.explain);
     let run = slot.submit_function(function, &table);
     assert_eq!(world.rows(&in_spans(&mut slot, &run, &[0, 300, 1000])).len(), 2000);
+}
+
+#[test]
+fn a_file_can_say_that_its_caches_and_libraries_change_no_row() {
+    let world = World::new();
+    let table = [world.table("logs", &[logs(&Shape::default())], 500)];
+    let mut slot = world.slot();
+    let top = "import sqlite3\nSTATEFUL = False\npid = functools.cache(os.getpid)";
+    let run = slot.submit_function(python(&for_each_row(top, "pid()")), &table);
+    assert_eq!(run.plan.splitting, Splitting::Blocks);
+    let rows = numbers(&world, &in_spans(&mut slot, &run, &[0, 300, 1000]));
+    assert!(rows.len() == 2000 && rows.iter().map(|row| row[2]).all_equal());
 }
 
 /// From block 1400 on, `x` is 1, by way of state that neither the text nor a sample shows.
@@ -272,7 +369,8 @@ fn calls_stay_small_while_rows_give_much_output_or_the_file_asks() {
     let world = World::new();
     let table = [world.table("logs", &[logs(&Shape { rows: 800, ..Shape::default() })], 500)];
     let mut slot = world.slot();
-    let large = "def transform(batch):
+    let large = "BATCH_ROWS = 16384
+def transform(batch):
     assert len(batch) <= 34
     return pa.table({'block_number': batch['block_number'], 'x': [bytes(500_000)] * len(batch)})";
     let asking = "BATCH_ROWS = 1
@@ -290,16 +388,22 @@ fn nothing_carries_from_one_call_of_transform_bundle_to_the_next() {
     let world = World::new();
     let table = [world.table("logs", &[logs(&Shape::default())], 500)];
     let mut slot = world.slot();
-    let code = "import duckdb
-seen = []
+    // Only a new process is sure to have nothing left in DuckDB.
+    for (work, processes) in
+        [("pass", 1), ("import duckdb; duckdb.sql('create table t (n int)')", 3)]
+    {
+        let code = format!(
+            "seen = []
 def transform_bundle(logs):
     seen.append(1); os.mkdir('work'); open('work/a', 'w').close()
-    duckdb.sql('create table t as select 1')
-    return pa.table({'block_number': [1000], 'x': [len(seen)], 'pid': [os.getpid()]})";
-    let run = slot.submit_function(python(code), &table);
-    let rows = (0..3).flat_map(|_| numbers(&world, &slot.complete(&run, run.all()).results));
-    let rows: BTreeSet<_> = rows.collect();
-    assert!(rows.len() == 1 && rows.iter().all(|row| row[1] == 1), "{rows:?}");
+    {work}
+    return pa.table({{'block_number': [1000], 'x': [len(seen)], 'pid': [os.getpid()]}})"
+        );
+        let run = slot.submit_function(python(&code), &table);
+        let rows = (0..3).flat_map(|_| numbers(&world, &slot.complete(&run, run.all()).results));
+        let rows: BTreeSet<_> = rows.collect();
+        assert!(rows.len() == processes && rows.iter().all(|row| row[1] == 1), "{rows:?}");
+    }
 }
 
 #[test]

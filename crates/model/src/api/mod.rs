@@ -1,9 +1,12 @@
 //! Bodies of the users' HTTP API. An error's body is a [`crate::Problem`].
 
+pub mod damage;
+pub mod diff;
 pub mod nodes;
 pub mod reservations;
 pub mod revisions;
 pub mod runs;
+pub mod stale;
 pub mod tables;
 pub mod undo;
 pub mod users;

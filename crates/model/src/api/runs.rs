@@ -55,6 +55,9 @@ pub struct FunctionRun {
     /// SQL needs none.
     #[serde(default)]
     pub from: Vec<TableName>,
+    /// Tables that every bundle sees whole, as it sees any lookup.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub whole: Vec<TableName>,
     /// Empty means all of the source.
     #[serde(default)]
     pub blocks: Vec<BlockBounds>,
@@ -83,6 +86,25 @@ pub struct FunctionRun {
     #[serde(default, with = "humantime_serde")]
     #[schema(value_type = Option<String>, example = "10m")]
     pub task_timeout: Option<Duration>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeats: Option<Box<Repeat>>,
+}
+
+/// Says that the function is an earlier run's. It gets that run's digest and Python packages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Repeat {
+    /// Refused unless that is the table's latest function.
+    Refresh(RunId),
+    /// It becomes the table's latest function only if it replaces another's rows.
+    Redo(RunId),
+}
+
+impl Repeat {
+    pub fn run(&self) -> &RunId {
+        let (Self::Refresh(run) | Self::Redo(run)) = self;
+        run
+    }
 }
 
 impl FunctionRun {

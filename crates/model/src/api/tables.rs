@@ -22,7 +22,8 @@ use serde::{Deserialize, Serialize};
 use strum::Display;
 use utoipa::{IntoParams, ToSchema};
 
-use super::undo::{InputVersion, Stale};
+use super::stale::Stale;
+use super::undo::InputVersion;
 use crate::job::DataFile;
 use crate::schema::{Columns, SourceColumn};
 use crate::table::{Listing, SourceFile, TablePin};
@@ -51,7 +52,7 @@ pub struct TableDetail {
     pub gaps: Vec<BlockRange>,
     /// Empty for an imported source.
     pub written: Vec<Written>,
-    /// Bundles whose inputs have changed since they were made, or that a run left half rewritten.
+    /// Bundles that are missing or out of date.
     pub stale: Vec<Stale>,
     /// Absent for an imported source.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -151,6 +152,8 @@ pub struct ImportFlags {
     pub allow_duplicates: bool,
     /// Accept columns that look like one column under two names, and are null in each other's files.
     pub allow_missing_columns: bool,
+    /// Accept an export whose part numbers or manifest show that a file is missing.
+    pub allow_missing_shards: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -172,6 +175,12 @@ pub struct UploadRequest {
     /// Each file's CRC-64/NVME, in Base64. The store then refuses any other content.
     #[serde(default)]
     pub checksums: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+pub struct UploadQuery {
+    /// The one that the import will give. With it, a copy that arrives late holds no file.
+    pub revision: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

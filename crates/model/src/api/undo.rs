@@ -1,4 +1,4 @@
-//! What has been undone, and what is out of date. The catalog serves it.
+//! What has been undone. The catalog serves it.
 //!
 //! | Request | Body | Answer |
 //! |---|---|---|
@@ -10,8 +10,8 @@ use strum::Display;
 use utoipa::ToSchema;
 
 use super::tables::TableSummary;
+use crate::TableName;
 use crate::table::TableVersion;
-use crate::{BlockRange, TableName};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Restored {
@@ -42,11 +42,7 @@ pub struct Undone {
 pub struct InputVersion {
     pub table: TableName,
     pub version: TableVersion,
-}
-
-/// Consecutive bundles whose rows are out of date for one reason.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Stale {
-    pub blocks: BlockRange,
-    pub reason: String,
+    /// Every bundle saw all of it: it is a lookup, or `whole` named it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub whole: bool,
 }

@@ -1,7 +1,7 @@
 //! Requests to the active catalog's HTTP API on a user's behalf.
 //!
 //! They carry the user's token, so the catalog decides what is allowed. Only the check of a submit
-//! reads with the node's.
+//! and the report of a damaged file use the node's.
 
 use std::time::Duration;
 
@@ -11,8 +11,11 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, Method};
 use axum::response::{IntoResponse, Response};
 use futures::future::select_ok;
+use rebundle_model::api::damage::Recheck;
+use rebundle_model::api::diff::Compare;
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
+use rebundle_model::comparison::DiffPlan;
 use rebundle_model::connection::Secret;
 use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableName};
 use serde::de::DeserializeOwned;
@@ -72,9 +75,25 @@ impl Catalogs {
         })
     }
 
+    /// Returns once the catalog has read the files.
+    pub async fn recheck(&self, files: &Recheck, token: &Secret) -> Result<(), Problem> {
+        let caller = bearer(token);
+        let request = self.active(&caller).await?.request(Method::POST, "/api/v1/recheck", &caller);
+        let answer = request.json(files).timeout(FORWARD_DEADLINE).send().await;
+        answer.and_then(reqwest::Response::error_for_status).map(drop).map_err(no_answer)
+    }
+
     /// Who now holds what `run` committed.
     pub async fn replaced(&self, run: &RunId, caller: &HeaderMap) -> Result<Vec<Written>, Problem> {
         self.call(Method::GET, &format!("replaced/{run}"), caller).await
+    }
+
+    pub async fn diff_plan(&self, of: &Compare, caller: &HeaderMap) -> Result<DiffPlan, Problem> {
+        let path = match of {
+            Compare::Run(run) => format!("diff-plans/run/{run}"),
+            Compare::Tables { old, new } => format!("diff-plans/tables/{old}/{new}"),
+        };
+        self.call(Method::GET, &path, caller).await
     }
 
     /// For a submit that came without a sequence number.

@@ -191,6 +191,9 @@ pub struct Worker {
     /// The most that one slot's files may take in `scratch`.
     #[serde(serialize_with = "exact_size")]
     pub slot_scratch: ByteSize,
+    /// For the lookups that the slots share, as mapped files in `scratch`. A run may need a quarter.
+    #[serde(serialize_with = "exact_size")]
+    pub lookup_memory: ByteSize,
     /// Where slots spill. Nothing in it has to last.
     pub scratch: PathBuf,
 }
@@ -207,6 +210,7 @@ impl Default for Worker {
             slots: cores,
             slot_memory: ByteSize::mib(512),
             slot_scratch: ByteSize::gib(64),
+            lookup_memory: ByteSize::gib(4),
             scratch: std::env::temp_dir(),
         }
     }

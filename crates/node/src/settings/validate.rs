@@ -71,6 +71,12 @@ impl Settings {
             "give it a unit, as in \"64GiB\"",
         )?;
         require(
+            (ByteSize::mib(1)..=ByteSize::gib(32)).contains(&worker.lookup_memory),
+            "worker.lookup_memory",
+            "be from 1 MiB to 32 GiB",
+            "give it a unit, as in \"4GiB\"",
+        )?;
+        require(
             worker.slot_memory >= MIN_SLOT_MEMORY,
             "worker.slot_memory",
             &format!("be at least {MIN_SLOT_MEMORY}"),

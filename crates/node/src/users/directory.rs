@@ -20,7 +20,9 @@ use tokio::sync::watch;
 use uuid::Uuid;
 
 use super::Caller;
+use super::revocations::Revocations;
 use crate::checks::json;
+use crate::settings::KeyPair;
 
 /// How long an analyst's revoked token can go on working.
 const FRESH_FOR: Duration = Duration::from_secs(1);
@@ -28,6 +30,8 @@ const FRESH_FOR: Duration = Duration::from_secs(1);
 const READ_EVERY: Duration = Duration::from_secs(5);
 /// How long a request waits for the store before it is told to try again.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+/// This much of a token's hash is public, and names it. The other 128 bits are not.
+const ID_DIGITS: usize = 32;
 const MAX_ANALYSTS: usize = 10_000;
 const MAX_TOKENS_PER_ROLE: usize = 100;
 const MAX_PATTERNS: usize = 100;
@@ -38,15 +42,26 @@ const WRITES_REMEMBERED: u64 = 1000;
 type Accounts = BTreeMap<String, Account>;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Account {
-    caller: Caller,
+pub(super) struct Account {
+    pub caller: Caller,
     created: UnixMillis,
+    /// False if the holder has the store's own keys, as every analyst of 0.1.0 has.
+    #[serde(default)]
+    reads_through_catalog: bool,
 }
 
 impl Account {
+    fn of_role(caller: Caller, created: UnixMillis) -> Self {
+        Self { caller, created, reads_through_catalog: false }
+    }
+
+    pub fn own_keys(&self, token: &str) -> Option<KeyPair> {
+        self.reads_through_catalog.then(|| keys_from(&hash(token)))
+    }
+
     fn user(&self) -> Option<User> {
         let Caller::Analyst { name, writable } = self.caller.clone() else { return None };
-        Some(User { name, writable, created: self.created })
+        Some(User { name, writable, created: self.created, direct: !self.reads_through_catalog })
     }
 }
 
@@ -91,8 +106,20 @@ fn hash(token: &str) -> String {
     const_hex::encode(Sha256::digest(token))
 }
 
+fn id(hash: &str) -> &str {
+    hash.get(..ID_DIGITS).unwrap_or(hash)
+}
+
+/// A signature cannot be checked without its secret, so that follows from what is stored. Whoever
+/// can read the state could read the tables anyway.
+fn keys_from(token_hash: &str) -> KeyPair {
+    let secret_key = hash(&format!("store key {token_hash}")).into();
+    KeyPair { access_key: id(token_hash).into(), secret_key, session_token: None }
+}
+
 pub(crate) struct Directory {
     store: Arc<dyn ObjectStore>,
+    revocations: Revocations,
     path: Path,
     latest: watch::Sender<Option<Arc<Reading>>>,
     /// One request to the store at a time, however many unknown tokens arrive.
@@ -100,31 +127,54 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    pub fn new(store: Arc<dyn ObjectStore>, cluster: Uuid) -> Self {
+    pub fn new(state: Arc<dyn ObjectStore>, data: Arc<dyn ObjectStore>, cluster: Uuid) -> Self {
         let path = format!("state/{cluster}/tokens.json").into();
-        Self { store, path, latest: watch::Sender::default(), turn: tokio::sync::Mutex::default() }
+        let (latest, turn) = Default::default();
+        Self { store: state, revocations: Revocations(data), path, latest, turn }
     }
 
     pub async fn create(&self, tokens: &[(Caller, &Secret)]) -> object_store::Result<()> {
         let created = crate::now().wall;
         let accounts: Accounts = (tokens.iter().cloned())
-            .map(|(caller, token)| (hash(token.expose()), Account { caller, created }))
+            .map(|(caller, token)| (hash(token.expose()), Account::of_role(caller, created)))
             .collect();
         let body = json(&Stored { accounts, ..Stored::default() });
         // Only if absent, or a late copy would bring these tokens back and drop all others.
         rebundle_s3::create_if_absent(&*self.store, &self.path, body).await.map(drop)
     }
 
-    pub async fn identify(&self, token: &str) -> Result<Option<Caller>, Problem> {
+    pub(super) async fn account(&self, token: &str) -> Result<Option<Account>, Problem> {
         let hash = hash(token);
+        let found = self.find(|accounts| accounts.get_key_value(&hash)).await?;
+        Ok(found.map(|(_, account)| account))
+    }
+
+    /// The analyst whose own store keys these are.
+    pub async fn holder_of_keys(
+        &self,
+        access_key: &str,
+    ) -> Result<Option<(UserName, KeyPair)>, Problem> {
+        let found = self.find(|accounts| {
+            let first = accounts.range(access_key.to_owned()..).next();
+            first.filter(|(hash, account)| id(hash) == access_key && account.reads_through_catalog)
+        });
+        Ok(found.await?.map(|(hash, account)| (account.caller.name(), keys_from(&hash))))
+    }
+
+    async fn find(
+        &self,
+        pick: impl Fn(&Accounts) -> Option<(&String, &Account)>,
+    ) -> Result<Option<(String, Account)>, Problem> {
+        let owned = |(hash, account): (&String, &Account)| (hash.clone(), account.clone());
         let latest = self.latest.borrow().clone();
         if let Some(reading) = latest
-            && let Some(Account { caller, .. }) = reading.stored.accounts.get(&hash)
-            && (!matches!(caller, Caller::Analyst { .. }) || reading.began.elapsed() < FRESH_FOR)
+            && let Some(found) = pick(&reading.stored.accounts)
+            && (!matches!(found.1.caller, Caller::Analyst { .. })
+                || reading.began.elapsed() < FRESH_FOR)
         {
-            return Ok(Some(caller.clone()));
+            return Ok(Some(owned(found)));
         }
-        Ok(self.read().await?.stored.accounts.get(&hash).map(|account| account.caller.clone()))
+        Ok(pick(&self.read().await?.stored.accounts).map(owned))
     }
 
     /// Resolves once a token that this node has accepted is revoked.
@@ -157,7 +207,7 @@ impl Directory {
             // The newest must be known as such, whatever this machine's clock says.
             let after_others = others.into_iter().map(|it| it + Duration::from_millis(1));
             let created = after_others.fold(crate::now().wall, Ord::max);
-            accounts.entry(hash.clone()).or_insert(Account { caller: caller.clone(), created });
+            accounts.entry(hash.clone()).or_insert(Account::of_role(caller.clone(), created));
             Ok(())
         })
         .await?;
@@ -187,11 +237,13 @@ impl Directory {
         Ok(self.read().await?.stored.serial)
     }
 
+    /// Returns the analyst's token, and their own store keys if they get any.
     pub async fn add(
         &self,
         NewUser { name, writable }: NewUser,
+        direct: bool,
         seen: u64,
-    ) -> Result<Secret, Problem> {
+    ) -> Result<(Secret, Option<KeyPair>), Problem> {
         if writable.len() > MAX_PATTERNS {
             return Err(Problem::invalid(format!("a user has at most {MAX_PATTERNS} patterns"))
                 .hint("one pattern can cover many tables, as `team.*` does"));
@@ -199,7 +251,8 @@ impl Directory {
         let token = new_token();
         let hash = hash(token.expose());
         let caller = Caller::Analyst { name: name.clone(), writable };
-        let account = Account { caller, created: crate::now().wall };
+        let account =
+            Account { caller, created: crate::now().wall, reads_through_catalog: !direct };
         self.update(|stored| {
             if stored.accounts.contains_key(&hash) {
                 return Ok(());
@@ -225,7 +278,8 @@ impl Directory {
             Ok(())
         })
         .await?;
-        Ok(token)
+        let keys = account.own_keys(token.expose());
+        Ok((token, keys))
     }
 
     pub async fn revoke(&self, name: &UserName, seen: u64) -> Result<User, Problem> {
@@ -258,14 +312,44 @@ impl Directory {
             if stored.accounts == reading.stored.accounts {
                 return Ok(());
             }
-            let condition = PutMode::Update(reading.version.clone());
-            let body = json(&Stored { serial: stored.serial + 1, ..stored });
-            match self.store.put_opts(&self.path, body.into(), condition.into()).await {
-                // This brings the node's own copy up to date.
-                Ok(_) => return self.read().await.map(drop),
-                Err(Error::Precondition { .. }) => {}
-                Err(error) => return Err(unavailable(error.into())),
+            // First, so that no revocation is acknowledged that a restore would undo.
+            let before = reading.stored.accounts.keys();
+            for gone in before.filter(|hash| !stored.accounts.contains_key(*hash)) {
+                self.revocations.add(id(gone)).await.map_err(|it| unavailable(it.into()))?;
             }
+            if self.replace(reading.version.clone(), stored).await.map_err(unavailable)? {
+                // This brings the node's own copy up to date.
+                return self.read().await.map(drop);
+            }
+        }
+    }
+
+    /// False if another write came first.
+    async fn replace(&self, version: UpdateVersion, stored: Stored) -> anyhow::Result<bool> {
+        let body = json(&Stored { serial: stored.serial + 1, ..stored });
+        match self.store.put_opts(&self.path, body.into(), PutMode::Update(version).into()).await {
+            Ok(_) => Ok(true),
+            Err(Error::Precondition { .. }) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Any version but the `known` one may have come from a backup, and is rid of revoked tokens.
+    async fn fetch(&self, known: Option<&UpdateVersion>) -> anyhow::Result<Reading> {
+        loop {
+            let began = Instant::now();
+            let found = self.store.get(&self.path).await?;
+            let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
+            let mut stored: Stored = serde_json::from_slice(&found.bytes().await?)?;
+            let (version, tokens) = (UpdateVersion { e_tag, version }, stored.accounts.len());
+            if known != Some(&version) {
+                let revoked = self.revocations.token_ids().await?;
+                stored.accounts.retain(|hash, _| !revoked.contains(id(hash)));
+            }
+            if stored.accounts.len() == tokens {
+                return Ok(Reading { began, stored, version });
+            }
+            self.replace(version, stored).await?;
         }
     }
 
@@ -275,15 +359,10 @@ impl Directory {
         let read = async {
             let _turn = self.turn.lock().await;
             let latest = self.latest.borrow().clone();
-            if let Some(shared) = latest.filter(|it| it.began > asked) {
+            if let Some(shared) = latest.clone().filter(|it| it.began > asked) {
                 return Ok(shared);
             }
-            let began = Instant::now();
-            let found = self.store.get(&self.path).await?;
-            let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
-            let stored = serde_json::from_slice(&found.bytes().await?)?;
-            let version = UpdateVersion { e_tag, version };
-            let reading = Arc::new(Reading { began, stored, version });
+            let reading = Arc::new(self.fetch(latest.as_ref().map(|it| &it.version)).await?);
             // Every link is listening, so they are woken only for a change.
             self.latest.send_if_modified(|latest| {
                 latest
@@ -312,13 +391,14 @@ mod tests {
 
     #[tokio::test]
     async fn a_late_copy_of_inits_write_does_not_bring_back_the_first_tokens() {
-        let directory = Directory::new(Arc::new(InMemory::new()), Uuid::nil());
+        let store = Arc::new(InMemory::new());
+        let directory = Directory::new(store.clone(), store, Uuid::nil());
         let first = new_token();
         directory.create(&[(Caller::Operator, &first)]).await.unwrap();
         directory.issue(&Caller::Operator).await.unwrap();
         directory.revoke_old(&Caller::Operator).await.unwrap();
         directory.create(&[(Caller::Operator, &first)]).await.unwrap();
-        assert_eq!(directory.identify(first.expose()).await, Ok(None));
+        assert!(directory.account(first.expose()).await.unwrap().is_none());
     }
 
     #[test]

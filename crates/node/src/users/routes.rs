@@ -4,11 +4,12 @@ use axum::Router;
 use axum::extract::State;
 use axum::routing::{delete, get};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
-use rebundle_model::api::users::{NewUser, User};
+use rebundle_model::api::users::{NewUser, NewUserFlags, User};
 use rebundle_model::connection::Connection;
 use rebundle_model::{Problem, UserName};
 
-use crate::http::{Json, Path, Revision};
+use super::ReadAccess;
+use crate::http::{Json, Path, Query, Revision};
 use crate::isolation::Isolation;
 use crate::{ApiResult, Caller, Node};
 
@@ -45,22 +46,23 @@ async fn revision(caller: Caller, State(node): State<Node>) -> ApiResult<u64> {
 
 /// Add an analyst, and get their connection file
 #[utoipa::path(post, path = "/api/v1/users", operation_id = "add_users", request_body = NewUser,
-    params(RevisionQuery),
+    params(RevisionQuery, NewUserFlags),
     responses((status = OK, body = Connection), (status = "default", body = Problem)))]
 async fn add(
     caller: Caller,
     State(node): State<Node>,
     revision: Revision,
+    Query(NewUserFlags { direct }): Query<NewUserFlags>,
     Json(user): Json<NewUser>,
 ) -> ApiResult<Connection> {
     caller.require_operator()?;
     let seen = revision.require(&Collection::Users.source())?;
     let settings = node.settings();
-    let keys = settings.read_only_store.clone().ok_or_else(|| {
-        Problem::conflict("the catalog has no read-only store keys to give to analysts")
-            .hint("put a pair under `[read_only_store]` in its settings, and restart it")
-    })?;
-    let store = keys.to(&settings.store);
+    if settings.read_only_store.is_none() {
+        let problem = Problem::conflict("the catalog has no read-only store keys for analysts");
+        let hint = "put a pair under `[read_only_store]` in its settings, and restart it";
+        return Err(problem.hint(hint).into());
+    }
     let breach = Isolation::of(settings)?.breach_by_analysts().await.map_err(|error| {
         Problem::unavailable(format!("cannot try analysts' keys on the state store: {error}"))
     })?;
@@ -72,7 +74,8 @@ async fn add(
     let catalogs = if settings.catalogs.is_empty() { &own_url[..] } else { &settings.catalogs };
 
     let name = user.name.clone();
-    let token = node.directory().add(user, seen).await?;
+    let (token, own_keys) = node.directory().add(user, direct, seen).await?;
+    let store = ReadAccess::new(&node, &catalogs[0], own_keys).0.expect("there are read-only keys");
     tracing::info!(user = %name, "added an analyst");
     let connection = crate::init::connection(&settings.schedulers, catalogs, token, store);
     Ok(Json(Connection { ca_certificate, ..connection }))

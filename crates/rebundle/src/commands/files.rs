@@ -11,6 +11,7 @@ use rebundle_model::schema::Columns;
 use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, RunId, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
 
+use super::damage::{report_verified, reporting};
 use crate::blocks::parse_bounds;
 use crate::exit::{Code, Exit, unless_interrupted};
 use crate::global::Global;
@@ -22,6 +23,7 @@ Examples:
   rebundle import logs ./cryo --only '*__logs__*'
   rebundle import logs s3://chains/ethereum/logs --block-column block_num
   rebundle import logs ./today --append
+  rebundle import tokens tokens.csv --lookup
 
 Importing again makes a new version, of exactly the files that are there now. It is refused if that
 loses blocks or rows.")]
@@ -50,12 +52,21 @@ pub struct ImportArgs {
     /// Blocks that the files hold every row of, if their names do not say; repeat for several
     #[arg(long, value_name = "A:B", value_parser = closed_range)]
     blocks: Vec<BlockRange>,
+    /// A table without blocks, which every bundle sees whole: Parquet, or one CSV file
+    #[arg(long, conflicts_with_all = ["block_column", "blocks"])]
+    lookup: bool,
+    /// Columns of a lookup's CSV that stay text, whatever they hold
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',', requires = "lookup")]
+    text: Vec<String>,
     /// Accept files that hold the same rows
     #[arg(long)]
     allow_duplicates: bool,
     /// Accept columns that look like one column under two names, and are null in each other's files
     #[arg(long)]
     allow_missing_columns: bool,
+    /// Accept an export whose part numbers or manifest show that a file is missing
+    #[arg(long)]
+    allow_missing_shards: bool,
     /// Columns of little-endian integers, as ClickHouse stores those of 128 and 256 bits
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     little_endian: Vec<String>,
@@ -132,10 +143,20 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         let hint = "name the folder, and give a pattern in quotes as `--only`";
         return Err(Problem::invalid(message).hint(hint).into());
     }
-    let flags = ImportFlags { append, replace, allow_duplicates, allow_missing_columns };
+    let flags = ImportFlags {
+        append,
+        replace,
+        allow_duplicates,
+        allow_missing_columns,
+        allow_missing_shards: args.allow_missing_shards,
+    };
     let options =
         ImportOptions { location, block_column, only, blocks, flags, little_endian, raw_bytes };
-    let imported = rebundle_tables::import(&global.client()?, &name, &options, &Bar::new()).await?;
+    let client = global.client()?.with_live_store().await?;
+    if args.lookup {
+        return super::lookups::import(global, &name, &options, &args.text).await;
+    }
+    let imported = rebundle_tables::import(&client, &name, &options, &Bar::new()).await?;
     if let Some(first) = imported.unplaced.first() {
         let files = counted(imported.unplaced.len() as u64, "file");
         let first = printable(first);
@@ -168,9 +189,10 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
 
 pub async fn export(global: &Global, args: ExportArgs) -> anyhow::Result<()> {
     let ExportArgs { table, dir } = args;
-    let (client, bar) = (global.client()?, Bar::new());
-    let exported = unless_interrupted(rebundle_tables::export(&client, &table, &dir, &bar)).await?;
+    let (client, bar) = (global.client()?.with_live_store().await?, Bar::new());
+    let exported = unless_interrupted(rebundle_tables::export(&client, &table, &dir, &bar)).await;
     drop(bar);
+    let exported = reporting(&client, exported).await?;
     global.show(&exported, |exported| {
         let (rows, files) = (counted(exported.rows, "row"), counted(exported.files as u64, "file"));
         format!("Exported {table}: {rows} in {files}, {}", size(exported.bytes))
@@ -178,8 +200,9 @@ pub async fn export(global: &Global, args: ExportArgs) -> anyhow::Result<()> {
 }
 
 pub async fn verify(global: &Global, table: &TableName) -> anyhow::Result<()> {
-    let client = global.client()?;
+    let client = global.client()?.with_live_store().await?;
     let verified = rebundle_tables::verify(&client, table, &Bar::new()).await?;
+    report_verified(&client, table, &verified.damaged).await;
     global.show(&verified, describe_verified)?;
     if verified.damaged.is_empty() {
         return Ok(());

@@ -92,14 +92,14 @@ pub async fn follow(
 }
 
 /// A bar on a terminal, and otherwise a line whenever there is news.
-struct Progress {
+pub struct Progress {
     bar: ProgressBar,
     total: u64,
     last_line: String,
 }
 
 impl Progress {
-    fn new(total: u64) -> Self {
+    pub fn new(total: u64) -> Self {
         let style =
             ProgressStyle::with_template("{bar:16.green/dim} {human_pos}/{human_len} {wide_msg}")
                 .expect("the template is valid")
@@ -108,11 +108,11 @@ impl Progress {
         Self { bar, total, last_line: String::new() }
     }
 
-    fn refresh_ms(&self) -> u64 {
+    pub fn refresh_ms(&self) -> u64 {
         if self.bar.is_hidden() { LINE_REFRESH_MS } else { BAR_REFRESH_MS }
     }
 
-    fn show(&mut self, settled: u64, message: String) {
+    pub fn show(&mut self, settled: u64, message: String) {
         if self.bar.is_hidden() {
             let line = format!("{}/{} {message}", number(settled), number(self.total));
             if line != self.last_line {
@@ -128,6 +128,10 @@ impl Progress {
 
 fn settled(counts: &Counts) -> u64 {
     counts.committed + counts.superseded + counts.failed
+}
+
+fn is_all_committed(counts: &Counts) -> bool {
+    counts.committed == counts.total
 }
 
 /// The rate, the estimate, and whatever is in the way.
@@ -202,8 +206,10 @@ pub fn describe_errors(status: &RunStatus) -> String {
 fn describe_rows(status: &RunStatus) -> String {
     let rows = counted(status.rows, "row");
     let Some(before) = status.rows_before.map(|rows| counted(rows, "row")) else { return rows };
-    let is_whole = status.counts.committed == status.counts.total;
-    let rows = format!("{before} before, {rows} {}", if is_whole { "after" } else { "committed" });
+    let rows = format!(
+        "{before} before, {rows} {}",
+        if is_all_committed(&status.counts) { "after" } else { "committed" }
+    );
     match status.unchanged {
         0 => rows,
         unchanged => format!("{rows}, {} unchanged", counted(unchanged, "bundle")),
@@ -233,9 +239,14 @@ pub fn conclude(status: &RunStatus) -> Result<(), Exit> {
     let (ending, otherwise) = match status.state {
         RunState::Done => {
             let took = status.ended_at.unwrap_or(status.submitted_at) - status.submitted_at;
-            let is_all_its_own = status.counts.committed == status.counts.total;
-            if is_all_its_own && status.rows == 0 && !status.restores {
+            if is_all_committed(&status.counts) && status.rows == 0 && !status.restores {
                 note(format_args!("The function made no rows; check its filters and signatures"));
+            }
+            if status.unchanged == status.counts.total && status.rows > 0 {
+                let table = &status.table;
+                note(format_args!(
+                    "No file was replaced. To find damage, `rebundle verify {table}`"
+                ));
             }
             note(format_args!("Done in {}: {counts}", output::duration(took)));
             return Ok(());

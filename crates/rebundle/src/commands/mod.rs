@@ -1,9 +1,13 @@
 //! The users' commands. All but [`setup`] and [`tokens`] talk to a running cluster.
 
 pub mod cluster;
+mod damage;
+pub mod diff;
 pub mod files;
 pub mod follow;
+mod lookups;
 pub mod query;
+pub mod refresh;
 pub mod runs;
 pub mod setup;
 pub mod submit;

@@ -3,8 +3,10 @@
 use std::io;
 use std::path::Path;
 
+use rebundle_client::Client;
 use rebundle_model::Problem;
 
+use super::damage::reporting;
 use crate::global::Global;
 use crate::output::{self, note};
 
@@ -30,8 +32,13 @@ pub async fn query(global: &Global, args: QueryArgs) -> anyhow::Result<()> {
         let hint = format!("write `rebundle query \"$(cat {})\"`", shlex::try_quote(&args.sql)?);
         return Err(Problem::invalid("`query` takes SQL, not a file's name").hint(hint).into());
     }
+    let client = global.client()?.with_live_store().await?;
+    reporting(&client, show_answer(global, &client, args).await).await
+}
+
+async fn show_answer(global: &Global, client: &Client, args: QueryArgs) -> anyhow::Result<()> {
     let now = rebundle_node::now().wall;
-    let answer = rebundle_tables::query(&global.client()?, &args.sql, now).await?;
+    let answer = rebundle_tables::query(client, &args.sql, now).await?;
     if args.csv {
         return output::quiet_on_closed_pipe(answer.write_csv(io::stdout()).await);
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use rebundle_model::api::runs::{
-    BlockBounds, BundleState, DryRun, FunctionRun, StatusQuery, Submit,
+    BlockBounds, BundleState, DryRun, FunctionRun, Repeat, StatusQuery, Submit,
 };
 use rebundle_model::plan::Splitting;
 use rebundle_model::{BundleSet, RunId, TableName, list_ranges};
@@ -22,7 +22,7 @@ use crate::output::{self, counted, note};
 use crate::text_file::read_function;
 
 /// The most characters of one value in a dry run's sample: a hash in hex.
-const SAMPLE_WIDTH: usize = 66;
+pub const SAMPLE_WIDTH: usize = 66;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -39,6 +39,9 @@ pub struct RunArgs {
     /// A source table; repeat for several. SQL names its own
     #[arg(long, value_name = "NAME")]
     from: Vec<TableName>,
+    /// A table that every bundle sees whole, as it does a lookup; repeat for several
+    #[arg(long, value_name = "TABLE")]
+    whole: Vec<TableName>,
     /// Blocks from A up to but not including B; repeat for several [default: all of the source]
     #[arg(long, value_name = "A:B", value_parser = parse_bounds)]
     blocks: Vec<BlockBounds>,
@@ -148,6 +151,7 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         function: read_function(&args.file, &args.abi)?,
         into: args.into,
         from: args.from,
+        whole: args.whole,
         blocks: args.blocks,
         skip_gaps: args.skip_gaps,
         per_bundle: args.per_bundle,
@@ -158,6 +162,7 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         block_column: args.block_column,
         priority: args.priority,
         task_timeout: args.task_timeout,
+        repeats: None,
     };
     if args.dry_run {
         return global.show(&global.client()?.dry_run(&run).await?, describe_dry_run);
@@ -177,6 +182,7 @@ pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
         // It is how a damaged file is repaired, and the store may not show the damage.
         rewrite: true,
         null_if_missing: args.null_if_missing,
+        repeats: Some(Repeat::Redo(args.run.clone()).into()),
         ..earlier
     };
     if run.from.contains(&run.into) {
@@ -274,7 +280,7 @@ async fn start(
 }
 
 /// Such as `swaps-0105-k3f9xq`: what it is for, the day, and enough chance to be unique.
-fn new_id(subject: &str) -> RunId {
+pub fn new_id(subject: &str) -> RunId {
     const UNMISTAKABLE: &[u8] = b"23456789abcdefghjkmnpqrstuvwxyz";
     let chance: String =
         UNMISTAKABLE.sample(&mut rand::rng(), 6).copied().map(char::from).collect();
@@ -287,7 +293,7 @@ fn new_id(subject: &str) -> RunId {
 fn describe_dry_run(dry: &DryRun) -> String {
     let splitting = match dry.splitting {
         Splitting::Rows => "anywhere",
-        Splitting::Blocks => "between blocks",
+        Splitting::Blocks | Splitting::BlocksByRow => "between blocks",
         Splitting::Never => "never: one slot does a whole bundle",
     };
     let mut facts = vec![

@@ -1,8 +1,9 @@
 //! The commands that describe, rename, drop and restore tables.
 
 use rebundle_client::Client;
+use rebundle_model::api::stale::Stale;
 use rebundle_model::api::tables::{IcebergLocation, Publish, TableDetail, TableSummary, Written};
-use rebundle_model::api::undo::{Restored, Stale};
+use rebundle_model::api::undo::Restored;
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::{TableName, layout, list_ranges};
 
@@ -95,6 +96,7 @@ fn note_remains(client: &Client, gone: &TableSummary) {
 
 fn kind(table: &TableSummary) -> &'static str {
     match table.pin.columns {
+        Columns::Imported(_) if table.pin.is_lookup() => "lookup",
         Columns::Imported(_) => "imported",
         Columns::Target(_) => "target",
     }
@@ -102,18 +104,22 @@ fn kind(table: &TableSummary) -> &'static str {
 
 fn describe(detail: &TableDetail) -> String {
     let table = &detail.summary;
-    let facts = output::fields([
+    let facts = [
         ("table", table.pin.name.to_string()),
         ("kind", kind(table).to_owned()),
         ("version", table.pin.version.0.to_string()),
         ("rows", number(table.rows)),
         ("size", format!("{} in {}", size(table.bytes), counted(table.files, "file"))),
+    ];
+    let of_blocks = [
         ("block column", table.pin.block_column.clone()),
         ("bundles", number(table.bundles)),
         ("blocks", list_ranges(detail.blocks.ranges())),
         ("partial", list_ranges(detail.partial.ranges())),
         ("gaps", list_ranges(&detail.gaps)),
-    ]);
+    ];
+    let of_blocks = of_blocks.into_iter().filter(|_| !table.pin.is_lookup());
+    let facts = output::fields(facts.into_iter().chain(of_blocks));
     let columns: Vec<_> = match &table.pin.columns {
         Columns::Imported(columns) => {
             columns.iter().map(|column| [column.name.clone(), column.ty.clone()]).collect()
@@ -139,7 +145,7 @@ fn describe(detail: &TableDetail) -> String {
         sections.push(output::table(heading, detail.written.iter().map(row)));
     }
     if !detail.stale.is_empty() {
-        let row = |Stale { blocks, reason }: &Stale| [blocks.to_string(), reason.clone()];
+        let row = |Stale { blocks, reason, .. }: &Stale| [blocks.to_string(), reason.clone()];
         sections.push(output::table(["STALE", "BECAUSE"], detail.stale.iter().map(row)));
     }
     if let Some(IcebergLocation { location, metadata_location }) = detail.iceberg.clone() {

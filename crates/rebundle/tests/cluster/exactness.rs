@@ -129,3 +129,19 @@ fn a_window_sees_the_rows_that_a_later_limit_leaves_out() {
         assert_eq!(cluster.numbers(&format!("t{at}")), [(0, n)], "{sql}");
     }
 }
+
+#[test]
+fn query_shows_words_as_numbers() {
+    let cluster = with_column(BinaryArray::from_iter_values([[0xff; 32], [0; 32]]));
+    select(&cluster, "to_uint256(v)", "a").exits(0);
+    let query = |format: &str, sql: &str| cluster.ok(&format!("query {format} \"{sql}\""));
+    let most = alloy_primitives::U256::MAX.to_string();
+    assert_eq!(query("--json", "SELECT max(v) AS x FROM a").json::<Value>(), json!([{"x": most}]));
+    assert!(query("", "SELECT max(v) FROM a").stdout.contains(&most[..12]));
+
+    let first = "SELECT w, [w] AS l, named_struct('w', w) AS s, substr(w, 32) AS b \
+                 FROM (SELECT to_int256(v) - 4 AS w FROM odd) ORDER BY w LIMIT 1";
+    let expected = json!([{"w": "-5", "l": ["-5"], "s": {"w": "-5"}, "b": "0xfb"}]);
+    assert_eq!(query("--json", first).json::<Value>(), expected);
+    assert_eq!(query("--csv", first).stdout, "w,l,s,b\n-5,[-5],{w: -5},0xfb\n");
+}

@@ -1,7 +1,9 @@
 //! Sources as users really have them.
 
 mod coverage;
+mod doubled_logs;
 mod listings;
+mod missing_shards;
 mod source_versions;
 
 use std::fs;

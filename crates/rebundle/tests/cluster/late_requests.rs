@@ -1,7 +1,12 @@
 //! A command's first try can reach the cluster after its second was answered.
 
+use std::time::Duration;
+
+use futures::StreamExt;
+use object_store::ObjectStore;
 use rebundle_model::api::nodes::{Faults, Role};
 use rebundle_model::api::users::User;
+use rebundle_model::layout;
 use rebundle_node::settings::KeyPair;
 use rebundle_testkit::{Condition, Deployment, Layout, Proxy, Shell, USERS, eventually, numbers};
 
@@ -171,6 +176,26 @@ fn a_late_copy_of_an_import_does_not_replace_a_new_source_of_the_same_name() {
 
     cluster.ok("run f.sql --into t");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+/// Seed 3001 of the black-box test.
+#[test]
+fn a_late_request_for_uploads_does_not_keep_the_files_of_a_dropped_source() {
+    let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
+    let cluster = Deployment::start(Shell::default(), layout, |settings| {
+        settings.catalog.retention = Duration::ZERO;
+        settings.catalog.gc_interval = Duration::from_hours(1);
+    });
+    let link = strand(&cluster, "POST /api/v1/uploads");
+    cluster.import_numbers("numbers", 0..2);
+    cluster.ok("drop numbers");
+    deliver_the_first_try(link);
+
+    let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
+    let uploads = || cluster.block_on(store.list(Some(&layout::UPLOADS.into())).count());
+    assert_ne!(uploads(), 0);
+    cluster.ok("gc");
+    assert_eq!(uploads(), 0);
 }
 
 #[test]

@@ -35,13 +35,28 @@ fn a_half_fixed_table_is_no_source_until_the_fix_is_finished_or_undone() {
     cluster.run("run fix.sql --into t --id fix").exits(1);
     cluster.ok("close fix");
     let refused = cluster.run("run next.sql --into down").exits(2);
-    refused.says("half rewritten in blocks 2000:3000").says("`rebundle rollback fix`");
+    let refused =
+        refused.says("half rewritten in blocks 2000:3000").says("`rebundle rollback fix`");
+    assert_eq!(cluster.run("run next.sql --into down --dry-run").exits(2).stderr, refused.stderr);
+    cluster.ok("run next.sql --into down --blocks 0:2k --dry-run");
     cluster.run("table down").exits(2);
     assert_eq!(stale(&cluster, "t"), ["2000:3000"]);
 
     cluster.ok("rollback fix");
     cluster.ok("run next.sql --into down");
     assert_eq!(cluster.numbers("down"), numbers(0..3, |n| n * 2 + 1));
+}
+
+#[test]
+fn a_dry_run_is_refused_while_its_source_is_being_rewritten() {
+    let cluster = with_numbers("", 2);
+    cluster.write("next.sql", "select block_number, n + 1 as n from t");
+    cluster.ok("run double.sql --into t");
+    cluster.with_workers_paused(|| {
+        cluster.ok("run triple.sql --into t --id fix --detach");
+        let refused = cluster.run("run next.sql --into down --dry-run").exits(2);
+        refused.says("run `fix` is still rewriting");
+    });
 }
 
 #[test]

@@ -275,7 +275,7 @@ fn a_run_takes_over_the_process_that_an_idle_slot_started_ahead() {
         child.filter(|pid| !processes(&cluster, "a").contains(pid)).ok_or(())
     });
     let untouched = "assert not hasattr(pa, 'trace') and not os.path.exists('trace')";
-    run(&cluster, "b", &format!("{untouched}\n{}", marking(0)), "").exits(0);
+    run(&cluster, "b", &format!("STATEFUL = False\n{untouched}\n{}", marking(0)), "").exits(0);
     assert_eq!(processes(&cluster, "b"), [spare].into());
 }
 

@@ -118,7 +118,7 @@ fn inferred_types_rounding_and_the_time_of_loading_are_no_difference() {
 
 #[test]
 fn a_dry_run_says_when_there_was_nothing_to_compare() {
-    let output = check(&with_logs(), "", "address=-2", "logs.unique('tx')");
+    let output = check(&with_logs(), "BATCH_ROWS = 16384", "address=-2", "logs.unique('tx')");
     assert!(output.exits(0).stdout.contains("no rows to show that it treats each block alone"));
 }
 

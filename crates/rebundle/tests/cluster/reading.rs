@@ -211,3 +211,31 @@ fn an_export_never_mixes_with_older_files() {
     cluster.ok("export t out");
     cluster.run("export t out").exits(2).says("not empty");
 }
+
+#[test]
+fn every_exported_file_has_the_columns_that_were_added_later() {
+    let cluster = with_table();
+    let nested = "{list: [n], bytes: 0x01, map: map(['k'], [1.5::decimal(9, 2)])} as nested";
+    cluster.write("wider.sql", format!("select {nested}, block_number, n * 2 as n from numbers"));
+    cluster.ok("run wider.sql --into t --blocks 1k: --evolve-schema");
+    let widest = format!("select 'new' as tag, {nested}, block_number, n * 2 as n from numbers");
+    cluster.write("widest.sql", widest);
+    cluster.ok("run widest.sql --into t --blocks 3k: --evolve-schema");
+
+    let batches = cluster.batches("t");
+    assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * 2));
+    let values = |column: &str| -> usize {
+        batches.iter().map(|batch| batch.num_rows() - batch[column].null_count()).sum()
+    };
+    let rows = |bundles| numbers(bundles, |n| n).len();
+    assert_eq!((values("nested"), values("tag")), (rows(1..5), rows(3..5)));
+    let types = |batch: &RecordBatch| -> Vec<_> {
+        batch
+            .schema()
+            .fields()
+            .iter()
+            .map(|it| (it.name().clone(), it.data_type().clone()))
+            .collect()
+    };
+    assert!(batches.iter().all(|batch| types(batch) == types(&batches[0])));
+}

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use object_store::ObjectStoreExt;
 use rebundle_model::api::runs::RunStatus;
 use rebundle_model::api::tables::TableDetail;
 use rebundle_testkit::{Cluster, Shell, numbers};
@@ -99,24 +100,43 @@ fn find(folder: &Path, text: &[u8]) -> Option<PathBuf> {
     })
 }
 
+/// One flipped bit in a job's file, behind the back of the stand-in.
+pub struct Rot {
+    pub key: String,
+    on_disk: PathBuf,
+    at: usize,
+}
+
+impl Rot {
+    pub fn of(cluster: &Cluster, job: &str) -> Self {
+        let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+        let key = file_of(cluster, job);
+        let bytes = cluster.block_on(async { store.get(&key).await?.bytes().await }).unwrap();
+        let on_disk = find(&cluster.path(""), &bytes).unwrap();
+        let start = fs::read(&on_disk).unwrap().windows(bytes.len()).position(|it| it == bytes);
+        let rot = Self { key: key.into(), on_disk, at: start.unwrap() + 50 };
+        rot.flip();
+        rot
+    }
+
+    pub fn flip(&self) {
+        let mut stored = fs::read(&self.on_disk).unwrap();
+        stored[self.at] ^= 1;
+        fs::write(&self.on_disk, stored).unwrap();
+    }
+}
+
 #[test]
 fn damaged_files_are_rewritten_even_if_the_store_does_not_show_the_damage() {
     let cluster = comparing("digest_first", 3);
     cluster.ok("run double.sql --into t --id first");
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
     let (lost, changed) = (file_of(&cluster, "first.0.0"), file_of(&cluster, "first.1000.0"));
-    let rotten = file_of(&cluster, "first.2000.0");
-    let bytes = cluster.block_on(async {
-        use object_store::ObjectStoreExt;
+    cluster.block_on(async {
         store.delete(&lost).await.unwrap();
         store.put(&changed, "other".into()).await.unwrap();
-        store.get(&rotten).await.unwrap().bytes().await.unwrap()
     });
-    let on_disk = find(&cluster.path(""), &bytes).unwrap();
-    let mut stored = fs::read(&on_disk).unwrap();
-    let at = stored.windows(bytes.len()).position(|it| it == bytes).unwrap();
-    stored[at + 50] ^= 1;
-    fs::write(on_disk, stored).unwrap();
+    Rot::of(&cluster, "first.2000.0");
 
     assert_eq!(cluster.json::<RunStatus>("run double.sql --into t --id again").unchanged, 1);
     let verified = cluster.run("verify t").exits(1).says("1 damaged bundle");

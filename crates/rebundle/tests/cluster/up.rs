@@ -117,3 +117,13 @@ fn a_node_that_halts_stops_the_cluster_with_its_message() {
     cluster.run("up --dir cluster").exits(2).says("(exit status: 78): ").says("\nhint: ");
     assert!(!cluster.path("cluster/cluster.json").exists());
 }
+
+#[test]
+fn a_catalog_that_is_stopped_first_writes_the_metadata_of_a_run_that_has_just_ended() {
+    let cluster = with_numbers("--store-delay 100ms", 1);
+    let catalog = cluster.active(Role::Catalog);
+    cluster.ok("run double.sql --into t");
+    cluster.signal(catalog, Signal::TERM);
+    eventually("it exits", || fs::metadata(format!("/proc/{catalog}")).err().ok_or(()));
+    assert!(cluster.objects("tables").iter().any(|key| key.ends_with("version-hint.text")));
+}

@@ -15,6 +15,9 @@ use crate::run::Run;
 
 /// The commits in a request, until the catalog has shown that it takes more.
 const FIRST_QUOTA: usize = 64;
+/// A request may have this many times what the catalog has just taken whole. Doubling took requests
+/// that a short run then lacked for its last commits.
+const QUOTA_GROWTH: usize = 8;
 const SUBMITS_LULL: Duration = Duration::from_millis(400);
 const LONGEST_WAIT_FOR_SUBMITS: Duration = Duration::from_secs(1);
 const LIMIT_REMEMBERED: Duration = Duration::from_secs(8);
@@ -68,8 +71,10 @@ impl Quota {
             self.limited = Some((now, if deferred > 0 { Limit::Swaps } else { Limit::Store }));
             let taken = sent - deferred - unchecked;
             self.commits = taken + taken / 4 + 2;
+        } else if !self.is_limited(now) {
+            self.commits = self.commits.max(sent * QUOTA_GROWTH);
         } else if sent >= self.commits {
-            self.commits += if self.is_limited(now) { self.commits / 2 } else { self.commits };
+            self.commits += self.commits / 2;
         }
         self.commits = self.commits.min(MAX_CALLS_PER_REQUEST);
     }

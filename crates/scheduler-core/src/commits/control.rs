@@ -9,7 +9,8 @@ use std::time::Duration;
 use rebundle_model::catalog_link::{
     Call, CallAnswer, MAX_CALLS_PER_REQUEST, RequestBody, RequestId,
 };
-use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick};
+use rebundle_model::table::TablePin;
+use rebundle_model::{BundleId, BundleSet, Problem, ProblemKind, RunId, TableName, Tick};
 
 use crate::stored::Header;
 use crate::{Action, Answer, CallId, Described, Rare, Scheduler};
@@ -48,6 +49,7 @@ pub(crate) struct Control {
 struct Describe {
     sources: Vec<TableName>,
     target: TableName,
+    reads: Vec<(TablePin, BundleSet)>,
     asked_at: Tick,
 }
 
@@ -65,9 +67,10 @@ impl Control {
         call: CallId,
         sources: Vec<TableName>,
         target: TableName,
+        reads: Vec<(TablePin, BundleSet)>,
         now: Tick,
     ) {
-        self.describes.insert(call, Describe { sources, target, asked_at: now });
+        self.describes.insert(call, Describe { sources, target, reads, asked_at: now });
     }
 
     pub fn note_burst(&mut self, now: Tick) {
@@ -130,10 +133,11 @@ impl Scheduler {
         let opens = opens.map(|(submit, run)| {
             (Subject::Open(run.clone(), *submit), Call::Open(Box::new(self.open_call(run))))
         });
-        let describes = control.describes.iter().map(|(call, Describe { sources, target, .. })| {
-            let (sources, target) = (sources.clone(), target.clone());
-            (Subject::Describe(*call), Call::Describe { sources, target })
-        });
+        let describes =
+            control.describes.iter().map(|(call, Describe { sources, target, reads, .. })| {
+                let (sources, target) = (sources.clone(), target.clone());
+                (Subject::Describe(*call), Call::Describe { sources, target, reads: reads.clone() })
+            });
         let counts = control.counts.iter();
         let counts =
             counts.map(|run| (Subject::CountRows(run.clone()), Call::CountRows(run.clone())));
@@ -186,7 +190,8 @@ impl Scheduler {
                 }
                 (Subject::Describe(call), Ok(CallAnswer::Described { sources, target })) => {
                     if let Some(Describe { asked_at, .. }) = control.describes.remove(&call) {
-                        let described = Described { sources, target, asked_at };
+                        let described =
+                            Described { sources, lookups: Vec::new(), target, asked_at };
                         self.out.answer(call, Ok(Answer::Described(described)));
                     }
                 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use rebundle_model::Tick;
 use rebundle_model::catalog_link::{Reply, ReplyBody, Request, RequestBody, RequestId};
 
+use crate::run::Run;
 use crate::{Action, Rare, Scheduler};
 pub(crate) use batches::Limit;
 use batches::Quota;
@@ -54,7 +55,7 @@ impl Scheduler {
         // slack just before the last of them needs it.
         let is_last =
             || !queue.is_recording() && self.active.iter().all(|id| self.runs[id].unsealed() == 0);
-        let at_once = hurry && (ending.any(|run| run.is_small()) || is_last());
+        let at_once = hurry && (ending.any(|run| self.ends_alone(run)) || is_last());
         self.time_out_batches(hurry);
         self.time_out_control();
         while self.catalog.connected {
@@ -82,6 +83,18 @@ impl Scheduler {
                 self.time_out_batches(hurry);
             }
         }
+    }
+
+    /// Whether it is small, and no other small run over its sources is about to end as well.
+    fn ends_alone(&self, run: &Run) -> bool {
+        let follows = |other: &Run| {
+            let both = other.function().zip(run.function());
+            other.is_small()
+                && other.unsealed() > 0
+                && both.is_some_and(|(its, ours)| its.sources == ours.sources)
+                && other.id() != run.id()
+        };
+        run.is_small() && !self.active.iter().any(|id| follows(&self.runs[id]))
     }
 
     pub(crate) fn on_reply(&mut self, Reply { id, body, lookup_ms }: Reply) {

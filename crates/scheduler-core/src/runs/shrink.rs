@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use rebundle_model::table::loses_most_rows;
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BundleId, RunId};
 
@@ -44,7 +45,7 @@ impl HeldBack {
     }
 
     fn would_shrink(&self, rows_before: u64) -> bool {
-        rows_before > 0 && self.rows <= rows_before / 10
+        loses_most_rows(self.rows, rows_before)
     }
 }
 

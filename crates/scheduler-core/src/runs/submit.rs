@@ -5,12 +5,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rebundle_model::api::runs::MAX_RUN_BUNDLES;
-use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId, Undoing};
+use rebundle_model::api::runs::{FunctionRun, MAX_RUN_BUNDLES, Repeat};
+use rebundle_model::catalog_link::{Intent, Open, OpenKind, Opened, RequestId, Undoing};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, Tick};
+use rebundle_model::{BundleSet, Problem, RunId, RunSeq, TableId, TableName, Tick};
 
 use crate::outbox::Then;
 use crate::run::{Phase, Run};
@@ -56,7 +56,10 @@ impl Scheduler {
         let Submission { run: id, seq, user, submitted_at, work } = submission;
         let guarded = matches!(&work, Submitted::Function(run) if !run.request.allow_shrink);
         let Particulars { target, digest, priority, skipped, spec } = match work {
-            Submitted::Function(checked) => self.check_function(*checked)?,
+            Submitted::Function(checked) => {
+                self.check_refresh(&checked.request, seq)?;
+                self.check_function(*checked)?
+            }
             Submitted::Rollback(run) => {
                 let undone = self.header(&run).or(undone);
                 self.check_rollback(undone.ok_or_else(|| Problem::unknown_run(&run))?)?
@@ -119,8 +122,10 @@ impl Scheduler {
             ))
             .hint("choose other `--blocks`"));
         }
-        for source in &described.sources {
-            self.check_source(source, &bundles, described.asked_at)
+        let every = BundleSet::every();
+        let whole = described.lookups.iter().map(|lookup| (lookup, &every));
+        for (source, read) in described.sources.iter().map(|it| (it, &bundles)).chain(whole) {
+            self.check_source(source, read, described.asked_at)
                 .inspect_err(|_| self.out.count(Rare::RefusedForRewrite))?;
         }
         let left_null = match described.target.map(|target| target.columns) {
@@ -128,10 +133,12 @@ impl Scheduler {
             Some(Columns::Imported(_)) | None => Vec::new(),
         };
         let function = FunctionSpec {
+            intent: Intent::from(&request),
             function: request.function,
             lock: checked.lock,
             splitting: checked.splitting,
             sources: described.sources,
+            lookups: described.lookups,
             columns: checked.columns,
             left_null,
             block_column,
@@ -145,7 +152,25 @@ impl Scheduler {
         Ok(Particulars { target: request.into, digest, priority: request.priority, skipped, spec })
     }
 
-    fn check_source(
+    /// An older run that is still at work may be a fix, which the catalog cannot tell until it commits.
+    fn check_refresh(&self, request: &FunctionRun, seq: Option<RunSeq>) -> Result<(), Problem> {
+        let is_refresh = |repeats: Option<&Repeat>| matches!(repeats, Some(Repeat::Refresh(_)));
+        let is_in_the_way = |run: &&Run| {
+            run.header.target == request.into
+                && run.header.reserved.zip(seq).is_none_or(|(theirs, own)| theirs < own)
+                && !run.function().is_some_and(|spec| is_refresh(spec.intent.repeats.as_ref()))
+        };
+        if is_refresh(request.repeats.as_deref())
+            && let Some(writer) = self.runs.values().find(is_in_the_way).map(Run::id)
+        {
+            let message = format!("run `{writer}` is still rewriting `{}`", request.into);
+            return Err(Problem::conflict(message).hint("refresh again; that waits for it"));
+        }
+        Ok(())
+    }
+
+    /// Refuses to read bundles that a run is rewriting, or has since `pinned_at`.
+    pub fn check_source(
         &self,
         source: &TablePin,
         bundles: &BundleSet,
@@ -242,10 +267,12 @@ impl Scheduler {
             kind: match &spec.purpose {
                 Purpose::Function(function) => OpenKind::Function {
                     sources: function.sources.clone(),
+                    lookups: function.lookups.clone(),
                     columns: [&function.columns[..], &function.left_null].concat(),
                     block_column: function.block_column.clone(),
                     evolve_schema: function.evolve_schema,
                     new_table: function.new_table,
+                    intent: function.intent.clone(),
                 },
                 Purpose::Rollback(undone) => OpenKind::Rollback(undone.clone()),
                 Purpose::Restore(to) => OpenKind::Restore(to.clone()),

@@ -25,6 +25,7 @@ use rebundle_model::api::runs::{
     BlockBounds, BundleDetail, BundleStatus, FunctionRun, ListQuery, LogEntry, RunLogs, RunStatus,
 };
 use rebundle_model::format::Migration;
+use rebundle_model::plan::Function;
 use rebundle_model::schema::Column;
 use rebundle_model::state::{Change, Record};
 use rebundle_model::{BundleId, Epoch, Problem, RunId, RunSeq, TableId, WorkerId, stored_records};
@@ -210,6 +211,7 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
         function: spec.function,
         into: status.table.clone(),
         from: spec.sources.into_iter().map(|source| source.name).collect(),
+        whole: spec.lookups.into_iter().map(|lookup| lookup.name).collect(),
         blocks: ranges.map(|r| BlockBounds { start: Some(r.start), end: Some(r.end) }).collect(),
         skip_gaps: false,
         allow_shrink: false,
@@ -220,7 +222,19 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
         block_column: Some(spec.block_column),
         priority: 0,
         task_timeout: Some(spec.task_timeout),
+        repeats: None,
     }))
+}
+
+/// A run's function and its lock, from the record at a [`spec_key`]. A rollback has none.
+pub fn pinned(run: &RunId, records: &[Record]) -> Result<Option<Pinned>, Corrupt> {
+    let Purpose::Function(spec) = decode_run(run, records)?.0.purpose else { return Ok(None) };
+    Ok(Some(Pinned { function: spec.function, lock: spec.lock }))
+}
+
+pub struct Pinned {
+    pub function: Function,
+    pub lock: Option<String>,
 }
 
 /// What a run's function returns, from the record at a [`spec_key`]. A rollback returns nothing.

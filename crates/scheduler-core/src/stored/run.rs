@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rebundle_model::api::runs::{Counts, ErrorGroup, RunState, RunStatus, Work};
-use rebundle_model::catalog_link::{Opened, RequestId};
+use rebundle_model::catalog_link::{Intent, Opened, RequestId};
 use rebundle_model::plan::{Function, Splitting};
 use rebundle_model::schema::Column;
 use rebundle_model::state::Change;
@@ -150,6 +150,8 @@ pub(crate) struct FunctionSpec {
     pub lock: Option<String>,
     pub splitting: Splitting,
     pub sources: Vec<TablePin>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lookups: Vec<TablePin>,
     pub columns: Vec<Column>,
     /// The target's other columns. The run's files leave them out, so they read as null.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -162,6 +164,8 @@ pub(crate) struct FunctionSpec {
     pub rewrite: bool,
     pub evolve_schema: bool,
     pub new_table: TableId,
+    #[serde(default)]
+    pub intent: Intent,
     #[schema(value_type = Object)]
     pub task_timeout: Duration,
 }

@@ -126,7 +126,13 @@ impl Scheduler {
         let is_alone = self.fleet.workers.len() == 1 && !any_small;
         let plenty = if is_alone { 0 } else { self.fleet.slots * PLENTY_PER_SLOT };
         let one_scan = || wanting.clone().map(|run| run.seat.map(|seat| seat.group)).all_equal();
+        // The halves of a hurried run's tasks will want the next slots, and the store's attention.
+        let holds_up = |run: &Run| {
+            let is_rival = |other: &Run| !other.is_small();
+            self.is_hurried(run) && wanting.clone().any(is_rival)
+        };
         (!any_small || one_scan())
+            && !self.placed_runs().any(holds_up)
             && !wanting.clone().any(|run| self.expects_company(run))
             && wanting.any(|run| self.scans.needed_by(run) > plenty)
     }

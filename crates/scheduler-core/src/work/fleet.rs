@@ -9,6 +9,7 @@ use rebundle_model::api::nodes::{NodeStatus, Role};
 use rebundle_model::time::millis;
 use rebundle_model::{BundleId, JobId, RunId, Span, TaskId, Tick, WorkerId};
 
+use super::readers::Readers;
 use crate::LinkId;
 use crate::job::WHOLE_SLOT;
 use crate::run::Run;
@@ -31,6 +32,7 @@ pub(crate) struct Fleet {
     pub(super) last_round: (Tick, u64),
     /// Idle slots that are not lent to queued runs, since a split or a backup is waiting for them.
     pub(super) kept_idle: u64,
+    pub(super) readers: Readers,
     /// Workers that can take a task, by their load.
     open: BTreeSet<(u64, WorkerId)>,
     /// The parts of each run's leases whose slots have passed on to other tasks, or are promised.
@@ -146,11 +148,16 @@ impl Task {
         !self.waiting && !self.uploading
     }
 
-    /// In milliseconds, by its own pace.
-    pub fn measured_left(&self, now: Tick) -> Option<f64> {
+    /// In milliseconds a position, once it has moved.
+    pub fn pace(&self) -> Option<f64> {
         let (first, latest) = self.first.zip(self.latest)?;
         let read = latest.position.checked_sub(first.position).filter(|read| *read > 0)?;
-        let pace = latest.running_ms.saturating_sub(first.running_ms) as f64 / read as f64;
+        Some(latest.running_ms.saturating_sub(first.running_ms) as f64 / read as f64)
+    }
+
+    /// In milliseconds, by its own pace.
+    pub fn measured_left(&self, now: Tick) -> Option<f64> {
+        let (pace, latest) = self.pace().zip(self.latest)?;
         let unread = self.span.end.saturating_sub(latest.position) as f64;
         Some((unread * pace - millis(now - latest.at) as f64).max(0.0))
     }
@@ -163,6 +170,10 @@ impl Task {
 }
 
 impl Worker {
+    pub fn is_slow(&self) -> bool {
+        self.slow_until.is_some()
+    }
+
     fn usable_slots(&self) -> u64 {
         let usable = self.link.is_some() && !self.silent && !self.draining;
         if usable && self.resting_until.is_none() { self.slots.into() } else { 0 }

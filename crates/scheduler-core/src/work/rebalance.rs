@@ -49,11 +49,13 @@ impl Scheduler {
         }
         if self.now.tick >= self.next_round() {
             self.fleet.last_round = (self.now.tick, self.fleet.idle_slots);
+            self.count_readers();
             self.fleet.kept_idle = self.slots_to_keep_idle();
             self.dispatch();
             if self.fleet.idle_slots == 0 {
                 self.preempt();
                 self.split_ahead();
+                self.split_small_runs();
             } else if self.wanting_runs().next().is_none() {
                 self.use_idle_slots();
             }
@@ -118,7 +120,15 @@ impl Scheduler {
             }
         };
         let long = self.fleet.tasks.iter().filter(outlasts).map(|(id, _)| *id).collect_vec();
-        long.into_iter().for_each(|id| self.halve(id, 1));
+        self.split(long, usize::MAX);
+    }
+
+    /// Halves the first `most` of these whose bundles have room for a reader. Returns how many.
+    pub(super) fn split(&mut self, mut tasks: Vec<TaskId>, most: usize) -> usize {
+        let with_room = tasks.into_iter().filter(|id| self.add_reader_beside(*id));
+        tasks = with_room.take(most).collect();
+        tasks.iter().for_each(|id| self.halve(*id, 1));
+        tasks.len()
     }
 
     fn use_idle_slots(&mut self) {
@@ -140,11 +150,11 @@ impl Scheduler {
         let stalled = stalled.map(|(id, ..)| *id).collect_vec();
         let long =
             outlooks.iter().filter(|(id, task, outlook)| self.should_split(*id, task, outlook));
-        let long = long.map(|(id, ..)| *id).take(idle - taken_back.len()).collect_vec();
-        let spare = idle - taken_back.len() - long.len();
+        let long = long.map(|(id, ..)| *id).collect_vec();
+        let mut spare = idle - taken_back.len();
 
         taken_back.into_iter().for_each(|id| self.take_back(id));
-        long.into_iter().for_each(|id| self.halve(id, 1));
+        spare -= self.split(long, spare);
         let mut backups = 0;
         for id in stalled {
             backups += usize::from(backups < spare && self.back_up(id));
@@ -175,6 +185,13 @@ impl Scheduler {
         task.span.len() > 1 && inputs.is_some_and(|inputs| inputs.splitting != Splitting::Never)
     }
 
+    /// Whether any of its runs is. Pieces of any other kind end between blocks, and may each have to
+    /// read all of an unsorted file, which is not reason enough to hold a row-wise sharer back.
+    pub(super) fn is_row_wise(&self, id: TaskId, task: &Task) -> bool {
+        let mut inputs = self.leased_runs(id, task).filter_map(|run| run.inputs.as_ref());
+        inputs.any(|inputs| inputs.splitting == Splitting::Rows)
+    }
+
     pub(super) fn can_split(&self, id: TaskId, task: &Task) -> bool {
         let worker = &self.fleet.workers[&task.worker];
         self.is_splittable(id, task)
@@ -188,6 +205,7 @@ impl Scheduler {
     fn should_split(&self, id: TaskId, task: &Task, outlook: &Outlook) -> bool {
         self.can_split(id, task)
             && self.is_worth_splitting(id, task, outlook)
+            && self.store_favours_split(id, task)
             && (outlook.elapsed >= ALWAYS_WORTH_SPLITTING_MS || !self.is_crumb(id, task))
     }
 
@@ -196,10 +214,8 @@ impl Scheduler {
         let Some(inputs) = inputs else { return false };
         let is_whole = inputs.extent(task.bundle) == task.span.len();
         if !outlook.is_known() {
-            // Pieces that end between blocks may each have to read all of an unsorted file.
             let large = if is_whole { LARGE_BUNDLE_WEIGHT } else { LARGE_PIECE_WEIGHT };
-            return inputs.splitting == Splitting::Rows
-                && inputs.weight_of(task.bundle, task.span) >= large;
+            return self.is_row_wise(id, task) && inputs.weight_of(task.bundle, task.span) >= large;
         }
         let long = outlook.predicted.map_or(UNKNOWN_WORTH_SPLITTING_MS, |predicted| {
             (predicted.ordinary * ORDINARY_FACTOR).clamp(LEAST_SPLIT_MS, ALWAYS_WORTH_SPLITTING_MS)

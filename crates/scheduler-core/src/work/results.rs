@@ -30,6 +30,17 @@ impl Scheduler {
             self.fleet.change(worker, |worker| worker.releases_in_a_row = 0);
         }
         let acknowledge = Then::Acknowledge(worker, result.attempt.clone(), result.span.start);
+        if sabotaged!(self.config, AcknowledgeRewriteEarly) {
+            let id = &result.attempt.job;
+            if self
+                .runs
+                .get(&id.run)
+                .and_then(|run| run.working(id))
+                .is_some_and(|it| it.must_write)
+            {
+                self.acknowledge(worker, result.attempt.clone(), result.span.start);
+            }
+        }
         self.judge(result);
         // An ignored result waits too: it may be a copy of one that is not durable yet.
         self.out.when_durable(acknowledge);

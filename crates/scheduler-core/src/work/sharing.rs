@@ -66,7 +66,7 @@ impl Terms {
         };
         self.sources.len() == other.sources.len()
             && self.sources.iter().zip(&other.sources).all(alike)
-            && self.splitting == other.splitting
+            && self.splitting.counts_like(other.splitting)
             && more <= fewer.max(LEAST_SIZE) * MAX_SIZE_RATIO
     }
 }

@@ -66,14 +66,20 @@ impl Scheduler {
         let worker = self.fleet.idle_worker_besides(self.fleet.tasks[&id].worker);
         let Some((worker, piece)) = worker.zip(self.backup_piece(id)) else { return false };
         self.out.count(Rare::Backup);
+        self.add_reader_beside(id);
         let backup = self.lease(worker, piece);
         self.fleet.tasks.entry(backup).and_modify(|task| task.backup = true);
         true
     }
 
-    /// None if every attempt in the task has a rival already.
+    /// None if every attempt in the task has a rival already, or if its bundle's many readers are
+    /// what it waits for.
     pub(super) fn backup_piece(&self, id: TaskId) -> Option<Assignment> {
         let task = &self.fleet.tasks[&id];
+        let worker = &self.fleet.workers[&task.worker];
+        if !worker.silent && !worker.is_slow() && !self.has_room_beside(id, task) {
+            return None;
+        }
         let unrivalled = task.jobs.iter().filter_map(|job| {
             let working = self.runs.get(&job.run).filter(|run| run.seat.is_some())?.working(job)?;
             let span = working.lease(id)?.span;

@@ -38,6 +38,8 @@ impl Scheduler {
                 self.judge_speed(id);
                 self.pace_heartbeats(id);
             }
+            // Diffs are the server's own affair.
+            ToScheduler::Compared(..) => {}
             ToScheduler::Draining => {
                 self.out.count(Rare::WorkerDrained);
                 self.fleet.change(id, |worker| worker.draining = true);

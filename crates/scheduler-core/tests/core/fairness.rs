@@ -1,7 +1,7 @@
 use rebundle_model::plan::Splitting;
 use rebundle_scheduler_core::{Config, Rare};
 
-use crate::harness::scenes::{dozen_names, own_small_run, small_run, uneven};
+use crate::harness::scenes::{dozen_names, own_small_run, saturated_store, small_run, uneven};
 use crate::harness::{Ask, World};
 
 #[test]
@@ -42,6 +42,9 @@ fn less_urgent_runs_share_an_urgent_ones_reads_only_while_they_are_few() {
         let tasks = world.leases.iter().map(|(_, task)| &task.jobs);
         let urgent = tasks.filter(|jobs| jobs.iter().any(|job| job.run.as_str() == "urgent"));
         assert_eq!(urgent.map(Vec::len).max(), Some(sharers));
+        for run in 0..others {
+            assert_eq!(world.status(&format!("slow-{run}")).work.redone_ms, 0, "{others} others");
+        }
     }
 }
 
@@ -108,6 +111,13 @@ fn a_small_run_goes_ahead_of_its_users_long_ones_and_costs_them_only_its_work() 
 }
 
 #[test]
+fn a_small_run_spreads_over_more_slots_while_it_waits_for_a_saturated_store() {
+    let [idle, busy] = [false, true].map(|with_dozen| saturated_store(1, with_dozen, 10).0[0]);
+    // With a slot for each bundle it takes six times as long.
+    assert!(busy < 3 * idle, "{busy} ms, against {idle}");
+}
+
+#[test]
 fn a_small_run_gets_a_slot_from_tasks_that_some_of_their_sharers_have_left() {
     let mut rows = vec![20_000; 20];
     rows.extend([6_000_000; 1100]);
@@ -126,15 +136,18 @@ fn a_small_run_gets_a_slot_from_tasks_that_some_of_their_sharers_have_left() {
 
 #[test]
 fn more_runs_than_slots_do_not_pre_empt_each_other() {
-    let config = Config { share_scans: false, ..Config::default() };
-    let mut world = World::new(config, 1, 4, vec![1_000_000; 70]);
-    let runs = ["a", "b", "c", "d", "e", "f", "g"];
-    runs.into_iter()
-        .for_each(|run| _ = world.submit(Ask::new(run).by(run).split(Splitting::Blocks)));
-    world.pass(20_000);
-    let settled_in = world.count(Rare::Preempted);
-    world.pass(200_000);
-    assert_eq!(world.count(Rare::Preempted), settled_in);
-    let committed = runs.map(|run| world.status(run).counts.committed);
-    assert!(committed.iter().all(|count| (9..=15).contains(count)), "{committed:?}");
+    // Runs that share their scans get more done. Either way, each is within a quarter of its due.
+    for (share_scans, due) in [(true, 21..=35), (false, 9..=15)] {
+        let mut world =
+            World::new(Config { share_scans, ..Config::default() }, 1, 4, vec![1_000_000; 70]);
+        let runs = ["a", "b", "c", "d", "e", "f", "g"];
+        runs.into_iter()
+            .for_each(|run| _ = world.submit(Ask::new(run).by(run).split(Splitting::Blocks)));
+        world.pass(20_000);
+        let settled_in = world.count(Rare::Preempted);
+        world.pass(200_000);
+        assert_eq!(world.count(Rare::Preempted), settled_in);
+        let committed = runs.map(|run| world.status(run).counts.committed);
+        assert!(committed.iter().all(|count| due.contains(count)), "{committed:?}");
+    }
 }

@@ -3,7 +3,9 @@ use rebundle_model::api::runs::WaitingFor;
 use rebundle_model::catalog_link::RequestBody;
 use rebundle_scheduler_core::Config;
 
-use crate::harness::scenes::{SlowLookups, dozen_names, last_commit, many_commits, slow_lookups};
+use crate::harness::scenes::{
+    SlowLookups, dozen_names, last_commit, many_commits, slow_lookups, uneven,
+};
 use crate::harness::{Ask, World};
 
 fn committed(world: &World) -> u64 {
@@ -138,6 +140,20 @@ fn the_estimate_allows_for_the_costliest_going_first() {
 fn runs_that_end_together_leave_the_catalog_slack_for_the_last() {
     let prompt = (0..5).filter(|seed| last_commit(*seed) < 100).count();
     assert!(prompt >= 4, "{prompt}");
+}
+
+#[test]
+fn small_runs_that_end_together_take_few_requests() {
+    let mut world = World::new(Config::default(), 1, 8, uneven(24, 13_000, 1));
+    for run in dozen_names() {
+        world.submit(Ask::new(&run));
+    }
+    let requests = |world: &World| world.scheduler.pressure(world.clock()).requests_sent;
+    let (before, began) = (requests(&world), world.now);
+    dozen_names().for_each(|run| _ = world.finish(&run));
+    // Those that gather for 250 ms, a first full one, the last, and the closes.
+    let (sent, expected) = (requests(&world) - before, (world.now - began) / 250 + 3);
+    assert!(sent <= expected, "{sent} requests, not {expected}");
 }
 
 #[test]

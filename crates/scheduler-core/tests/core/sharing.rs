@@ -63,6 +63,20 @@ fn only_functions_that_are_cut_alike_share_and_at_most_sixteen_in_a_task() {
 }
 
 #[test]
+fn block_local_runs_that_count_rows_share_with_row_wise_ones_and_split_together() {
+    let mut world = World::new(Config::default(), 0, 0, vec![4_000_000]);
+    world.submit(Ask::new("rows"));
+    world.submit(Ask::new("new").split(Splitting::BlocksByRow));
+    world.submit(Ask::new("stored").split(Splitting::Blocks));
+    (0..4).for_each(|_| world.add_worker(2));
+    ["rows", "new", "stored"].into_iter().for_each(|run| _ = world.finish(run));
+    let (apart, shared): (Vec<_>, Vec<_>) = (world.leases.iter().map(|(_, task)| &task.jobs))
+        .partition(|jobs| jobs.iter().any(|job| job.run.as_str() == "stored"));
+    assert!(apart.iter().all(|jobs| jobs.len() == 1));
+    assert!(shared.len() > 1 && shared.iter().all(|jobs| jobs.len() == 2));
+}
+
+#[test]
 fn a_run_that_slows_the_others_goes_alone() {
     let mut world = three_runs();
     world.functions.fate =

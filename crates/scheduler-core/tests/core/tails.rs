@@ -2,7 +2,7 @@
 
 use rebundle_scheduler_core::{Config, Rare};
 
-use crate::harness::scenes::{tail, uneven};
+use crate::harness::scenes::{hot_files, tail, uneven};
 use crate::harness::{Ask, ROW_BYTES, World};
 
 #[test]
@@ -40,4 +40,22 @@ fn a_lone_run_keeps_its_queued_tasks_though_news_of_the_running_ones_is_stale() 
         (world.count(Rare::TakenBack), world.bytes_read() as f64 / bytes as f64)
     });
     assert!(waste.iter().all(|&(taken_back, read)| taken_back == 0 && read < 1.01), "{waste:?}");
+}
+
+#[test]
+fn idle_slots_do_not_crowd_a_file_that_the_store_cannot_serve_faster() {
+    let waste = hot_files(300.0, 10);
+    // Unbounded, it takes 73 s and 7,170 tasks, and 18% is redone.
+    assert!(waste.ms < 36_000 && waste.redone < 0.01 && waste.tasks < 5200, "{waste:?}");
+}
+
+#[test]
+fn a_bundle_whose_readers_compute_still_spreads_over_many_slots() {
+    let mut rows = vec![10_000; 20];
+    rows[7] = 40_000_000;
+    let mut world = World::new(Config::default(), 25, 8, rows);
+    world.submit(Ask::new("huge"));
+    // It is 400 s of work.
+    let ms = world.finish("huge");
+    assert!(ms < 6000, "{ms}");
 }

@@ -5,6 +5,7 @@
 //! scheduler and that all it wrote before is durable, so a deposed one acknowledges nothing.
 //! Only [`health`] is spared the second.
 
+mod diffs;
 mod health;
 mod nodes;
 mod runs;
@@ -27,18 +28,21 @@ use utoipa::{Modify, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::health::Health;
+use crate::diff::Diffs;
 use crate::driver::Core;
 use crate::runs::Runs;
 use crate::submit::Submitter;
 use crate::web::sessions::{self, Sessions};
 
 /// The catalog's part of the users' API, which is passed on so that users need one address.
-const CATALOG_COLLECTIONS: [&str; 10] = [
+const CATALOG_COLLECTIONS: [&str; 12] = [
     "tables",
     "uploads",
     "jobs",
     "replaced",
     "undone",
+    "stale",
+    "recheck",
     "gc",
     "faults",
     "users",
@@ -50,6 +54,7 @@ pub struct App {
     pub core: Core,
     pub state: rebundle_node::State,
     pub runs: Runs,
+    pub diffs: Arc<Diffs>,
     pub submitter: Arc<Submitter>,
     pub catalogs: Catalogs,
     pub sessions: Sessions,
@@ -114,6 +119,7 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .merge_from(rebundle_node::users::Description::openapi());
     OpenApiRouter::with_openapi(Description::openapi().merge_from(passed_on))
         .merge(runs::routes())
+        .merge(diffs::routes())
         .merge(nodes::routes())
         .routes(utoipa_axum::routes!(begin_session))
 }

@@ -77,13 +77,9 @@ pub fn choose(
     // Each cause of gaps, with the blocks that it is about.
     let (mut causes, mut arms) = (Vec::new(), Vec::new());
     let mut past_the_ends = BlockSet::default();
+    let coverages = sources.iter().map(|(_, source)| *source).collect_vec();
     for (name, source) in sources {
-        let lacking = wanted.difference(&source.blocks);
-        let outside = source.missing().difference(&source.blocks.gaps()).intersection(&wanted);
-        let others = sources.iter().map(|(_, other)| other.known.intersection(&outside));
-        let apart = others.fold(BlockSet::default(), |all, blocks| all.union(&blocks));
-        let together = outside.difference(&apart.widened());
-        let gaps = lacking.difference(&together);
+        let (gaps, together) = source.gaps_among(&coverages, &wanted);
         let has_rows_there =
             sources.iter().find(|(_, other)| !other.known.intersection(&gaps).is_empty());
         let other_arm = has_rows_there.filter(|_| has_union(&request.function));

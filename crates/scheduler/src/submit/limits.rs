@@ -6,6 +6,7 @@ use itertools::Itertools;
 use rebundle_model::api::runs::{FunctionRun, MAX_FUNCTION_BYTES};
 use rebundle_model::plan::Language;
 use rebundle_model::{Problem, TableName};
+use rebundle_scheduler_core::Described;
 
 use super::bundles;
 
@@ -22,7 +23,7 @@ pub fn check_request(request: &FunctionRun) -> Result<(), Problem> {
             "the function and its ABI files are {bytes} bytes, and the limit is {} MiB",
             MAX_FUNCTION_BYTES >> 20
         ))
-        .hint("import large lookup data as a table, and keep only the ABI entries that you use"));
+        .hint("import large data with `--lookup`, and keep only the ABI entries that you use"));
     }
     if function.text.trim().is_empty() {
         return Err(Problem::invalid("the function is empty")
@@ -37,25 +38,48 @@ pub fn check_request(request: &FunctionRun) -> Result<(), Problem> {
             Problem::invalid("the task timeout is under a second").hint("try `--task-timeout 10m`")
         );
     }
-    check_source_count(&request.from)?;
+    check_source_count(&[&request.from[..], &request.whole].concat())?;
     bundles::check_bounds(&request.blocks, request.skip_gaps)
 }
 
 /// The tables that SQL reads are its sources. `--from` may repeat them, but cannot change them.
-pub fn sql_sources(read: Vec<TableName>, from: &[TableName]) -> Result<Vec<TableName>, Problem> {
+pub fn sql_sources(read: Vec<TableName>, request: &FunctionRun) -> Result<Vec<TableName>, Problem> {
     check_source_count(&read)?;
     if read.is_empty() {
         return Err(Problem::invalid("the query reads no table")
             .hint("select from a source, as in `SELECT block_number FROM logs`"));
     }
-    if let Some(unread) = from.iter().find(|table| !read.contains(table)) {
+    if let Some(unread) = request.from.iter().find(|table| !read.contains(table)) {
         return Err(Problem::invalid(format!(
             "`--from` names `{unread}`, but the query reads `{}`",
             read.iter().join("`, `")
         ))
         .hint("SQL needs no `--from`; name the table in the query"));
     }
+    if let Some(unread) = request.whole.iter().find(|table| !read.contains(table)) {
+        return Err(Problem::invalid(format!(
+            "`--whole` names `{unread}`, but the query reads `{}`",
+            read.iter().join("`, `")
+        ))
+        .hint("give `--whole` the name that the query uses"));
+    }
     Ok(read)
+}
+
+/// Only sources have bundles, so a run needs one.
+pub fn check_lookups(request: &FunctionRun, described: &Described) -> Result<(), Problem> {
+    if described.sources.is_empty() {
+        let names = described.lookups.iter().map(|lookup| &lookup.name).join("`, `");
+        return Err(Problem::invalid(format!(
+            "the function reads only `{names}`, which every bundle sees whole, so it has no bundles"
+        ))
+        .hint("join it to a table that is read by bundle, or use `rebundle query`"));
+    }
+    if described.lookups.iter().any(|lookup| lookup.name == request.into) {
+        let message = format!("a run cannot both overwrite `{}` and see it whole", request.into);
+        return Err(Problem::invalid(message).hint("choose another name for `--into`"));
+    }
+    Ok(())
 }
 
 fn check_source_count(sources: &[TableName]) -> Result<(), Problem> {

@@ -21,14 +21,14 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rebundle_catalog_core::columns;
-use rebundle_model::api::runs::{DryRun, FunctionRun, RunStatus, Submit};
+use rebundle_model::api::runs::{DryRun, FunctionRun, Repeat, RunStatus, Submit};
 use rebundle_model::plan::Language;
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked};
-use rebundle_model::table::{Listing, TablePin};
+use rebundle_model::table::{Listing, TablePin, check_whole_size};
 use rebundle_model::{
-    DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UnixMillis,
-    UserName,
+    BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, RunId, RunSeq, TableId, TableName,
+    UnixMillis, UserName,
 };
 use rebundle_node::http::BodyCredit;
 use rebundle_node::{FairSemaphore, now};
@@ -42,6 +42,7 @@ pub use self::checker::Checker;
 pub use self::target::Targets;
 use crate::driver::{Core, stopping};
 use crate::listings::Listings;
+use crate::runs::Runs;
 
 const PREVIEW_ROWS: usize = 10;
 /// Submits and dry runs that are being checked or wait to be, and one user's share. More are
@@ -52,6 +53,7 @@ const MAX_CHECKS: usize = 8;
 
 pub struct Submitter {
     core: Core,
+    runs: Runs,
     listings: Listings,
     targets: Targets,
     checker: Checker,
@@ -67,12 +69,27 @@ struct Examined {
     chosen: Chosen,
     block_column: String,
     checked: Checked,
+    digest: String,
 }
 
 impl Submitter {
-    pub fn new(core: Core, listings: Listings, targets: Targets, checker: Checker) -> Arc<Self> {
+    pub fn new(
+        core: Core,
+        runs: Runs,
+        listings: Listings,
+        targets: Targets,
+        checker: Checker,
+    ) -> Arc<Self> {
         let unchecked = FairSemaphore::new("checks", MAX_UNCHECKED.0, MAX_UNCHECKED.1);
-        Arc::new(Self { core, listings, targets, checker, unchecked, turns: Mutex::default() })
+        Arc::new(Self {
+            core,
+            runs,
+            listings,
+            targets,
+            checker,
+            unchecked,
+            turns: Mutex::default(),
+        })
     }
 
     /// Goes on if the client goes away, whose next try then attaches instead of starting over.
@@ -107,8 +124,12 @@ impl Submitter {
 
     pub async fn dry_run(&self, user: &UserName, request: &FunctionRun) -> Result<DryRun, Problem> {
         limits::check_request(request)?;
-        let Examined { described, listings, chosen, block_column, checked } =
-            until_current(|| self.examine(user, request, now().wall, PREVIEW_ROWS)).await?;
+        let examine = || async {
+            let examined = self.examine(user, request, now().wall, PREVIEW_ROWS).await?;
+            self.check_reads(&examined, &request.into).await.map(|()| examined)
+        };
+        let Examined { described, listings, chosen, block_column, checked, .. } =
+            until_current(examine).await?;
         // What the catalog would refuse when the run opened.
         columns::check(&checked.columns, &block_column)?;
         if let Some(target) = &described.target {
@@ -130,6 +151,24 @@ impl Submitter {
             columns: checked.columns,
             sample: checked.preview,
         })
+    }
+
+    /// What the core and the catalog would say of a run's sources, such as that one is half rewritten.
+    async fn check_reads(&self, examined: &Examined, target: &TableName) -> Result<(), Problem> {
+        let Examined { described, chosen, .. } = examined;
+        let reads = described
+            .sources
+            .iter()
+            .map(|pin| (pin.clone(), chosen.bundles.clone()))
+            .chain(described.lookups.iter().map(|pin| (pin.clone(), BundleSet::every())))
+            .collect_vec();
+        let (all, pinned_at) = (reads.clone(), described.asked_at);
+        self.core
+            .query(move |core, _| {
+                all.iter().try_for_each(|(pin, bundles)| core.check_source(pin, bundles, pinned_at))
+            })
+            .await??;
+        self.core.describe(Vec::new(), target.clone(), reads).await.map(drop)
     }
 
     fn turn(&self, run: &RunId) -> Arc<AsyncMutex<()>> {
@@ -163,10 +202,12 @@ impl Submitter {
             Submit::Rollback(earlier) => Submitted::Rollback(earlier),
             Submit::Restore { table, to } => Submitted::Restore { table, to },
             Submit::Function(request) => {
-                let Examined { described, chosen, block_column, checked, .. } =
+                let Examined { described, chosen, block_column, mut checked, digest, .. } =
                     self.examine(user, &request, submitted_at, 0).await?;
+                checked.splitting =
+                    checked.splitting.for_run(request.function.language, described.sources.len());
                 Submitted::Function(Box::new(CheckedRun {
-                    digest: digest(&request, &checked),
+                    digest,
                     request,
                     checked,
                     described,
@@ -197,8 +238,13 @@ impl Submitter {
             );
             Problem::new(ProblemKind::Overloaded, message).hint("try again in a minute")
         })?;
-        let described =
-            self.core.describe(self.sources(user, request).await?, request.into.clone()).await?;
+        let (earlier_digest, earlier_lock) = self.repeated(request).await?.unzip();
+        let mut described = self
+            .core
+            .describe(self.sources(user, request).await?, request.into.clone(), Vec::new())
+            .await?;
+        described.set_apart(&request.whole);
+        limits::check_lookups(request, &described)?;
         let target = described.target.as_ref();
         let mut target_columns = target.map(target_columns).transpose()?;
         // A Python function that gives no sample rows is taken to return just these.
@@ -212,6 +258,12 @@ impl Submitter {
             .unwrap_or(DEFAULT_BLOCK_COLUMN)
             .to_owned();
 
+        for lookup in &described.lookups {
+            check_whole_size(
+                &format!("`{}`", lookup.name),
+                &self.listings.of(lookup).await?.files,
+            )?;
+        }
         let pins = &described.sources;
         let listings = try_join_all(pins.iter().map(|pin| self.listings.of(pin))).await?;
         let coverages = listings.iter().map(|listing| listing.coverage()).collect_vec();
@@ -221,7 +273,9 @@ impl Submitter {
 
         let check = Check {
             function: request.function.clone(),
+            earlier_lock: earlier_lock.flatten(),
             sources: pins.clone(),
+            lookups: described.lookups.clone(),
             target: target_columns,
             block_column: block_column.clone(),
             submitted_at,
@@ -231,7 +285,24 @@ impl Submitter {
         };
         tracing::info!(table = %request.into, "trying a function");
         let checked = self.checker.check(user, check).await?;
-        Ok(Examined { described, listings, chosen, block_column, checked })
+        // A lock also lists the columns that are read, and a source may have gained some.
+        let digest = earlier_digest.unwrap_or_else(|| digest(request, &checked));
+        Ok(Examined { described, listings, chosen, block_column, checked, digest })
+    }
+
+    /// The digest and the lock of the run that this one repeats.
+    async fn repeated(
+        &self,
+        request: &FunctionRun,
+    ) -> Result<Option<(String, Option<String>)>, Problem> {
+        let Some(run) = request.repeats.as_deref().map(Repeat::run) else { return Ok(None) };
+        let (digest, pinned) = self.runs.pinned(run).await?;
+        if pinned.function != request.function {
+            return Err(Problem::invalid(format!("the function is not that of run `{run}`")).hint(
+                format!("take it from `GET /api/v1/runs/{run}/function`, or leave `repeats` out"),
+            ));
+        }
+        Ok(Some((digest, pinned.lock)))
     }
 
     async fn sources(
@@ -240,11 +311,12 @@ impl Submitter {
         request: &FunctionRun,
     ) -> Result<Vec<TableName>, Problem> {
         match request.function.language {
-            Language::Python => Ok(request.from.iter().unique().cloned().collect()),
-            Language::Sql => limits::sql_sources(
-                self.checker.sources(user, &request.function).await?,
-                &request.from,
-            ),
+            Language::Python => {
+                Ok(request.from.iter().chain(&request.whole).unique().cloned().collect())
+            }
+            Language::Sql => {
+                limits::sql_sources(self.checker.sources(user, &request.function).await?, request)
+            }
         }
     }
 }

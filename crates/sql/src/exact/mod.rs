@@ -10,6 +10,7 @@ mod comparisons;
 mod correlated;
 mod decimals;
 mod division;
+mod doubles;
 mod fields;
 mod filters;
 mod frames;
@@ -21,6 +22,7 @@ mod merges;
 mod null_keys;
 mod order;
 mod overflow;
+mod products;
 mod ranges;
 mod shorthands;
 mod sort_names;
@@ -55,6 +57,7 @@ use self::comparisons::spell_out;
 use self::correlated::RefuseFalseJoins;
 use self::decimals::{DecimalLiterals, keep_long_numbers};
 use self::division::{WholeQuotients, widened_columns};
+use self::doubles::ExactDoubles;
 use self::fields::quote_field_names;
 use self::filters::PushSafeFilters;
 use self::frames::ExactFrames;
@@ -65,6 +68,7 @@ use self::merges::EnsureWithoutMerges;
 use self::null_keys::ExtractSafeKeys;
 use self::order::OneOrder;
 use self::overflow::{CheckedOperators, WideSums};
+use self::products::DecimalProducts;
 use self::ranges::WideRanges;
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
@@ -158,6 +162,7 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     }
     for before_coercion in patches.keep::<Rewrite>([
         (Patch::WholeTimes, Arc::new(WholeTimes) as _),
+        (Patch::ExactDoubles, Arc::new(ExactDoubles) as _),
         (Patch::OddCalls, Arc::new(OddCalls) as _),
         (Patch::DecimalLiterals, Arc::new(DecimalLiterals) as _),
     ]) {
@@ -183,6 +188,7 @@ fn after_coercion(patches: &Patches) -> Vec<Analyzer> {
             (Patch::UnclearCasts, Arc::new(RefuseUnclearCasts)),
             (Patch::CheckedOperators, Arc::new(CheckedOperators)),
             (Patch::DecimalLiterals, Arc::new(DecimalLiterals)),
+            (Patch::DecimalProducts, Arc::new(DecimalProducts)),
             (Patch::WatchLimits, Arc::new(WatchLimits)),
             (Patch::TryCasts, Arc::new(KeepTryCasts)),
         ]),

@@ -20,6 +20,16 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "-16",
         ),
         Patch::DecimalLiterals => ("SELECT '1.1'::DECIMAL(38, 18) >= 1.1", "true", "false"),
+        Patch::DecimalProducts => (
+            "SELECT r * 0 <> 1 FROM (SELECT dense_rank() OVER (ORDER BY gas) AS r FROM blocks)",
+            "true true true",
+            "error: Invalid argument error: Invalid comparison",
+        ),
+        Patch::ExactDoubles => (
+            "SELECT floor(9007199254740793 + gas)::BIGINT FROM blocks WHERE gas = 200",
+            "error: `floor` of integers",
+            "9007199254740992",
+        ),
         Patch::ExactFrames => (
             "SELECT sum(x) OVER (ORDER BY k ROWS CURRENT ROW) FROM (VALUES (1, 1e30), (2, 1.0), (3, 2.0)) v(k, x)",
             "1.0 1e30 2.0",

@@ -39,6 +39,10 @@ pub async fn find(access: &StoreAccess, options: &ImportOptions) -> anyhow::Resu
     let location = &options.location;
     let (scheme, rest) = location.split_once("://").unwrap_or(("", location));
     let mut found = match &*scheme.to_ascii_lowercase() {
+        "" | "s3" | "s3a" if rest.to_lowercase().ends_with(".csv") => {
+            let problem = Problem::invalid(format!("{location} is not Parquet, or is not there"));
+            return Err(problem.hint("CSV is imported from this machine, with `--lookup`").into());
+        }
         "" => in_folder(rest.as_ref(), &wanted).await?,
         "file" => {
             let path = Url::parse(location).ok().and_then(|url| url.to_file_path().ok());
@@ -106,7 +110,7 @@ async fn in_folder(root: &std::path::Path, wanted: &Wanted) -> anyhow::Result<Ve
     Ok(found)
 }
 
-fn has_magic(path: &std::path::Path) -> io::Result<bool> {
+pub fn has_magic(path: &std::path::Path) -> io::Result<bool> {
     let mut start = Vec::new();
     File::open(path)?.take(MAGIC.len() as u64).read_to_end(&mut start)?;
     Ok(start == MAGIC)

@@ -2,9 +2,9 @@
 
 use arrow::datatypes::{FieldRef, SchemaRef};
 use rebundle_columnar::{Content, Footer, Input};
-use rebundle_model::table::SourceFile;
+use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{BlockRange, Problem};
-use rebundle_sources::{File, blocks};
+use rebundle_sources::{File, blocks, lookups};
 
 use super::census::Census;
 use super::coverage::Claim;
@@ -66,6 +66,13 @@ pub async fn inspect(found: Found, block_column: String) -> anyhow::Result<Inspe
     let mut input = Input { store, file };
     let named = names::parse(&name).or_else(|| names::parse(&key));
     let (held, (claims, named)) = match (named, footer.block_bounds(&block_column)) {
+        _ if block_column == NO_BLOCK_COLUMN => {
+            if is_local {
+                let columns = rebundle_columnar::unify([(&*name, &*schema)])?;
+                lookups::scan(input.clone(), &columns, |_| Ok(())).await.map_err(naming)?;
+            }
+            (None, (Vec::new(), None))
+        }
         (Some(named @ Named { blocks, .. }), Some(held))
             if !is_local && blocks.start <= held.start && held.end <= blocks.end =>
         {

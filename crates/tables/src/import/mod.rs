@@ -10,6 +10,7 @@ mod copies;
 mod coverage;
 mod find;
 mod inspect;
+pub mod lookup;
 mod names;
 mod upload;
 mod wanted;
@@ -18,7 +19,7 @@ use rebundle_client::Client;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
 use rebundle_model::schema::SourceColumn;
-use rebundle_model::table::Listing;
+use rebundle_model::table::{Listing, NO_BLOCK_COLUMN};
 use rebundle_model::{
     BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableName,
 };
@@ -77,7 +78,11 @@ pub async fn import(
     let kept = previous.as_ref().filter(|_| flags.append);
     let block_column = (options.block_column.clone())
         .or_else(|| previous.as_ref().map(|previous| previous.block_column.clone()))
+        .filter(|column| column != NO_BLOCK_COLUMN)
         .unwrap_or_else(|| DEFAULT_BLOCK_COLUMN.into());
+    if let Some(previous) = previous.as_ref().filter(|_| !flags.replace) {
+        rebundle_sources::lookups::refuse_other_kind(previous, &block_column)?;
+    }
 
     let mut found = find::find(access, options).await?;
     if let Some(kept) = kept {
@@ -111,21 +116,38 @@ pub async fn import(
     if !flags.allow_duplicates {
         copies::refuse_by_name(&files)?;
     }
-    // The catalog checks files that are in the store already just as well.
-    if files.iter().any(|file| file.is_local) {
-        let kept = inputs(access, kept.iter().flat_map(|kept| kept.listing.files.clone()))?;
-        let all = kept.into_iter().map(File::kept).chain(files.iter().map(Inspected::file));
-        let (files, block_column) = (&all.collect::<Vec<_>>(), &block_column);
-        let version = Version { files, columns: &columns, block_column, coverage: &coverage };
-        version.check(previous.as_ref(), flags, progress).await?;
-    }
-    let files = upload::place_in_store(client, table, previous.is_none(), files, progress).await?;
+    let version =
+        Version { files: &[], columns: &columns, block_column: &block_column, coverage: &coverage };
+    check_local(client, version, &files, previous.as_ref(), flags, progress).await?;
+    let files =
+        upload::place_in_store(client, table, revision, previous.is_none(), files, progress)
+            .await?;
 
     let bundles_dropped = previous.map_or(0, |previous| dropped(&previous.listing, &coverage));
     let import = Import { columns, block_column, listing: Listing::new(&coverage, files) };
     let table = client.import(table, &import, flags, revision).await?;
     let (gaps, holes, partial) = (coverage.blocks.gaps(), coverage.missing(), coverage.partial());
     Ok(Imported { table, gaps, holes, partial, partial_columns, bundles_dropped, unplaced })
+}
+
+/// Checks `version` with the new `files` and those that are kept, before any is uploaded.
+async fn check_local(
+    client: &Client,
+    version: Version<'_>,
+    files: &[Inspected],
+    previous: Option<&Import>,
+    flags: ImportFlags,
+    progress: &dyn Progress,
+) -> anyhow::Result<()> {
+    // The catalog checks files that are in the store already just as well.
+    if !files.iter().any(|file| file.is_local) {
+        return Ok(());
+    }
+    let kept =
+        previous.filter(|_| flags.append).into_iter().flat_map(|it| it.listing.files.clone());
+    let kept = inputs(&client.connection().store, kept)?.into_iter().map(File::kept);
+    let files = &kept.chain(files.iter().map(Inspected::file)).collect::<Vec<_>>();
+    Version { files, ..version }.check(previous, flags, progress).await
 }
 
 fn columns_of(

@@ -4,7 +4,7 @@
 //! next digest up.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
@@ -68,6 +68,7 @@ impl Hashed {
 pub async fn place_in_store(
     client: &Client,
     table: &TableName,
+    revision: u64,
     is_new: bool,
     files: Vec<Inspected>,
     progress: &dyn Progress,
@@ -92,7 +93,8 @@ pub async fn place_in_store(
     let known = registered.iter().filter_map(|file| Some(UploadKey::parse(&file.key)?.digest));
     let known = Arc::new(known.collect::<BTreeSet<_>>());
     let uploader = Arc::new(Uploader {
-        http: rebundle_client::http_client(&access.endpoint, connection.ca_certificate.as_deref())?,
+        http: OnceLock::new(),
+        ca_certificate: connection.ca_certificate.clone(),
         store: Box::new(rebundle_s3::connect(access)?),
         bucket: access.bucket.clone(),
         registered: registered.into_iter().map(|file| (file.key, file.etag)).collect(),
@@ -109,7 +111,8 @@ pub async fn place_in_store(
                 digests: unplaced.iter().map(|it| it.digest_at(it.place).to_string()).collect(),
                 checksums: unplaced.iter().map(|it| it.checksum.clone()).collect(),
             };
-            let pairs = unplaced.drain(..).zip_eq(client.uploads(&request).await?).collect();
+            let places = client.uploads(&request, Some(revision)).await?;
+            let pairs = unplaced.drain(..).zip_eq(places).collect();
             let upload = |(file, to)| uploader.clone().upload(file, to);
             for outcome in concurrently(pairs, || progress.file_done(), upload).await? {
                 match outcome {
@@ -129,7 +132,9 @@ enum Placing {
 }
 
 struct Uploader {
-    http: reqwest::Client,
+    /// For the signed addresses, which are the store's own even where its endpoint is a catalog.
+    http: OnceLock<Result<reqwest::Client, Problem>>,
+    ca_certificate: Option<String>,
     store: Box<dyn ObjectStore>,
     bucket: String,
     /// The ETag of each key of the source's current version.
@@ -183,7 +188,9 @@ impl Uploader {
         let path = Path::parse(&local.file.key).expect("the key came from a path");
         let unchanged = || GetOptions::new().with_if_match(Some(&local.file.etag));
         let body = local.store.get_opts(&path, unchanged()).await.map_err(store_problem)?;
-        let request = self.http.put(&to.url).header(CONTENT_LENGTH, local.file.bytes);
+        let connect = || rebundle_client::http_client(&to.url, self.ca_certificate.as_deref());
+        let http = self.http.get_or_init(connect).clone()?;
+        let request = http.put(&to.url).header(CONTENT_LENGTH, local.file.bytes);
         let sent = (to.headers.iter().fold(request, |it, (name, value)| it.header(name, value)))
             .body(reqwest::Body::wrap_stream(pieces(body)))
             .timeout(ANSWER_TIME + Duration::from_secs(local.file.bytes / SLOWEST_UPLOAD))
@@ -228,9 +235,8 @@ mod tests {
         // No file can have so long a name, so every lookup fails.
         let (store, key) = (Box::new(LocalFileSystem::new()), "k".repeat(300));
         let (url, blocks) = ("http://127.0.0.1".to_owned(), BundleId(0).blocks());
-        let http = rebundle_client::http_client(&url, None).unwrap();
-        let uploader =
-            Arc::new(Uploader { http, store, bucket: String::new(), registered: HashMap::new() });
+        let (http, ca_certificate, bucket, registered) = Default::default();
+        let uploader = Arc::new(Uploader { http, ca_certificate, store, bucket, registered });
         let (bucket, etag) = Default::default();
         let file = SourceFile { bucket, key: "a".into(), bytes: 1, rows: 1, etag, blocks };
         let local = Input { store: Arc::new(InMemory::new()), file };
@@ -252,7 +258,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let uploader = Uploader {
-            http: rebundle_client::http_client(&url, None).unwrap(),
+            http: OnceLock::new(),
+            ca_certificate: None,
             store: Box::new(InMemory::new()),
             bucket: String::new(),
             registered: HashMap::new(),

@@ -12,7 +12,7 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::prelude::{DataFrame, SessionConfig};
 use rebundle_client::Client;
 use rebundle_model::{Problem, UnixMillis};
-use rebundle_sql::{Select, Table, problem};
+use rebundle_sql::{OutputKinds, Select, Table, problem};
 
 pub use render::Preview;
 use table::WholeTable;
@@ -22,7 +22,10 @@ const QUERY_MEMORY_BYTES: usize = 4 << 30;
 const PLANNING_DEADLINE: Duration = Duration::from_mins(2);
 
 /// A query's rows, computed as they are taken.
-pub struct Answer(SendableRecordBatchStream);
+pub struct Answer {
+    rows: SendableRecordBatchStream,
+    kinds: OutputKinds,
+}
 
 /// Reads one version of each table that `sql` names.
 pub async fn query(client: &Client, sql: &str, now: UnixMillis) -> anyhow::Result<Answer> {
@@ -38,12 +41,13 @@ pub async fn query(client: &Client, sql: &str, now: UnixMillis) -> anyhow::Resul
     let state = select.session(SessionConfig::new(), &runtime, &BTreeMap::new(), now)?;
     // A task of its own, since planning never yields to a timer.
     let planning = tokio::spawn(async move {
-        let (plan, _) = select.plan(&state, &tables).await?;
-        DataFrame::new(state, plan).execute_stream().await.map_err(problem)
+        let (plan, kinds) = select.plan(&state, &tables).await?;
+        let rows = DataFrame::new(state, plan).execute_stream().await.map_err(problem)?;
+        Ok::<_, Problem>(Answer { rows, kinds })
     });
-    let rows = tokio::time::timeout(PLANNING_DEADLINE, planning).await.map_err(|_| {
+    let answer = tokio::time::timeout(PLANNING_DEADLINE, planning).await.map_err(|_| {
         Problem::invalid("the query was not planned in 2 minutes")
             .hint("write a part of it into a table, with a run")
     })?;
-    Ok(Answer(rows??))
+    Ok(answer??)
 }

@@ -1,4 +1,5 @@
-//! A query's answer as text. Bytes are written as `0x` and hex digits in every format.
+//! A query's answer as text. Bytes are written as `0x` and hex digits in every format, and
+//! 256-bit numbers in decimal.
 
 use std::sync::Arc;
 
@@ -23,7 +24,8 @@ pub struct Preview {
 
 impl Answer {
     pub async fn preview(mut self, most_rows: usize) -> anyhow::Result<Preview> {
-        let columns = self.0.schema().fields().iter().map(|field| field.name().clone()).collect();
+        let columns =
+            self.rows.schema().fields().iter().map(|field| field.name().clone()).collect();
         let mut rows = Vec::new();
         while rows.len() <= most_rows
             && let Some(batch) = self.next().await?
@@ -42,7 +44,7 @@ impl Answer {
 
     pub async fn write_csv(mut self, mut out: impl std::io::Write) -> anyhow::Result<()> {
         // An answer without rows still has its header.
-        let mut next = Some(RecordBatch::new_empty(self.0.schema()));
+        let mut next = Some(RecordBatch::new_empty(self.rows.schema()));
         let mut header = true;
         while let Some(batch) = next {
             let mut writer = arrow::csv::WriterBuilder::new().with_header(header).build(Vec::new());
@@ -69,7 +71,8 @@ impl Answer {
     }
 
     async fn next(&mut self) -> anyhow::Result<Option<RecordBatch>> {
-        Ok(self.0.try_next().await.map_err(problem)?)
+        let batch = self.rows.try_next().await.map_err(problem)?;
+        Ok(batch.map(|batch| self.kinds.with_digits(&batch)).transpose().map_err(problem)?)
     }
 }
 

@@ -22,6 +22,7 @@ impl WorkerState {
             ToWorker::Ack { attempt, start } => self
                 .unacknowledged
                 .retain(|result| result.span.start != start || result.attempt != attempt),
+            ToWorker::Compare(comparison) => self.comparisons.push_back(*comparison),
             ToWorker::Forget(run) => {
                 self.forgotten.insert(run);
             }

@@ -8,6 +8,7 @@
 //! - no task waits while a slot is idle;
 //! - a slot's death is blamed only on a function that was alone in it.
 
+mod comparisons;
 mod leases;
 mod placement;
 mod slots;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rebundle_model::comparison::Comparison;
 use rebundle_model::plan::RunPlan;
 use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{
@@ -94,6 +96,8 @@ pub struct WorkerState {
     forgotten: BTreeSet<RunId>,
     held: BTreeMap<TaskId, Held>,
     queue: VecDeque<TaskId>,
+    /// Those that wait for a slot.
+    comparisons: VecDeque<Comparison>,
     slots: Vec<SlotState>,
     /// How often a task has been handed to a slot.
     handed: u64,
@@ -117,6 +121,7 @@ impl WorkerState {
             forgotten: BTreeSet::new(),
             held: BTreeMap::new(),
             queue: VecDeque::new(),
+            comparisons: VecDeque::new(),
             handed: 0,
             unacknowledged: Vec::new(),
             last_tick: None,
@@ -130,7 +135,10 @@ impl WorkerState {
     pub fn step(&mut self, now: Tick, event: Event) -> Vec<Action> {
         match event {
             Event::Connected => self.greet(),
-            Event::Disconnected => self.connected = false,
+            Event::Disconnected => {
+                self.connected = false;
+                self.comparisons.clear();
+            }
             Event::FromScheduler(message) => self.hear_scheduler(message),
             Event::SlotStarted(slot) => self.slot_started(slot),
             Event::FromSlot(slot, message) => self.hear_slot(slot, message),
@@ -175,6 +183,7 @@ impl WorkerState {
         let elapsed = (now - self.last_tick.replace(now).unwrap_or(now)).min(LONGEST_TICK);
         // While a tick is late nothing is heard from slots either, which is no fault of theirs.
         self.watch_slots(elapsed.min(2 * TICK));
+        self.watch_comparisons(elapsed);
         if let Some(draining_for) = &mut self.draining_for {
             *draining_for += elapsed;
             if *draining_for >= DRAIN_SLOTS {

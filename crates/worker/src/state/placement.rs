@@ -25,6 +25,7 @@ impl WorkerState {
             }
             return;
         }
+        self.place_comparisons();
         while let Some(&task) = self.queue.front()
             && let Some(slot) = self.idle_slot_for(task).or_else(|| self.slot_to_wait_in(task))
         {
@@ -39,16 +40,23 @@ impl WorkerState {
         }
     }
 
-    fn slots_holding(&self, tasks: usize) -> impl Iterator<Item = usize> {
+    pub(super) fn slots_holding(&self, tasks: usize) -> impl Iterator<Item = usize> {
         let fits = move |&slot: &usize| {
             let state = &self.slots[slot];
             let uploading = state.tasks.iter().filter(|handed| handed.is_uploading).count();
-            state.is_usable() && uploading < MAX_UPLOADING && state.tasks.len() - uploading == tasks
+            state.is_usable()
+                && state.comparing.is_none()
+                && uploading < MAX_UPLOADING
+                && state.tasks.len() - uploading == tasks
         };
         (0..self.slots.len()).filter(fits)
     }
 
     fn slot_to_wait_in(&self, task: TaskId) -> Option<usize> {
+        // Otherwise no slot of a busy worker would ever fall free for it.
+        if !self.comparisons.is_empty() {
+            return None;
+        }
         let is_long = |slot: usize| {
             self.slots[slot].tasks.iter().any(|handed| handed.is_long && !handed.is_uploading)
         };
@@ -77,7 +85,7 @@ impl WorkerState {
             }
         }
         let timeout = jobs.iter().map(|job| self.plans[&job.run].task_timeout).min();
-        state.last_run = Some(jobs[0].run.clone());
+        (state.last_run, state.compared_last) = (Some(jobs[0].run.clone()), false);
         self.handed += 1;
         state.tasks.push(Handed::new(
             task,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rebundle_model::comparison::ComparisonId;
 use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{Ending, Failure, Progress, Report};
 use rebundle_model::{AttemptId, JobId, RunId, TaskId};
@@ -24,7 +25,11 @@ pub(super) struct SlotState {
     pub plans: BTreeSet<RunId>,
     pub last_run: Option<RunId>,
     /// A slot ends a revoked attempt at once, but cannot interrupt the call that it is in.
-    may_be_in_abandoned_call: bool,
+    pub may_be_in_abandoned_call: bool,
+    /// With the time that it has taken so far.
+    pub comparing: Option<(ComparisonId, Duration)>,
+    /// It has been handed no task since its last comparison.
+    pub compared_last: bool,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -166,6 +171,7 @@ impl WorkerState {
                 self.attempt_ended(slot, attempt, ending);
             }
             FromSlot::Report(Report::Output { job, text }) => self.printed(slot, job, text),
+            FromSlot::Compared(answer) => self.compared(slot, answer),
             // Answers to questions that only a scheduler asks.
             FromSlot::Sources(_) | FromSlot::Checked(_) => {}
         }
@@ -188,6 +194,9 @@ impl WorkerState {
         let Some(handed) = self.slots[slot].handed(progress.task) else { return };
         if handed.pulse.replace(pulse) != Some(pulse) {
             handed.still_for = Duration::ZERO;
+            // One that is uploading is watched between two later tasks. Those gaps must not add up.
+            let uploading = self.slots[slot].tasks.iter_mut().filter(|it| it.is_uploading);
+            uploading.for_each(|handed| handed.still_for = Duration::ZERO);
         }
         if let Some(held) = self.held.get_mut(&progress.task) {
             held.progress = Some(progress);
@@ -270,12 +279,17 @@ impl WorkerState {
 
     pub(super) fn slot_died(&mut self, slot: usize, failure: Option<Failure>) {
         let running = self.slots[slot].running();
-        let SlotState { life, tasks, .. } = std::mem::take(&mut self.slots[slot]);
+        let SlotState { life, tasks, comparing, .. } = std::mem::take(&mut self.slots[slot]);
         let failure = match life {
             Life::Killed(reason) => reason,
             // A drained slot exits by itself.
             Life::Up | Life::Down => failure.filter(|_| !self.is_draining()),
         };
+        if let Some((id, _)) = comparing {
+            self.comparison_lost(id, failure.as_ref());
+        }
+        // Beside a comparison, tasks were only uploading.
+        let failure = failure.filter(|_| comparing.is_none());
         for (place, handed) in tasks.into_iter().enumerate() {
             let task = handed.task;
             let alone = handed.live.len() == 1;

@@ -6,19 +6,22 @@ use super::{Found, History, at, bundles, bundles_in, require};
 use crate::record::{
     Answer, Call, DONE, INTERRUPTED, INVALID, NOT_DONE, OVERLOADED, Request, UNKNOWN, Work,
 };
+use crate::upkeep::is_kept_up;
 
 pub(super) fn check(history: &History<'_>, found: &mut Found) {
     for call in &history.record.calls {
         let Call { request, code, said, .. } = call;
         let fits = match *code {
             UNKNOWN => !history.is_settled(call),
-            INTERRUPTED => matches!(request, Request::Submit { .. }),
+            INTERRUPTED => matches!(request, Request::Submit { .. } | Request::Upkeep { .. }),
             _ => code_fits(history, call),
         };
         require!(found, Contract, fits, "{} exited {code}: {request:?}: {said}", at(call));
         for status in call.statuses() {
             let run = &status.run;
-            require!(found, WholeAdmission, history.runs.contains_key(run), "nobody sent {run}");
+            // A pipeline's runs are judged with its steps.
+            let is_known = history.runs.contains_key(run) || is_kept_up(&status.table);
+            require!(found, WholeAdmission, is_known, "nobody sent {run}");
             adds_up(call, status, found);
         }
         let unfinished = call.statuses().iter().filter(|run| !run.state.has_ended()).count();
@@ -73,8 +76,10 @@ fn code_fits(history: &History<'_>, call: &Call) -> bool {
         Request::ExportChurn | Request::Library(_) | Request::Reserve(_) => one_of(&[DONE]),
         // These are judged with their name's story.
         Request::Change { .. } | Request::Look(_) => one_of(&[DONE, INVALID]),
+        Request::Upkeep { .. } => one_of(&[DONE, NOT_DONE, INVALID, OVERLOADED]),
         Request::AddUser(_)
         | Request::AsUser { .. }
+        | Request::WithKeys(_)
         | Request::Damage { .. }
         | Request::Spoil(_) => one_of(&[DONE]),
         Request::Cancel(_)

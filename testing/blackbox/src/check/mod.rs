@@ -17,6 +17,7 @@ mod shrinking;
 mod sources;
 mod stored;
 mod undo;
+mod upkeep;
 mod versions;
 
 use std::collections::BTreeMap;
@@ -59,6 +60,12 @@ pub enum Promise {
     Undo,
     /// An import loses nothing unasked, and `restore` takes back a name's last change.
     Versions,
+    /// `stale` lists just the bundles that are out of date, each with its first cause.
+    Staleness,
+    /// `refresh` redoes those and no others, each table after its inputs.
+    Refreshes,
+    /// `diff` gives just the rows that came and went.
+    Diffs,
     /// Exit codes, counts and states mean what the manual says.
     Contract,
     /// Faults cost only time: once they end, everything settles.
@@ -99,6 +106,7 @@ pub fn check(record: &Record) -> Vec<Violation> {
     order::check(&history, &mut found);
     shrinking::check(&history, &mut found);
     versions::check(&history, &mut found);
+    upkeep::check(&history, &mut found);
     found.0
 }
 

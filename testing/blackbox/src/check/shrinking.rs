@@ -5,7 +5,7 @@
 use rebundle_model::RunId;
 use rebundle_model::api::runs::RunState;
 
-use super::{Found, History, at, require};
+use super::{Found, History, Run, at, bundles, require};
 use crate::record::Work;
 
 pub(super) fn check(history: &History<'_>, found: &mut Found) {
@@ -21,6 +21,7 @@ pub(super) fn check(history: &History<'_>, found: &mut Found) {
         let left =
             counts.filter(|(before, after): &(u64, u64)| *before > 0 && after * 10 <= *before);
         let left = left.map(|(_, after)| after);
+        let most_held_back = most_held_back(history, run);
         let wrong = run.seen.iter().find(|(_, it)| {
             let is_counted = counts.is_none_or(|(before, _)| it.rows_before == Some(before));
             let sealed = it.counts.committing + it.counts.unresolved + it.counts.committed;
@@ -29,10 +30,20 @@ pub(super) fn check(history: &History<'_>, found: &mut Found) {
                 (Some(_), None) => sealed == 0 && it.state != RunState::Failed,
                 (Some(left), Some(refused)) => sealed == 0 && refused == left && !it.resumable,
             };
-            !is_counted || !holds || counts.is_none() && it.held_back > 0
+            !is_counted || !holds || counts.is_none() && it.held_back > most_held_back
         });
         let wrong = wrong.map(|(call, it)| (at(call), it.counts, it.rows_before, it.rows_refused));
         let id = run.id;
         require!(found, Shrinking, wrong.is_none(), "{id}, with rows {counts:?}, shows {wrong:?}");
     }
+}
+
+/// A `redo` has no `--allow-shrink`, and makes the rows that it replaces. So it is never refused, and
+/// holds bundles back only while they have a tenth of its rows or less.
+fn most_held_back(history: &History<'_>, run: &Run<'_>) -> u64 {
+    let (Work::Redo { .. }, Some(last)) = (run.work, run.last()) else { return 0 };
+    let mut rows: Vec<_> = bundles(last).map(|(it, _)| history.output(run.id, it).rows).collect();
+    rows.sort_unstable();
+    let all: u64 = rows.iter().sum();
+    (1..=rows.len()).filter(|count| rows[..*count].iter().sum::<u64>() * 10 <= all).count() as u64
 }

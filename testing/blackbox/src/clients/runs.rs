@@ -33,6 +33,24 @@ impl Clients<'_> {
         cluster.spoil(Condition::Healthy, |_| true);
     }
 
+    /// Each worker has a read and an upload that only a hedged copy gets past, and then an upload
+    /// that arrives after its run.
+    pub fn run_past_late_requests(&self, rng: &mut ChaCha8Rng) {
+        use Condition::{Healthy, Stalls, Strands};
+        let cluster = self.recorder.cluster;
+        let links =
+            cluster.links.iter().filter(|it| it.from.starts_with("worker") && it.to == "store");
+        for condition in
+            [Stalls("GET ", u64::MAX), Stalls("PUT ", u64::MAX), Strands("PUT ", u64::MAX)]
+        {
+            links.clone().for_each(|link| link.proxy.strike_next(condition));
+            let function = Function::random(rng, self.source, SHARED[1], false);
+            self.submit(Work::Function(Function { weight: 0, ..function }), true);
+        }
+        cluster.spoil(Healthy, |_| true);
+        self.read_every_way(rng, SHARED[1]);
+    }
+
     /// Submits runs that overlap, alone or in bursts that share scans and fill the queue.
     pub(super) fn analyst(&self, rng: &mut ChaCha8Rng) {
         while self.recorder.pause(rng.random_range(0..2000)) {

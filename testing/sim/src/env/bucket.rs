@@ -1,6 +1,6 @@
 //! The data bucket. A file holds no bytes, only a statement of which rows it would hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rebundle_catalog_core::Sighting;
@@ -8,7 +8,7 @@ use rebundle_model::job::DataFile;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{AttemptId, Span, TableId, layout};
 
-use super::Env;
+use super::{Env, Event};
 use crate::coverage::Seen;
 use crate::function::Behaviour;
 use crate::oracle::Verdict;
@@ -37,11 +37,18 @@ pub enum Object {
 pub struct Bucket {
     pub objects: BTreeMap<String, Object>,
     pub down_until: u64,
-    /// Second copies of uploads that are still on their way, and when each arrives.
-    late_copies: Vec<(u64, String, Rows)>,
+    /// Second copies of uploads that are still on their way.
+    pub late_copies: u64,
+    collected: BTreeSet<String>,
+    recreated: BTreeSet<String>,
 }
 
 impl Bucket {
+    /// Whether a late copy made it.
+    pub fn was_recreated(&self, key: &str) -> bool {
+        self.recreated.contains(key)
+    }
+
     pub fn list(&self, prefix: &str) -> Vec<String> {
         let keys = self.objects.range(prefix.to_owned()..).map(|(key, _)| key);
         keys.take_while(|key| key.starts_with(prefix)).cloned().collect()
@@ -49,16 +56,17 @@ impl Bucket {
 }
 
 impl Env<'_> {
-    /// Each creates its file only if there is none, as after it has been collected.
-    pub fn deliver_late_copies(&mut self) {
-        // Weeks may pass after the storm, which no request outlives.
-        let now = if self.is_stormy() { self.now } else { u64::MAX };
-        let due: Vec<_> = self.bucket.late_copies.extract_if(.., |(at, ..)| *at <= now).collect();
-        for (_, key, rows) in due {
-            if !self.bucket.objects.contains_key(&key) {
-                self.hit(Seen::LateCopyRecreatedFile);
-                self.bucket.objects.insert(key, Object::Rows(rows));
+    /// It creates its file only if there is none, as after it has been collected.
+    pub fn land_late_copy(&mut self, key: String, rows: Rows) {
+        self.bucket.late_copies -= 1;
+        if !self.bucket.objects.contains_key(&key) {
+            self.hit(Seen::LateCopyRecreatedFile);
+            if self.bucket.collected.contains(&key) {
+                self.hit(Seen::LateCopyOutlivedCollection);
+                self.oracle.coverage.hit_if(self.skipped_ms > 0, Seen::LateCopyOutlivedExpiry);
             }
+            self.bucket.recreated.insert(key.clone());
+            self.bucket.objects.insert(key, Object::Rows(rows));
         }
     }
 
@@ -79,9 +87,10 @@ impl Env<'_> {
             etag: ETAG.into(),
             blocks: rows.attempt.job.bundle.blocks(),
         };
-        if self.dice.chance(self.rates.store_error) {
-            let arrives = self.now + self.dice.spread(100..=30_000);
-            self.bucket.late_copies.push((arrives, key.clone(), rows.clone()));
+        if self.befalls(self.rates.store_error, Seen::UploadHedged) {
+            let wait = self.dice.spread(100..=30_000);
+            self.bucket.late_copies += 1;
+            self.after(wait, Event::LateCopy(key.clone(), Box::new(rows.clone())));
         }
         let is_acknowledged = self.bucket_answers();
         let object = if !is_acknowledged {
@@ -118,9 +127,13 @@ impl Env<'_> {
                 Sighting::Found { bytes, etag: ETAG.into() }
             }
             Some(Object::Damaged | Object::Listing(_)) => {
+                self.oracle.found_bad(key);
                 Sighting::Found { bytes: BYTES_PER_ROW, etag: "other".into() }
             }
-            None => Sighting::NotFound,
+            None => {
+                self.oracle.denied(key);
+                Sighting::NotFound
+            }
         }
     }
 
@@ -135,6 +148,7 @@ impl Env<'_> {
     pub fn delete(&mut self, key: &str) -> Verdict {
         self.note(format_args!("    deleted {key}"));
         self.bucket.objects.remove(key);
+        self.bucket.collected.insert(key.into());
         self.oracle.deleted(self.true_wall(), key)
     }
 }

@@ -87,7 +87,15 @@ impl Slot {
             }
             ToSlot::Forget(run) => drop(self.plans.remove(&run)),
             ToSlot::Run(task) => {
+                let kinds = task.jobs.iter().map(|job| self.plans[&job.run].0.splitting);
                 let splitting = self.plans[&task.jobs[0].run].0.splitting;
+                assert!(
+                    kinds.clone().all(|it| it.counts_like(splitting)),
+                    "a span has two meanings"
+                );
+                if !kinds.clone().all_equal() {
+                    env.hit(Seen::KindsSharedATask);
+                }
                 self.tasks.push_back(Work {
                     extent: splitting.extent(task.inputs.iter().flatten()),
                     position: task.span.start as f64,
@@ -120,6 +128,7 @@ impl Slot {
                 self.exit = Some(Exit::Drained);
             }
             ToSlot::Sources(_) | ToSlot::Check(_) => unreachable!("a worker checks no submit"),
+            ToSlot::Compare(_) => unreachable!("no simulated user makes a diff"),
         }
         Ok(())
     }

@@ -115,7 +115,11 @@ impl Server {
             Call::Attach(attempt) if is_unknown => match &attempt.body {
                 Body::Function(Request { from, into, .. }) => {
                     let (sources, target) = (vec![from.clone()], into.clone());
-                    self.call(env, Command::Describe { sources, target }, Call::Describe(attempt));
+                    self.call(
+                        env,
+                        Command::Describe { sources, target, reads: Vec::new() },
+                        Call::Describe(attempt),
+                    );
                 }
                 Body::Rollback(undone) => {
                     let work = Submitted::Rollback(undone.clone());
@@ -215,9 +219,11 @@ impl Server {
 fn as_sent(request: &Request) -> FunctionRun {
     let bound = |bundle| Some(BundleId(bundle).first_block());
     FunctionRun {
+        repeats: None,
         function: request.function.function(),
         into: request.into.clone(),
         from: vec![request.from.clone()],
+        whole: Vec::new(),
         blocks: vec![BlockBounds {
             start: bound(request.bundles.start),
             end: bound(request.bundles.end),

@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 use rebundle_catalog_core::read;
+use rebundle_catalog_core::records::Job;
 use rebundle_model::api::runs::{BundleState, BundleStatus, Counts, RunState, RunStatus};
 use rebundle_model::api::tables::JobState;
 use rebundle_model::catalog_link::OpenKind;
@@ -9,7 +10,7 @@ use rebundle_model::job::{MAX_GENERATIONS, Outcome};
 use rebundle_model::{BundleId, JobId, Problem, ProblemKind, RunId};
 use rebundle_scheduler_core::stored;
 
-use super::{Oracle, Promise, Run, Told, Verdict, ensure, of_run};
+use super::{Oracle, Promise, Run, Told, Verdict, ensure, of_bundle, of_run};
 use crate::coverage::Seen;
 use crate::env::state::Records;
 use crate::scenario::Body;
@@ -23,6 +24,14 @@ impl Run {
                 self.open.kind == OpenKind::Restore(to.clone()) && self.open.target == *table
             }
         }
+    }
+}
+
+fn has_failed_for_good((id, job): (&JobId, &Job)) -> bool {
+    match job.outcome {
+        Outcome::Failed { .. } => id.generation == MAX_GENERATIONS - 1,
+        Outcome::Conflicted { .. } => true,
+        Outcome::Committed { .. } | Outcome::Superseded { .. } | Outcome::Abandoned => false,
     }
 }
 
@@ -88,21 +97,15 @@ impl Oracle {
         self.excused.insert((job.run.clone(), job.bundle));
     }
 
-    fn has_no_generation_left(&self, run: &RunId, bundle: BundleId) -> bool {
-        let last = JobId { run: run.clone(), bundle, generation: MAX_GENERATIONS - 1 };
-        matches!(self.outcome(&last), Some(Outcome::Failed { .. }))
-    }
-
     fn is_doomed(&self, id: &RunId, bundle: BundleId) -> bool {
         self.runs[id].function.is_some_and(|function| function.fails_on(bundle))
-            || self.has_no_generation_left(id, bundle)
-            || of_run(&self.jobs, id).any(|(job, it)| {
-                job.bundle == bundle && matches!(it.outcome, Outcome::Conflicted { .. })
-            })
+            || of_bundle(&self.jobs, id, bundle).any(has_failed_for_good)
     }
 
     pub fn cannot_finish(&self, id: &RunId) -> bool {
-        self.runs[id].open.bundles.iter().any(|bundle| self.is_doomed(id, bundle))
+        let Run { function, open, .. } = &self.runs[id];
+        function.is_some_and(|function| open.bundles.iter().any(|bundle| function.fails_on(bundle)))
+            || of_run(&self.jobs, id).any(has_failed_for_good)
             || self.may_be_refused_for_shrinking(id)
     }
 

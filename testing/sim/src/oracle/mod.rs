@@ -4,6 +4,7 @@
 //! Everything else is held against that account: each message as it leaves, each answer to a user,
 //! each upload and each delete.
 
+mod acks;
 mod answers;
 mod files;
 mod messages;
@@ -13,6 +14,7 @@ mod swaps;
 mod unchanged;
 mod undo;
 
+use std::collections::btree_map::Range;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -21,12 +23,11 @@ use derive_more::Display;
 use rebundle_catalog_core::records::{Job, Table};
 use rebundle_model::api::runs::BundleState;
 use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId};
-use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::job::{MAX_GENERATIONS, Manifest, Outcome};
 use rebundle_model::table::{Listing, TablePin, TableVersion};
-use rebundle_model::{
-    AttemptId, BundleId, JobId, RunId, RunSeq, Span, TableId, TaskId, UnixMillis,
-};
+use rebundle_model::{BundleId, JobId, RunId, RunSeq, Span, TableId, TaskId, UnixMillis};
 
+pub use self::acks::Digested;
 use crate::coverage::Coverage;
 use crate::function::Behaviour;
 use crate::scenario::{Body, Scenario};
@@ -126,11 +127,15 @@ pub struct Oracle {
     tasks: BTreeSet<TaskId>,
 
     // What slots and the bucket have seen.
-    results: BTreeMap<(AttemptId, u64), Span>,
+    /// Each job's, by task and start.
+    results: BTreeMap<JobId, BTreeMap<(TaskId, u64), Span>>,
     /// Results whose rows were only digested. They are dropped if the bundle has changed.
     fileless: BTreeSet<(TaskId, JobId, Span)>,
     uploads: BTreeSet<String>,
-    false_404s: BTreeMap<String, u32>,
+    /// How many lookups were told that each file is missing, truly or not.
+    denials: BTreeMap<String, u32>,
+    /// How many jobs had been sent when a lookup last gave cause to call each file bad.
+    convictions: BTreeMap<String, usize>,
     /// How many jobs had been sent when a lookup last found each file sound.
     sightings: BTreeMap<String, usize>,
 
@@ -214,10 +219,25 @@ impl Oracle {
     }
 }
 
-fn of_run<'a, T>(
+fn of_run<'a, T>(jobs: &'a BTreeMap<JobId, T>, run: &RunId) -> Range<'a, JobId, T> {
+    between(jobs, run, BundleId(0), BundleId(u64::MAX))
+}
+
+/// Every generation.
+fn of_bundle<'a, T>(
     jobs: &'a BTreeMap<JobId, T>,
-    run: &'a RunId,
-) -> impl Iterator<Item = (&'a JobId, &'a T)> {
-    let first = JobId { run: run.clone(), bundle: BundleId(0), generation: 0 };
-    jobs.range(first..).take_while(move |(job, _)| job.run == *run)
+    run: &RunId,
+    bundle: BundleId,
+) -> Range<'a, JobId, T> {
+    between(jobs, run, bundle, bundle)
+}
+
+fn between<'a, T>(
+    jobs: &'a BTreeMap<JobId, T>,
+    run: &RunId,
+    first: BundleId,
+    last: BundleId,
+) -> Range<'a, JobId, T> {
+    let job = |bundle, generation| JobId { run: run.clone(), bundle, generation };
+    jobs.range(job(first, 0)..=job(last, MAX_GENERATIONS))
 }

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use rebundle_catalog_core::read;
 use rebundle_catalog_core::records::{self, Held, Job, Jobs, Progress, Table, TableKind};
 use rebundle_model::catalog_link::OpenKind;
-use rebundle_model::job::{MAX_GENERATIONS, Manifest, Outcome};
+use rebundle_model::job::{DataFile, MAX_GENERATIONS, Manifest, Outcome};
 use rebundle_model::state::Change;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleId, JobId, RunId, TableId};
@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Oracle, Promise, Run, Swap, Verdict, ensure, of_run};
 use crate::coverage::Seen;
-use crate::env::bucket::{BUCKET, Bucket};
+use crate::env::bucket::{BUCKET, Bucket, Object};
 use crate::env::state::Records;
 use crate::function::{Behaviour, Shape};
 use crate::scenario::name;
@@ -52,8 +52,30 @@ impl Oracle {
         // Within one write, the only order of swaps that could be right is that of their runs.
         write.jobs.sort_by_key(|(id, _)| self.runs.get(&id.run).map(|run| run.opened.seq));
         let mut touched: BTreeSet<_> = write.partitions.keys().copied().collect();
-        for (id, job) in &write.jobs {
+        // A rollback that failed was decided before any newer run's job, or it would be overtaken.
+        let mut could_be_due = BTreeMap::<_, Vec<_>>::new();
+        let restores = write.jobs.iter().positions(|(_, job)| {
+            job.manifest == Manifest::Restore && matches!(job.outcome, Outcome::Failed { .. })
+        });
+        let restores = restores.collect_vec();
+        // Nor does a newer run's job in this write take away the cause of a rollback's conflict.
+        let mut explained = BTreeSet::new();
+        for (place, (id, job)) in write.jobs.iter().enumerate() {
+            for (failed, _) in restores.iter().filter(|it| **it >= place).map(|it| &write.jobs[*it])
+            {
+                if failed.bundle == id.bundle {
+                    let due = self.due(self.runs[&failed.run].opened.table, id.bundle);
+                    could_be_due.entry(failed).or_default().extend(due);
+                }
+            }
             self.note_outcome(id, job)?;
+            if job.manifest == Manifest::Restore
+                && matches!(job.outcome, Outcome::Conflicted { .. })
+                && !self.can_be_had(self.runs[&id.run].opened.table, id.bundle)
+            {
+                self.coverage.hit(Seen::RollbackConflicted);
+                explained.insert(id);
+            }
             self.check_order_of_sending(id, &job.outcome)?;
             if let Outcome::Committed { rows } = job.outcome {
                 self.note_kept(id, &job.manifest)?;
@@ -61,7 +83,10 @@ impl Oracle {
             }
         }
         self.note_rows_at_stake();
-        write.jobs.iter().try_for_each(|(id, job)| self.check_refusal(id, job, bucket))?;
+        for (id, job) in write.jobs.iter().filter(|(id, _)| !explained.contains(id)) {
+            let due = could_be_due.get(id).map_or(&[][..], Vec::as_slice);
+            self.check_refusal(id, job, due, bucket)?;
+        }
         for (table, bundle) in touched {
             let stored = write.partitions.get(&(table, bundle));
             let stored = stored.map(|held| {
@@ -247,8 +272,9 @@ impl Oracle {
         Ok(place)
     }
 
-    /// A job is superseded or failed only for a reason that is true.
-    fn check_refusal(&mut self, id: &JobId, job: &Job, bucket: &Bucket) -> Verdict {
+    /// A job is superseded or failed only for a reason that is true. `due` are the jobs whose files a
+    /// rollback may have been putting back.
+    fn check_refusal(&mut self, id: &JobId, job: &Job, due: &[JobId], bucket: &Bucket) -> Verdict {
         let run = &self.runs[&id.run];
         match (&job.outcome, &job.manifest) {
             (Outcome::Committed { .. }, _) => {}
@@ -259,20 +285,27 @@ impl Oracle {
             (Outcome::Conflicted { .. }, _) => self.check_conflicted(id)?,
             (Outcome::Failed { .. }, Manifest::Files(files) | Manifest::Digested { files, .. }) => {
                 ensure!(
-                    files.iter().any(|file| self.seemed_bad(&file.key, bucket)),
+                    self.seemed_bad(files, id),
                     Promise::Rule4,
-                    "{id} failed, though its files are sound"
-                )
-            }
-            (Outcome::Failed { .. }, Manifest::Unchanged(_)) => self.check_not_kept(id, bucket)?,
-            (Outcome::Failed { .. }, Manifest::Restore) => {
-                let due = self.due(run.opened.table, id.bundle);
-                let mut files = due.iter().flat_map(|job| self.files(job));
-                ensure!(
-                    files.any(|file| self.seemed_bad(&file.key, bucket)),
-                    Promise::Rule4,
-                    "{id} failed, though the files to put back are sound"
+                    "{id} failed, though its files seemed sound"
                 );
+                let is_sound = |file: &DataFile| {
+                    matches!(bucket.objects.get(&file.key), Some(Object::Rows(_)))
+                };
+                let came_back = files.iter().all(is_sound)
+                    && files.iter().any(|it| bucket.was_recreated(&it.key));
+                self.coverage.hit_if(came_back, Seen::FailedFileCameBack);
+            }
+            (Outcome::Failed { .. }, Manifest::Unchanged(_)) => self.check_not_kept(id)?,
+            (Outcome::Failed { .. }, Manifest::Restore) => {
+                ensure!(
+                    due.iter().any(|due| self.seemed_bad(self.files(due), id)),
+                    Promise::Rule4,
+                    "{id} failed, though the files to put back seemed sound"
+                );
+                let holder = self.holder(run.opened.table, id.bundle);
+                let is_overtaken = holder.is_some_and(|it| it.seq > run.opened.seq);
+                self.coverage.hit_if(is_overtaken, Seen::RestoreFailedBesideNewerSwap);
                 self.coverage.hit(Seen::RestoreFailed);
             }
             (Outcome::Failed { .. } | Outcome::Abandoned, _) => {

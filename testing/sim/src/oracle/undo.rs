@@ -9,7 +9,7 @@ use rebundle_model::job::Outcome;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleId, JobId, RunId, RunSeq, TableId};
 
-use super::{Oracle, Promise, Run, Verdict, ensure, of_run};
+use super::{Oracle, Promise, Run, Verdict, ensure, of_bundle};
 use crate::coverage::Seen;
 
 impl Run {
@@ -59,7 +59,7 @@ impl Oracle {
 
     /// The job by which a run is committed or superseded in a bundle.
     fn settled<'a>(&'a self, run: &'a RunId, bundle: BundleId) -> Option<&'a JobId> {
-        let mut jobs = of_run(&self.jobs, run).filter(|(id, _)| id.bundle == bundle);
+        let mut jobs = of_bundle(&self.jobs, run, bundle);
         let is_settled =
             |it: &Outcome| matches!(it, Outcome::Committed { .. } | Outcome::Superseded { .. });
         jobs.find(|(_, job)| is_settled(&job.outcome)).map(|(id, _)| id)
@@ -78,7 +78,7 @@ impl Oracle {
     }
 
     /// Whether the rows that are due were made, and from the rows that would now lie beneath them.
-    fn can_be_had(&self, table: TableId, bundle: BundleId) -> bool {
+    pub(super) fn can_be_had(&self, table: TableId, bundle: BundleId) -> bool {
         let claims = self.claims(table, bundle);
         for (place, job) in claims.iter().enumerate() {
             if !self.has_committed(job) {

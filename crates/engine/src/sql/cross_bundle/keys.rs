@@ -115,6 +115,7 @@ impl Keys {
                 ("trunc" | "floor", [value]) => quotient(value).or_else(|| of(value)),
                 ("multiply", [left, right]) => product(left, right),
                 ("coalesce", values) => first_present(values.iter().map(of)),
+                (rebundle_abi::ORDER_GUARD, [value]) => of(value),
                 (name, [value, ..]) if SPELLINGS.contains(&name) => hash(value),
                 _ => None,
             },

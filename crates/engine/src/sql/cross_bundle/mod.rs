@@ -19,6 +19,7 @@ use rebundle_model::Problem;
 use self::keys::{BLOCK, Key, Keys, Kind, joined};
 pub use self::null_hashes::{NeedsHash, with_checks};
 use self::words::{limit, refusal, untied};
+use super::lookups::LookupTable;
 use super::table::SourceTable;
 
 /// Each gives the value of one of its rows.
@@ -52,7 +53,8 @@ impl Proof {
             return Err(refusal(
                 "a subquery is tied neither to the block nor to a transaction or block hash",
                 "it would read only the rows of the same bundle",
-                "tie it to the outer row, as in `WHERE s.block_number = t.block_number`",
+                "tie it to the outer row, as in `WHERE s.block_number = t.block_number`, or pass \
+                 `--whole TABLE`",
             ));
         }
         match plan {
@@ -77,7 +79,7 @@ impl Proof {
 
     fn scan(&self, scan: &TableScan) -> Rows {
         let Some(source) = SourceTable::of(scan) else {
-            let name = scan.table_name.table();
+            let name = LookupTable::of(scan).is_none().then(|| scan.table_name.table())?;
             let mut keys = self.work_tables.iter().rfind(|(work, _)| work == name)?.1.clone()?;
             if let Some(columns) = &scan.projection {
                 keys.columns = columns.iter().map(|at| keys.columns[*at]).collect();
@@ -232,7 +234,8 @@ impl Proof {
                     return Err(refusal(
                         &untied("a join or a subquery", "on", &keys),
                         "a row would meet only the rows of its own bundle, and miss its matches in any other",
-                        "if matching rows are always in one block, add `a.block_number = b.block_number`",
+                        "if matching rows are always in one block, add `a.block_number = b.block_number`; \
+                         to show every bundle all of a table, pass `--whole TABLE`",
                     ));
                 }
                 if nulls_count && ties.iter().all(|pair| tie(pair) == Some(Kind::Hash)) {
@@ -243,9 +246,9 @@ impl Proof {
             }
             _ => {
                 return Err(refusal(
-                    "a join or a subquery keeps constant rows, by whether a table has a match for them",
+                    "a join or a subquery keeps a lookup's or constant rows, by whether a table has a match for them",
                     "each bundle would give them again, by its own matches",
-                    "start from the table, and join the constants to it",
+                    "start from the table, and join the others to it",
                 ));
             }
         };
@@ -283,7 +286,7 @@ fn united(a: &Rows, b: &Rows) -> Result<Rows, Problem> {
         (Some(a), Some(b)) => Ok(Some(a.union(b))),
         (None, None) => Ok(None),
         _ => Err(refusal(
-            "a UNION adds constant rows to a table's",
+            "a UNION adds a lookup's or constant rows to a table's",
             "each bundle would give them again",
             "leave them out, or join them to the table",
         )),

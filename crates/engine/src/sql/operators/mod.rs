@@ -34,13 +34,14 @@ use self::ordered::SortFirst;
 use self::parts::{InParts, SourceRows};
 pub use self::pool::EvenPool;
 use crate::Call;
-use crate::sql::table::{CallInputs, SourceTable, fold_into_scans};
+use crate::sql::table::{CallInputs, Scans, SourceTable};
 
 /// A merge holds a few batches of every run that it merges.
 const FRUGAL_BATCH_ROWS: usize = 512;
 
 pub struct Operators {
     plan: LogicalPlan,
+    pub scans: Scans,
     splitting: Splitting,
     session: SessionState,
     /// The same session, but all that can spill or stream does, and its batches are small.
@@ -60,6 +61,7 @@ impl Operators {
     /// Takes an optimised plan.
     pub async fn compile(
         plan: LogicalPlan,
+        scans: Scans,
         session: &SessionState,
         splitting: Splitting,
     ) -> Result<Self> {
@@ -82,7 +84,7 @@ impl Operators {
             (with_rules(session, rules(false)), with_rules(session, rules(true)));
         *frugal.config_mut() = session.config().clone().with_batch_size(FRUGAL_BATCH_ROWS);
 
-        let physical = physical(&plan, &session).await?;
+        let physical = physical(&plan, &scans, &session).await?;
         // These keep state that a copy of the plan would share.
         let stateful = |node: &LogicalPlan| match node {
             LogicalPlan::TableScan(scan) => SourceTable::of(scan).is_none(),
@@ -94,18 +96,22 @@ impl Operators {
         let template = (!any_node(&plan, stateful))
             .then(|| Mutex::new(Template { logical: plan.clone(), physical }));
 
-        Ok(Self { plan, splitting, session, frugal, template })
+        Ok(Self { plan, scans, splitting, session, frugal, template })
     }
 
     pub async fn execute(&self, call: Call) -> Result<SendableRecordBatchStream> {
         let session = if call.frugal { &self.frugal } else { &self.session };
         let plan = match call.frugal {
-            true => physical(&without_not_in(self.plan.clone())?, session).await?,
+            true => physical(&without_not_in(self.plan.clone())?, &self.scans, session).await?,
             false => self.quick_plan(&call.rows).await?,
         };
         let config = (session.config().clone())
-            .with_extension(Arc::new(CallInputs(call.inputs)))
+            .with_extension(Arc::new(CallInputs(self.scans.routed.run(call.inputs))))
             .with_extension(Arc::new(SourceRows(call.rows.into_iter().max().unwrap_or(0))));
+        let mut runtime = Arc::clone(self.session.runtime_env());
+        if let Some(bytes) = call.memory {
+            Arc::make_mut(&mut runtime).memory_pool = Arc::new(EvenPool::new(bytes));
+        }
         // Functions are bound when planning, so the context needs none.
         let context = TaskContext::new(
             None,
@@ -115,17 +121,22 @@ impl Operators {
             Default::default(),
             Default::default(),
             Default::default(),
-            Arc::clone(self.session.runtime_env()),
+            runtime,
         );
         execute_stream(plan, Arc::new(context))
     }
 
     async fn quick_plan(&self, rows: &[u64]) -> Result<Arc<dyn ExecutionPlan>> {
         let logical = smaller_sides_first(self.plan.clone(), rows, self.splitting)?;
-        let Some(template) = &self.template else { return physical(&logical, &self.session).await };
+        let Some(template) = &self.template else {
+            return physical(&logical, &self.scans, &self.session).await;
+        };
         let mut template = template.lock().await;
         if template.logical != logical {
-            *template = Template { physical: physical(&logical, &self.session).await?, logical };
+            *template = Template {
+                physical: physical(&logical, &self.scans, &self.session).await?,
+                logical,
+            };
         }
         reset_plan_states(Arc::clone(&template.physical))
     }
@@ -142,7 +153,11 @@ fn with_rules(
 }
 
 /// `SessionState::create_physical_plan` would optimise the logical plan a second time.
-async fn physical(plan: &LogicalPlan, session: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
-    let plan = fold_into_scans(plan.clone(), session)?;
+async fn physical(
+    plan: &LogicalPlan,
+    scans: &Scans,
+    session: &SessionState,
+) -> Result<Arc<dyn ExecutionPlan>> {
+    let plan = scans.fold(plan.clone(), session)?;
     session.query_planner().create_physical_plan(&plan, session).await
 }

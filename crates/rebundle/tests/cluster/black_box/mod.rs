@@ -3,6 +3,7 @@
 mod second_lives;
 mod second_thoughts;
 mod upgrade;
+mod upkeep;
 
 use std::time::Duration;
 
@@ -11,7 +12,9 @@ use rebundle_blackbox::record::{
     Answer, Call, DONE, INVALID, Inventory, NOT_DONE, OVERLOADED, Part, Record, Request, UNKNOWN,
     Work,
 };
-use rebundle_blackbox::{GAP, Options, Promise, SPARSE, check, report, run};
+use rebundle_blackbox::{
+    Function, GAP, Options, Promise, SPARSE, Violation, Workload, check, report, run, run_a_race,
+};
 use rebundle_model::RunId;
 use rebundle_model::api::runs::{BundleState, RunState, RunStatus};
 use rebundle_model::api::tables::JobState;
@@ -20,7 +23,7 @@ use rebundle_testkit::python;
 type Forge = fn(&mut Record);
 
 /// What is done to a true record, and the promise that must then be found broken.
-const FORGERIES: [(&str, Forge, Promise); 56] = [
+const FORGERIES: [(&str, Forge, Promise); 57] = [
     ("a row doubled", |it| parts(it)[0].content.rows += 1, Promise::ExactRows),
     ("a value changed", |it| parts(it)[0].content.digest ^= 1, Promise::ExactRows),
     ("two runs mixed", mix_two_runs, Promise::ExactRows),
@@ -29,6 +32,7 @@ const FORGERIES: [(&str, Forge, Promise); 56] = [
     ("a skipped gap that is emptied", empty_a_gap, Promise::NothingLost),
     ("a gap that is not skipped", cover_a_gap, Promise::WholeAdmission),
     ("a column added twice", add_a_column_twice, Promise::FreshReads),
+    ("a widening swap that is not counted", widen_without_a_version, Promise::FreshReads),
     ("a sorted file out of order", unsort_a_file, Promise::ExactRows),
     ("an answer from another edition", rename_the_editions, Promise::ExactRows),
     ("an import that lacks a file", lose_an_imported_file, Promise::ExactRows),
@@ -95,19 +99,73 @@ const FORGERIES: [(&str, Forge, Promise); 56] = [
     ),
 ];
 
-#[test]
-fn every_promise_holds_under_faults_and_a_forged_record_is_caught() {
-    let options = Options {
+fn options() -> Options {
+    Options {
         binary: env!("CARGO_BIN_EXE_rebundle").into(),
         seed: 1,
+        workload: Workload::Runs,
         duration: Duration::from_secs(60),
         bundles: 16,
         workers: 3,
         rounds: 16,
         retention: None,
         python: Some(python().into()),
-    };
-    let record = run(&options).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+#[test]
+fn a_catalog_that_keeps_the_files_of_other_rows_is_caught() {
+    let found = check(&run_a_race(&options(), Some("keep_any_rows")));
+    let is_wrong_export =
+        |it: &Violation| it.promise == Promise::FreshReads && it.detail.starts_with("Export");
+    assert!(found.iter().any(is_wrong_export), "it gave only {found:#?}");
+}
+
+#[test]
+fn a_job_that_would_have_kept_its_files_may_fail_only_by_losing_a_race() {
+    let record = run_a_race(&options(), None);
+    assert_eq!(check(&record).len(), 0, "{}", report(&record, &check(&record)));
+    let has_failed =
+        |it: &Call| matches!(&it.answer, Answer::Job(it) if it.state == JobState::Failed);
+    assert!(record.calls.iter().any(has_failed), "no job lost the race");
+
+    let forgeries: [(&str, Forge); 3] = [
+        ("its rows were never there", |it| functions(it).for_each(|it| it.repeats = None)),
+        ("they were replaced before its submit", submit_the_repeat_late),
+        ("it lost twice", |it| {
+            done(it).bundles.iter_mut().flatten().for_each(|it| it.job.generation += 1)
+        }),
+    ];
+    for (forgery, forge) in forgeries {
+        let mut forged = record.clone();
+        forge(&mut forged);
+        let found = check(&forged);
+        let is_its =
+            |it: &Violation| it.promise == Promise::SettledCommits && it.detail.contains(" shows ");
+        assert!(found.iter().any(is_its), "{forgery} gave only {found:#?}");
+    }
+}
+
+fn functions(record: &mut Record) -> impl Iterator<Item = &mut Function> {
+    record.calls.iter_mut().filter_map(|call| match &mut call.request {
+        Request::Submit { work: Work::Function(function), .. } => Some(function),
+        _ => None,
+    })
+}
+
+fn submit_the_repeat_late(record: &mut Record) {
+    let end = record.calls.last().unwrap().end;
+    for call in &mut record.calls {
+        if matches!(&call.request, Request::Submit { work: Work::Function(it), .. } if it.repeats.is_some())
+        {
+            (call.begin, call.end) = (end, end + 1);
+        }
+    }
+}
+
+#[test]
+fn every_promise_holds_under_faults_and_a_forged_record_is_caught() {
+    let record = run(&options()).unwrap_or_else(|failure| panic!("{failure}"));
     println!("{}", report(&record, &[]));
 
     let forgeries =
@@ -256,6 +314,12 @@ fn widened(record: &mut Record) -> &mut Answer {
 fn add_a_column_twice(record: &mut Record) {
     if let Answer::Holders { version, .. } = widened(record) {
         *version += 1;
+    }
+}
+
+fn widen_without_a_version(record: &mut Record) {
+    if let Answer::Holders { version, .. } = widened(record) {
+        *version -= 1;
     }
 }
 

@@ -6,9 +6,9 @@ use rebundle_blackbox::Promise;
 use rebundle_blackbox::record::{Answer, Call, DONE, INVALID, NOT_DONE, Record, Request, Work};
 use rebundle_model::api::tables::JobState;
 
-use super::{Forge, is_verify, last, repeat_at_the_end};
+use super::{Forge, is_verify, last, repeat_at_the_end, statuses};
 
-pub const FORGERIES: [(&str, Forge, Promise); 19] = [
+pub const FORGERIES: [(&str, Forge, Promise); 20] = [
     ("damage that `verify` misses", miss_damage, Promise::Repairs),
     ("damage where there is none", invent_damage, Promise::Repairs),
     ("damage blamed on another run", blame_another_run, Promise::Repairs),
@@ -17,6 +17,7 @@ pub const FORGERIES: [(&str, Forge, Promise); 19] = [
     ("an export that leaves damage out", export_past_damage, Promise::FreshReads),
     ("a redo of sound bundles", |it| it.calls.retain(|it| !is_damage(it)), Promise::WholeAdmission),
     ("a redo from the old source", redo_from_the_old_source, Promise::ExactRows),
+    ("a redo that holds all its rows back", hold_a_redo_back, Promise::Shrinking),
     ("a redo that erases a column", |it| accept(it, "redo"), Promise::Contract),
     ("a spoilt job that is committed", commit_a_spoilt_job, Promise::SettledCommits),
     (
@@ -91,6 +92,13 @@ fn redo_from_the_old_source(record: &mut Record) {
             }
         }
     }
+}
+
+fn hold_a_redo_back(record: &mut Record) {
+    let is_redo = |it: &Call| matches!(it.request, Request::Submit { work: Work::Redo { .. }, .. });
+    let redo = first(&mut record.calls, is_redo).accepted().cloned();
+    let status = statuses(record).find(|it| Some(&it.run) == redo.as_ref()).expect("it was seen");
+    status.held_back = status.counts.total;
 }
 
 /// The first of these commands that had to be refused is accepted.

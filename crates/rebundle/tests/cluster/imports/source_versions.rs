@@ -11,12 +11,12 @@ use super::coverage::{rows, write};
 use super::upload_folder;
 
 /// A column's name, and its value for a row's block and its index in that block.
-type Column<'a> = (&'a str, fn(i64, i64) -> i64);
+pub type Column<'a> = (&'a str, fn(i64, i64) -> i64);
 
-const INDEX: Column = ("log_index", |_, index| index);
-const N: Column = ("n", |block, index| block * 1000 + index);
+pub const INDEX: Column = ("log_index", |_, index| index);
+pub const N: Column = ("n", |block, index| block * 1000 + index);
 
-fn logs(blocks: std::ops::Range<i64>, per_block: i64) -> Vec<(i64, i64)> {
+pub fn logs(blocks: std::ops::Range<i64>, per_block: i64) -> Vec<(i64, i64)> {
     blocks.flat_map(|block| (0..per_block).map(move |index| (block, index))).collect()
 }
 
@@ -29,16 +29,16 @@ fn batch(rows: &[(i64, i64)], columns: &[Column]) -> RecordBatch {
     RecordBatch::try_from_iter(columns).unwrap()
 }
 
-fn write_logs(cluster: &Cluster, file: &str, rows: &[(i64, i64)], columns: &[Column]) {
+pub fn write_logs(cluster: &Cluster, file: &str, rows: &[(i64, i64)], columns: &[Column]) {
     write_parquet(&cluster.path(format!("{file}.parquet")), &batch(rows, columns));
 }
 
-fn shard(rows: &[(i64, i64)], shard: usize, of: usize) -> Vec<(i64, i64)> {
+pub fn shard(rows: &[(i64, i64)], shard: usize, of: usize) -> Vec<(i64, i64)> {
     rows.iter().copied().skip(shard).step_by(of).collect()
 }
 
 /// The folder as a local one, which the command checks, and in the store, which the catalog does.
-fn both_ways(cluster: &Cluster, folder: &str) -> [String; 2] {
+pub fn both_ways(cluster: &Cluster, folder: &str) -> [String; 2] {
     upload_folder(cluster, folder);
     [folder.into(), format!("s3://rebundle/{folder}")]
 }

@@ -100,7 +100,7 @@ fn a_signed_address_takes_only_its_own_content_and_only_once() {
         let offer = |checksums| {
             let (table, digests) = ("logs".parse().unwrap(), vec!["ab".repeat(16)]);
             let request = UploadRequest { table, digests, checksums };
-            cluster.block_on(cluster.client().uploads(&request)).map(|mut all| all.remove(0))
+            cluster.block_on(cluster.client().uploads(&request, None)).map(|mut all| all.remove(0))
         };
         let put = |url: &str, headers: &[(&String, &String)], body: &'static str| {
             let request = rebundle_client::http_client(url, None).unwrap().put(url).body(body);
@@ -137,7 +137,7 @@ fn an_import_passes_over_a_key_that_someone_else_filled_and_then_changes_nothing
         digests: vec![digest],
         checksums: vec![],
     };
-    let offer = cluster.block_on(cluster.client().uploads(&request)).unwrap().remove(0);
+    let offer = cluster.block_on(cluster.client().uploads(&request, None)).unwrap().remove(0);
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
     cluster.block_on(store.put(&offer.key.into(), "not parquet".into())).unwrap();
 

@@ -160,7 +160,11 @@ impl World {
     }
 
     pub fn describe(&mut self, ask: &Ask) -> CallId {
-        self.call(Command::Describe { sources: vec![id(&ask.from)], target: id(&ask.into) })
+        self.call(Command::Describe {
+            sources: vec![id(&ask.from)],
+            target: id(&ask.into),
+            reads: Vec::new(),
+        })
     }
 
     /// Describes the run's tables, and gives the submit that a passed check would.
@@ -174,10 +178,12 @@ impl World {
         let bundles = ask.bundles.clone().unwrap_or(0..self.rows.len() as u64);
         let column = |name: &str, ty| Column::new(name, ty);
         let request = FunctionRun {
+            repeats: None,
             rewrite: false,
             function: Function { language: Language::Sql, text: "copy".into(), abis: [].into() },
             into: id(&ask.into),
             from: Vec::new(),
+            whole: Vec::new(),
             blocks: vec![BlockBounds {
                 start: Some(bundles.start * 1000),
                 end: Some(bundles.end * 1000),

@@ -4,6 +4,7 @@
 //! files hold each row of the bundle exactly once.
 
 mod client;
+mod machines;
 pub mod scenes;
 mod worker;
 

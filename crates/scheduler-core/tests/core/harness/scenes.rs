@@ -4,6 +4,7 @@ use rebundle_model::api::nodes::Faults;
 use rebundle_model::plan::Splitting;
 use rebundle_scheduler_core::Config;
 
+use super::machines::Machines;
 use super::{Ask, ROW_BYTES, ROW_MS, World};
 
 /// Sizes within a quarter of `rows`, in no order.
@@ -239,4 +240,61 @@ pub fn tail(is_one_slow: bool, seed: u64) -> (u64, f64) {
     let nearly_done = world.now;
     dozen_names().for_each(|run| _ = world.finish(&run));
     (world.now - start, (world.now - nearly_done) as f64 / (world.now - start) as f64)
+}
+
+/// Sizes with a mean near `rows`, from a third of their median to over three times it.
+fn skewed(bundles: u64, rows: u64, seed: u64) -> Vec<u64> {
+    let factor = |rows: u64| ((rows as f64 - 1000.0) / 250.0 * 1.2).exp() / 1.26;
+    uneven(bundles, 1000, seed).into_iter().map(|it| (rows as f64 * factor(it)) as u64).collect()
+}
+
+/// Machines of which the quickest has twice the rate of the slowest.
+fn unequal_machines(count: u32, mean_mb_per_second: f64) -> Machines {
+    let rate = |at| mean_mb_per_second * (2.0 + 2.0 * f64::from(at) / f64::from(count - 1)) / 3.0;
+    Machines::new((0..count).map(rate))
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Waste {
+    pub ms: u64,
+    /// Over the slot time.
+    pub redone: f64,
+    pub tasks: usize,
+}
+
+/// One run that costs as much as the dozen, on 800 slots and 3,100 bundles of 100 MB, 31 of them hot.
+/// Each of the store's 92 machines serves about so many MB/s.
+pub fn hot_files(mb_per_second: f64, seed: u64) -> Waste {
+    let mut rows = uneven(3100, 70_000, seed);
+    (0..31).for_each(|hot| rows[hot * 97 + seed as usize % 97] *= 40);
+    let mut world = World::new(Config::default(), 100, 8, rows);
+    world.functions.store = unequal_machines(92, mb_per_second);
+    world.functions.cpu = Box::new(|_| 4.3);
+    world.submit(Ask::new("hot"));
+    while !world.status("hot").state.has_ended() {
+        world.pass(100);
+    }
+    let (ms, work) = (world.finish("hot"), world.status("hot").work);
+    let redone = work.redone_ms as f64 / work.slot_ms as f64;
+    Waste { ms, redone, tasks: world.leases.len() }
+}
+
+/// On 104 slots and a store that is their limit. Returns the times of `small_runs` runs of 20
+/// bundles, 8 s apart, and that of their user's dozen if it runs meanwhile.
+pub fn saturated_store(small_runs: usize, with_dozen: bool, seed: u64) -> (Vec<u64>, u64) {
+    let mut world = World::new(Config::default(), 0, 0, skewed(1400, 70_000, seed));
+    world.functions.store = unequal_machines(12, 130.0);
+    let dozen = || dozen_names().filter(|_| with_dozen);
+    dozen().for_each(|run| _ = world.submit(Ask::new(&run)));
+    world.pass(5000);
+    (0..13).for_each(|_| world.add_worker(8));
+    let time_small = |index| {
+        world.pass(8000);
+        let run = format!("small-{index}");
+        world.submit(Ask::new(&run).only(25..45));
+        world.finish(&run)
+    };
+    let small = (0..small_runs).map(time_small).collect();
+    dozen().for_each(|run| _ = world.finish(&run));
+    (small, world.now - 5000)
 }

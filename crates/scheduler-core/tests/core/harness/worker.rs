@@ -12,6 +12,7 @@ use rebundle_model::{AttemptId, JobId, RunId, Span, WorkerId, layout};
 use rebundle_scheduler_core::LinkId;
 
 use super::ROW_BYTES;
+use super::machines::{LEAD_IN_BYTES, Machines};
 
 const HEARTBEAT_MS: u64 = 500;
 /// What a task has fetched beyond its position, queued or not. It is lost if the task is stopped.
@@ -32,6 +33,7 @@ pub struct Functions {
     pub fate: Box<Fate>,
     /// Whether a job copies its rows, or gives none.
     pub gives_rows: Box<dyn Fn(&JobId) -> bool>,
+    pub store: Machines,
 }
 
 type Fate = dyn Fn(&JobId, bool) -> Option<Ending>;
@@ -44,6 +46,7 @@ impl Default for Functions {
             lead_in_ms: Box::new(|_| 0),
             fate: Box::new(|_, _| None),
             gives_rows: Box::new(|_| true),
+            store: Machines::default(),
         }
     }
 }
@@ -60,7 +63,9 @@ struct Held {
     /// What it has yet to wait, for its first input or for its files to be uploaded.
     wait_left: f64,
     is_uploading: bool,
-    upload_wait: f64,
+    store_wait: f64,
+    /// What it has yet to fetch before its first row, from a store with limits.
+    lead_in_bytes: f64,
     position: f64,
     /// When the span that is not reported yet was begun.
     checkpoint: u64,
@@ -81,6 +86,8 @@ pub struct Worker {
     pub outbox: Vec<ToScheduler>,
     plans: BTreeMap<RunId, Arc<RunPlan>>,
     held: Vec<Held>,
+    /// The bundles for which the store counts it as a reader.
+    reading: Vec<u64>,
     unacknowledged: Vec<SpanResult>,
     updated: u64,
     heartbeat: u64,
@@ -101,6 +108,7 @@ impl Worker {
             outbox: Vec::new(),
             plans: BTreeMap::new(),
             held: Vec::new(),
+            reading: Vec::new(),
             unacknowledged: Vec::new(),
             updated: now,
             heartbeat: now + id.0.as_u128() as u64 % HEARTBEAT_MS,
@@ -125,6 +133,7 @@ impl Worker {
     pub fn receive(&mut self, message: ToWorker) {
         match message {
             ToWorker::Welcome { .. } | ToWorker::Pace(_) | ToWorker::Forget(_) => {}
+            ToWorker::Compare(_) => unreachable!("the core makes no diffs"),
             ToWorker::Plan(plan) => drop(self.plans.insert(plan.run.clone(), plan)),
             ToWorker::Lease(task) => {
                 let splitting = self.plans[&task.jobs[0].run].splitting;
@@ -137,7 +146,8 @@ impl Worker {
                     started: None,
                     wait_left: 0.0,
                     is_uploading: false,
-                    upload_wait: 0.0,
+                    store_wait: 0.0,
+                    lead_in_bytes: 0.0,
                     checkpoint: 0,
                     task,
                 });
@@ -181,6 +191,21 @@ impl Worker {
         (held.rows_per_position * ROW_MS * jobs * cpu * self.slowdown).max(1e-9)
     }
 
+    /// At its share of the store, in milliseconds: until its first row, and for each position.
+    fn lead_in_and_pace(&self, held: &Held, functions: &Functions) -> (f64, f64) {
+        let computing = self.ms_per_position(held, functions);
+        functions.store.share(held.task.bundle.0).map_or((0.0, computing), |rate| {
+            let reading = held.rows_per_position * ROW_BYTES as f64 / rate;
+            (held.lead_in_bytes / rate, computing.max(reading))
+        })
+    }
+
+    fn count_readers(&mut self, store: &Machines) {
+        self.reading.drain(..).for_each(|bundle| store.count_reader(bundle, -1));
+        self.reading.extend(self.held.iter().take(self.slots).map(|held| held.task.bundle.0));
+        self.reading.iter().for_each(|bundle| store.count_reader(*bundle, 1));
+    }
+
     /// Works until `now`. Returns when it next has something to say.
     pub fn work(&mut self, now: u64, functions: &Functions) -> u64 {
         let elapsed = (now - std::mem::replace(&mut self.updated, now)) as f64;
@@ -192,9 +217,15 @@ impl Worker {
                 let waited = held.wait_left.min(elapsed);
                 held.wait_left -= waited;
                 if held.is_uploading {
-                    held.upload_wait += waited;
+                    held.store_wait += waited;
                 } else {
-                    held.position += (elapsed - waited) / self.ms_per_position(&held, functions);
+                    let (lead_in, pace) = self.lead_in_and_pace(&held, functions);
+                    let (time, computing) =
+                        (elapsed - waited, self.ms_per_position(&held, functions));
+                    let positions = (time - lead_in).max(0.0) / pace;
+                    held.lead_in_bytes *= 1.0 - (time / lead_in).min(1.0);
+                    held.position += positions;
+                    held.store_wait += time - positions * computing;
                 }
                 let reached = (held.position as u64).min(held.task.span.end);
                 let is_due =
@@ -215,21 +246,23 @@ impl Worker {
         for held in self.held.iter_mut().take(self.slots).filter(|held| held.started.is_none()) {
             (held.started, held.checkpoint) = (Some(now), now);
             held.wait_left = (functions.lead_in_ms)(held.task.bundle.0) as f64;
+            held.lead_in_bytes = LEAD_IN_BYTES;
         }
+        self.count_readers(&functions.store);
         if now >= self.heartbeat {
             self.heartbeat = now + HEARTBEAT_MS;
             let progress = |held: &Held| Progress {
                 task: held.task.id,
                 position: held.position as u64,
                 running_ms: held.started.map_or(0, |at| (now - at) / self.pulse_ms * self.pulse_ms),
-                store_wait_ms: held.upload_wait as u64,
+                store_wait_ms: held.store_wait as u64,
             };
             let started = self.held.iter().filter(|held| held.started.is_some());
             self.outbox.push(ToScheduler::Heartbeat(started.map(progress).collect()));
         }
         let finishes = self.held.iter().take(self.slots).map(|held| {
-            let left =
-                (held.task.span.end as f64 - held.position) * self.ms_per_position(held, functions);
+            let (lead_in, pace) = self.lead_in_and_pace(held, functions);
+            let left = lead_in + (held.task.span.end as f64 - held.position) * pace;
             let left = if held.is_uploading { 0.0 } else { left };
             now + ((held.wait_left + left).ceil() as u64).max(1)
         });

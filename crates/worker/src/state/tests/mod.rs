@@ -4,6 +4,7 @@ use uuid::Uuid;
 
 use super::*;
 
+mod comparisons;
 mod shuffled;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -61,6 +62,10 @@ fn line(action: Action) -> Option<String> {
             let results = hello.results.iter().map(|result| format!(", result {}", result.span));
             format!("hello{}", holding.chain(results).collect::<String>())
         }
+        Action::ToScheduler(ToScheduler::Compared(_, answer)) => {
+            format!("compared: {}", answer.map_or_else(|it| it.message, |_| "ok".into()))
+        }
+        Action::ToSlot(slot, ToSlot::Compare(_)) => format!("slot {slot} compares"),
         Action::ToScheduler(ToScheduler::Draining) => "draining".into(),
         Action::ToScheduler(ToScheduler::Heartbeat(_)) | Action::ToSlot(_, ToSlot::Plan(_)) => {
             return None;
@@ -101,6 +106,7 @@ impl Rig {
                 lock: None,
                 splitting: Splitting::Rows,
                 sources: Vec::new(),
+                lookups: Vec::new(),
                 target: TableId(Uuid::nil()),
                 columns: Vec::new(),
                 block_column: "block_number".into(),
@@ -287,6 +293,21 @@ fn a_task_that_only_finishes_its_upload_is_not_blamed_for_the_next() {
         assert!(rig.wait(TIMEOUT / 2).is_empty());
     }
     assert_eq!(rig.step(Event::SlotDied(0, crash())), ["a1 Released", "b2 failed: crash"]);
+}
+
+/// The simulator's seed 5028727.
+#[test]
+fn the_gaps_between_later_tasks_add_up_to_no_hang_of_an_upload() {
+    let mut rig = Rig::new(1);
+    rig.lease(1, &["a"]);
+    rig.step(Event::FromSlot(0, FromSlot::Report(Report::Uploading { task: task(1) })));
+    for later in 2..6 {
+        assert!(rig.wait(TIMEOUT / 2).is_empty());
+        rig.lease(later, &["b"]);
+        rig.pulse(0, later, later);
+        rig.end(0, attempt(later, "b"), Ending::Finished);
+    }
+    assert_eq!(rig.wait(TIMEOUT), ["kill 0"]);
 }
 
 #[test]

@@ -1,0 +1,155 @@
+//! Copies one version of a table into a folder: all of it, or nothing.
+
+mod widen;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::Context;
+use rebundle_client::Client;
+use rebundle_columnar::{Input, target_schema};
+use rebundle_model::api::tables::{TableContent, TableFiles};
+use rebundle_model::job::DataFile;
+use rebundle_model::schema::Columns;
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BlockRange, BlockSet, Problem, ProblemKind, TableName};
+use serde::Serialize;
+
+use self::widen::widen;
+use crate::steps::{Progress, for_each_file};
+use crate::stores::{Content, inputs};
+
+/// How many versions to try, when each is replaced and collected while it is being copied.
+const VERSIONS_TO_TRY: usize = 5;
+
+#[derive(Debug, Serialize)]
+pub struct Exported {
+    pub version: TableVersion,
+    pub files: usize,
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+pub async fn export(
+    client: &Client,
+    table: &TableName,
+    dir: &Path,
+    progress: &dyn Progress,
+) -> anyhow::Result<Exported> {
+    let mut version = client.table_files(table).await?;
+    prepare(dir)?;
+    for _ in 1..VERSIONS_TO_TRY {
+        let error = match copy_version(client, &version, dir, progress).await {
+            Ok(exported) => return Ok(exported),
+            Err(error) => error,
+        };
+        let damaged = |problem: &Problem| problem.kind == ProblemKind::Conflict;
+        if !error.downcast_ref().is_some_and(damaged) {
+            return Err(error);
+        }
+        let newer = client.table_files(table).await?;
+        if newer.pin == version.pin {
+            let hint = match version.content {
+                TableContent::Target(_) => {
+                    format!("`rebundle verify {table}` names every damaged bundle")
+                }
+                TableContent::Imported(_) => format!("import `{table}` again"),
+            };
+            return Err(Problem::conflict(error.to_string()).hint(hint).into());
+        }
+        version = newer;
+    }
+    copy_version(client, &version, dir, progress).await
+}
+
+/// Files of another version in the same folder would double rows for whoever reads it.
+fn prepare(dir: &Path) -> Result<(), Problem> {
+    if dir.to_string_lossy().contains("://") {
+        return Err(Problem::invalid(format!("cannot export to the address {}", dir.display()))
+            .hint("name a local folder, and copy the files on from there"));
+    }
+    let unusable = |error| Problem::invalid(format!("cannot write to {}: {error}", dir.display()));
+    fs::create_dir_all(dir).map_err(unusable)?;
+    match fs::read_dir(dir).map_err(unusable)?.next() {
+        None => Ok(()),
+        Some(entry) => {
+            let (dir, name) = (dir.display(), entry.map_err(unusable)?.file_name());
+            Err(Problem::invalid(format!("{dir} is not empty: it holds {}", name.display()))
+                .hint("name a new or empty folder, so that no older file mixes with these"))
+        }
+    }
+}
+
+async fn copy_version(
+    client: &Client,
+    version: &TableFiles,
+    dir: &Path,
+    progress: &dyn Progress,
+) -> anyhow::Result<Exported> {
+    let access = &client.connection().store;
+    let inputs = inputs(access, version.content.source_files(&access.bucket))?;
+    let exported = Exported {
+        version: version.pin.version,
+        files: inputs.len(),
+        rows: inputs.iter().map(|input| input.file.rows).sum(),
+        bytes: inputs.iter().map(|input| input.file.bytes).sum(),
+    };
+    let mut records = match &version.content {
+        TableContent::Target(partitions) => partitions.as_slice(),
+        TableContent::Imported(_) => &[],
+    }
+    .iter()
+    .flat_map(|partition| partition.files.clone());
+    let files = inputs.into_iter().map(|input| (input, records.next())).enumerate().collect();
+
+    let detail = client.table(&version.pin.name).await?;
+    let missing = BlockSet::from(&detail.covered).difference(&detail.blocks);
+    let schema = match &version.pin.columns {
+        Columns::Target(columns) => Some(target_schema(columns)),
+        Columns::Imported(_) => None,
+    };
+    let staging = tempfile::Builder::new().prefix(".partial").tempdir_in(dir)?;
+    let names = for_each_file("copying", files, progress, |(place, (input, record))| {
+        let BlockRange { start, end } = stands_for(input.file.blocks, &missing);
+        let name = match end.checked_sub(1) {
+            Some(last) => format!("{start:010}_to_{last:010}_part{place:06}.parquet"),
+            // A lookup's files stand for no blocks.
+            None => format!("part{place:06}.parquet"),
+        };
+        let path = staging.path().join(&name);
+        let schema = schema.clone();
+        async move {
+            copy(input, record, &path).await?;
+            if let Some(schema) = schema {
+                tokio::task::spawn_blocking(move || widen(&path, &schema)).await??;
+            }
+            Ok(name)
+        }
+    });
+    for name in names.await? {
+        fs::rename(staging.path().join(&name), dir.join(name))?;
+    }
+    Ok(exported)
+}
+
+/// All that the table has of a file's bundles around its `rows`, since an import takes the blocks
+/// that a name leaves out to be missing.
+fn stands_for(rows: BlockRange, missing: &BlockSet) -> BlockRange {
+    let rows_alone = BlockSet::from(rows);
+    let around = rows_alone.widened().difference(missing).union(&rows_alone);
+    around.ranges().iter().copied().find(|range| range.overlaps(rows)).unwrap_or(rows)
+}
+
+async fn copy(input: Input, record: Option<DataFile>, path: &Path) -> anyhow::Result<()> {
+    let mut copy = File::create(path).with_context(|| format!("cannot create {path:?}"))?;
+    let Input { store, file } = input;
+    let write = |piece: &bytes::Bytes| copy.write_all(piece);
+    // A checksum proves more than an ETag does, and outlasts a restore of the bucket.
+    let etag = record.is_none().then_some(&*file.etag);
+    let content = Content::read(&store, &file.key, etag, write).await?;
+    match record.and_then(|record| content.difference(&record)) {
+        Some(difference) => Err(Problem::conflict(difference).into()),
+        None => Ok(()),
+    }
+}
