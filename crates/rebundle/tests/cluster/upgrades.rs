@@ -13,12 +13,23 @@ use serde_json::Value;
 use crate::swaps;
 
 pub fn format_1() -> Cluster {
+    left_in_format(1)
+}
+
+pub fn left_in_format(format: u32) -> Cluster {
     // However long ago the folder was made, its runs have not expired.
     let shell = Shell::default().env("REBUNDLE_SCHEDULER__RUN_EXPIRY", "36500d");
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/formats/format-1.tar.gz");
+    let archive =
+        format!("{}/tests/cluster/formats/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut unpack = Command::new("tar");
-    assert!(unpack.args(["-xzf", archive]).current_dir(shell.path("")).status().unwrap().success());
+    assert!(
+        unpack.args(["-xzf", &archive]).current_dir(shell.path("")).status().unwrap().success()
+    );
     Cluster::start_in(shell, "")
+}
+
+fn each_format() -> impl Iterator<Item = Cluster> {
+    (1..FORMAT_VERSION).map(left_in_format)
 }
 
 fn times(factor: i64) -> Vec<(i64, i64)> {
@@ -26,87 +37,120 @@ fn times(factor: i64) -> Vec<(i64, i64)> {
 }
 
 #[test]
-fn unresolved_jobs_of_format_1_settle_under_their_own_ids() {
-    let mut cluster = format_1();
-    cluster.kill();
-    cluster.up("");
-    for run in ["unanswered", "unheard"] {
-        assert_eq!(cluster.status(run).counts.unresolved, 4);
-    }
-    cluster.ok("faults --clear");
-    for run in ["unanswered", "unheard"] {
-        // The same ID and arguments still attach.
-        cluster.ok(&format!("run double.sql --into {run} --id {run}"));
-        let bundles = cluster.status(run).bundles.unwrap();
-        assert!(bundles.iter().all(|bundle| (bundle.job.generation, bundle.attempts) == (0, 1)));
-        assert_eq!((cluster.numbers(run), swaps(&cluster, run)), (times(2), 4));
-    }
-}
-
-#[test]
-fn cancelled_runs_of_format_1_resume() {
-    let cluster = format_1();
-    cluster.ok("faults --clear");
-    for run in ["cancelled", "totals"] {
-        assert_eq!(cluster.status(run).state, RunState::Cancelled);
-        cluster.ok(&format!("resume {run}"));
-        cluster.ok(&format!("wait {run}"));
-    }
-    assert_eq!(cluster.numbers("cancelled"), times(3));
-    assert_eq!(cluster.numbers("totals"), [(0, 45), (1000, 145), (2000, 245), (3000, 345)]);
-}
-
-#[test]
-fn runs_of_format_1_roll_back() {
-    let cluster = format_1();
-    cluster.ok("faults --clear");
-    cluster.ok("gc");
-    assert_eq!(cluster.numbers("retained"), times(3));
-    cluster.ok("rollback retained-2");
-    assert_eq!(cluster.numbers("retained"), times(2));
-
-    let failed = cluster.status("broken-2");
-    assert_eq!(
-        (failed.state, failed.counts.committed, failed.errors.len()),
-        (RunState::Failed, 3, 1)
-    );
-    cluster.ok("rollback broken-2");
-    assert_eq!(cluster.numbers("broken"), times(2));
-
-    assert_eq!(cluster.numbers("undone"), times(2));
-    cluster.ok("run triple.sql --into undone --id undone-3");
-    cluster.ok("rollback undone-3");
-    assert_eq!(cluster.numbers("undone"), times(2));
-    for table in ["retained", "broken", "undone"] {
-        cluster.ok(&format!("verify {table}"));
+fn unresolved_jobs_of_each_format_settle_under_their_own_ids() {
+    for mut cluster in each_format() {
+        cluster.kill();
+        cluster.up("");
+        for run in ["unanswered", "unheard"] {
+            assert_eq!(cluster.status(run).counts.unresolved, 4);
+        }
+        cluster.ok("faults --clear");
+        for run in ["unanswered", "unheard"] {
+            // The same ID and arguments still attach.
+            cluster.ok(&format!("run double.sql --into {run} --id {run}"));
+            let bundles = cluster.status(run).bundles.unwrap();
+            assert!(
+                bundles.iter().all(|bundle| (bundle.job.generation, bundle.attempts) == (0, 1))
+            );
+            assert_eq!((cluster.numbers(run), swaps(&cluster, run)), (times(2), 4));
+        }
     }
 }
 
 #[test]
-fn an_analyst_of_format_1_keeps_their_token_rights_and_history() {
-    let cluster = format_1();
-    cluster.ok("faults --clear");
-    // Another test's cluster may have taken the ports that the file names.
-    let old = std::fs::read(cluster.path("ann.json")).unwrap();
-    let Connection { token, .. } = serde_json::from_slice(&old).unwrap();
-    let anns = Connection { token, ..cluster.connection() };
-    cluster.write("ann.json", serde_json::to_vec(&anns).unwrap());
-    assert_eq!(cluster.json::<Vec<RunStatus>>("runs --cluster ann.json").len(), 11);
-    cluster.run("run double.sql --into retained --cluster ann.json").exits(2);
-    cluster.ok("run double.sql --into anns --cluster ann.json");
-    assert_eq!(cluster.numbers("anns"), times(2));
+fn cancelled_runs_of_each_format_resume() {
+    for cluster in each_format() {
+        cluster.ok("faults --clear");
+        for run in ["cancelled", "totals"] {
+            assert_eq!(cluster.status(run).state, RunState::Cancelled);
+            cluster.ok(&format!("resume {run}"));
+            cluster.ok(&format!("wait {run}"));
+        }
+        assert_eq!(cluster.numbers("cancelled"), times(3));
+        assert_eq!(cluster.numbers("totals"), [(0, 45), (1000, 145), (2000, 245), (3000, 345)]);
+    }
+}
+
+#[test]
+fn runs_of_each_format_roll_back() {
+    for cluster in each_format() {
+        cluster.ok("faults --clear");
+        cluster.ok("gc");
+        assert_eq!(cluster.numbers("retained"), times(3));
+        cluster.ok("rollback retained-2");
+        assert_eq!(cluster.numbers("retained"), times(2));
+
+        let failed = cluster.status("broken-2");
+        assert_eq!(
+            (failed.state, failed.counts.committed, failed.errors.len()),
+            (RunState::Failed, 3, 1)
+        );
+        cluster.ok("rollback broken-2");
+        assert_eq!(cluster.numbers("broken"), times(2));
+
+        assert_eq!(cluster.numbers("undone"), times(2));
+        cluster.ok("run triple.sql --into undone --id undone-3");
+        cluster.ok("rollback undone-3");
+        assert_eq!(cluster.numbers("undone"), times(2));
+        for table in ["retained", "broken", "undone"] {
+            cluster.ok(&format!("verify {table}"));
+        }
+    }
+}
+
+#[test]
+fn an_analyst_of_each_format_keeps_their_token_rights_and_history() {
+    for (cluster, runs) in each_format().zip([11, 20]) {
+        cluster.ok("faults --clear");
+        // Another test's cluster may have taken the ports that the file names.
+        let old = std::fs::read(cluster.path("ann.json")).unwrap();
+        let Connection { token, .. } = serde_json::from_slice(&old).unwrap();
+        let anns = Connection { token, ..cluster.connection() };
+        cluster.write("ann.json", serde_json::to_vec(&anns).unwrap());
+        assert_eq!(cluster.json::<Vec<RunStatus>>("runs --cluster ann.json").len(), runs);
+        cluster.run("run double.sql --into retained --cluster ann.json").exits(2);
+        cluster.ok("run double.sql --into anns --cluster ann.json");
+        assert_eq!(cluster.numbers("anns"), times(2));
+    }
 }
 
 #[test]
 fn an_upgrade_raises_the_format_so_that_an_older_release_refuses() {
-    let cluster = format_1();
-    cluster.active(Role::Catalog);
-    let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/catalog-1.toml"));
-    let settings = settings.unwrap();
-    for bucket in [&settings.store, settings.state_access()] {
-        let store = rebundle_s3::connect(bucket).unwrap();
-        let read = async { store.get(&"identity.json".into()).await?.bytes().await };
-        let identity: Value = serde_json::from_slice(&cluster.block_on(read).unwrap()).unwrap();
-        assert_eq!(identity["format"], FORMAT_VERSION);
+    for cluster in each_format() {
+        cluster.active(Role::Catalog);
+        let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/catalog-1.toml"));
+        let settings = settings.unwrap();
+        for bucket in [&settings.store, settings.state_access()] {
+            let store = rebundle_s3::connect(bucket).unwrap();
+            let read = async { store.get(&"identity.json".into()).await?.bytes().await };
+            let identity: Value = serde_json::from_slice(&cluster.block_on(read).unwrap()).unwrap();
+            assert_eq!(identity["format"], FORMAT_VERSION);
+        }
     }
+}
+
+#[test]
+fn updates_publishes_drops_and_kept_files_of_format_2_are_undone() {
+    let cluster = left_in_format(2);
+    cluster.ok("faults --clear");
+    cluster.ok("gc");
+    assert_eq!((cluster.numbers("updated"), cluster.numbers("published")), (times(4), times(3)));
+    for undo in ["rollback updated-2", "restore published", "restore dropped", "rollback same-2"] {
+        cluster.ok(undo);
+    }
+    for table in ["updated", "published", "dropped", "same"] {
+        assert_eq!(cluster.numbers(table), times(2));
+        cluster.ok(&format!("verify {table}"));
+    }
+    assert_eq!(cluster.numbers("staged"), times(3));
+}
+
+#[test]
+fn a_run_of_format_2_is_still_guarded_against_shrinking() {
+    let cluster = left_in_format(2);
+    cluster.ok("faults --clear");
+    cluster.ok("resume guarded");
+    cluster.run("wait guarded").exits(1);
+    assert_eq!(cluster.status("guarded").rows_refused, Some(1));
+    assert_eq!(cluster.numbers("guarded"), times(2));
 }

@@ -52,6 +52,8 @@ for name, columns in {
     "failing": "block_number, n * 9 + 0 / (n - 25) as n",
 }.items():
     Path(f"{name}.sql").write_text(f"select {columns} from numbers\n")
+Path("update.sql").write_text("select block_number, n * 2 as n from updated\n")
+Path("typo.sql").write_text("select block_number, n from numbers where n = 0\n")
 
 up = subprocess.Popen(
     [binary, *["up", "--dir", "cluster", "--workers", "1", "--slots", "2", "--retention", "36500d"]]
@@ -66,12 +68,25 @@ rebundle("rollback undone-2")
 rebundle("run double.sql --into broken --id broken-1")
 rebundle("run failing.sql --into broken --id broken-2", exits=1)
 
+# Format 1's folder lacks these tables and their runs.
+for table in ["updated", "published", "dropped", "guarded", "same"]:
+    rebundle(f"run double.sql --into {table} --id {table}-1")
+rebundle("run update.sql --into updated --id updated-2")
+rebundle("run triple.sql --into staged --id staged")
+rebundle("publish staged --as published")
+rebundle("drop dropped")
+rebundle("run double.sql --into same --id same-2")
+
 (worker,) = (
     node["pid"] for node in json.loads(rebundle("nodes --json")) if node["role"] == "worker"
 )
 os.kill(worker, signal.SIGSTOP)
-for function, run in [("triple", "cancelled"), ("totals", "totals")]:
-    rebundle(f"run {function}.sql --into {run} --id {run} --detach")
+for function, run in [
+    ("triple.sql", "cancelled"),
+    ("totals.sql --per-bundle", "totals"),
+    ("typo.sql", "guarded"),
+]:
+    rebundle(f"run {function} --into {run} --id {run} --detach")
     rebundle(f"cancel {run}")
     rebundle(f"wait {run}", exits=1)
 os.kill(worker, signal.SIGCONT)
