@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use rebundle_model::Problem;
 use rebundle_model::connection::is_loopback;
+use rebundle_model::release::{RELEASE, RELEASE_HEADER};
+use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use url::Url;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -14,6 +16,10 @@ pub fn http_client(url: &str, ca_certificate: Option<&str>) -> Result<reqwest::C
         .map_err(|error| Problem::invalid(format!("{url:?} is not a URL: {error}")))?;
     let build = || {
         let mut builder = reqwest::Client::builder()
+            .default_headers(HeaderMap::from_iter([(
+                HeaderName::from_static(RELEASE_HEADER),
+                HeaderValue::from_static(RELEASE),
+            )]))
             .connect_timeout(CONNECT_TIMEOUT)
             .redirect(reqwest::redirect::Policy::none())
             .retry(reqwest::retry::never());

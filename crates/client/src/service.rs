@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rebundle_model::api::nodes::{NodeStatus, Role};
 use rebundle_model::connection::{Connection, Secret};
+use rebundle_model::release::require_same;
 use rebundle_model::{Problem, ProblemKind};
 use reqwest::{Method, StatusCode};
 use serde::Serialize;
@@ -107,7 +108,12 @@ impl Node {
     }
 
     pub async fn status(&self) -> std::result::Result<Result<NodeStatus>, Miss> {
-        self.send(&Request { timeout: PROBE_TIMEOUT, ..Request::get("node") }).await
+        let status = self.send(&Request { timeout: PROBE_TIMEOUT, ..Request::get("node") }).await?;
+        Ok(status.and_then(|status: NodeStatus| {
+            let peer = format!("the {} at {}", status.role, self.url);
+            require_same(&peer, status.release.as_deref())?;
+            Ok(status)
+        }))
     }
 
     async fn send<T: DeserializeOwned>(

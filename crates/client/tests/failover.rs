@@ -21,6 +21,7 @@ use tokio::net::{TcpListener, TcpSocket};
 struct Script {
     active: AtomicBool,
     paused: AtomicBool,
+    is_old: bool,
     /// This many requests are received and then answered with a bare 502.
     answers_to_lose: AtomicU32,
     refusal: Option<Problem>,
@@ -51,6 +52,7 @@ async fn identify(State(script): State<Arc<Script>>) -> Json<NodeStatus> {
     }
     Json(NodeStatus {
         role: Role::Catalog,
+        release: (!script.is_old).then(|| rebundle_model::release::RELEASE.into()),
         host: "test".into(),
         pid: 1,
         active: script.active.load(SeqCst),
@@ -162,4 +164,14 @@ async fn a_request_that_was_never_sent_has_changed_nothing() {
         let error = client(&[&url]).with_patience(BRIEF).drop_table(&table()).await.unwrap_err();
         assert!(matches!(error, Error::Unreachable { .. }), "{error:?}");
     }
+}
+
+#[tokio::test]
+async fn a_node_of_another_release_is_sent_nothing() {
+    let (old, url) = Script { is_old: true, ..Script::active() }.serve().await;
+    let Err(Error::Refused(problem)) = client(&[&url]).drop_table(&table()).await else {
+        panic!("it was not refused");
+    };
+    assert!(problem.message.contains("is of release 0.2.0 or earlier"), "{problem}");
+    assert_eq!(old.received.load(SeqCst), 0);
 }

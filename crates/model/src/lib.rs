@@ -14,6 +14,7 @@ pub mod ids;
 pub mod job;
 pub mod layout;
 pub mod plan;
+pub mod release;
 pub mod schema;
 pub mod slot_link;
 pub mod state;

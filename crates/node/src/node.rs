@@ -7,9 +7,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::Request;
-use axum::http::StatusCode;
 use axum::http::header::{CONTENT_TYPE, UPGRADE};
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
@@ -20,19 +20,20 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use rebundle_model::Problem;
 use rebundle_model::api::nodes::{NodeStatus, Role};
+use rebundle_model::release::RELEASE;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use crate::checks::Bucket;
 use crate::http::listener::Listener;
-use crate::http::{Answers, BodyCredit, Json, body};
+use crate::http::{Answers, BodyCredit, Json, body, release};
 use crate::isolation::Isolation;
 use crate::link::Dialer;
 use crate::state::Home;
 use crate::users::Directory;
 use crate::witness::Witness;
-use crate::{ApiError, Caller, Ended, FairSemaphore, Halt, Settings, State};
+use crate::{ApiError, ApiResult, Caller, Ended, FairSemaphore, Halt, Settings, State};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A standby keeps a node that dials it waiting this long for a takeover. Refused at once, 10,000
@@ -215,6 +216,7 @@ impl Node {
             .route("/metrics", get(metrics))
             .route("/api/v1/node", get(status))
             .fallback(role_routes)
+            .layer(axum::middleware::from_fn(release::refuse_others))
             .layer(Extension(self.clone()))
     }
 }
@@ -231,9 +233,15 @@ async fn metrics(_: Caller, Extension(node): Extension<Node>) -> Response {
     ([(CONTENT_TYPE, OPEN_METRICS)], text).into_response()
 }
 
-async fn status(_: Caller, Extension(node): Extension<Node>) -> Json<NodeStatus> {
-    Json(NodeStatus {
+async fn status(
+    _: Caller,
+    Extension(node): Extension<Node>,
+    headers: HeaderMap,
+) -> ApiResult<NodeStatus> {
+    release::refuse_unnamed_probe(&headers)?;
+    Ok(Json(NodeStatus {
         role: node.0.role,
+        release: Some(RELEASE.into()),
         host: crate::host_name(),
         pid: std::process::id(),
         active: node.active_routes().is_ok(),
@@ -241,7 +249,7 @@ async fn status(_: Caller, Extension(node): Extension<Node>) -> Json<NodeStatus>
         slots: 0,
         busy_slots: 0,
         jobs: Vec::new(),
-    })
+    }))
 }
 
 async fn role_routes(

@@ -154,6 +154,7 @@ fn routes(config: &Config, backend: Backend) -> Router {
 
     let status = NodeStatus {
         role: Role::Store,
+        release: Some(rebundle_model::release::RELEASE.into()),
         host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
         pid: std::process::id(),
         active: true,

@@ -29,6 +29,8 @@ pub enum Role {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     pub role: Role,
+    /// Such as `0.3.0`. Earlier releases name none.
+    pub release: Option<String>,
     pub host: String,
     pub pid: u32,
     /// False for a standby, and for a worker that is draining or silent.

@@ -7,6 +7,7 @@ mod extract;
 pub(crate) mod listener;
 mod peer;
 mod probes;
+pub(crate) mod release;
 
 use axum::http::StatusCode;
 use axum::http::header::WWW_AUTHENTICATE;

@@ -8,6 +8,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, HeaderName, Method};
 use rebundle_model::api::nodes::NodeStatus;
 use rebundle_model::connection::Secret;
+use rebundle_model::release::require_same;
 use reqwest::RequestBuilder;
 
 use crate::Settings;
@@ -34,9 +35,11 @@ impl Peer {
         self.http.request(method, url).headers(only(caller, &[AUTHORIZATION]))
     }
 
-    pub async fn status(&self, caller: &HeaderMap) -> reqwest::Result<NodeStatus> {
+    pub async fn status(&self, caller: &HeaderMap) -> anyhow::Result<NodeStatus> {
         let probe = self.request(Method::GET, "/api/v1/node", caller).timeout(PROBE_DEADLINE);
-        probe.send().await?.error_for_status()?.json().await
+        let status: NodeStatus = probe.send().await?.error_for_status()?.json().await?;
+        require_same("it", status.release.as_deref())?;
+        Ok(status)
     }
 }
 

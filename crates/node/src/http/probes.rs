@@ -49,10 +49,10 @@ impl Probes {
                 pid: Some(status.pid),
                 ..server(role, &peer.url, None)
             },
-            Err(error) if error.is_timeout() => server(role, &peer.url, Some(late())),
-            Err(error) => {
-                server(role, &peer.url, Some(anyhow::Error::new(error).root_cause().to_string()))
+            Err(error) if error.downcast_ref().is_some_and(reqwest::Error::is_timeout) => {
+                server(role, &peer.url, Some(late()))
             }
+            Err(error) => server(role, &peer.url, Some(error.root_cause().to_string())),
         }
     }
 }

@@ -5,15 +5,18 @@ use std::sync::Arc;
 
 use axum::extract::ws::Message;
 use axum::extract::{FromRequestParts, WebSocketUpgrade};
+use axum::http::HeaderValue;
 use axum::http::request::Parts;
 use axum::response::Response;
 use futures::future::BoxFuture;
 use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt};
 use rebundle_model::Problem;
+use rebundle_model::release::{RELEASE, RELEASE_HEADER, require_same};
 use serde::de::DeserializeOwned;
 
 use super::pump::{self, CHUNK_BYTES, SOCKET_BUFFER_BYTES};
 use super::{Link, SEEN_HEADER};
+use crate::http::release;
 use crate::witness::Witness;
 use crate::{ApiError, Caller, Node, users};
 
@@ -30,6 +33,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Upgrade {
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
         // What a peer has seen can halt this node, so only nodes are listened to.
         Caller::from_request_parts(parts, state).await?.require_node()?;
+        require_same("a node that asked for a link", release::named(&parts.headers))
+            .inspect_err(|problem| tracing::warn!(hint = problem.hint, "{problem}"))?;
         let socket = WebSocketUpgrade::from_request_parts(parts, state)
             .await
             .map_err(|rejection| Problem::invalid(rejection.body_text()))?;
@@ -56,7 +61,7 @@ impl Upgrade {
         F: Future<Output = ()> + Send + 'static,
     {
         let Self { socket, witness, revoked } = self;
-        socket
+        let mut response = socket
             .read_buffer_size(SOCKET_BUFFER_BYTES)
             .write_buffer_size(SOCKET_BUFFER_BYTES)
             .max_message_size(CHUNK_BYTES)
@@ -68,6 +73,8 @@ impl Upgrade {
                     .map_ok(Message::into_data)
                     .with(|chunk| ready(Ok::<_, axum::Error>(Message::Binary(chunk))));
                 serve(pump::spawn(bytes, witness, || pending().boxed()))
-            })
+            });
+        response.headers_mut().insert(RELEASE_HEADER, HeaderValue::from_static(RELEASE));
+        response
     }
 }

@@ -10,10 +10,12 @@ use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::future::select_all;
 use futures::{FutureExt, SinkExt, TryStreamExt};
 use rebundle_model::api::nodes::Role;
+use rebundle_model::release::{RELEASE, RELEASE_HEADER, require_same};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+use tokio_tungstenite::tungstenite::handshake::client::Response;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
@@ -22,6 +24,7 @@ use url::Url;
 use super::pump::{self, CHUNK_BYTES, SOCKET_BUFFER_BYTES};
 use super::{CATALOG_PATH, Link, SEEN_HEADER, WORKER_PATH};
 use crate::checks::json;
+use crate::http::release;
 use crate::settings::base_url;
 use crate::witness::Witness;
 use crate::{Halt, Settings};
@@ -135,7 +138,13 @@ impl Dialer {
         let mut complain_at = Instant::now() + HANDSHAKE_TIMEOUT / 2;
         for delay in BACKOFF.build() {
             let trouble = match timeout(HANDSHAKE_TIMEOUT, self.handshake(address)).await {
-                Ok(Ok(socket)) => return Ok(socket),
+                // In an upgrade either end may be the first, so this waits for the other.
+                Ok(Ok((socket, response))) => {
+                    match require_same("it", release::named(response.headers())) {
+                        Ok(()) => return Ok(socket),
+                        Err(problem) => problem.message,
+                    }
+                }
                 Ok(Err(Error::Http(response))) => match response.status() {
                     StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => {
                         return Err(Halt::new(
@@ -145,6 +154,7 @@ impl Dialer {
                         ));
                     }
                     StatusCode::SERVICE_UNAVAILABLE => "it is not active".into(),
+                    StatusCode::CONFLICT => format!("its release is not {RELEASE}"),
                     status => format!("it answered {status}"),
                 },
                 Ok(Err(error)) => error.to_string(),
@@ -159,10 +169,11 @@ impl Dialer {
         unreachable!("the backoff has no end")
     }
 
-    async fn handshake(&self, address: &Url) -> Result<Socket, Error> {
+    async fn handshake(&self, address: &Url) -> Result<(Socket, Response), Error> {
         let mut request = address.as_str().into_client_request()?;
         let headers = request.headers_mut();
         headers.insert(AUTHORIZATION, self.authorization.clone());
+        headers.insert(RELEASE_HEADER, HeaderValue::from_static(RELEASE));
         headers.insert(SEEN_HEADER, HeaderValue::from_maybe_shared(json(&self.witness.seen()))?);
         let config = WebSocketConfig::default()
             .read_buffer_size(SOCKET_BUFFER_BYTES)
@@ -172,6 +183,5 @@ impl Dialer {
         let (no_delay, connector) = (true, Some(self.connector.clone()));
         tokio_tungstenite::connect_async_tls_with_config(request, Some(config), no_delay, connector)
             .await
-            .map(|(socket, _response)| socket)
     }
 }

@@ -78,5 +78,5 @@ pub async fn soon<T>(work: impl Future<Output = T>) -> T {
 }
 
 pub fn http() -> reqwest::Client {
-    reqwest::Client::builder().no_proxy().build().unwrap()
+    reqwest::Client::builder().user_agent("test").no_proxy().build().unwrap()
 }

@@ -153,6 +153,7 @@ async fn a_deposed_node_that_hears_of_its_successor_raises_no_alarm() {
         .get(format!("{}{}", old.url(), rebundle_node::link::WORKER_PATH))
         .bearer_auth(fixture.cluster.worker_token.expose())
         .header("rebundle-seen", seen.to_string())
+        .header("rebundle-release", rebundle_model::release::RELEASE)
         .header("connection", "upgrade")
         .header("upgrade", "websocket")
         .header("sec-websocket-version", "13")

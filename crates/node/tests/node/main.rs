@@ -7,6 +7,7 @@ mod faulty;
 mod http;
 mod links;
 mod migration;
+mod releases;
 mod scans;
 mod settings;
 mod state;

@@ -321,6 +321,7 @@ impl Fleet {
     pub fn statuses(&self) -> Vec<NodeStatus> {
         let status = |worker: &Worker| NodeStatus {
             role: Role::Worker,
+            release: Some(rebundle_model::release::RELEASE.into()),
             host: worker.host.clone(),
             pid: worker.pid,
             active: worker.link.is_some() && !worker.silent && !worker.draining,
