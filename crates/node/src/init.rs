@@ -17,7 +17,7 @@ use uuid::Uuid;
 
 use crate::checks::Bucket;
 use crate::isolation::Isolation;
-use crate::settings::{KeyPair, Layers, Log, base_url};
+use crate::settings::{KeyPair, Layers, Log, Tls, base_url};
 use crate::state::Home;
 use crate::users::{Caller, Directory, new_token};
 use crate::{Halt, Settings, write_private};
@@ -46,6 +46,7 @@ pub struct Cluster {
 /// Sets up a cluster in buckets that hold none.
 pub async fn create(new: NewCluster) -> Result<Cluster, Halt> {
     let cluster = Cluster::new(new, Secrets::generate());
+    cluster.settings(Role::Catalog, &[], &[]).validate()?;
     set_up(&cluster).await?;
     Ok(cluster)
 }
@@ -73,7 +74,6 @@ impl Secrets {
 /// Safe to repeat.
 async fn set_up(cluster: &Cluster) -> Result<(), Halt> {
     let settings = cluster.settings(Role::Catalog, &[], &[]);
-    settings.validate()?;
     let data_store = rebundle_s3::connect(&settings.store)?;
     let state_store = Arc::new(rebundle_s3::connect(settings.state_access())?);
     let data = Bucket::new(&data_store, &settings.store);
@@ -187,6 +187,9 @@ pub struct Args {
     /// Accept that workers' and analysts' keys reach the state, and so can forge tokens and commits
     #[arg(long)]
     pub allow_shared_state: bool,
+    /// Accept `http://` beyond loopback, on a network that you trust. It sets `tls.allow_plaintext`
+    #[arg(long, env = "REBUNDLE_TLS__ALLOW_PLAINTEXT")]
+    pub allow_plaintext: bool,
 }
 
 /// A new cluster, and the only files that hold its tokens.
@@ -200,7 +203,16 @@ pub struct Created {
 pub async fn run(args: Args) -> anyhow::Result<Created> {
     const SECTIONS: [&str; 3] = ["store.", "state_store.", "read_only_store."];
     crate::logs::init(&Log::default());
-    let Args { config, dir, schedulers, catalogs, ca_certificate, allow_shared_state } = args;
+    let Args {
+        config,
+        dir,
+        schedulers,
+        catalogs,
+        ca_certificate,
+        allow_shared_state,
+        allow_plaintext,
+    } = args;
+    crate::settings::check_environment()?;
     let new: NewCluster = Layers::default()
         .file(config.as_deref())?
         .environment(|key| SECTIONS.iter().any(|section| key.starts_with(section)))
@@ -224,15 +236,17 @@ pub async fn run(args: Args) -> anyhow::Result<Created> {
         .with_context(|| format!("cannot write to {}", dir.display()))?;
 
     let cluster = Cluster::new(new, secrets);
-    let settings_of =
-        |role| Settings { allow_shared_state, ..cluster.settings(role, &schedulers, &catalogs) };
+    let settings_of = |role, schedulers, catalogs| Settings {
+        allow_shared_state,
+        tls: Tls { allow_plaintext, ..Tls::default() },
+        ..cluster.settings(role, schedulers, catalogs)
+    };
     // Without the URLs: a node judges those when it starts, once its `[tls]` has been filled in.
-    let stores = Settings { allow_shared_state, ..cluster.settings(Role::Catalog, &[], &[]) };
-    require_isolation(&stores).await?;
+    require_isolation(&settings_of(Role::Catalog, &[], &[])).await?;
     set_up(&cluster).await?;
     let mut settings_files = Vec::new();
     for (role, listen) in listeners {
-        let mut settings = settings_of(role);
+        let mut settings = settings_of(role, &schedulers, &catalogs);
         settings.listen = listen.unwrap_or(settings.listen);
         settings.tls.ca_certificate =
             ca_certificate.as_ref().map(std::path::absolute).transpose()?;

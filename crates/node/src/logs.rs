@@ -2,7 +2,10 @@
 
 use std::io::{IsTerminal, stderr};
 
+use tracing::Level;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::prelude::*;
 
 use crate::settings::{Log, LogFormat};
 
@@ -15,8 +18,11 @@ pub fn init(log: &Log) {
         .with_env_filter(EnvFilter::new(format!("{QUIET_LIBRARIES},{}", log.level)))
         .with_writer(stderr)
         .with_ansi(stderr().is_terminal());
+    // At `trace`, libraries print the bytes that they send, and those hold tokens and keys.
+    let discreet =
+        filter_fn(|it| *it.level() != Level::TRACE || it.target().starts_with("rebundle"));
     let _already_set = match log.format {
-        LogFormat::Text => builder.try_init(),
-        LogFormat::Json => builder.json().flatten_event(true).try_init(),
+        LogFormat::Text => builder.finish().with(discreet).try_init(),
+        LogFormat::Json => builder.json().flatten_event(true).finish().with(discreet).try_init(),
     };
 }

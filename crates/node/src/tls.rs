@@ -53,6 +53,14 @@ pub(crate) fn client(tls: &Tls) -> Result<Arc<ClientConfig>, Halt> {
     Ok(Arc::new(builder.with_custom_certificate_verifier(Arc::new(verifier)).with_no_client_auth()))
 }
 
+/// The PEM text of `tls.ca_certificate`.
+pub(crate) fn authority(tls: &Tls) -> Result<Option<String>, Halt> {
+    const SETTING: &str = "tls.ca_certificate";
+    let Some(path) = &tls.ca_certificate else { return Ok(None) };
+    certificates(SETTING, path)?;
+    std::fs::read_to_string(path).map(Some).map_err(|error| unusable(SETTING, path, error))
+}
+
 fn certificates(setting: &str, path: &Path) -> Result<Vec<CertificateDer<'static>>, Halt> {
     let found: Vec<_> = CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)

@@ -4,8 +4,9 @@ use std::env;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use rebundle_client::Client;
+use rebundle_client::{Client, Error, Patience};
 use rebundle_model::Problem;
+use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::Connection;
 use serde::Serialize;
 
@@ -60,10 +61,18 @@ impl Global {
     /// Waits for a local cluster that is starting, so that a command can follow `rebundle up &`.
     pub fn client(&self) -> rebundle_client::Result<Client> {
         let began = Instant::now();
-        while let Some(missing) = self.file().filter(|file| !file.exists()) {
-            let patience = if up::is_running_beside(&missing) { UP_START } else { UP_LAUNCH };
+        while let Some(file) = self.file() {
+            let stopped = up::left_behind(&file);
+            let patience = match (&stopped, file.exists()) {
+                (Some(_), _) => Patience::default().down,
+                (None, true) => break,
+                (None, _) if up::is_running_beside(&file) => UP_START,
+                (None, _) => UP_LAUNCH,
+            };
             if began.elapsed() > patience {
-                break;
+                let Some(folder) = stopped else { break };
+                let cause = format!("no `up` of this release is running in {}", folder.display());
+                return Err(Error::Unreachable { role: Role::Scheduler, cause });
             }
             std::thread::sleep(Duration::from_millis(20));
         }

@@ -56,13 +56,15 @@ impl Launcher {
             let shown = settings.worker.scratch.display();
             Halt::new(
                 format!("cannot use the folder {shown}: {error}"),
-                "set `worker.scratch` to a folder that this user can write",
+                "set `worker.scratch` to a folder that this user can write. Under systemd, name it in \
+                 the unit's `ReadWritePaths` too",
             )
         };
         // A slot's working directory is its own folder, where relative paths would mean nothing.
         let scratch = path::absolute(&settings.worker.scratch).map_err(unusable)?;
         fs::create_dir_all(&scratch).map_err(unusable)?;
         scratch::remove_abandoned(&scratch).map_err(unusable)?;
+        Scratch::create(&scratch).map_err(unusable)?;
 
         let python = &settings.python;
         let cache = python.cache.clone().or_else(user_cache).unwrap_or(scratch.join("python"));

@@ -55,7 +55,10 @@ impl Bucket {
         sync_dir(&dir)?;
         let mut found: Vec<Stored> = paths
             .par_iter()
-            .map(|path| load(path).with_context(|| format!("{} is damaged", path.display())))
+            .map(|path| {
+                let shown = || path.canonicalize().unwrap_or_else(|_| path.clone());
+                load(path).with_context(|| format!("{} is damaged", shown().display()))
+            })
             .collect::<anyhow::Result<_>>()?;
         found.sort_unstable_by_key(|stored| stored.serial);
         let bucket = Self {

@@ -23,6 +23,8 @@ type Answer<T> = S3Result<S3Response<T>>;
 
 pub struct Backend {
     pub buckets: BTreeMap<String, Arc<Bucket>>,
+    /// What the buckets' and the drafts' paths start from.
+    pub _folder: std::fs::File,
     pub drafts: Arc<Path>,
     pub uploads: Mutex<BTreeMap<UploadName, Arc<Upload>>>,
     pub sent_bytes: Counter,

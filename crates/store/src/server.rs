@@ -1,6 +1,7 @@
 //! Starts the stand-in: its folder, its keys and its socket.
 
 use std::fs::{self, DirBuilder, File};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -105,7 +106,10 @@ impl Drop for Server {
 
 fn open(config: &Config) -> anyhow::Result<(File, Backend)> {
     DirBuilder::new().recursive(true).mode(0o700).create(&config.dir)?;
-    let dir = config.dir.canonicalize()?;
+    config.dir.canonicalize()?.ancestors().take(2).try_for_each(sync_dir)?;
+    // Every path goes through this handle, since the folder may be moved and another take its name.
+    let handle = File::open(&config.dir)?;
+    let dir = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
     let dir_lock = File::create(dir.join(".lock"))?;
     dir_lock.try_lock().context("another store is using it")?;
     let drafts = dir.join(".drafts");
@@ -119,9 +123,10 @@ fn open(config: &Config) -> anyhow::Result<(File, Backend)> {
     };
     let names = config.buckets.iter().chain(&config.private_bucket);
     let buckets = names.map(open_bucket).collect::<anyhow::Result<_>>()?;
-    dir.ancestors().take(2).try_for_each(sync_dir)?;
+    sync_dir(&dir)?;
     let backend = Backend {
         buckets,
+        _folder: handle,
         drafts: drafts.into(),
         uploads: Default::default(),
         sent_bytes: Counter::default(),

@@ -16,6 +16,7 @@ use rebundle_model::api::tables::Written;
 use rebundle_model::connection::Secret;
 use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableName};
 use serde::de::DeserializeOwned;
+use url::Url;
 
 use super::peer::{Peer, bearer, only};
 use crate::Settings;
@@ -49,6 +50,14 @@ impl Catalogs {
     pub async fn forward(&self, request: Request) -> Result<Response, Problem> {
         let (head, body) = request.into_parts();
         let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
+        // The caller's rights were judged by this path, and a URL would resolve a `..` in it.
+        let resolved = Url::parse(&format!("http://catalog{path}"));
+        if !resolved.is_ok_and(|url| url.path() == head.uri.path()) {
+            return Err(Problem::not_found(format!(
+                "nothing has the path {:.200}",
+                head.uri.path()
+            )));
+        }
         let mut request =
             self.active(&head.headers).await?.request(head.method.clone(), path, &head.headers);
         if head.method != Method::GET {

@@ -1,9 +1,7 @@
 //! Another catalog's or scheduler's HTTP API.
 
-use std::fs;
 use std::time::Duration;
 
-use anyhow::Context;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, HeaderName, Method};
 use rebundle_model::api::nodes::NodeStatus;
@@ -11,7 +9,7 @@ use rebundle_model::connection::Secret;
 use rebundle_model::release::require_same;
 use reqwest::RequestBuilder;
 
-use crate::Settings;
+use crate::{Halt, Settings};
 
 pub const PROBE_DEADLINE: Duration = Duration::from_secs(3);
 
@@ -22,10 +20,12 @@ pub struct Peer {
 
 impl Peer {
     pub fn all(settings: &Settings, urls: &[String]) -> anyhow::Result<Vec<Self>> {
-        let read = |path| fs::read_to_string(path).context("cannot read `tls.ca_certificate`");
-        let ca = settings.tls.ca_certificate.as_ref().map(read).transpose()?;
+        let ca = crate::tls::authority(&settings.tls)?;
         let peer = |url: &String| {
-            Ok(Self { url: url.clone(), http: rebundle_client::http_client(url, ca.as_deref())? })
+            Ok(Self {
+                url: url.clone(),
+                http: rebundle_client::http_client(url, ca.as_deref()).map_err(Halt)?,
+            })
         };
         urls.iter().map(peer).collect()
     }

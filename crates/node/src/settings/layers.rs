@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Halt;
 
-const PREFIX: &str = "REBUNDLE_";
+pub(super) const PREFIX: &str = "REBUNDLE_";
 /// In the environment, these are separated by commas.
 const LISTS: [&str; 2] = ["schedulers", "catalogs"];
 const FORMS: &str = "values look like `8`, `true`, `\"text\"`, `\"90s\"` or `\"512MiB\"`, and the \

@@ -4,6 +4,7 @@
 //! No flag takes a secret, and no message or `Debug` output shows one.
 
 mod layers;
+mod spelling;
 mod validate;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 pub(crate) use self::layers::Layers;
+pub(crate) use self::spelling::check_environment;
 pub(crate) use self::validate::base_url;
 use crate::Halt;
 
@@ -293,12 +295,11 @@ pub struct NodeArgs {
 impl NodeArgs {
     /// Flags override the environment, which overrides the file.
     pub fn load(&self) -> Result<Settings, Halt> {
-        const PLAIN_KEYS: [&str; 6] =
-            ["cluster_id", "token", "listen", "advertise", "schedulers", "catalogs"];
+        spelling::check_environment()?;
         let layers = Layers::default()
             .file(self.config.as_deref())?
             // Other `REBUNDLE_*` variables belong to the command line and to tests.
-            .environment(|key| key.contains('.') || PLAIN_KEYS.contains(&key))
+            .environment(|key| key.contains('.') || spelling::keys_in("").contains(&key))
             .flag("listen", self.listen)
             .flag("advertise", self.advertise.as_ref())
             .flag("worker.slots", self.slots)

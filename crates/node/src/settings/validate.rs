@@ -79,7 +79,8 @@ impl Settings {
     }
 
     fn validate_network(&self) -> Result<(), Halt> {
-        const OPT_OUT: &str = "or on a network that you trust set `tls.allow_plaintext = true`";
+        const OPT_OUT: &str = "or on a network that you trust set `tls.allow_plaintext = true`, \
+            as `init --allow-plaintext` does";
         let tls = &self.tls;
         require(
             tls.certificate.is_some() == tls.key.is_some(),
@@ -102,16 +103,22 @@ impl Settings {
         if let Some(url) = &self.advertise {
             base_url("advertise", url)?;
         }
+        let require_tls = |key, url: Url| {
+            require(
+                url.scheme() != "http" || is_loopback(&url) || tls.allow_plaintext,
+                key,
+                "use https beyond loopback",
+                &format!("write `https://` in place of `http://`, {OPT_OUT}"),
+            )
+        };
         for (key, urls) in [("schedulers", &self.schedulers), ("catalogs", &self.catalogs)] {
-            for url in urls {
-                let url = base_url(key, url)?;
-                require(
-                    url.scheme() == "https" || is_loopback(&url) || tls.allow_plaintext,
-                    key,
-                    "use https beyond loopback",
-                    &format!("write `https://` in place of `http://`, {OPT_OUT}"),
-                )?;
-            }
+            urls.iter().try_for_each(|url| require_tls(key, base_url(key, url)?))?;
+        }
+        for (key, store) in
+            [("store.endpoint", &self.store), ("state_store.endpoint", self.state_access())]
+        {
+            // The store's client explains an endpoint that is no URL.
+            Url::parse(&store.endpoint).map_or(Ok(()), |url| require_tls(key, url))?;
         }
         Ok(())
     }

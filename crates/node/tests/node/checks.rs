@@ -152,6 +152,7 @@ async fn init_writes_private_files_that_start_a_node_on_a_separate_state_store()
         format!("[store]\n{}[state_store]\n{}", section(data.access()), section(state.access()));
     std::fs::write(&config, text).unwrap();
     let args = init::Args {
+        allow_plaintext: false,
         config: Some(config),
         dir: out.clone(),
         schedulers: vec!["http://127.0.0.1:7410".into()],

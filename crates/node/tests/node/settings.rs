@@ -29,6 +29,11 @@ fn a_mistake_is_named_with_a_hint_and_no_secret() {
         ("worker.slot_scratch = 64", "`worker.slot_scratch`", "give it a unit"),
         ("listen = '192.0.2.1:7410'", "`listen` must be a loopback", "tls.allow_plaintext"),
         ("catalogs = ['http://catalog.invalid']", "`catalogs` must use https", "`https://`"),
+        (
+            "state_store = { endpoint = 'http://store.invalid', region = 'r', bucket = 'b' }",
+            "`state_store.endpoint` must use https",
+            "tls.allow_plaintext",
+        ),
         ("schedulers = ['localhost:7410']", "is not a node's URL", "write it like"),
         ("tls.key = 'key.pem'", "`tls.certificate`", "set both"),
         ("log.level = 'verbose'", "`log.level`", "a module can have"),
@@ -62,7 +67,8 @@ fn flags_override_a_file_from_any_editor_and_saving_loses_nothing() {
 /// The environment is the whole process's, so this runs itself again with one of its own.
 #[test]
 fn the_environment_overrides_the_file() {
-    const VARIABLES: [(&str, &str); 6] = [
+    const VARIABLES: [(&str, &str); 7] = [
+        ("REBUNDLE_ALLOW_SHARED_STATE", "true"),
         ("REBUNDLE_STORE__SECRET_KEY", "00123"),
         ("REBUNDLE_WORKER__SLOTS", "7"),
         ("REBUNDLE_WORKER__SLOT_MEMORY", "1GiB"),
@@ -79,6 +85,6 @@ fn the_environment_overrides_the_file() {
     let settings = load(&format!("{MINIMAL}worker.slots = 3"), NodeArgs::default()).unwrap();
     assert_eq!(settings.store.secret_key.expose(), "00123");
     assert_eq!((settings.worker.slots, settings.worker.slot_memory), (7, ByteSize::gib(1)));
-    assert!(settings.catalog.testing);
+    assert!(settings.catalog.testing && settings.allow_shared_state);
     assert_eq!(settings.schedulers, ["http://127.0.0.1:1", "http://127.0.0.1:2"]);
 }

@@ -3,13 +3,14 @@
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
+use rebundle_model::Problem;
 use rebundle_node::NodeArgs;
 use rebundle_node::users::rotation::{self, Holder};
 use serde_json::json;
 
 use crate::global::Global;
 use crate::output::counted;
-use crate::up::remember_token;
+use crate::up::{left_behind, remember_token};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -39,6 +40,10 @@ pub struct Args {
 pub async fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     let (Command::New(Args { holder, config }) | Command::RevokeOld(Args { holder, config })) =
         &command;
+    if let Some(folder) = left_behind(config) {
+        let message = format!("no `up` of this release is running in {}", folder.display());
+        return Err(Problem::conflict(message).hint("start it first").into());
+    }
     // As `init` wrote it, the file has a public address and no certificate yet. Nothing listens here.
     let listen = Some((Ipv4Addr::LOCALHOST, 0).into());
     let settings =

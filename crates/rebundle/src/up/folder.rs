@@ -4,13 +4,14 @@
 //! |---|---|
 //! | `cluster.json` | the operator's connection file |
 //! | `up.json` | what brings the same cluster back: its identity, keys, ports and options |
+//! | `*.lock` | nothing: their locks say who holds the folder |
 //! | `store/` | tables and state |
 //! | `nodes/`, `logs/`, `scratch/` | each node's settings, log and spill files |
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::ErrorKind;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -25,11 +26,15 @@ use super::options::Options;
 use crate::global::CONNECTION_FILE;
 
 const LOCK_FILE: &str = "up.lock";
+/// Held once no connection file of an earlier `up` is left.
+const CURRENT_FILE: &str = "current.lock";
+/// Held by whoever changes [`SAVED_FILE`].
+const SAVING_FILE: &str = "saving.lock";
 const SAVED_FILE: &str = "up.json";
 /// Time for the nodes of an `up` that was just killed to follow it.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Saved {
     pub store: rebundle_store::Config,
     /// None until the first start has set the store up.
@@ -43,6 +48,7 @@ pub struct Folder {
     root: PathBuf,
     /// Every node inherits it, so the folder is free only when the last of them has gone.
     pub lock: File,
+    current: File,
 }
 
 impl Folder {
@@ -50,13 +56,12 @@ impl Folder {
         let unusable = |error| Problem::invalid(format!("cannot use {}: {error}", path.display()));
         create_private_dir(path).map_err(unusable)?;
         let root = path.canonicalize().map_err(unusable)?;
-        let mut options = File::options();
-        let lock = options.append(true).create(true).mode(0o600).open(root.join(LOCK_FILE));
-        let lock = lock.map_err(unusable)?;
+        let lock = open_lock(&root.join(LOCK_FILE)).map_err(unusable)?;
+        let current = open_lock(&root.join(CURRENT_FILE)).map_err(unusable)?;
         let deadline = Instant::now() + LOCK_PATIENCE;
         loop {
             match lock.try_lock() {
-                Ok(()) => return Ok(Self { root, lock }),
+                Ok(()) => return Ok(Self { root, lock, current }),
                 Err(TryLockError::Error(error)) => return Err(unusable(error).into()),
                 Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                     tokio::time::sleep(Duration::from_millis(20)).await;
@@ -71,12 +76,24 @@ impl Folder {
         }
     }
 
+    /// Fails once the folder has been moved or deleted: its paths may now be another cluster's.
+    pub fn is_in_place(&self) -> Result<(), Problem> {
+        let identity = |it: fs::Metadata| (it.dev(), it.ino());
+        let found = fs::metadata(self.root.join(LOCK_FILE)).map(identity);
+        if found.is_ok_and(|found| self.lock.metadata().is_ok_and(|own| identity(own) == found)) {
+            return Ok(());
+        }
+        let message = format!("{} was moved or deleted, so its cluster stops", self.root.display());
+        Err(Problem::conflict(message).hint("if it was moved, run `up` with its new `--dir`"))
+    }
+
     pub fn connection_file(&self) -> PathBuf {
         self.root.join(CONNECTION_FILE)
     }
 
     /// `name` in the folder `within`, which is created.
     pub fn path(&self, within: &str, name: &str) -> anyhow::Result<PathBuf> {
+        self.is_in_place()?;
         let within = self.root.join(within);
         create_private_dir(&within)
             .with_context(|| format!("cannot create {}", within.display()))?;
@@ -104,6 +121,7 @@ impl Folder {
         if self.connection_file().exists() {
             fs::remove_file(self.connection_file())?;
         }
+        self.current.lock()?;
         Ok(saved)
     }
 
@@ -123,32 +141,82 @@ impl Folder {
         })
     }
 
+    /// Keeps the tokens that the file has: `token new` may have replaced one since it was loaded.
     pub fn save(&self, saved: &Saved) -> anyhow::Result<()> {
-        write_private(&self.root.join(SAVED_FILE), &serde_json::to_string_pretty(saved)?)
+        self.is_in_place()?;
+        edit_saved(&self.root, |earlier| {
+            let mut saved = saved.clone();
+            if let (Some(ours), Some(stored)) =
+                (&mut saved.cluster, earlier.and_then(|it| it.cluster))
+            {
+                ours.operator_token = stored.operator_token;
+                ours.scheduler_token = stored.scheduler_token;
+                ours.worker_token = stored.worker_token;
+            }
+            Some(saved)
+        })
     }
+}
+
+fn edit_saved(
+    root: &Path,
+    edit: impl FnOnce(Option<Saved>) -> Option<Saved>,
+) -> anyhow::Result<()> {
+    let turn = open_lock(&root.join(SAVING_FILE))?;
+    turn.lock()?;
+    let path = root.join(SAVED_FILE);
+    let earlier = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        bytes => Some(serde_json::from_slice(&bytes?)?),
+    };
+    edit(earlier)
+        .map_or(Ok(()), |saved| write_private(&path, &serde_json::to_string_pretty(&saved)?))
+}
+
+fn open_lock(path: &Path) -> std::io::Result<File> {
+    File::options().append(true).create(true).mode(0o600).open(path)
+}
+
+fn is_held(lock: &Path) -> bool {
+    File::open(lock)
+        .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }
 
 /// Whether an `up` holds the folder that `file` is in.
 pub fn is_running_beside(file: &Path) -> bool {
-    File::open(file.with_file_name(LOCK_FILE))
-        .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    is_held(&file.with_file_name(LOCK_FILE))
+}
+
+/// The local cluster's folder, if `file` is the connection file or a node's settings in one.
+fn folder_of(file: &Path) -> Option<PathBuf> {
+    let file = file.canonicalize().ok()?;
+    let parent = file.parent()?;
+    let root = match file.ends_with(CONNECTION_FILE) {
+        true => parent,
+        false => parent.parent().filter(|_| parent.ends_with("nodes"))?,
+    };
+    root.join(SAVED_FILE).exists().then(|| root.to_owned())
+}
+
+/// The folder, if `file` is left from an `up` that is not running there now. Its ports and tokens
+/// may then be those of another cluster: the one that the folder was copied from, or to.
+pub fn left_behind(file: &Path) -> Option<PathBuf> {
+    folder_of(file).filter(|root| !is_held(&root.join(CURRENT_FILE)))
 }
 
 /// If `config` is a node's file in a local cluster's folder, the next `up` there will use `token`.
 /// It could not start with the old one, once that is revoked.
 pub fn remember_token(config: &Path, holder: Holder, token: &Secret) -> anyhow::Result<()> {
-    let config = config.canonicalize()?;
-    let nodes = config.parent().filter(|folder| folder.ends_with("nodes"));
-    let path = nodes.map(|nodes| nodes.with_file_name(SAVED_FILE));
-    let Some(path) = path.filter(|path| path.exists()) else { return Ok(()) };
-    let mut saved: Saved = serde_json::from_slice(&fs::read(&path)?)?;
-    let Some(cluster) = &mut saved.cluster else { return Ok(()) };
-    *match holder {
-        Holder::Operator => &mut cluster.operator_token,
-        Holder::Scheduler => &mut cluster.scheduler_token,
-        Holder::Worker => &mut cluster.worker_token,
-    } = token.clone();
-    write_private(&path, &serde_json::to_string_pretty(&saved)?)
+    let Some(root) = folder_of(config) else { return Ok(()) };
+    edit_saved(&root, |mut saved| {
+        let cluster = saved.as_mut()?.cluster.as_mut()?;
+        *match holder {
+            Holder::Operator => &mut cluster.operator_token,
+            Holder::Scheduler => &mut cluster.scheduler_token,
+            Holder::Worker => &mut cluster.worker_token,
+        } = token.clone();
+        saved
+    })
 }
 
 pub fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
@@ -158,4 +226,29 @@ pub fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
 
 fn create_private_dir(path: &Path) -> std::io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_token_that_is_made_while_up_starts_is_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::hold(dir.path()).await.unwrap();
+        let mut saved = folder.load().unwrap();
+        let cluster = serde_json::json!({
+            "id": "00000000-0000-0000-0000-000000000001",
+            "store": saved.store.access(),
+            "operator_token": "old", "scheduler_token": "old", "worker_token": "old",
+        });
+        saved.cluster = Some(serde_json::from_value(cluster).unwrap());
+        folder.save(&saved).unwrap();
+        let config = folder.path("nodes", "catalog-1.toml").unwrap();
+        fs::write(&config, "").unwrap();
+
+        remember_token(&config, Holder::Worker, &"new".to_owned().into()).unwrap();
+        folder.save(&saved).unwrap();
+        assert_eq!(folder.load().unwrap().cluster.unwrap().worker_token.expose(), "new");
+    }
 }

@@ -7,6 +7,7 @@ mod options;
 mod supervisor;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -20,7 +21,7 @@ use tokio::time::sleep;
 use crate::global::Global;
 use crate::output::{self, counted, note};
 use folder::{Folder, Saved};
-pub use folder::{is_running_beside, remember_token, write_private};
+pub use folder::{is_running_beside, left_behind, remember_token, write_private};
 use options::Options;
 use rebundle_node::ports::Port;
 use supervisor::Supervisor;
@@ -56,8 +57,9 @@ pub async fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let mut saved = folder.load()?;
     saved.store.delay = args.store_delay.unwrap_or_default();
     saved.store.emulation = args.emulation;
+    let folder = Arc::new(folder);
+    let supervisor = Supervisor::new(folder.clone(), args.options.overridden_variables());
     let options = args.options.or(saved.options.clone());
-    let supervisor = Supervisor::default();
     let mut local = LocalCluster { folder, saved, options, supervisor, ports: Vec::new() };
     // Nodes die with the thread that started them, so all of this stays on the main one.
     let result = tokio::select! {
@@ -70,7 +72,7 @@ pub async fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 }
 
 struct LocalCluster {
-    folder: Folder,
+    folder: Arc<Folder>,
     saved: Saved,
     options: Options,
     supervisor: Supervisor,
@@ -125,7 +127,7 @@ impl LocalCluster {
         self.folder.save(&self.saved)?;
         let settings = self.folder.path("nodes", "store.toml")?;
         write_private(&settings, &toml::to_string(&self.saved.store)?)?;
-        self.supervisor.add(&self.folder, Role::Store, "store", &settings)?;
+        self.supervisor.add(Role::Store, "store", &settings)?;
 
         let (store, read_only) = (self.saved.store.access(), self.saved.store.read_only_access());
         let state_store = self.saved.store.private_access();
@@ -178,7 +180,7 @@ impl LocalCluster {
             settings.python.cache = Some(self.folder.path("scratch", "python")?);
             let file = self.folder.path("nodes", &format!("{name}.toml"))?;
             settings.save(&file).with_context(|| format!("cannot write {}", file.display()))?;
-            self.supervisor.add(&self.folder, role, &name, &file)?;
+            self.supervisor.add(role, &name, &file)?;
         }
         Ok(cluster.connection(&schedulers, &catalogs))
     }

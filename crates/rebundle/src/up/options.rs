@@ -1,5 +1,6 @@
 //! The shape of a local cluster: what was asked for now, else last time, else what suits the machine.
 
+use std::ffi::OsString;
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::value_parser;
 use rebundle_node::Settings;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 const DEFAULT_SLOT_MEMORY: ByteSize = ByteSize::mib(512);
 
@@ -22,6 +23,7 @@ pub struct Options {
     slots: Option<u32>,
     /// The memory of one slot, child processes included [default: 512MiB]
     #[arg(long, value_name = "SIZE")]
+    #[serde(serialize_with = "exact_size")]
     slot_memory: Option<ByteSize>,
     /// Schedulers: one active, the rest standbys [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=16))]
@@ -53,7 +55,30 @@ fn interpreter(name: &str) -> anyhow::Result<PathBuf> {
     Ok(std::path::absolute(which::which(name)?)?)
 }
 
+/// `ByteSize` would round to one decimal.
+#[allow(clippy::ref_option)]
+fn exact_size<S: Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
+    size.map(|size| size.as_u64()).serialize(serializer)
+}
+
 impl Options {
+    /// The variables that these flags override. Nodes get the flags in a file, which ranks lower.
+    pub fn overridden_variables(&self) -> Vec<OsString> {
+        let flags = [
+            ("REBUNDLE_WORKER__SLOTS", self.slots.is_some()),
+            ("REBUNDLE_WORKER__SLOT_MEMORY", self.slot_memory.is_some()),
+            ("REBUNDLE_SCHEDULER__LEASE", self.lease.is_some()),
+            ("REBUNDLE_SCHEDULER__MAX_ACTIVE", self.max_active.is_some()),
+            ("REBUNDLE_SCHEDULER__MAX_QUEUED", self.max_queued.is_some()),
+            ("REBUNDLE_CATALOG__RETENTION", self.retention.is_some()),
+            ("REBUNDLE_PYTHON__INTERPRETER", self.python.is_some()),
+        ];
+        let names = std::env::vars_os().map(|(name, _)| name);
+        names
+            .filter(|name| flags.iter().any(|(it, given)| *given && name.eq_ignore_ascii_case(it)))
+            .collect()
+    }
+
     pub fn or(self, earlier: Self) -> Self {
         Self {
             workers: self.workers.or(earlier.workers),

@@ -1,10 +1,12 @@
 //! Keeps a local cluster's processes alive, and never lets one outlive `up`.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -29,31 +31,36 @@ const TRIES_AT_START: u32 = 5;
 const STOP_GRACE: Duration = Duration::from_secs(6);
 /// Past this a log moves to `<name>.log.1`, replacing the one before.
 const MAX_LOG_BYTES: u64 = 64 << 20;
-const LOG_CHECK: Duration = Duration::from_secs(10);
+/// How often the logs' sizes and the folder's place are looked at.
+const CHECK_EVERY: Duration = Duration::from_millis(250);
 const LAST_WORDS_BYTES: u64 = 4096;
 
-#[derive(Default)]
 pub struct Supervisor {
+    folder: Arc<Folder>,
+    /// Variables that nodes do not inherit.
+    withheld: Vec<OsString>,
     nodes: Vec<Node>,
     /// Once set, nodes are restarted however often they die.
     pub started: bool,
 }
 
 impl Supervisor {
+    pub fn new(folder: Arc<Folder>, withheld: Vec<OsString>) -> Self {
+        Self { folder, withheld, nodes: Vec::new(), started: false }
+    }
+
     /// Starts `rebundle <role> --config <settings>`. Secrets stay in that file.
-    pub fn add(
-        &mut self,
-        folder: &Folder,
-        role: Role,
-        name: &str,
-        settings: &Path,
-    ) -> anyhow::Result<()> {
+    pub fn add(&mut self, role: Role, name: &str, settings: &Path) -> anyhow::Result<()> {
+        let folder = &self.folder;
         let log_path = folder.path("logs", &format!("{name}.log"))?;
         let log =
             File::options().read(true).append(true).create(true).mode(0o600).open(&log_path)?;
         let mut command = std::process::Command::new(std::env::current_exe()?);
         command.arg(role.to_string()).arg("--config").arg(settings);
         command.stdin(folder.lock.try_clone()?).stdout(log.try_clone()?).stderr(log.try_clone()?);
+        for name in &self.withheld {
+            command.env_remove(name);
+        }
         rebundle_node::die_with_parent(&mut command);
         let mut command = Command::from(command);
         // Its own group keeps Ctrl-C from it, so that `up` can stop the nodes in order.
@@ -86,8 +93,10 @@ impl Supervisor {
 
     /// Deals with the next death, restart or log check. Cancel-safe.
     pub async fn tend(&mut self) -> anyhow::Result<()> {
-        let started = self.started;
-        let nodes = select_all(self.nodes.iter_mut().map(|node| Box::pin(node.tend(started))));
+        let (started, folder) = (self.started, &*self.folder);
+        folder.is_in_place()?;
+        let nodes =
+            select_all(self.nodes.iter_mut().map(|node| Box::pin(node.tend(started, folder))));
         nodes.await.0
     }
 
@@ -129,19 +138,20 @@ impl Node {
         }
     }
 
-    async fn tend(&mut self, started: bool) -> anyhow::Result<()> {
+    async fn tend(&mut self, started: bool, folder: &Folder) -> anyhow::Result<()> {
         if let Err(error) = self.rotate_log() {
             note(format_args!("warning: cannot rotate {}: {error}", self.log_path.display()));
         }
         match &mut self.life {
             Life::Running { child, since } => {
-                if let Ok(status) = timeout(LOG_CHECK, child.wait()).await {
+                if let Ok(status) = timeout(CHECK_EVERY, child.wait()).await {
                     let lived = since.elapsed();
                     self.died(status?, lived, started)?;
                 }
             }
             Life::Dead { until } => {
                 sleep_until(*until).await;
+                folder.is_in_place()?;
                 // A machine that is out of processes or memory now may not be in a moment.
                 self.life = Life::begin(&mut self.command).unwrap_or_else(|error| {
                     note(format_args!("warning: {}: {error:#}", self.name));

@@ -70,6 +70,13 @@ impl TracedStore {
 
     fn steps(&self) -> Vec<Step> {
         let trace = fs::read_to_string(self.shell.path("trace")).unwrap();
+        // The store names files by a handle on its folder, and strace shows open ones by their path.
+        let mut pieces = trace.split("/proc/self/fd/");
+        let mut trace = pieces.next().unwrap().to_owned();
+        for piece in pieces {
+            trace += &self.shell.path("store").to_string_lossy();
+            trace += piece.trim_start_matches(|it: char| it.is_ascii_digit());
+        }
         trace.split_inclusive('\n').filter(|line| line.ends_with('\n')).filter_map(step).collect()
     }
 }

@@ -35,6 +35,7 @@ mod readme;
 mod real_data;
 mod refusals;
 mod runs;
+mod settings;
 mod shrinking;
 mod stale_nodes;
 mod store_faults;

@@ -117,3 +117,58 @@ fn a_node_that_halts_stops_the_cluster_with_its_message() {
     cluster.run("up --dir cluster").exits(2).says("(exit status: 78): ").says("\nhint: ");
     assert!(!cluster.path("cluster/cluster.json").exists());
 }
+
+#[test]
+fn a_copy_of_the_folder_does_not_reach_the_original() {
+    let cluster = with_numbers("", 1);
+    fs::create_dir_all(cluster.path("copy/nodes")).unwrap();
+    for file in ["cluster.json", "up.json", "up.lock", "nodes/catalog-1.toml"] {
+        fs::copy(cluster.path("cluster").join(file), cluster.path("copy").join(file)).unwrap();
+    }
+    cluster.run("drop numbers --cluster copy").exits(4).says("no `up` of this release is running");
+    cluster.run("token new worker --config copy/nodes/catalog-1.toml").exits(2);
+    cluster.ok("table numbers");
+}
+
+#[test]
+fn a_cluster_whose_folder_is_moved_stops_and_writes_nothing_under_the_old_name() {
+    let shell = Shell::default();
+    let up = shell.spawn("up --dir here --workers 0");
+    up.until_it_says("Ready in");
+    fs::rename(shell.path("here"), shell.path("there")).unwrap();
+    up.finish().exits(2).says("was moved or deleted");
+    assert!(!shell.path("here").exists());
+    shell.spawn("up --dir there").until_it_says("Ready in");
+}
+
+#[test]
+fn a_store_follows_its_folder() {
+    use object_store::ObjectStoreExt;
+    use rebundle_store::{Config, Server};
+
+    let shell = Shell::default();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let first = Server::start(Config::generate(shell.path("here"))).await.unwrap();
+        fs::rename(shell.path("here"), shell.path("there")).unwrap();
+        let second = Server::start(Config::generate(shell.path("here"))).await.unwrap();
+        let stores = [&first, &second].map(|it| rebundle_s3::connect(&it.access()).unwrap());
+        let (key, bodies) = ("key".into(), ["first", "second"]);
+        for (store, body) in stores.iter().zip(bodies) {
+            store.put(&key, body.into()).await.unwrap();
+        }
+        for (store, body) in stores.iter().zip(bodies) {
+            assert_eq!(store.get(&key).await.unwrap().bytes().await.unwrap(), body);
+        }
+    });
+}
+
+#[test]
+fn flags_override_the_environment_and_are_remembered_exactly() {
+    let shell = Shell::default().env("REBUNDLE_WORKER__SLOTS", "3");
+    let mut cluster = Cluster::start_in(shell, "--workers 1 --slots 1 --slot-memory 1070MiB");
+    assert_eq!(cluster.nodes(Role::Worker)[0].slots, 1);
+    cluster.stop(Signal::TERM);
+    cluster.up("");
+    let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/worker-1.toml"));
+    assert_eq!(settings.unwrap().worker.slot_memory.as_u64(), 1070 << 20);
+}

@@ -193,3 +193,23 @@ fn a_session_cannot_write_and_ends_with_its_user() {
         other => Err(other),
     });
 }
+
+#[test]
+fn a_session_reaches_nothing_beyond_the_users_api() {
+    use std::io::{Read, Write};
+
+    let cluster = crate::with_numbers("", 1);
+    cluster.ok("run double.sql --into t");
+    let link = cluster.ok("web").stdout;
+    let (url, session) = link.trim().split_once("/#session=").unwrap();
+    for up in ["../../..", "%2e%2e/%2E./.%2e", "x\\..\\..\\..\\.."] {
+        // An HTTP client would resolve the path itself.
+        let mut socket = std::net::TcpStream::connect(&url["http://".len()..]).unwrap();
+        let path = format!("/api/v1/tables/{up}/iceberg/v1/namespaces/default/tables/t");
+        let headers = format!("authorization: Session {session}\r\nconnection: close");
+        write!(socket, "GET {path} HTTP/1.1\r\nhost: test\r\n{headers}\r\n\r\n").unwrap();
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 404"), "{up}: {answer}");
+    }
+}
