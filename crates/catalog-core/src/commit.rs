@@ -205,7 +205,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         let reject = |why| Ok(Ruling::Answer(JobAnswer::Rejected(why)));
         let recorded = |outcome| Ok(Ruling::Answer(JobAnswer::Recorded(outcome)));
         let held = self.txn.find(&keys::partition(run.opened.table, job.bundle))?;
-        let newer = self.newer_run(run, held.as_ref()).filter(|newer| *newer != job.run);
+        let newer = held.as_ref().filter(|it| it.seq > run.opened.seq).map(|it| it.job.run.clone());
         let jobs = self.txn.find(&keys::jobs(&job.run, job.bundle))?;
         match run.standing(progress, jobs.as_ref(), job) {
             Standing::Recorded(earlier) if earlier.manifest != *manifest => {
@@ -271,15 +271,6 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             }
             (Manifest::Restore, None) => reject(format!("job {job} is not part of a rollback")),
         }
-    }
-
-    /// The run whose bundle `run` must leave alone.
-    fn newer_run(&self, run: &Run, held: Option<&Held>) -> Option<RunId> {
-        // Publishing replaces every bundle at once.
-        let retired = self.tables.get(&run.opened.table).and_then(|table| table.retired.as_ref());
-        let published = retired.and_then(|retired| retired.successor.clone());
-        let newer = held.filter(|held| held.seq > run.opened.seq);
-        published.or_else(|| newer.map(|held| held.job.run.clone()))
     }
 
     /// What a job comes to whose bundle the newer run `by` has taken.

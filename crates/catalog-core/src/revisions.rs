@@ -3,7 +3,7 @@
 //! One counter orders all that happens to tables' names, and each name keeps the count at which
 //! something last did: an edit was tried, or a run that writes it opened or finished. That record
 //! outlives the table, so it tells apart every table that has had the name, and every time that none
-//! had. Commits do not count, so a table can be replaced while a run is at work on it.
+//! had. Commits do not count.
 
 use crate::keys::{self, Key};
 use crate::store::Typed;

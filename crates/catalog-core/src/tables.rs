@@ -106,8 +106,8 @@ fn normalised(listing: Listing) -> Result<Listing> {
 
 /// Gives a target another name, in one step with retiring the table that had it.
 ///
-/// Runs that read either table go on, since they pinned its identity. What a run still sends to
-/// the replaced table is superseded, as if a newer run had written every bundle.
+/// Runs that read either table go on, since they pinned its identity. No run may have anything left
+/// to write in either: its work would be missing if the publish were undone.
 pub fn publish(
     txn: &mut Txn,
     from: &TableName,
@@ -133,6 +133,7 @@ pub fn publish(
         if matches!(replaced.kind, TableKind::Imported(_)) {
             return Err(is_source(&name));
         }
+        refuse_if_written(txn, &replaced)?;
         if !allow_shrink {
             refuse_to_shrink(txn, &table, &replaced)?;
             lineage::refuse_to_publish_a_mixture(txn, &table)?;

@@ -58,7 +58,6 @@ pub enum Seen {
     RollbackConflicted,
     RunConflicted,
     NameRestored,
-    SupersededByPublish,
     Abandoned,
     SubmitRetried,
     SubmitHeldUp,

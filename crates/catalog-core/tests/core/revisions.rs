@@ -94,7 +94,9 @@ fn commits_and_other_tables_hold_up_no_edit_but_a_revision_from_the_future_does(
     assert_eq!(catalog.commit(&commit), committed(1));
     catalog.write("other", "other", 0..1, 1);
     is_too_late(&mut catalog, publish("draft", "live"), u64::MAX);
-    catalog.command(Command::Edit(publish("draft", "live"), seen)).unwrap();
+    // The revision is good, so the run that is in the way is named.
+    let problem = catalog.command(Command::Edit(publish("draft", "live"), seen)).unwrap_err();
+    assert_eq!(problem.message, "run `busy` has not finished writing `live`");
 }
 
 #[test]

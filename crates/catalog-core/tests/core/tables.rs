@@ -188,10 +188,28 @@ fn a_dropped_table_goes_after_the_retention_time_but_its_outcomes_stay() {
 }
 
 #[test]
-fn publishing_swaps_the_whole_table_and_supersedes_runs_on_the_replaced_one() {
+fn no_table_is_published_over_while_a_run_or_a_rollback_could_still_write_it() {
+    for is_rollback in [false, true] {
+        let mut catalog = Harness::new();
+        catalog.write("old", "swaps", 0..2, 1);
+        catalog.write("new", "swaps_v2", 0..2, 2);
+        if is_rollback {
+            catalog.open_rollback("slow", "old").unwrap();
+        } else {
+            catalog.open("slow", "swaps", 0..1);
+        }
+        let forced = Edit::Publish { table: id("swaps_v2"), name: id("swaps"), allow_shrink: true };
+        let problem = catalog.edit(forced).unwrap_err();
+        assert_eq!(problem.message, "run `slow` has not finished writing `swaps`");
+        catalog.close("slow");
+        catalog.publish("swaps_v2", "swaps").unwrap();
+    }
+}
+
+#[test]
+fn publishing_swaps_the_whole_table_and_keeps_the_replaced_one_for_its_readers() {
     let mut catalog = Harness::new();
     catalog.write("old", "swaps", 0..2, 1);
-    catalog.open("slow", "swaps", 0..1);
     catalog.write("new", "swaps_v2", 1..3, 2);
     let problem = catalog.publish("swaps_v2", "swaps").unwrap_err();
     assert_eq!(problem.message, "`swaps_v2` lacks blocks 0:1000, which `swaps` has");
@@ -201,9 +219,6 @@ fn publishing_swaps_the_whole_table_and_supersedes_runs_on_the_replaced_one() {
     assert_eq!(catalog.rows("swaps"), [(1, 2), (2, 2)]);
     assert_eq!(read::tables(&catalog.state).unwrap().len(), 1);
 
-    let late = catalog.stage("slow.0.0", 9);
-    assert_eq!(catalog.commit(&late), superseded("new"));
-    catalog.close("slow");
     catalog.collect();
     assert_eq!(catalog.bucket.len(), 4, "readers of the replaced table may still be at work");
     catalog.wait(RETENTION);

@@ -1,4 +1,4 @@
-use rebundle_catalog_core::{Edit, Sighting, read};
+use rebundle_catalog_core::{Sighting, read};
 use rebundle_model::BundleId;
 use rebundle_model::catalog_link::{Call, CallAnswer, Commit, JobAnswer, OpenKind};
 use rebundle_model::digest::RowDigest;
@@ -133,17 +133,6 @@ fn rollbacks_and_restores_pass_through_runs_that_kept_files() {
     assert_eq!(catalog.undo("back", OpenKind::Restore(id("first"))).unwrap(), [committed(5)]);
     catalog.expire_all();
     assert_eq!((catalog.rows("swaps"), catalog.maker()), (vec![(0, 5)], "first".into()));
-}
-
-#[test]
-fn a_table_that_was_published_over_keeps_nothing() {
-    let mut catalog = Harness::new();
-    catalog.upload_rows("first", 5);
-    catalog.open("again", "swaps", 0..1);
-    catalog.write("other", "next", 0..1, 5);
-    let publish = Edit::Publish { table: id("next"), name: id("swaps"), allow_shrink: false };
-    catalog.edit(publish).unwrap();
-    assert_eq!(catalog.commit(&keeping("again.0.0", 5)), superseded("other"));
 }
 
 #[test]

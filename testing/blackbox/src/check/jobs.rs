@@ -199,10 +199,8 @@ fn respect_the_order(history: &History<'_>, commits: &Commits<'_>, found: &mut F
         let commits = |bundle| commits.get(&(table, bundle)).into_iter().flatten();
         // An undo also leaves alone a bundle that is right already, which has a check of its own.
         let since = if run.work.is_undo() { RunSeq(0) } else { last.seq };
-        let is_replacing = |it: &Request| matches!(it, Request::Publish { table: new, name } if new != table && *name == last.table.name());
-        let table_replaced = history.calls(is_replacing).any(|call| call.end > run.submitted_at());
         for bundle in bundles_in(last, BundleState::Superseded) {
-            let deserved = table_replaced || commits(bundle).any(|commit| commit.seq > since);
+            let deserved = commits(bundle).any(|commit| commit.seq > since);
             require!(
                 found,
                 RunOrder,

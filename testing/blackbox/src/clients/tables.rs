@@ -12,7 +12,7 @@ use crate::record::{DONE, INVALID, Request, Work, name_of};
 use crate::source::SPARSE;
 
 impl Clients<'_> {
-    /// Fills a new table and publishes it over one that a run is still writing.
+    /// Fills a new table and publishes it over one that a run is still writing, until that is accepted.
     pub(super) fn publisher(&self, rng: &mut ChaCha8Rng) {
         let mut live: Option<String> = None;
         while self.recorder.pause(rng.random_range(0..2000)) {
@@ -57,8 +57,13 @@ impl Clients<'_> {
     fn vacate(&self, table: &str, order: Request) {
         let look = Request::Table(name_of(table).into());
         self.persist(|| {
-            let is_gone = self.recorder.until_known(&order).code == DONE
-                || self.recorder.until_known(&look).code == INVALID;
+            let answer = self.recorder.until_known(&order);
+            // A run that has stopped on the table to replace is in the way until it is closed.
+            let named = answer.said.split("`rebundle close ").skip(1);
+            for run in named.filter_map(|rest| rest.split('`').next()?.parse().ok()) {
+                self.recorder.send(Request::Close(run));
+            }
+            let is_gone = answer.code == DONE || self.recorder.until_known(&look).code == INVALID;
             is_gone.then_some(())
         });
     }

@@ -106,7 +106,6 @@ pub struct Oracle {
     jobs: BTreeMap<JobId, Job>,
     tables: BTreeMap<TableId, Table>,
     purged: BTreeSet<TableId>,
-    ever_published_over: BTreeSet<TableId>,
     imports: BTreeMap<(TableId, TableVersion), Listing>,
     /// Every swap that a bundle of a target has had, oldest first.
     swaps: BTreeMap<(TableId, BundleId), Vec<Swap>>,

@@ -120,9 +120,6 @@ impl Oracle {
             self.coverage
                 .hit_if(old.retired.is_some() && table.retired.is_none(), Seen::NameRestored);
         }
-        if table.retired.as_ref().is_some_and(|it| it.successor.is_some()) {
-            self.ever_published_over.insert(table.id);
-        }
         self.tables.insert(table.id, table);
     }
 
@@ -187,10 +184,6 @@ impl Oracle {
         Ok(())
     }
 
-    fn is_published_over(&self, table: TableId) -> bool {
-        self.tables[&table].retired.as_ref().is_some_and(|retired| retired.successor.is_some())
-    }
-
     fn note_swap(
         &mut self,
         id: &JobId,
@@ -252,9 +245,6 @@ impl Oracle {
         let run = &self.runs[&id.run];
         match (&job.outcome, &job.manifest) {
             (Outcome::Committed { .. }, _) => {}
-            (Outcome::Superseded { .. }, _) if self.is_published_over(run.opened.table) => {
-                self.coverage.hit(Seen::SupersededByPublish);
-            }
             (Outcome::Superseded { .. }, _) => self.check_superseded(id)?,
             (Outcome::Conflicted { .. }, _) => self.check_conflicted(id)?,
             (Outcome::Failed { .. }, Manifest::Files(files) | Manifest::Digested { files, .. }) => {

@@ -166,7 +166,7 @@ impl Oracle {
     }
 
     /// In the end a bundle holds the wrong rows only where a rollback is known to have stopped
-    /// short, or a publish cut a run off.
+    /// short.
     pub(super) fn audit_rollbacks(&self) -> Verdict {
         for (&(table, bundle), history) in &self.swaps {
             let last = history.last().expect("a history begins with a swap");
@@ -178,7 +178,7 @@ impl Oracle {
                     && self.settled(id, bundle).is_none()
             });
             ensure!(
-                last.content == due || stopped_short || self.ever_published_over.contains(&table),
+                last.content == due || stopped_short,
                 Promise::Rollbacks,
                 "bundle {bundle} has {:?} from {}, where {due:?} is due",
                 last.content,
