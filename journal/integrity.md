@@ -27,7 +27,7 @@ one body that differs from its checksum, and halt if it is stored.
 
 Page CRCs cover what the upload's checksum cannot: the way back, and the time at rest. The `parquet`
 crate, which writes our nested columns, has no option for them, so its pages get new headers. Page
-headers and the footer have no CRC in Parquet. `verify` checks whole files.
+headers and the footer have no CRC in Parquet, so the catalog records the footer's. `verify` checks whole files.
 
 Both run over compressed output. The dozen writes 7 GB in 76 CPU seconds, so together they add 0.3 s,
 or 0.4%, and would add 1.2% to a path three times as fast. That is computed from the table, not

@@ -8,6 +8,7 @@ mod error;
 mod io;
 mod page_header;
 mod read;
+mod scratch;
 mod types;
 mod write;
 
@@ -16,6 +17,7 @@ pub use io::{Io, Limits};
 pub use read::{
     ColumnPredicate, Footer, Input, Keep, Prune, Route, Scan, ScanBatch, ScanOptions, is_true,
 };
+pub use scratch::{ScratchFile, ScratchReader, ScratchWriter};
 pub use types::{
     Content, LITTLE_ENDIAN, check_fits, conform, conform_keeping_layouts, dense_type,
     little_endian_columns, output_columns, output_columns_with_block, scan_schema, target_schema,

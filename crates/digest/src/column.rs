@@ -50,6 +50,10 @@ impl ColumnHash {
 
     /// `array` has the target's type, and `to` is for its rows from `start` on.
     pub fn add(&self, array: &dyn Array, start: usize, to: &mut [u128]) {
+        // Lists that are all empty or null have no items, and the fast paths look at the first.
+        if to.is_empty() {
+            return;
+        }
         let rows = start..start + to.len();
         let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
         let nulls = nulls.map(|nulls| nulls.slice(start, to.len()));

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::array::*;
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{Field, Int32Type};
 use rebundle_columnar::output_columns;
@@ -167,6 +167,26 @@ fn lists_differ_by_order_nulls_and_where_they_end() {
         of([list(&[1, 2]), list(&[0])]),
         of([list(&[1, 2]), Some(vec![None])]),
     ]);
+}
+
+#[test]
+fn lists_and_maps_of_any_type_may_have_no_items() {
+    use DataType::*;
+    let flat = every_type(1).columns().iter().map(|it| it.data_type().clone()).collect();
+    let types = [flat, vec![Binary, BinaryView, Utf8View, FixedSizeBinary(20)]].concat();
+    for ty in types {
+        let (none, field) = (new_empty_array(&ty), |name| Field::new(name, ty.clone(), true));
+        let of = |nulls: Option<NullBuffer>| {
+            let offsets = OffsetBuffer::new_zeroed(2);
+            let parts = vec![field("key").with_nullable(false), field("value")];
+            let pairs = StructArray::new(parts.into(), vec![none.clone(); 2], None);
+            let entries = Field::new("entries", pairs.data_type().clone(), false).into();
+            let map = MapArray::new(entries, offsets.clone(), pairs, nulls.clone(), false);
+            let list = ListArray::new(field("item").into(), offsets, none.clone(), nulls);
+            [Arc::new(list) as ArrayRef, Arc::new(map)].map(|it| digest(&batch([("x", it)])))
+        };
+        assert_all_differ([of(None), of(Some(NullBuffer::new_null(2)))].concat());
+    }
 }
 
 #[test]

@@ -87,6 +87,7 @@ impl From<rebundle_columnar::Error> for Fault {
                 return Self::with_cause(&cause, &detail);
             }
             Error::Output(problem) => return problem.into(),
+            Error::Scratch { .. } => return Self::scratch(error),
             Error::Changed { .. } => "a source file has changed or gone",
             Error::Corrupt { .. } => "a source file is damaged",
             Error::TooLarge { .. } => "a page of a source file does not fit in the slot's memory",

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use datafusion::execution::DiskManager;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use rebundle_model::plan::{self, Language, RunPlan};
 use rebundle_model::slot_link::{Check, Checked, SlotSetup};
@@ -11,7 +10,7 @@ use rebundle_sql::Select;
 
 use crate::budget::Budget;
 use crate::python::{self, PythonFunction};
-use crate::sql::{EvenPool, ScratchFolder, SqlFunction};
+use crate::sql::{EvenPool, SqlFunction};
 use crate::task::Stores;
 use crate::{Function, check};
 
@@ -24,10 +23,9 @@ pub struct Languages {
 impl Languages {
     pub fn new(setup: &SlotSetup) -> anyhow::Result<Self> {
         let pool = EvenPool::new(Budget::new(setup.memory).operators());
-        let files = Arc::new(ScratchFolder(setup.scratch.clone()));
         let operators = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(pool))
-            .with_disk_manager_builder(DiskManager::builder().with_temp_file_factory(files))
+            .with_disk_manager_builder(rebundle_sql::spill_to(setup.scratch.clone()))
             .build_arc()?;
         Ok(Self { operators, python: rebundle_python::Host::new(setup) })
     }

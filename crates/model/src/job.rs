@@ -21,6 +21,9 @@ pub struct DataFile {
     pub checksum: String,
     /// What the store called this content when the upload finished.
     pub etag: String,
+    /// CRC-32 of the footer, which readers check. Releases before 0.3.0 recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub footer_crc: Option<u32>,
     /// From the lowest block in the file to one past the highest.
     pub blocks: BlockRange,
 }
@@ -34,6 +37,7 @@ impl DataFile {
             bytes: self.bytes,
             rows: self.rows,
             etag: self.etag.clone(),
+            footer_crc: self.footer_crc,
             blocks: self.blocks,
         }
     }

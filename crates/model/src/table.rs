@@ -43,6 +43,9 @@ pub struct SourceFile {
     pub rows: u64,
     /// Sent as `If-Match` with every read, so that a file changed after import fails loudly.
     pub etag: String,
+    /// CRC-32 of the footer, which readers check. Releases before 0.3.0 recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub footer_crc: Option<u32>,
     /// The blocks that the file stands for. Every row is inside.
     pub blocks: BlockRange,
 }

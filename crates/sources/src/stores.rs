@@ -64,12 +64,14 @@ pub fn store_problem(error: impl Borrow<object_store::Error>) -> Problem {
 }
 
 pub fn read_problem(error: rebundle_columnar::Error) -> Problem {
-    use rebundle_columnar::Error::{Changed, Corrupt, Output, Store, TooLarge};
+    use rebundle_columnar::Error::{Changed, Corrupt, Output, Scratch, Store, TooLarge};
     match error {
         Store { source, .. } => store_problem(source),
         Changed { key, reason } => Problem::conflict(format!("{key} has changed: {reason}"))
             .hint("`rebundle verify` names a target's damaged bundles; import a source again"),
-        Corrupt { .. } | TooLarge { .. } | Output(_) => Problem::invalid(error.to_string()),
+        Corrupt { .. } | TooLarge { .. } | Scratch { .. } | Output(_) => {
+            Problem::invalid(error.to_string())
+        }
     }
 }
 

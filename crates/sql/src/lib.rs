@@ -9,6 +9,7 @@ mod exact;
 mod patch;
 mod select;
 mod size;
+mod spill;
 mod walk;
 
 pub use errors::{duplicate, problem};
@@ -16,4 +17,5 @@ pub use exact::LISTING;
 pub use patch::Patch;
 pub use rebundle_abi::OutputKinds;
 pub use select::{Select, Table};
+pub use spill::spill_to;
 pub use walk::any_node;

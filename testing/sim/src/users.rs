@@ -171,6 +171,7 @@ fn source(scenario: &Scenario, edition: u64) -> Import {
                 key: format!("logs/{edition}/{bundle}-{part}.parquet"),
                 bytes: rows * 1000,
                 rows,
+                footer_crc: None,
                 etag: "imported".into(),
                 blocks: BlockRange { start, end: end + dice.pick(&[0, 0, 0, 500]) },
             });

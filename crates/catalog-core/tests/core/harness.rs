@@ -283,7 +283,15 @@ impl Harness {
         let key = format!("{}/1-{attempt}/0.parquet", layout::job(table, &job));
         let (bytes, etag) = (rows * 10, format!("etag-{attempt}"));
         self.bucket.insert(key.clone(), Sighting::Found { bytes, etag: etag.clone() });
-        DataFile { key, bytes, rows, checksum: "0".repeat(16), etag, blocks: job.bundle.blocks() }
+        DataFile {
+            key,
+            bytes,
+            rows,
+            checksum: "0".repeat(16),
+            footer_crc: None,
+            etag,
+            blocks: job.bundle.blocks(),
+        }
     }
 
     pub fn stage(&mut self, job: &str, rows: u64) -> Commit {
@@ -307,6 +315,7 @@ impl Harness {
             key: format!("logs/{bundle}.parquet"),
             bytes: 100,
             rows: 10,
+            footer_crc: None,
             etag: "etag".into(),
             blocks: BundleId(*bundle).blocks(),
         };

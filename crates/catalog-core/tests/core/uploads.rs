@@ -25,7 +25,15 @@ fn upload(catalog: &mut Harness, table: &str, contents: &[u64]) -> Vec<SourceFil
         let (key, etag) = (ToString::to_string(place), "etag".to_owned());
         catalog.bucket.insert(key.clone(), Sighting::Found { bytes: 1, etag: etag.clone() });
         let blocks = BundleId(*content).blocks();
-        SourceFile { bucket: DATA_BUCKET.into(), key, bytes: 1, rows: 1, etag, blocks }
+        SourceFile {
+            bucket: DATA_BUCKET.into(),
+            key,
+            bytes: 1,
+            rows: 1,
+            footer_crc: None,
+            etag,
+            blocks,
+        }
     };
     places.iter().zip(contents).map(put).collect()
 }

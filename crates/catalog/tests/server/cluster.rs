@@ -140,6 +140,7 @@ impl Cluster {
             bytes: 4,
             rows: 1,
             checksum: "0".repeat(16),
+            footer_crc: None,
             etag: put.e_tag.unwrap(),
             blocks: job.bundle.blocks(),
         };

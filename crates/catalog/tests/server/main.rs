@@ -134,6 +134,7 @@ fn import_of(bucket: &str, keys: impl IntoIterator<Item = String>) -> Import {
         key,
         bytes: 100,
         rows: 10,
+        footer_crc: None,
         etag: "etag".into(),
         blocks: BundleId(bundle).blocks(),
     };

@@ -26,6 +26,7 @@ const TRAILER_BYTES: u64 = 8;
 pub struct Footer {
     metadata: Arc<ParquetMetaData>,
     schema: SchemaRef,
+    crc: u32,
 }
 
 impl Footer {
@@ -87,7 +88,8 @@ impl Footer {
             let metadata = ParquetMetaDataReader::decode_metadata(encoded)?;
             let file = metadata.file_metadata();
             let schema = parquet_to_arrow_schema(file.schema_descr(), file.key_value_metadata())?;
-            Ok(Self { metadata: Arc::new(metadata), schema: Arc::new(schema) })
+            let crc = crc32fast::hash(&tail[start..]);
+            Ok(Self { metadata: Arc::new(metadata), schema: Arc::new(schema), crc })
         })?;
         footer.check(file_bytes).map_err(|reason| Error::corrupt(key, reason))?;
         Ok(footer)
@@ -116,6 +118,29 @@ impl Footer {
             return Err("its row groups do not add up to its row count");
         }
         Ok(())
+    }
+
+    /// Of all its bytes, the last eight included.
+    pub fn crc(&self) -> u32 {
+        self.crc
+    }
+
+    /// Whether the schema lacks `column` only because its name is damaged there. Each chunk repeats
+    /// its column's path, which the decoder skips. `tail` ends with this footer.
+    pub(super) fn misspells(&self, column: &str, tail: &[u8]) -> bool {
+        let has_chunk = |name: &str| {
+            // In Thrift: the next field is a list, of text, whose first item has this length.
+            let is_path = |at: &[u8]| {
+                at[0] == 0x19
+                    && at[1] & 0xf == 8
+                    && usize::from(at[2]) == name.len()
+                    && at[3..] == *name.as_bytes()
+            };
+            tail.windows(3 + name.len()).any(is_path)
+        };
+        self.leaves(column).is_empty()
+            && has_chunk(column)
+            && !self.schema.fields().iter().all(|field| has_chunk(field.name()))
     }
 
     /// The columns, as the file spells them.

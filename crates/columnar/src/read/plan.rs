@@ -144,7 +144,7 @@ impl Planner {
         Input { store, file }: Input,
         first_row: u64,
     ) -> impl Future<Output = Result<OpenFile, Error>> + use<> {
-        let SourceFile { key, bytes, rows, etag, blocks, .. } = file;
+        let SourceFile { key, bytes, rows, etag, footer_crc, blocks, .. } = file;
         let small = self.share(8) / FILES_AHEAD as u64;
         // Footers grow with their files. A guess that is too small costs one more request.
         let tail_bytes =
@@ -154,6 +154,19 @@ impl Planner {
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             let fetch = Footer::fetch(&object, tail_bytes);
             let (footer, tail) = options.io.timed(Use::Input, tail_bytes as usize, fetch).await?;
+            let is_damaged = match footer_crc {
+                Some(crc) => crc != footer.crc(),
+                None => {
+                    let length = Footer::length(&object.key, &tail, bytes)? as usize;
+                    let tested = options.routes.iter().flat_map(|route| &route.predicates);
+                    (options.schema.fields().iter().map(|field| field.name()))
+                        .chain(tested.map(|predicate| &predicate.column))
+                        .any(|name| footer.misspells(name, &tail[tail.len() - length..]))
+                }
+            };
+            if is_damaged {
+                return Err(Error::corrupt(&object.key, "its footer is damaged"));
+            }
             if footer.rows() != rows {
                 let reason = format!("it has {} rows, not {rows}", footer.rows());
                 return Err(Error::Changed { key: object.key.clone(), reason });

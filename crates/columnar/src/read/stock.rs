@@ -158,8 +158,7 @@ impl StockDecoder {
 }
 
 pub(super) fn unspilled(file: &OpenFile, error: ArrowError) -> Error {
-    let reason = format!("its columns are too many to hold, and scratch disk failed: {error}");
-    Error::TooLarge { key: file.object.key.clone(), reason }
+    Error::Scratch { key: file.object.key.clone(), reason: error.to_string() }
 }
 
 impl RowGroups for StockDecoder {

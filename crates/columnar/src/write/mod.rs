@@ -227,11 +227,12 @@ impl FileWriter {
         );
         let (metadata, mut footer) = (ParquetMetaData::new(file, self.groups), Vec::new());
         ParquetMetaDataWriter::new(&mut footer, &metadata).finish().map_err(unwritable)?;
+        let footer_crc = Some(crc32fast::hash(&footer));
         self.upload.append(footer.into());
         let (rows, uploaded) = (self.rows, self.upload.finish());
         Ok(Some(async move {
             let Uploaded { key, bytes, checksum, etag } = uploaded.await?;
-            Ok(DataFile { key, bytes, rows, checksum, etag, blocks })
+            Ok(DataFile { key, bytes, rows, checksum, etag, footer_crc, blocks })
         }))
     }
 }

@@ -5,7 +5,7 @@ use arrow::array::{ArrayRef, AsArray, BinaryArray, Int64Array, ListArray, Record
 use arrow::datatypes::{DataType, Int64Type};
 use object_store::ObjectStoreExt;
 use parquet::file::metadata::ParquetMetaDataReader;
-use rebundle_columnar::{Error, Footer, Scan, ScanOptions};
+use rebundle_columnar::{Error, FileWriter, Footer, Scan, ScanOptions};
 
 use crate::heap::peak;
 use crate::random::Random;
@@ -132,6 +132,35 @@ async fn failure(scan: &mut Scan) -> Error {
         match scan.next().await {
             Ok(next) => assert!(next.is_some(), "the scan ended well"),
             Err(error) => return error,
+        }
+    }
+}
+
+/// A file of an earlier release has no recorded checksum, so only its names can be checked.
+#[tokio::test]
+async fn a_damaged_footer_is_not_read_as_other_rows() {
+    let column: ArrayRef = Arc::new(Int64Array::from_iter_values(0..9));
+    let batch =
+        RecordBatch::try_from_iter([("block", column.clone()), ("amount", column)]).unwrap();
+    let store = Arc::new(Watched::default());
+    let options = write_options(&batch, 16 << 20);
+    let mut writer = FileWriter::new(store.clone(), "file".into(), &options).unwrap();
+    writer.write(&batch).await.unwrap();
+    let recorded = writer.finish().await.unwrap().unwrap().as_source("data");
+    let file = store.get(&"file".into()).await.unwrap().bytes().await.unwrap();
+    let (mut input, options) = import(store.clone(), "file", file.clone()).await;
+    let footer = file.len() - Footer::length("file", &file, recorded.bytes).unwrap() as usize;
+    let name = file.windows(6).position(|bytes| bytes == b"amount").unwrap();
+
+    for (footer_crc, places) in [(recorded.footer_crc, footer..file.len()), (None, name..name + 6)]
+    {
+        input.file.footer_crc = footer_crc;
+        for at in places.map(Some).chain([None]) {
+            let mut file = file.to_vec();
+            at.inspect(|at| file[*at] ^= 1);
+            input.file.etag = store.put(&"file".into(), file.into()).await.unwrap().e_tag.unwrap();
+            let read = read_all(vec![input.clone()], options.clone()).await;
+            assert_eq!(read.is_err(), at.is_some(), "{at:?}: {read:?}");
         }
     }
 }

@@ -29,8 +29,15 @@ async fn small_and_multipart_files_go_through_s3_and_back() {
         assert_eq!(file.blocks, BlockRange { start: 0, end: rows.into() });
 
         let (bytes, rows, etag, blocks) = (file.bytes, file.rows, file.etag, file.blocks);
-        let file =
-            SourceFile { bucket: String::new(), key: key.clone(), bytes, rows, etag, blocks };
+        let file = SourceFile {
+            bucket: String::new(),
+            key: key.clone(),
+            bytes,
+            rows,
+            footer_crc: None,
+            etag,
+            blocks,
+        };
         let inputs = vec![Input { store: store.clone(), file }];
         let scan = ScanOptions::new(scan_schema(&Columns::Target(options.columns)).unwrap());
         let read = read_all(inputs.clone(), scan.clone()).await.unwrap();

@@ -17,5 +17,5 @@ mod routed;
 mod table;
 
 pub use function::SqlFunction;
-pub use operators::{EvenPool, ScratchFolder};
+pub use operators::EvenPool;
 pub use pushdown::Pushdown;

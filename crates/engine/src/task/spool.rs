@@ -1,15 +1,12 @@
 //! Keeps input so that it can be read again: in memory up to a limit, and the rest on scratch disk.
 
-use std::fs::File;
-use std::io::BufWriter;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use futures::{StreamExt, TryStreamExt, stream};
-use tempfile::{NamedTempFile, TempPath};
+use rebundle_columnar::{ScratchFile, ScratchWriter};
 
 use crate::batches::{unpin, visible_bytes};
 use crate::{Batches, Fault, Input};
@@ -18,7 +15,7 @@ pub struct Spool {
     scratch: PathBuf,
     memory: usize,
     held: Vec<RecordBatch>,
-    spill: Option<(StreamWriter<BufWriter<File>>, TempPath)>,
+    spill: Option<(StreamWriter<ScratchWriter>, ScratchFile)>,
     bytes: usize,
 }
 
@@ -49,10 +46,10 @@ impl Spool {
         let (writer, _) = match &mut self.spill {
             Some(spill) => spill,
             None => {
-                let file = NamedTempFile::new_in(&self.scratch).map_err(Fault::scratch)?;
-                let (file, path) = file.into_parts();
-                let writer = StreamWriter::try_new_buffered(file, batch.schema_ref());
-                self.spill.insert((writer.map_err(Fault::scratch)?, path))
+                let file = ScratchFile::new_in(&self.scratch).map_err(Fault::scratch)?;
+                let writer = file.writer().map_err(Fault::scratch)?;
+                let writer = StreamWriter::try_new(writer, batch.schema_ref());
+                self.spill.insert((writer.map_err(Fault::scratch)?, file))
             }
         };
         writer.write(&unpin(batch)?).map_err(Fault::scratch)
@@ -68,17 +65,45 @@ impl Spool {
     /// The file goes when the input and its readers do.
     pub fn finish(self) -> Result<Input, Fault> {
         let held = Input::of(self.held);
-        let Some((mut writer, path)) = self.spill else { return Ok(held) };
+        let Some((mut writer, file)) = self.spill else { return Ok(held) };
         writer.finish().and_then(|()| writer.flush()).map_err(Fault::scratch)?;
-        let path = Arc::new(path);
-        Ok(Input::new(move || held.open().chain(read(&path)).boxed()))
+        Ok(Input::new(move || held.open().chain(read(&file)).boxed()))
     }
 }
 
-fn read(path: &Path) -> Batches {
-    let file = File::open(path).map_err(Into::into);
-    match file.and_then(|file| StreamReader::try_new_buffered(file, None)) {
+fn read(file: &ScratchFile) -> Batches {
+    match file.reader().map_err(Into::into).and_then(|file| StreamReader::try_new(file, None)) {
         Ok(reader) => stream::iter(reader).map_err(Fault::scratch).boxed(),
         Err(error) => stream::iter([Err(Fault::scratch(error))]).boxed(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn input_that_changed_on_disk_is_a_fault() {
+        let damages: [fn(&mut Vec<u8>); 2] =
+            [|file| file[5000] ^= 1, |file| file.truncate(file.len() - 8)];
+        for damage in damages {
+            let folder = tempfile::tempdir().unwrap();
+            let mut spool = Spool::new(folder.path(), 0);
+            let column = Arc::new(Int64Array::from_iter_values(0..1000));
+            spool.push(RecordBatch::try_from_iter([("n", column as _)]).unwrap()).unwrap();
+            let input = spool.finish().unwrap();
+            assert_eq!(input.open().try_collect::<Vec<_>>().await.unwrap()[0].num_rows(), 1000);
+
+            let path = folder.path().read_dir().unwrap().next().unwrap().unwrap().path();
+            let mut file = std::fs::read(&path).unwrap();
+            damage(&mut file);
+            std::fs::write(path, file).unwrap();
+            let fault = input.open().try_collect::<Vec<_>>().await.unwrap_err();
+            assert!(fault.to_string().contains("the scratch file"), "{fault}");
+        }
     }
 }

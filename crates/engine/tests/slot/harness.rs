@@ -80,6 +80,7 @@ impl World {
                 key,
                 bytes: size,
                 rows: footer.rows(),
+                footer_crc: None,
                 etag: put.unwrap().e_tag.unwrap(),
                 blocks: footer.block_bounds("block_number").unwrap_or(BUNDLE.blocks()),
             }

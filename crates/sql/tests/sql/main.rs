@@ -5,4 +5,5 @@ mod generated;
 mod harness;
 mod patches;
 mod size;
+mod spill;
 mod subqueries;

@@ -60,6 +60,7 @@ pub async fn inspect(found: Found, block_column: String) -> anyhow::Result<Inspe
         key: key.clone(),
         bytes: meta.size,
         rows: footer.rows(),
+        footer_crc: Some(footer.crc()),
         etag,
         blocks: BlockRange { start: 0, end: 0 },
     };

@@ -232,7 +232,15 @@ mod tests {
         let uploader =
             Arc::new(Uploader { http, store, bucket: String::new(), registered: HashMap::new() });
         let (bucket, etag) = Default::default();
-        let file = SourceFile { bucket, key: "a".into(), bytes: 1, rows: 1, etag, blocks };
+        let file = SourceFile {
+            bucket,
+            key: "a".into(),
+            bytes: 1,
+            rows: 1,
+            footer_crc: None,
+            etag,
+            blocks,
+        };
         let local = Input { store: Arc::new(InMemory::new()), file };
 
         let began = Instant::now();
@@ -248,7 +256,15 @@ mod tests {
         let (disk, bytes) = (Arc::new(InMemory::new()), 600 * SLOWEST_UPLOAD);
         let put = disk.put(&"a".into(), vec![0; bytes as usize].into()).await.unwrap();
         let (etag, blocks) = (put.e_tag.unwrap(), BundleId(0).blocks());
-        let file = SourceFile { bucket: "".into(), key: "a".into(), bytes, rows: 1, etag, blocks };
+        let file = SourceFile {
+            bucket: "".into(),
+            key: "a".into(),
+            bytes,
+            rows: 1,
+            footer_crc: None,
+            etag,
+            blocks,
+        };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let uploader = Uploader {

@@ -34,7 +34,10 @@ pub async fn query(client: &Client, sql: &str, now: UnixMillis) -> anyhow::Resul
         let rows = Arc::new(WholeTable::new(&client.connection().store, version)?);
         tables.insert(name, Table { rows, columns });
     }
-    let runtime = RuntimeEnvBuilder::new().with_memory_limit(QUERY_MEMORY_BYTES, 1.0).build()?;
+    let runtime = RuntimeEnvBuilder::new()
+        .with_memory_limit(QUERY_MEMORY_BYTES, 1.0)
+        .with_disk_manager_builder(rebundle_sql::spill_to(std::env::temp_dir()))
+        .build()?;
     let state = select.session(SessionConfig::new(), &runtime, &BTreeMap::new(), now)?;
     // A task of its own, since planning never yields to a timer.
     let planning = tokio::spawn(async move {

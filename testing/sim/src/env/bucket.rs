@@ -76,6 +76,7 @@ impl Env<'_> {
             bytes: count * BYTES_PER_ROW,
             rows: count,
             checksum: "0".repeat(16),
+            footer_crc: None,
             etag: ETAG.into(),
             blocks: rows.attempt.job.bundle.blocks(),
         };

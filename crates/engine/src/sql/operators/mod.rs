@@ -2,7 +2,6 @@
 
 mod bounded;
 mod constants;
-mod files;
 mod frugal;
 mod joins;
 mod ordered;
@@ -27,7 +26,6 @@ use rebundle_sql::any_node;
 use tokio::sync::Mutex;
 
 use self::bounded::{BoundMemory, InMemory};
-pub use self::files::ScratchFolder;
 use self::frugal::{SpillingJoins, without_not_in};
 use self::joins::smaller_sides_first;
 use self::ordered::SortFirst;

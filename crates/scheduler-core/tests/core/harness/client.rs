@@ -75,6 +75,7 @@ impl World {
             key: format!("logs/{bundle}.parquet"),
             bytes: rows * ROW_BYTES,
             rows: *rows,
+            footer_crc: None,
             etag: if self.rewritten.contains(&bundle) { "new" } else { "etag" }.into(),
             blocks: BundleId(bundle).blocks(),
         };

@@ -254,6 +254,7 @@ impl Worker {
                 bytes: 1,
                 rows,
                 checksum: "0".repeat(16),
+                footer_crc: None,
                 etag: "etag".into(),
                 blocks: held.task.bundle.blocks(),
             };
