@@ -28,9 +28,27 @@ write that seals the first files.
 
 ## The rows before
 
-The catalog counts them in the open, by reading the range's partitions. That count can be too low, if
-an older run is still filling the table, so the scheduler adds what older runs commit. It can be too
-high, if a newer run takes most of the range, so a run is refused only after a second count.
+At first the scheduler estimated them: the catalog's count at the open, plus what it had heard of older
+runs' commits. I took that estimate to be never too low. It was, for an older run that had yet to commit
+or whose replies were lost, and the guard was then lifted for good.
+
+| Option | Verdict |
+|---|---|
+| A better estimate in the scheduler | It cannot know of a commit whose reply is lost |
+| Wait until older runs have ended | One may be queued behind this run, or stopped for a week |
+| Judge each swap alone | Emptying one bundle is ordinary |
+| Every run asks the catalog before its first commit | Built first. It put a round trip before the first commit into an empty table, which has nothing to lose |
+| **Ask unless the range is empty, and have the catalog judge each swap by the run's totals** | Chosen |
+
+`Call::Release` carries the rows made, by bundle. The catalog leaves newer runs' bundles out of both sides,
+and records the rest as promised. A swap conflicts if the run would then have replaced ten times the
+greater of its promised and its committed rows. That can only happen where an older run commits after the
+release, so the scheduler does not ask while one is at work there, unless it has nothing left to compute.
+
+Two things remain. A run that is released and then outgrown, by an older run that resumes or opens late,
+fails in some bundles instead of committing nothing; a sound one can too, if its first bundles are far
+sparser than the older run's. And a promise stands though a newer run later takes the promised bundles,
+which leaves the table as if the run had committed at its release.
 
 A run with failed bundles that has made too few rows keeps the others held back, and can be resumed.
 Releasing them would let the resumed run empty the rest unguarded. A refused run is closed at once,

@@ -12,7 +12,7 @@ use rebundle_model::{JobId, RunId, TableId, UnixMillis};
 
 use crate::probes::Sabotage;
 use crate::records::{
-    Content, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
+    Content, Guard, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
 };
 use crate::staged::{self, Checked, Verdict};
 use crate::store::Typed;
@@ -249,9 +249,14 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason }));
                 }
                 let now = held.as_ref().and_then(|held| held.content.as_ref());
-                Ok(match unchanged::content(self.txn, self.sabotaged, job, manifest, now)? {
-                    Some(content) => Ruling::Swap { held, content: Some(content) },
-                    None => Ruling::Refuse(Outcome::Failed { reason: unchanged::GONE.into() }),
+                let content = unchanged::content(self.txn, self.sabotaged, job, manifest, now)?;
+                if content.is_none() {
+                    return Ok(Ruling::Refuse(Outcome::Failed { reason: unchanged::GONE.into() }));
+                }
+                let guard = progress.guard.map(|it| it.after_swap(held.as_ref(), content.as_ref()));
+                Ok(match guard.and_then(Guard::objection) {
+                    Some(reason) => Ruling::Refuse(Outcome::Conflicted { reason }),
+                    None => Ruling::Swap { held, content },
                 })
             }
             (Manifest::Restore, Some((subject, _))) => {
@@ -288,6 +293,8 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
     fn swap(&mut self, job: &JobId, replaced: Option<Held>, content: Option<Content>) {
         let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
         let table = self.tables.get_mut(&run.opened.table).expect("an open job has a table");
+        progress.guard =
+            progress.guard.map(|it| it.after_swap(replaced.as_ref(), content.as_ref()));
         let totals = &mut table.totals;
         if let Some(old) = replaced.as_ref().and_then(|held| held.content.as_ref()) {
             totals.bundles -= 1;

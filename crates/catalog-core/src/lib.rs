@@ -24,6 +24,7 @@ mod reservations;
 pub mod restore;
 mod revisions;
 mod runs;
+mod shrink;
 mod staged;
 mod store;
 mod tables;

@@ -45,8 +45,17 @@ pub fn partitions(
     table: &Table,
     bundles: &BundleSet,
 ) -> impl Iterator<Item = Result<Held>> {
+    holders(txn, table, bundles).filter_ok(|held| held.content.is_some())
+}
+
+/// Those of these bundles that any run has written, also if a rollback has made them absent.
+pub fn holders(
+    txn: &Txn,
+    table: &Table,
+    bundles: &BundleSet,
+) -> impl Iterator<Item = Result<Held>> {
     // A table that has lost its name takes no more commits.
-    let may_hold = table.totals.bundles > 0 && table.retired.is_none();
+    let may_hold = table.version.0 > 0 && table.retired.is_none();
     let spans = bundles.iter().filter(move |_| may_hold).map(|bundle| (bundle, bundle));
     let scans = spans.coalesce(|(first, last), (next, _)| {
         let fits = next.0 - first.0 < BUNDLES_PER_SCAN;
@@ -55,5 +64,5 @@ pub fn partitions(
     scans
         .map(|(first, last)| txn.all(keys::partitions(table.id, first..BundleId(last.0 + 1))))
         .flatten_ok()
-        .filter_ok(|held| held.content.is_some() && bundles.contains(held.job.bundle))
+        .filter_ok(|held| bundles.contains(held.job.bundle))
 }

@@ -1,6 +1,6 @@
 //! What the catalog keeps in the store.
 
-use rebundle_model::catalog_link::{Opened, RequestId};
+use rebundle_model::catalog_link::{Opened, RequestId, RowCount};
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::format::Migration;
 use rebundle_model::job::{DataFile, Manifest, Outcome};
@@ -235,6 +235,18 @@ pub struct Progress {
     /// The table version that the run's first swap made.
     pub first_swap: Option<TableVersion>,
     pub closed: bool,
+    /// None for a run that may shrink its table. One that format 2 opened gets it at its release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guard: Option<Guard>,
+}
+
+/// What a run without `allow_shrink` is held to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Guard {
+    /// The rows that it had made at its release, in bundles that no newer run held.
+    pub promised: u64,
+    /// What its swaps have replaced and put in.
+    pub swapped: RowCount,
 }
 
 /// Why a run was not opened.

@@ -10,7 +10,8 @@ use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName};
 
 use crate::records::{
-    Area, FinishedRun, Progress, Run, Schema, StepKind, Table, TableKind, Target, Totals, Use,
+    Area, FinishedRun, Guard, Progress, Run, Schema, StepKind, Table, TableKind, Target, Totals,
+    Use,
 };
 use crate::store::Typed;
 use crate::txn::Txn;
@@ -18,7 +19,7 @@ use crate::undo::Plan;
 use crate::writers::{Act, Recipe, Writer};
 use crate::{
     Config, Note, Rare, Records, Result, collect, columns, coverage, keys, lineage, overwrites,
-    read, reservations, revisions, unchanged, undo,
+    read, reservations, revisions, shrink, unchanged, undo,
 };
 
 /// The outer error is a failed read, which answers nothing.
@@ -26,7 +27,7 @@ pub fn call(txn: &mut Txn, call: &Call, config: Config) -> Result<Result<CallAns
     crate::unless_unreadable(match call {
         Call::Describe { sources, target } => describe(txn, sources, target),
         Call::Open(request) => open(txn, request, config).map(CallAnswer::Opened),
-        Call::CountRows(run) => count_rows(txn, run).map(CallAnswer::Rows),
+        Call::Release { run, made } => shrink::release(txn, run, made).map(CallAnswer::Counted),
         Call::Digests { run, from } => unchanged::page(txn, run, *from).map(CallAnswer::Digests),
         Call::Close(run) => close(txn, run).map(|()| CallAnswer::Closed),
     })
@@ -54,12 +55,6 @@ fn describe(txn: &Txn, sources: &[TableName], target: &TableName) -> Result<Call
         sources: sources.collect::<Result<_>>()?,
         target: read::find_table(txn, target)?.map(|table| table.pin()),
     })
-}
-
-fn count_rows(txn: &Txn, id: &RunId) -> Result<u64> {
-    let (run, _) = load(txn, id)?;
-    let table = txn.find(&keys::table(run.opened.table))?;
-    table.map_or(Ok(0), |table| overwrites::rows(txn, &table, &run.bundles, run.opened.seq))
 }
 
 fn open(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
@@ -162,7 +157,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     revisions::raise(txn, keys::name_revision(&table.name))?;
     txn.put(keys::table(table.id), &table);
     txn.put(keys::run(id), &run);
-    txn.put(keys::progress(id), &Progress::default());
+    let guard = request.guarded.then(Guard::default);
+    txn.put(keys::progress(id), &Progress { guard, ..Progress::default() });
     collect::schedule(txn, Area::Run(table.id, id.clone()));
     txn.note(Note::Opened(id.clone(), seq));
     Ok(opened)

@@ -56,8 +56,12 @@ pub enum Call {
         target: TableName,
     },
     Open(Box<Open>),
-    /// Changes nothing. The rows in the run's bundles, but for those that newer runs hold.
-    CountRows(RunId),
+    /// Asks whether a run that has made these rows so far may begin to commit. If so, the catalog
+    /// holds each of its swaps to that count.
+    Release {
+        run: RunId,
+        made: Vec<(BundleId, u64)>,
+    },
     /// Changes nothing. What the run's bundles hold now, from that one on.
     Digests {
         run: RunId,
@@ -82,6 +86,8 @@ pub struct Open {
     pub digest: String,
     pub target: TableName,
     pub bundles: BundleSet,
+    /// Its swaps may not lose nine tenths of the rows that they replace.
+    pub guarded: bool,
     pub kind: OpenKind,
 }
 
@@ -144,11 +150,29 @@ pub enum JobAnswer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CallAnswer {
-    Described { sources: Vec<TablePin>, target: Option<TablePin> },
+    Described {
+        sources: Vec<TablePin>,
+        target: Option<TablePin>,
+    },
     Opened(Opened),
-    Rows(u64),
+    /// The run is released, unless this count shrinks.
+    Counted(RowCount),
     Digests(DigestPage),
     Closed,
+}
+
+/// The rows that a change replaces, and those that it puts in their place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RowCount {
+    pub before: u64,
+    pub after: u64,
+}
+
+impl RowCount {
+    /// Whether it leaves a tenth of the rows, or less.
+    pub fn shrinks(self) -> bool {
+        self.before > 0 && self.after <= self.before / 10
+    }
 }
 
 /// Only advice: what counts is what a bundle holds when a commit is decided.
@@ -171,7 +195,7 @@ pub struct HeldRows {
 pub struct Opened {
     pub seq: RunSeq,
     pub table: TableId,
-    /// What [`Call::CountRows`] gave when the run opened. Format 1 has none.
+    /// The rows in the run's bundles, but for those that newer runs hold. Format 1 has none.
     #[serde(default)]
     pub rows_before: Option<u64>,
     /// The run's columns, in the target's order and with its field IDs.

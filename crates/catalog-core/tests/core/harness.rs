@@ -243,6 +243,7 @@ impl Harness {
     ) -> Open {
         let (submit, new_table) = self.fresh();
         Open {
+            guarded: false,
             run: id(run),
             submit,
             seq: None,

@@ -13,6 +13,7 @@ mod revisions;
 mod rollback;
 #[cfg(feature = "sabotage")]
 mod sabotage;
+mod shrinking;
 mod tables;
 mod unchanged;
 mod uploads;

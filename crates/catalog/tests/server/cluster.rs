@@ -109,6 +109,7 @@ impl Cluster {
 
     pub async fn open(&mut self, run: &str, target: &str, bundles: Range<u64>) -> TableId {
         let open = Open {
+            guarded: false,
             seq: None,
             run: id(run),
             submit: self.next_id(),

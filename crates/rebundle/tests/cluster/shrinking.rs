@@ -3,6 +3,10 @@
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_testkit::{Cluster, Signal, numbers};
+use reqwest::{Method, StatusCode};
+use serde_json::{Value, json};
+
+use crate::http_api::ask;
 
 /// `t` has 20 bundles of 10 rows.
 fn start(options: &str) -> Cluster {
@@ -54,6 +58,19 @@ fn emptying_most_bundles_is_ordinary_and_a_range_is_judged_by_its_own_rows() {
     cluster.ok("run f.sql --into t --blocks 19000:").says("10 rows before, 10 rows after");
     cluster.ok("run f.sql --into t").says("200 rows before, 30 rows after");
     assert_eq!(cluster.numbers("t"), numbers(17..20, |n| -n));
+}
+
+#[test]
+fn a_late_run_is_judged_only_by_the_bundles_that_are_left_to_it() {
+    let cluster = start("--workers 1");
+    let (_, seq) = ask(&cluster, Method::POST, "/api/v1/reservations/typo", &Value::Null);
+    cluster.ok("run good.sql --into t --blocks :19000");
+    let text = "select block_number, -n as n from numbers where n % 10 = 3";
+    let body = json!({"function": {"function": {"language": "sql", "text": text}, "into": "t"}});
+    let path = format!("/api/v1/runs/typo?seq={seq}");
+    assert_eq!(ask(&cluster, Method::PUT, &path, &body).0, StatusCode::OK);
+    cluster.run("wait typo").exits(1).says("10 rows before, 1 row");
+    assert_eq!(cluster.numbers("t"), numbers(0..20, |n| n));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Describes, opens, counts, closes and pages of digests. Each is sent again until it is answered.
+//! Describes, opens, releases, closes and pages of digests. Each is sent again until it is answered.
 //!
 //! A table's opens go one at a time, in recorded order, so that each finds the table as the one
 //! before left it. A run that has reserved no sequence number takes its place by that order.
@@ -11,6 +11,7 @@ use rebundle_model::catalog_link::{
 };
 use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick};
 
+use crate::runs::Offer;
 use crate::stored::Header;
 use crate::{Action, Answer, CallId, Described, Rare, Scheduler};
 
@@ -26,13 +27,15 @@ const BURST_LASTS: Duration = Duration::from_secs(1);
 const DESCRIBE_DEADLINE: Duration = Duration::from_secs(60);
 /// A page is about half a megabyte.
 const MAX_PAGES_PER_REQUEST: usize = 16;
+/// Each may count the rows of every bundle of its run.
+const MAX_RELEASES_PER_REQUEST: usize = 16;
 const REMEMBERED_REQUESTS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Control {
     describes: BTreeMap<CallId, Describe>,
     opens: BTreeMap<TableName, BTreeMap<RequestId, RunId>>,
-    counts: BTreeSet<RunId>,
+    releases: BTreeSet<RunId>,
     closes: BTreeSet<RunId>,
     digests: BTreeMap<RunId, BundleId>,
     /// What recent requests were about, since an answer to any copy will do.
@@ -54,7 +57,7 @@ struct Describe {
 enum Subject {
     Describe(CallId),
     Open(RunId, RequestId),
-    CountRows(RunId),
+    Release(RunId, Offer),
     Digests(RunId, BundleId),
     Close(RunId),
 }
@@ -89,8 +92,12 @@ impl Control {
         }
     }
 
-    pub fn count_rows(&mut self, run: RunId) {
-        self.counts.insert(run);
+    pub fn release(&mut self, run: RunId) {
+        self.releases.insert(run);
+    }
+
+    pub fn forget_release(&mut self, run: &RunId) {
+        self.releases.remove(run);
     }
 
     pub fn fetch_digests(&mut self, run: RunId, from: BundleId) {
@@ -109,7 +116,7 @@ impl Control {
     pub(super) fn due(&self, others_are_running: bool) -> Option<Tick> {
         let only_closes = self.describes.is_empty()
             && self.opens.is_empty()
-            && self.counts.is_empty()
+            && self.releases.is_empty()
             && self.digests.is_empty();
         if self.awaited.is_some() || (only_closes && self.closes.is_empty()) {
             None
@@ -134,9 +141,11 @@ impl Scheduler {
             let (sources, target) = (sources.clone(), target.clone());
             (Subject::Describe(*call), Call::Describe { sources, target })
         });
-        let counts = control.counts.iter();
-        let counts =
-            counts.map(|run| (Subject::CountRows(run.clone()), Call::CountRows(run.clone())));
+        let releases = control.releases.iter().map(|run| {
+            let held_back = &self.runs[run].held_back;
+            let call = Call::Release { run: run.clone(), made: held_back.rows_by_bundle() };
+            (Subject::Release(run.clone(), held_back.offer()), call)
+        });
         // A run's first page follows its open in one request, so it is here before any result.
         let opening = control.opens.values().filter_map(|line| line.values().next());
         let opening =
@@ -147,7 +156,7 @@ impl Scheduler {
         });
         let share = (MAX_CALLS_PER_REQUEST - MAX_PAGES_PER_REQUEST) / 4;
         let (subjects, calls) = (closes.take(share).chain(opens.take(share)))
-            .chain(describes.take(share).chain(counts.take(share)))
+            .chain(describes.take(share).chain(releases.take(MAX_RELEASES_PER_REQUEST)))
             .chain(pages.take(MAX_PAGES_PER_REQUEST))
             .unzip();
 
@@ -201,9 +210,9 @@ impl Scheduler {
                 (Subject::Open(run, submit), Err(problem)) => {
                     self.on_opened(&run, submit, Err(problem));
                 }
-                (Subject::CountRows(run), Ok(CallAnswer::Rows(rows))) => {
-                    if control.counts.remove(&run) {
-                        self.on_rows_counted(&run, rows);
+                (Subject::Release(run, offer), Ok(CallAnswer::Counted(count))) => {
+                    if control.releases.remove(&run) {
+                        self.on_rows_counted(&run, offer, count);
                     }
                 }
                 (Subject::Digests(run, from), answer @ (Ok(CallAnswer::Digests(_)) | Err(_))) => {

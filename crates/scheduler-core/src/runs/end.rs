@@ -76,7 +76,7 @@ impl Scheduler {
     }
 
     pub(crate) fn end_if_finished(&mut self, id: &RunId) {
-        self.count_rows_if_all_is_held_back(id);
+        self.ask_for_release(id);
         let run = &self.runs[id];
         let has_work = run.is_working() && run.unsealed() > 0;
         if run.phase != Phase::Accepted || run.sealed > 0 || has_work {
@@ -115,6 +115,7 @@ impl Scheduler {
     pub(crate) fn show_end(&mut self, id: &RunId) {
         let mut run = self.runs.remove(id).expect("a run ends once");
         self.active.remove(id);
+        self.catalog.control.forget_release(id);
         self.queue_changed = true;
         for (worker, result) in run.early.drain(..) {
             self.acknowledge(worker, result.attempt, result.span.start);

@@ -10,6 +10,6 @@ mod submit;
 mod unchanged;
 
 pub(crate) use calls::Calls;
-pub(crate) use shrink::HeldBack;
+pub(crate) use shrink::{HeldBack, Offer};
 pub(crate) use submit::RecentWrites;
 pub(crate) use unchanged::Comparison;

@@ -1,29 +1,38 @@
-//! Keeps a run from losing nine tenths of the rows in its range, unless it is allowed to.
+//! Holds a run's finished jobs back until the catalog has found that it loses under nine tenths of
+//! the rows in its range.
 //!
-//! Until a run has made more than a tenth of the rows that it would replace, its finished jobs are
-//! held back. They keep their results and stay unsealed, so the table is as it was, and a takeover
-//! or a resume finds them like any other results. From then on the run is not guarded.
-//!
-//! The rows to replace change as other runs commit. An estimate that is too high only delays
-//! commits, and a run is refused only by a fresh count from the catalog.
+//! They keep their results and stay unsealed, so the table is as it was, and a takeover or a resume
+//! finds them like any other results. The scheduler only chooses when to ask.
 
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use rebundle_model::catalog_link::RowCount;
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BundleId, RunId};
 
 use super::start::is_older;
 use crate::config::sabotaged;
 use crate::job::{Accepted, Job, Working};
-use crate::run::{Phase, Run};
-use crate::stored::Stop;
+use crate::run::Run;
+use crate::stored::{Header, Stop};
 use crate::{Rare, Scheduler};
 
 /// The jobs whose results tile their input, and are not sealed.
 #[derive(Default)]
 pub(crate) struct HeldBack {
     jobs: BTreeMap<BundleId, u64>,
+    rows: u64,
+    /// Of those, the rows that the catalog last found to be in newer runs' bundles.
+    overtaken_rows: u64,
+    /// This scheduler recorded the run, and no other run on its table has ended since.
+    pub(super) no_rival_has_ended: bool,
+}
+
+/// What was held back when the catalog was asked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Offer {
+    jobs: u64,
     rows: u64,
 }
 
@@ -43,14 +52,28 @@ impl HeldBack {
         self.rows += rows;
     }
 
-    fn would_shrink(&self, rows_before: u64) -> bool {
-        rows_before > 0 && self.rows <= rows_before / 10
+    pub fn offer(&self) -> Offer {
+        Offer { jobs: self.len(), rows: self.rows }
+    }
+
+    pub fn rows_by_bundle(&self) -> Vec<(BundleId, u64)> {
+        self.jobs.iter().map(|(bundle, rows)| (*bundle, *rows)).filter(|it| it.1 > 0).collect()
     }
 }
 
 impl Run {
     fn has_held_back_all_it_has_left(&self) -> bool {
-        self.is_working() && self.held_back.len() > 0 && self.held_back.len() == self.unsealed()
+        self.held_back.len() == self.unsealed()
+    }
+
+    /// The catalog's last count.
+    fn rows_before(&self) -> Option<u64> {
+        self.header.opened.as_ref()?.rows_before
+    }
+
+    fn seems_to_shrink(&self) -> bool {
+        let after = self.held_back.rows.saturating_sub(self.held_back.overtaken_rows);
+        RowCount { before: self.rows_before().unwrap_or(0), after }.shrinks()
     }
 }
 
@@ -61,16 +84,14 @@ impl Scheduler {
             return self.seal_results(id, bundle);
         }
         run.held_back.insert(bundle, run.jobs[&bundle].working().expect("it is not sealed"));
-        let rows_before = self.most_rows_before(id);
-        if !self.runs[id].held_back.would_shrink(rows_before) || sabotaged!(self.config, NoHoldBack)
-        {
+        if self.has_nothing_to_replace(id) || sabotaged!(self.config, NoHoldBack) {
             return self.lift_guard(id);
         }
         self.out.count(Rare::HeldBack);
         self.revoke_all(id, bundle);
         self.out.write(self.runs[id].save_job(bundle));
         self.refresh(id, bundle);
-        self.count_rows_if_all_is_held_back(id);
+        self.ask_for_release(id);
     }
 
     /// For a run that has just been given its inputs, after a takeover or a resume.
@@ -87,64 +108,75 @@ impl Scheduler {
         if sabotaged!(self.config, GuardLostOnRecovery) && run.held_back.len() > 0 {
             self.lift_guard(id);
         }
-        self.count_rows_if_all_is_held_back(id);
+        self.ask_for_release(id);
     }
 
-    /// No fewer than the rows that the run would replace, as far as this scheduler has heard.
-    fn most_rows_before(&self, id: &RunId) -> u64 {
+    /// Such a run saves the request. Should an older run come late, the catalog guards its swaps.
+    fn has_nothing_to_replace(&self, id: &RunId) -> bool {
         let run = &self.runs[id];
-        let is_at_work_below = |other: &&Run| {
+        run.rows_before() == Some(0)
+            && run.held_back.no_rival_has_ended
+            && !self.has_older_run_at_work(run)
+    }
+
+    fn has_older_run_at_work(&self, run: &Run) -> bool {
+        self.runs.values().any(|other| {
             is_older(&other.header, &run.header)
                 && other.header.summary.is_none()
                 && other.spec.bundles.intersects(&run.spec.bundles)
-        };
-        let at_open = run.header.opened.as_ref().and_then(|opened| opened.rows_before);
-        // One that has committed nothing yet may at any moment.
-        let growing = self.runs.values().filter(is_at_work_below).map(|it| it.rows.max(1));
-        at_open.unwrap_or(0) + run.header.rows_added + growing.sum::<u64>()
+        })
     }
 
-    /// What this run has committed may be new since the guarded runs above it were opened.
-    pub(super) fn tell_guarded_runs(&mut self, id: &RunId) {
-        let (older, bundles) = (self.runs[id].header.clone(), self.runs[id].spec.bundles.clone());
-        let rows = older.summary.as_ref().map_or(0, |summary| summary.rows);
-        let is_refused = |run: &Run| run.phase == Phase::Answered && run.header.opened.is_none();
-        let overlapping = (self.runs.values_mut())
-            .filter(|run| !is_refused(run) && run.spec.bundles.intersects(&bundles));
-        for header in overlapping.map(|run| &mut run.header).chain(self.ended.values_mut()) {
-            let may_be_newer = is_older(&older, header)
-                || (header.opened.is_none() && header.target == older.target);
-            if may_be_newer && header.guarded && !header.closing && rows > 0 {
-                header.rows_added += rows;
-                self.out.write(header.save());
-            }
+    /// The runs on its table may have waited for this one to end, and their counts are outdated.
+    pub(super) fn tell_guarded_runs(&mut self, ended: &RunId) {
+        let Header { target, opened, .. } = &self.runs[ended].header;
+        let table = opened.as_ref().map(|opened| opened.table);
+        let rivals =
+            self.runs.values().filter(|it| it.header.target == *target || it.table() == table);
+        for id in rivals.map(|run| run.id().clone()).collect_vec() {
+            self.runs.get_mut(&id).expect("it was just there").held_back.no_rival_has_ended = false;
+            self.ask_for_release(&id);
         }
     }
 
-    pub(super) fn count_rows_if_all_is_held_back(&mut self, id: &RunId) {
-        if self.runs[id].has_held_back_all_it_has_left() {
-            self.catalog.control.count_rows(id.clone());
+    /// While an older run is filling the range, a count would soon be too low. The run then waits
+    /// for that one's end or its own, never for the other alone, which may be queued behind it.
+    pub(super) fn ask_for_release(&mut self, id: &RunId) {
+        let run = &self.runs[id];
+        if !run.is_working() || run.held_back.len() == 0 {
+            return;
+        }
+        if run.has_held_back_all_it_has_left()
+            || !(run.seems_to_shrink() || self.has_older_run_at_work(run))
+        {
+            self.catalog.control.release(id.clone());
         }
     }
 
-    pub(crate) fn on_rows_counted(&mut self, id: &RunId, rows_before: u64) {
-        let Some(run) = self.runs.get_mut(id).filter(|run| run.has_held_back_all_it_has_left())
+    pub(crate) fn on_rows_counted(&mut self, id: &RunId, offer: Offer, count: RowCount) {
+        let Some(run) = self.runs.get_mut(id).filter(|run| run.is_working() && run.header.guarded)
         else {
             return;
         };
-        run.header.opened.as_mut().expect("it has results").rows_before = Some(rows_before);
-        if !run.held_back.would_shrink(rows_before) {
+        if run.seems_to_shrink() && !count.shrinks() {
             self.out.count(Rare::GuardLiftedByCount);
+        }
+        run.header.opened.as_mut().expect("it has results").rows_before = Some(count.before);
+        if !count.shrinks() {
             return self.lift_guard(id);
+        }
+        run.held_back.overtaken_rows = offer.rows - count.after;
+        if offer != run.held_back.offer() || !run.has_held_back_all_it_has_left() {
+            return self.ask_for_release(id);
         }
         // The failed bundles may have the rows, so a resumed run is judged again.
         if run.jobs.values().filter_map(Job::verdict).any(|it| it.failure().is_some()) {
             return self.stop(id, Stop::FailsEverywhere);
         }
         self.out.count(Rare::ShrinkRefused);
-        let rows = run.held_back.rows;
+        let RowCount { before, after: rows } = count;
         let cause =
-            format!("the run would leave {rows} of {rows_before} rows, without `--allow-shrink`");
+            format!("the run would leave {rows} of {before} rows, without `--allow-shrink`");
         for bundle in run.held_back.jobs.keys().copied().collect_vec() {
             self.give_up(id, bundle, Failure { cause: cause.clone(), detail: None });
         }

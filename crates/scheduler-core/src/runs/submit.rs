@@ -86,7 +86,6 @@ impl Scheduler {
             last_order: None,
             overtaken: BundleSet::default(),
             guarded,
-            rows_added: 0,
             cost: Cost::default(),
             summary: None,
             closing: false,
@@ -97,6 +96,7 @@ impl Scheduler {
         self.calls.hold(&id);
         let mut run = Run::new(header, spec, BTreeMap::new(), self.now.tick);
         run.submitter = Some(call);
+        run.held_back.no_rival_has_ended = true;
         self.runs.insert(id, run);
         Ok(())
     }
@@ -239,6 +239,7 @@ impl Scheduler {
             digest: header.digest.clone(),
             target: header.target.clone(),
             bundles: spec.bundles.clone(),
+            guarded: header.guarded,
             kind: match &spec.purpose {
                 Purpose::Function(function) => OpenKind::Function {
                     sources: function.sources.clone(),

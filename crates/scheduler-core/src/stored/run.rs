@@ -50,12 +50,9 @@ pub(crate) struct Header {
     pub last_order: Option<Order>,
     /// Bundles that newer runs, since ended, committed in the same table.
     pub overtaken: BundleSet,
-    /// It may seal no files until it has made a tenth of the rows that it would replace.
+    /// It may seal no files until the catalog has released it.
     #[serde(default)]
     pub guarded: bool,
-    /// Rows that older runs, since ended, committed in the same table while it was guarded.
-    #[serde(default)]
-    pub rows_added: u64,
     pub cost: Cost,
     pub summary: Option<Summary>,
     /// Forbids resuming. Durable before the close is sent.

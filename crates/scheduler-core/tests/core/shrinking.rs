@@ -94,7 +94,7 @@ fn the_verdict_is_reached_after_a_takeover_that_lost_the_count() {
     let mut world = world(|_| false);
     world.lose_request = Box::new(|request| {
         matches!(&request.body, RequestBody::Control(calls)
-            if calls.iter().any(|call| matches!(call, Call::CountRows(_))))
+            if calls.iter().any(|call| matches!(call, Call::Release { .. })))
     });
     world.submit(Ask::new("typo").table("t"));
     world.until(|world| world.status("typo").held_back == 40);
@@ -130,6 +130,35 @@ fn rows_that_an_older_run_commits_after_the_open_are_guarded_too() {
         world.finish("good");
         let status = world.wait("typo");
         assert_eq!((status.state, status.rows_refused), (RunState::Failed, Some(0)));
+        assert_eq!(world.holders("t"), vec!["good"; 40]);
+    }
+}
+
+#[test]
+fn a_run_is_judged_by_the_rows_of_an_older_one_whose_commits_are_unresolved() {
+    let mut world = unfilled(|bundle| bundle < 4);
+    world.config.max_active = 1;
+    world.take_over(0);
+    world.set_faults(Faults { drop_reply: 1.0, ..Faults::default() });
+    world.submit(Ask::new("good").table("t"));
+    world.submit(Ask::new("typo").table("t"));
+    world.until(|world| {
+        let status = world.status("typo");
+        status.counts.running == 0 && status.counts.pending == status.held_back
+    });
+    world.set_faults(Faults::default());
+    assert_refused(&mut world, "typo", 4 * ROWS);
+}
+
+#[test]
+fn a_run_that_is_ahead_of_an_older_one_is_judged_by_all_that_one_commits() {
+    for first in [0, 18, 36] {
+        let mut world = unfilled(move |bundle| (first..first + 3).contains(&bundle));
+        world.submit(Ask::new("good").table("t"));
+        world.submit(Ask::new("typo").table("t"));
+        world.finish("good");
+        let RunStatus { state, counts, rows_refused, .. } = world.wait("typo");
+        assert_eq!((state, counts.committed, rows_refused), (RunState::Failed, 0, Some(3 * ROWS)));
         assert_eq!(world.holders("t"), vec!["good"; 40]);
     }
 }

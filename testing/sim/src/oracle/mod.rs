@@ -14,7 +14,6 @@ mod unchanged;
 mod undo;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use derive_more::Display;
@@ -111,8 +110,7 @@ pub struct Oracle {
     swaps: BTreeMap<(TableId, BundleId), Vec<Swap>>,
     /// For each committed job that kept its bundle's files, the job that staged them.
     kept: BTreeMap<JobId, JobId>,
-    /// The fewest and the most rows that each guarded run would have replaced, until its release.
-    stakes: BTreeMap<RunId, RangeInclusive<u64>>,
+    stakes: BTreeMap<RunId, shrink::Stake>,
 
     // What schedulers have sent.
     /// The guarded runs that have begun to commit.

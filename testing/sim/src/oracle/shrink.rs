@@ -2,15 +2,28 @@
 //! to, and no other run is refused for that.
 //!
 //! Other runs change the range meanwhile, so a verdict must be true of some moment since the open.
+//! Whatever they do, the run makes over a tenth of the rows that its swaps really replace.
 
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::RunStatus;
-use rebundle_model::{BundleId, RunId};
+use rebundle_model::{BundleId, JobId, RunId};
 
-use super::{Oracle, Promise, Run, Verdict, ensure, of_run};
+use super::{Oracle, Promise, Run, Swap, Verdict, ensure, of_run};
 use crate::coverage::Seen;
+
+/// What a guarded run could cost its table, and has.
+#[derive(Debug)]
+pub(super) struct Stake {
+    /// The fewest and the most rows that it would have replaced, until its release.
+    seen: RangeInclusive<u64>,
+    /// All the rows that it makes, but for bundles that were a newer run's when it opened.
+    makes: u64,
+    replaced: u64,
+    /// An older run has put rows in its range since it opened.
+    is_outgrown: bool,
+}
 
 impl Oracle {
     fn is_guarded(run: &Run) -> bool {
@@ -34,9 +47,59 @@ impl Oracle {
         });
         let stakes = unsettled.map(|(id, run)| (id.clone(), self.rows_at_stake(run)));
         for (id, rows) in stakes.collect_vec() {
-            let seen = self.stakes.entry(id).or_insert(rows..=rows);
-            *seen = rows.min(*seen.start())..=rows.max(*seen.end());
+            if let Some(Stake { seen, .. }) = self.stakes.get_mut(&id) {
+                *seen = rows.min(*seen.start())..=rows.max(*seen.end());
+            } else {
+                let (seen, makes) = (rows..=rows, self.rows_that_could_land(&self.runs[&id]));
+                let stake = Stake { seen, makes, replaced: 0, is_outgrown: false };
+                self.stakes.insert(id, stake);
+            }
         }
+    }
+
+    /// Before each swap, which puts in that many rows.
+    pub(super) fn note_rows_replaced(&mut self, job: &JobId, rows: u64) -> Verdict {
+        let opened = &self.runs[&job.run].opened;
+        let content = self.holder(opened.table, job.bundle).and_then(|it| it.content.as_ref());
+        let replaced: u64 = content.iter().flat_map(|job| self.files(job)).map(|it| it.rows).sum();
+        for (id, stake) in &mut self.stakes {
+            let newer = &self.runs[id];
+            stake.is_outgrown |= rows > 0
+                && (newer.opened.table == opened.table && newer.opened.seq > opened.seq)
+                && newer.open.bundles.contains(job.bundle);
+        }
+        let Some(stake) = self.stakes.get_mut(&job.run) else { return Ok(()) };
+        stake.replaced += replaced;
+        ensure!(
+            stake.replaced == 0 || stake.makes * 10 > stake.replaced,
+            Promise::Shrink,
+            "{job} brings its run to {stake:?}"
+        );
+        Ok(())
+    }
+
+    /// Whether the catalog may stop a run that it has released. It knows only part of its rows.
+    pub(super) fn may_be_outgrown(&self, job: &JobId) -> bool {
+        let Some(stake) = self.stakes.get(&job.run) else { return false };
+        let run = &self.runs[&job.run];
+        let table = &self.tables[&run.opened.table];
+        let rows = |swap: &Swap| -> u64 {
+            swap.content.iter().flat_map(|job| self.files(job)).map(|file| file.rows).sum()
+        };
+        let history = |bundle| self.swaps.get(&(table.id, bundle)).into_iter().flatten();
+        // The job was decided before or after any swap of the last write.
+        let own = run.open.bundles.iter().flat_map(history);
+        let own = own.filter(|swap| swap.by.run == job.run && swap.version < table.version);
+        let spared = history(job.bundle).filter(|swap| swap.seq < run.opened.seq).map(rows).max();
+        let lost = stake.replaced + spared.unwrap_or(0);
+        stake.is_outgrown && lost > 0 && own.map(rows).sum::<u64>() * 10 <= lost
+    }
+
+    fn rows_that_could_land(&self, run: &Run) -> u64 {
+        let is_own = |bundle: &BundleId| {
+            self.holder(run.opened.table, *bundle).is_none_or(|it| it.seq < run.opened.seq)
+        };
+        self.rows_made(run, run.open.bundles.iter().filter(is_own))
     }
 
     fn rows_made(&self, run: &Run, bundles: impl Iterator<Item = BundleId>) -> u64 {
@@ -49,7 +112,7 @@ impl Oracle {
     pub(super) fn check_may_replace_rows(&mut self, id: &RunId) -> Verdict {
         let run = &self.runs[id];
         if Self::is_guarded(run) && !self.released.contains(id) {
-            let (before, after) = (self.stake(id), self.rows_made(run, run.open.bundles.iter()));
+            let (before, after) = (self.stake(id), self.stakes[id].makes);
             ensure!(
                 *before.start() == 0 || after * 10 > *before.start(),
                 Promise::Shrink,
@@ -62,7 +125,7 @@ impl Oracle {
     }
 
     fn stake(&self, id: &RunId) -> RangeInclusive<u64> {
-        self.stakes[id].clone()
+        self.stakes[id].seen.clone()
     }
 
     /// Whether its bundles may be failed for their few rows.
@@ -71,11 +134,7 @@ impl Oracle {
         if !Self::is_guarded(run) || self.released.contains(id) {
             return false;
         }
-        let is_own = |bundle: &BundleId| {
-            self.holder(run.opened.table, *bundle).is_none_or(|it| it.seq < run.opened.seq)
-        };
-        let (before, after) =
-            (*self.stake(id).end(), self.rows_made(run, run.open.bundles.iter().filter(is_own)));
+        let (before, after) = (*self.stake(id).end(), self.rows_that_could_land(run));
         before > 0 && after * 10 <= before
     }
 

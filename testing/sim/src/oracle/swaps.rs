@@ -57,6 +57,7 @@ impl Oracle {
             self.check_order_of_sending(id, &job.outcome)?;
             if let Outcome::Committed { rows } = job.outcome {
                 self.note_kept(id, &job.manifest)?;
+                self.note_rows_replaced(id, rows)?;
                 touched.insert(self.note_swap(id, rows, &before, bucket)?);
             }
         }
@@ -246,6 +247,7 @@ impl Oracle {
         match (&job.outcome, &job.manifest) {
             (Outcome::Committed { .. }, _) => {}
             (Outcome::Superseded { .. }, _) => self.check_superseded(id)?,
+            (Outcome::Conflicted { .. }, _) if self.may_be_outgrown(id) => {}
             (Outcome::Conflicted { .. }, _) => self.check_conflicted(id)?,
             (Outcome::Failed { .. }, Manifest::Files(files) | Manifest::Digested { files, .. }) => {
                 ensure!(
