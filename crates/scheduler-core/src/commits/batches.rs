@@ -212,7 +212,13 @@ impl Scheduler {
 
     fn ask_about(&mut self, batch: Batch) {
         for job in batch.commits.into_iter().chain(batch.asks) {
-            if self.mark_unresolved(&job) {
+            if !self.mark_unresolved(&job) {
+                continue;
+            }
+            // If every answer is late, asking again would go on for ever.
+            if self.catalog.queue.take_heard_open(&job) {
+                self.resend(job);
+            } else {
                 self.catalog.queue.ask(job);
             }
         }

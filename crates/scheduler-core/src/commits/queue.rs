@@ -23,6 +23,8 @@ pub(crate) struct CommitQueue {
     /// These have had their turn, and are unresolved, so they go first.
     resends: VecDeque<JobId>,
     asks: VecDeque<JobId>,
+    /// A reply that was no longer awaited has said that these are open.
+    heard_open: BTreeSet<JobId>,
     awaited: BTreeMap<RequestId, Batch>,
 }
 
@@ -60,9 +62,20 @@ impl CommitQueue {
 
     /// Returns since when it was unresolved, if it was.
     pub(super) fn settle(&mut self, job: &JobId) -> Option<Tick> {
+        self.heard_open.remove(job);
         let since = self.jobs.remove(job).expect("a job is settled once")?;
         self.by_unresolved_since.remove(&(since, job.clone()));
         Some(since)
+    }
+
+    pub(super) fn hear_open(&mut self, job: JobId) {
+        if self.jobs.contains_key(&job) {
+            self.heard_open.insert(job);
+        }
+    }
+
+    pub(super) fn take_heard_open(&mut self, job: &JobId) -> bool {
+        self.heard_open.remove(job)
     }
 
     pub(super) fn commit_last(&mut self, job: JobId) {

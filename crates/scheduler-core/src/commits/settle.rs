@@ -76,12 +76,15 @@ impl Scheduler {
                 {
                     self.settle(&job, Outcome::Failed { reason: "open".into() }, false);
                 }
+                // The job is in a line or another request by now, so its resend has to wait.
+                JobAnswer::Open | JobAnswer::Deferred | JobAnswer::Doubted if batch.is_none() => {
+                    self.catalog.queue.hear_open(job);
+                }
                 JobAnswer::Open => {}
                 JobAnswer::Deferred | JobAnswer::Doubted => drop(reasons.insert(job, answer)),
                 JobAnswer::Rejected(reason) => self.on_rejected(&job, &reason),
             }
         }
-        // What a late reply leaves open has been asked about again since.
         let Some(batch) = batch else { return };
         let (sent, mut deferred, mut unchecked) = (batch.commits.len(), 0, 0);
         for job in batch.commits {
@@ -109,7 +112,8 @@ impl Scheduler {
     }
 
     /// The commit may be lost, or still on its way. Either way the same one is safe to send.
-    fn resend(&mut self, job: JobId) {
+    pub(super) fn resend(&mut self, job: JobId) {
+        self.catalog.queue.take_heard_open(&job);
         if self.sealed_mut(&job).is_some_and(|(sent, _)| *sent.commits < MAX_SENDS_AT_THE_FRONT) {
             self.catalog.queue.commit_again(job);
         } else {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use rebundle_model::BundleId;
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::{BundleState, RunState, WaitingFor};
@@ -38,6 +40,23 @@ fn open_settles_nothing_so_the_same_commit_is_sent_again() {
     assert_eq!((detail.status.state, detail.asks_sent), (BundleState::Unresolved, 1));
     world.finish("fix");
     assert_eq!((world.leases.len(), world.bundles("fix")[0].job.generation), (1, 0));
+}
+
+#[test]
+fn a_lost_commit_is_sent_again_however_late_the_answers_come() {
+    for seconds in [3, 20, 100] {
+        let mut world = world(3);
+        world.set_faults(Faults { drop_request: 1.0, ..Faults::NONE });
+        world.submit(Ask::new("fix"));
+        world.until(|world| world.status("fix").counts.unresolved == 3);
+        world.set_faults(Faults {
+            delay_reply: 1.0,
+            delay: Duration::from_secs(seconds),
+            ..Faults::NONE
+        });
+        world.finish("fix");
+        assert!(world.bundles("fix").iter().all(|it| it.job.generation == 0 && it.attempts == 1));
+    }
 }
 
 #[test]
