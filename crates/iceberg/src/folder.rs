@@ -100,8 +100,8 @@ impl Folder {
         let name = next.document_name();
         let body = serde_json::to_vec(&document).map_err(failed)?;
         let path = self.path(&name);
-        let created = rebundle_s3::create_if_absent(&*self.store, &path, body.into()).await;
-        if created.map_err(failed)? == Creation::Taken {
+        let created = rebundle_s3::create(&*self.store, &path, body.into()).await;
+        if matches!(created.map_err(failed)?, Creation::Taken) {
             return Ok(None);
         }
         self.point_to(next).await?;

@@ -8,22 +8,32 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{
-    Attribute, Attributes, Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
+    Attribute, Attributes, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
 };
 use rebundle_model::FORMAT_VERSION;
 use rebundle_model::connection::StoreAccess;
-use rebundle_s3::{Creation, ErrorKind, Refusal, create_if_absent, verifies_checksums};
+use rebundle_s3::{Creation, ErrorKind, Missing, Refusal, create, verifies_checksums};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use uuid::Uuid;
 
+use crate::register::Register;
 use crate::{Halt, Settings};
 
+/// Where every release looks for a bucket's identity.
 pub(crate) const IDENTITY: &str = "identity.json";
+/// The register that stands in for it, since a write that is cut off can destroy that object.
+const IDENTITY_REGISTER: &str = "identity";
+/// How long that object may take before the register is asked as well.
+const IDENTITY_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// A store of several machines can answer 404 for a moment while one of them restarts.
-const LOOKS_BEFORE_EMPTY: u32 = 3;
+/// How often the store must say that it has no such bucket.
+const LOOKS_BEFORE_NO_BUCKET: u32 = 3;
+/// The same for any other 404, which a machine of a store gives for a while after its restart.
+const LOOKS_BEFORE_NO_STORE: u32 = 60;
 const RACERS: usize = 8;
 const RACES: usize = 3;
+const SEVERAL_WINNERS: &str = "its conditional PUT let several writers create one object";
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Identity {
@@ -49,29 +59,27 @@ impl<'a> Bucket<'a> {
         Self { store, name: format!("bucket `{}` at {}", access.bucket, access.endpoint) }
     }
 
+    pub(crate) fn of_state(store: &'a dyn ObjectStore) -> Self {
+        Self { store, name: "the state's bucket".into() }
+    }
+
     pub async fn belongs_to(&self, cluster: Uuid) -> Result<(), Halt> {
         let name = &self.name;
-        for _ in 0..LOOKS_BEFORE_EMPTY {
-            let Some(found) = self.identity().await? else {
-                tokio::time::sleep(RETRY_PAUSE).await;
-                continue;
-            };
-            return match found {
-                Identity { format, .. } if format > FORMAT_VERSION => {
-                    Err(newer_format(name, format))
-                }
-                Identity { cluster: other, .. } if other != Some(cluster) => Err(Halt::new(
-                    format!("{name} belongs to another cluster, {}", other.unwrap_or_default()),
-                    format!("this node's `cluster_id` is {cluster}: check its endpoint and bucket"),
-                )),
-                Identity { .. } => Ok(()),
-            };
+        match self.identity().await? {
+            Some(Identity { format, .. }) if format > FORMAT_VERSION => {
+                Err(newer_format(name, format))
+            }
+            Some(Identity { cluster: other, .. }) if other != Some(cluster) => Err(Halt::new(
+                format!("{name} belongs to another cluster, {}", other.unwrap_or_default()),
+                format!("this node's `cluster_id` is {cluster}: check its endpoint and bucket"),
+            )),
+            Some(_) => Ok(()),
+            None => Err(Halt::new(
+                format!("{name} is empty: it holds no cluster"),
+                "check the endpoint and bucket, and that the store has its disk. Only for a new \
+                 cluster, run `rebundle init`",
+            )),
         }
-        Err(Halt::new(
-            format!("{name} is empty: it holds no cluster"),
-            "check the endpoint and bucket, and that the store has its disk. Only for a new \
-             cluster, run `rebundle init`",
-        ))
     }
 
     pub(crate) async fn is_free_for(&self, cluster: Uuid) -> Result<(), Halt> {
@@ -83,26 +91,46 @@ impl<'a> Bucket<'a> {
     pub(crate) async fn assign_to(&self, cluster: Uuid) -> Result<(), Halt> {
         let identity = Identity { format: FORMAT_VERSION, cluster: Some(cluster) };
         let (path, body) = (Path::from(IDENTITY), json(&identity));
-        let _either = self.patiently(|| create_if_absent(self.store, &path, body.clone())).await?;
-        if self.identity().await? == Some(identity) { Ok(()) } else { Err(self.occupied()) }
+        let _any = self.patiently(|| create(self.store, &path, body.clone().into())).await?;
+        if self.identity().await? != Some(identity) {
+            return Err(self.occupied());
+        }
+        let register = self.register();
+        self.patiently(|| register.update(|old| old.is_none().then(|| body.clone()))).await
     }
 
     /// Makes every older release refuse the bucket from now on.
-    pub(crate) async fn raise_format(&self) -> Result<(), Halt> {
-        let path = Path::from(IDENTITY);
+    pub async fn raise_format(&self, cluster: Uuid) -> Result<(), Halt> {
+        let raised = json(&Identity { format: FORMAT_VERSION, cluster: Some(cluster) });
+        // One that cannot be parsed was written by a later release, since this node started.
+        let is_older = |stored: &Bytes| {
+            serde_json::from_slice::<Identity>(stored).is_ok_and(|it| it.format < FORMAT_VERSION)
+        };
+        let (register, path) = (self.register(), Path::from(IDENTITY));
         let raise = || async {
-            let found = self.store.get(&path).await?;
-            let ObjectMeta { e_tag, version, .. } = found.meta.clone();
-            // One that cannot be read was written by a later release, since this node started.
-            let identity = serde_json::from_slice::<Identity>(&found.bytes().await?).ok();
-            if let Some(old) = identity.filter(|identity| identity.format < FORMAT_VERSION) {
-                let raised = json(&Identity { format: FORMAT_VERSION, ..old });
-                let unchanged = PutMode::Update(UpdateVersion { e_tag, version });
-                self.store.put_opts(&path, raised.into(), unchanged.into()).await?;
+            register.update(|old| old.is_none_or(is_older).then(|| raised.clone())).await?;
+            let condition = match timeout(IDENTITY_PATIENCE, self.store.get(&path)).await {
+                Ok(Ok(found)) => {
+                    let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
+                    if !is_older(&found.bytes().await?) {
+                        return Ok(());
+                    }
+                    PutMode::Update(UpdateVersion { e_tag, version })
+                }
+                Ok(Err(Error::NotFound { .. })) => PutMode::Create,
+                // An older release cannot read it either, and the next takeover looks again.
+                Ok(Err(_)) | Err(_) => return Ok(()),
+            };
+            match self.store.put_opts(&path, raised.clone().into(), condition.into()).await {
+                Ok(_) | Err(Error::AlreadyExists { .. }) => Ok(()),
+                Err(error) => Err(error),
             }
-            Ok(())
         };
         self.patiently(raise).await
+    }
+
+    fn register(&self) -> Register<'a> {
+        Register::new(self.store, IDENTITY_REGISTER.into())
     }
 
     fn occupied(&self) -> Halt {
@@ -113,11 +141,24 @@ impl<'a> Bucket<'a> {
     }
 
     async fn identity(&self) -> Result<Option<Identity>, Halt> {
+        let path = Path::from(IDENTITY);
         let read = || async {
-            match self.store.get(&IDENTITY.into()).await {
-                Ok(found) => found.bytes().await.map(Some),
-                Err(Error::NotFound { .. }) => Ok(None),
-                Err(error) => Err(error),
+            let mut object = std::pin::pin!(async {
+                match rebundle_s3::get(self.store, &path, GetOptions::new()).await {
+                    Ok(found) => found.bytes().await.map(Some),
+                    Err(Error::NotFound { .. }) => Ok(None),
+                    Err(error) => Err(error),
+                }
+            });
+            let prompt = match timeout(IDENTITY_PATIENCE, &mut object).await {
+                Ok(Ok(Some(bytes))) => return Ok(Some(bytes)),
+                other => other.ok(),
+            };
+            match (self.register().read().await.map(|it| it.value), prompt) {
+                (Ok(Some(bytes)), _) => Ok(Some(bytes)),
+                (Err(error), Some(Ok(None))) if is_passing(&error) => Err(error),
+                (_, Some(outcome)) => outcome,
+                (_, None) => object.await,
             }
         };
         let Some(bytes) = self.patiently(read).await? else { return Ok(None) };
@@ -160,24 +201,43 @@ impl<'a> Bucket<'a> {
             let flaw = self.find_flaw(&path).await?;
             let deleted = self.patiently(|| self.store.delete(&path)).await;
             if let Some(flaw) = flaw {
-                return Err(Halt::new(
-                    format!("{} cannot keep state safely: {flaw}", self.name),
-                    "use a store with atomic conditional PUT and user metadata, such as Amazon S3 \
-                     or MinIO",
-                ));
+                return Err(self.cannot_fence(flaw));
             }
             deleted?;
         }
         Ok(())
     }
 
+    /// The part of that which a store can lose while it runs, as MinIO does with a second pool.
+    pub(crate) async fn still_excludes(&self) -> Result<(), Halt> {
+        let race = async |_| {
+            let path = probe();
+            let has_one_winner = self.has_one_winner(&path).await?;
+            let _litter_at_worst = self.store.delete(&path).await;
+            if has_one_winner { Ok(()) } else { Err(self.cannot_fence(SEVERAL_WINNERS)) }
+        };
+        try_join_all((0..RACES).map(race)).await.map(drop)
+    }
+
+    fn cannot_fence(&self, flaw: &str) -> Halt {
+        Halt::new(
+            format!("{} cannot keep state safely: {flaw}", self.name),
+            "use a store with atomic conditional PUT and user metadata, such as Amazon S3, or MinIO \
+             with one server pool",
+        )
+    }
+
+    async fn has_one_winner(&self, path: &Path) -> Result<bool, Halt> {
+        let racer = |_| self.patiently(|| create(self.store, path, "raced".into()));
+        let outcomes = try_join_all((0..RACERS).map(racer)).await?;
+        Ok(outcomes.iter().filter(|it| !matches!(it, Creation::Taken)).count() <= 1)
+    }
+
     /// Each request is retried alone, so this also gets through a store that fails many of them.
     async fn find_flaw(&self, path: &Path) -> Result<Option<&'static str>, Halt> {
         let store = self.store;
-        let racer = |_| self.patiently(|| create_if_absent(store, path, Bytes::from("raced")));
-        let outcomes = try_join_all((0..RACERS).map(racer)).await?;
-        if outcomes.iter().filter(|&&outcome| outcome == Creation::Created).count() > 1 {
-            return Ok(Some("its conditional PUT let several writers create one object"));
+        if !self.has_one_winner(path).await? {
+            return Ok(Some(SEVERAL_WINNERS));
         }
 
         let raced = self.patiently(|| store.head(path)).await?;
@@ -210,7 +270,7 @@ impl<'a> Bucket<'a> {
             let mut outcome = std::pin::pin!(attempt());
             // The client retries for a long time in silence, and the operator is watching.
             let outcome = loop {
-                match tokio::time::timeout(Duration::from_secs(3), &mut outcome).await {
+                match timeout(Duration::from_secs(3), &mut outcome).await {
                     Ok(outcome) => break outcome,
                     Err(_) => tracing::warn!("waiting for {name}"),
                 }
@@ -231,10 +291,16 @@ impl<'a> Bucket<'a> {
                     };
                     return Err(Halt::new(message, refusal.hint()));
                 }
-                ErrorKind::Missing(_) if not_found == LOOKS_BEFORE_EMPTY => {
-                    return Err(Halt::new(format!("{name} does not exist"), "create it first"));
+                ErrorKind::Missing(missing) => {
+                    let looks = match missing {
+                        Missing::Bucket => LOOKS_BEFORE_NO_BUCKET,
+                        Missing::Object => LOOKS_BEFORE_NO_STORE,
+                    };
+                    if not_found >= looks {
+                        return Err(Halt::new(format!("{name} does not exist"), "create it first"));
+                    }
+                    not_found += 1;
                 }
-                ErrorKind::Missing(_) => not_found += 1,
                 ErrorKind::Changed | ErrorKind::Throttled | ErrorKind::Transient => {
                     tracing::warn!(%error, "waiting for {name}");
                 }
@@ -242,6 +308,10 @@ impl<'a> Bucket<'a> {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+fn is_passing(error: &Error) -> bool {
+    matches!(ErrorKind::of(error), ErrorKind::Throttled | ErrorKind::Transient)
 }
 
 pub(crate) fn newer_format(what: &str, format: u32) -> Halt {

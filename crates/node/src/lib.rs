@@ -15,6 +15,7 @@ pub mod link;
 pub mod logs;
 mod node;
 pub mod ports;
+pub mod register;
 pub mod settings;
 pub mod state;
 mod tls;

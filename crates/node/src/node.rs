@@ -124,8 +124,9 @@ impl Node {
         let state = self.0.home.take_over(self.url()).await?;
         self.0.witness.answer_for(self.0.role, state.clone()).await.map_err(Ended::into_error)?;
         let settings = self.settings();
-        Bucket::new(&self.0.state_store, settings.state_access()).raise_format().await?;
-        Bucket::new(self.store(), &settings.store).raise_format().await?;
+        // The data bucket keeps its format, so that a backup of the state is a way back.
+        let state_bucket = Bucket::new(&self.0.state_store, settings.state_access());
+        state_bucket.raise_format(settings.cluster).await?;
         self.metrics(|registry| state.register_metrics(registry));
         tracing::info!(epoch = state.epoch().0, version = state.version().0, "took over the state");
         Ok(state)

@@ -4,8 +4,8 @@ use object_store::{Error, RetryError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
-    /// A store of several machines can say so for a moment while one of them restarts, so look
-    /// again before doing anything final.
+    /// A store of several machines can say so for a moment while one of them restarts, so read
+    /// with [`crate::get`] before doing anything final.
     Missing(Missing),
     /// The object is not the version that the request's condition asked for.
     Changed,
@@ -76,7 +76,8 @@ impl ErrorKind {
 
     /// For a request that went past the client, such as the PUT to a signed address.
     pub fn of_answer(status: u16, body: &str) -> Self {
-        match (status, error_code(body).unwrap_or_default()) {
+        let code = error_code(body).unwrap_or_default();
+        match (if status == 200 { usual_status(code) } else { status }, code) {
             (404, "NoSuchBucket") => Self::Missing(Missing::Bucket),
             (404, _) => Self::Missing(Missing::Object),
             (304 | 412, _) => Self::Changed,
@@ -89,14 +90,34 @@ impl ErrorKind {
             (301 | 307, _) | (400, "AuthorizationHeaderMalformed") => {
                 Self::Refused(Refusal::Region)
             }
-            // A late copy of a part has replaced it, or the bucket is full.
+            // The store has lost a part, or the bucket is full.
             (400, "InvalidPart" | "XMinioAdminBucketQuotaExceeded") => Self::Transient,
             (400, _) if is_spoiled_in_transit(body) => Self::Transient,
-            (408 | 409, _) => Self::Transient,
-            (400..=499 | 501, _) => Self::Refused(Refusal::Request),
+            (400 | 405 | 411 | 413..=417 | 422 | 431 | 501, _) => Self::Refused(Refusal::Request),
             _ => Self::Transient,
         }
     }
+}
+
+/// S3 answers a completion with 200 before it knows the outcome, and puts any error in the body.
+fn usual_status(code: &str) -> u16 {
+    match code {
+        "AccessDenied" | "AllAccessDisabled" | "AccountProblem" | "InvalidAccessKeyId" => 403,
+        "NoSuchBucket" | "NoSuchUpload" => 404,
+        "" | "InternalError" | "OperationAborted" | "ClientDisconnected" => 500,
+        "ServiceUnavailable" | "XMinioServerNotInitialized" | "XMinioStorageFull" => 503,
+        _ if code.starts_with("SlowDown") => 503,
+        _ => 400,
+    }
+}
+
+/// Whether an error says that the store itself is done with the request. A gateway's does not: the
+/// request may still be on its way behind it.
+pub(crate) fn is_definite(status: u16, body: &str) -> bool {
+    let code = error_code(body).unwrap_or_default();
+    matches!(status, 0..=407 | 409..=498 | 501 | 507)
+        || code.starts_with("SlowDown")
+        || matches!(code, "InternalError" | "XMinioServerNotInitialized")
 }
 
 /// The store's own words for an error, without the request's address: `403 AccessDenied`.

@@ -9,6 +9,7 @@ mod create;
 mod credentials;
 mod error;
 mod hedge;
+mod missing;
 mod read;
 mod stall;
 mod throttle;
@@ -23,8 +24,9 @@ use rebundle_model::connection::{StoreAccess, is_loopback};
 use url::Url;
 
 pub use self::checksum::{Crc64, create_headers, verifies_checksums};
-pub use self::create::{Creation, create, create_if_absent};
+pub use self::create::{Creation, create, create_anew, create_marked};
 pub use self::error::{ErrorKind, Missing, Refusal, cause, cause_of_answer};
+pub use self::missing::{get, is_listed};
 pub use self::read::read_range;
 pub use self::throttle::throttled_requests;
 

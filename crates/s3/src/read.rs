@@ -29,7 +29,7 @@ pub async fn read_range(
         let rest = range.start + before as u64..range.end;
         let mut options = GetOptions::new().with_if_match(Some(etag)).with_range(Some(rest));
         options.extensions.insert(Resumed);
-        let reply = store.get_opts(path, options).await?;
+        let reply = crate::get(store, path, options).await?;
         let size = reply.meta.size;
         bytes.reserve_exact((reply.range.end - reply.range.start) as usize);
         let mut body = reply.into_stream();

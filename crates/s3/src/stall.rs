@@ -13,7 +13,7 @@ use object_store::client::{HttpError, HttpErrorKind, HttpResponseBody};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::hedge::{Hedging, Kind};
+use crate::hedge::Hedging;
 
 /// What AWS advises for small requests.
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
@@ -96,7 +96,7 @@ impl WatchedBody {
         let (has_moved, began) = (Arc::new(AtomicBool::new(false)), Instant::now());
         let (moved, patience) = (has_moved.clone(), latency.patience(None));
         let watch = async move {
-            let late = hedging.late_after(Kind::Read).unwrap_or(patience);
+            let late = hedging.late_after().unwrap_or(patience);
             let step = (late / 2).min(patience / STEPS);
             let (mut silence, mut has_begun) = (Duration::ZERO, false);
             loop {

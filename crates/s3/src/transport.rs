@@ -3,6 +3,9 @@
 //! Such a request is hedged, not cancelled: a copy goes on another connection, and the first
 //! answer counts. So a store that is merely slow still works. Any write may arrive twice or late
 //! as it is, since a reply can be lost; `journal/late-requests.md` says why each is safe.
+//!
+//! A part or a completion is never copied, and is sent again only after a definite refusal. MinIO
+//! deletes a part before it stores its second copy, even under an upload that is being completed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,10 +18,10 @@ use object_store::client::{
     HttpResponseBody, HttpService, ReqwestConnector,
 };
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::error::is_spoiled_in_transit;
-use crate::hedge::{Hedging, Kind};
+use crate::error::{is_definite, is_spoiled_in_transit};
+use crate::hedge::Hedging;
 use crate::read::Resumed;
 use crate::stall::{Latency, WatchedBody, listen_for};
 use crate::throttle::Throttle;
@@ -81,6 +84,9 @@ impl HttpService for Transport {
         }
         let sent_at = self.throttle.wait_for_turn().await;
         let reply = self.send_hedged(&request).await.map_err(|error| match error.kind() {
+            HttpErrorKind::Connect => error,
+            // This is the kind of error that the client never retries.
+            _ if is_sent_once(&request) => HttpError::new(HttpErrorKind::Unknown, error),
             // Otherwise the client would not repeat a conditional PUT whose connection broke.
             HttpErrorKind::Interrupted | HttpErrorKind::Unknown if request.method() == "PUT" => {
                 HttpError::new(HttpErrorKind::Request, error)
@@ -91,8 +97,8 @@ impl HttpService for Transport {
             429 | 503 => self.throttle.note_refused(sent_at),
             _ => self.throttle.note_accepted(),
         }
-        if reply.status() == 400 && !is_damaged {
-            retry_if_spoiled(reply).await
+        if !reply.status().is_success() && !is_damaged {
+            decide_on_retry(&request, reply).await
         } else if request.method() == "GET" && reply.headers().contains_key("etag") {
             let is_resumed = request.extensions().get::<Resumed>().is_some();
             let watched =
@@ -112,7 +118,9 @@ impl Transport {
         let mut deadline = Instant::now() + SILENCE + sending;
         let mut copies = FuturesUnordered::from_iter([self.send(request.clone(), upload)]);
         let (mut hedges, mut _permit) = (0, None);
-        let late_after = Kind::of(request).and_then(|kind| self.hedging.late_after(kind));
+        let most_hedges =
+            if is_sent_once(request) { 0 } else { upload.map_or(SMALL_HEDGES, |_| 1) };
+        let late_after = self.hedging.late_after().filter(|_| request.method().is_safe());
         let mut late_after = late_after.filter(|it| *it < self.latency.patience(upload));
         loop {
             let stalled = async move {
@@ -122,13 +130,7 @@ impl Transport {
             };
             tokio::select! {
                 biased;
-                Some(reply) = copies.next() => {
-                    // The copy that is still out may have completed that multipart upload.
-                    let is_gone = reply.as_ref().is_ok_and(|reply| reply.status() == 404);
-                    if !(is_gone && request.method() == "POST") || copies.is_empty() {
-                        return reply;
-                    }
-                }
+                Some(reply) = copies.next() => return reply,
                 () = listen_for(late_after.unwrap_or_default()), if late_after.is_some() => {
                     late_after = None;
                     if self.hedging.spend() {
@@ -136,7 +138,7 @@ impl Transport {
                         deadline += sending;
                     }
                 }
-                permit = stalled, if hedges < upload.map_or(SMALL_HEDGES, |_| 1) => {
+                permit = stalled, if hedges < most_hedges => {
                     copies.push(self.send(request.clone(), upload));
                     (hedges, _permit) = (hedges + 1, permit);
                     // The two share the line.
@@ -156,33 +158,53 @@ impl Transport {
         upload: Option<usize>,
     ) -> Result<HttpResponse, HttpError> {
         let client = match (upload, range_bytes(&request)) {
-            (Some(_), _) => &self.uploads,
-            (None, Some(bytes)) if bytes > SMALL_READ_BYTES => &self.large_reads,
-            (None, _) => &self.small_reads,
+            (Some(_), _) if request.method() == "PUT" => &self.uploads,
+            (_, Some(bytes)) if bytes > SMALL_READ_BYTES => &self.large_reads,
+            _ => &self.small_reads,
         };
-        let (began, kind, is_get) = (Instant::now(), Kind::of(&request), request.method() == "GET");
+        let (began, method) = (Instant::now(), request.method().clone());
         let mut reply = client.execute(request).await?;
-        if is_get && !reply.headers().contains_key("etag") {
+        if !reply.status().is_success() {
+            let (head, body) = reply.into_parts();
+            let body = timeout(SILENCE, body.bytes()).await;
+            let body = body.map_err(|late| HttpError::new(HttpErrorKind::Timeout, late))??;
+            reply = HttpResponse::from_parts(head, body.into());
+        } else if method == "GET" && !reply.headers().contains_key("etag") {
             // A listing cannot be resumed, so it has not answered until all of it is here.
             let (head, body) = reply.into_parts();
             reply = HttpResponse::from_parts(head, body.bytes().await?.into());
         }
         self.latency.note(upload, began.elapsed());
-        kind.into_iter().for_each(|kind| self.hedging.note(kind, began.elapsed(), &reply));
+        if method.is_safe() {
+            self.hedging.note(began.elapsed(), &reply);
+        }
         Ok(reply)
     }
 }
 
-/// The client retries no 400, though some only say that the body was damaged or late.
-async fn retry_if_spoiled(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
+/// Whether this is a part of an upload, or its completion.
+fn is_sent_once(request: &HttpRequest) -> bool {
+    let mut query = request.uri().query().unwrap_or_default().split('&');
+    matches!(request.method().as_str(), "PUT" | "POST")
+        && query.any(|pair| pair.starts_with("uploadId="))
+}
+
+/// Overrules the client, which retries every 5xx and hardly any 4xx, by the kind of error returned.
+async fn decide_on_retry(
+    request: &HttpRequest,
+    reply: HttpResponse,
+) -> Result<HttpResponse, HttpError> {
     let (head, body) = reply.into_parts();
     let body = body.bytes().await?;
-    let text = String::from_utf8_lossy(&body);
-    if is_spoiled_in_transit(&text) {
-        let cause = crate::cause_of_answer(400, &text);
-        tracing::warn!(cause, "an upload was spoiled on its way to the store; sending it again");
-        // The store did nothing, and this is the kind of error that is always retried.
-        return Err(HttpError::new_boxed(HttpErrorKind::Request, cause.into()));
+    let (status, text) = (head.status.as_u16(), String::from_utf8_lossy(&body));
+    let cause = || crate::cause_of_answer(status, &text);
+    if is_sent_once(request) && !is_definite(status, &text) {
+        return Err(HttpError::new_boxed(HttpErrorKind::Unknown, cause().into()));
+    }
+    // A MinIO that is stopping answers 499.
+    if status == 499 || (status == 400 && is_spoiled_in_transit(&text)) {
+        tracing::warn!(cause = cause(), "a request did not get through; sending it again");
+        return Err(HttpError::new_boxed(HttpErrorKind::Request, cause().into()));
     }
     Ok(HttpResponse::from_parts(head, body.into()))
 }

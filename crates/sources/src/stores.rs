@@ -109,7 +109,8 @@ impl Content {
         mut sink: impl FnMut(&Bytes) -> std::io::Result<()>,
     ) -> anyhow::Result<Self> {
         let options = GetOptions::new().with_if_match(etag);
-        let found = store.get_opts(&Path::parse(key)?, options).await.map_err(store_problem)?;
+        let found = rebundle_s3::get(store, &Path::parse(key)?, options).await;
+        let found = found.map_err(store_problem)?;
         let mut content = Self { etag: found.meta.e_tag.clone(), ..Self::default() };
         let mut pieces = pieces(found);
         while let Some(piece) = pieces.try_next().await.map_err(store_problem)? {

@@ -1,7 +1,8 @@
 //! Sends one object to the store, from a task of its own. The writer waits only for memory.
 //!
 //! A small object takes one PUT. A larger one goes in parts, and is aborted if dropped.
-//! Either way the object is made once: a late copy of a request cannot give it another ETag.
+//! Either way it counts only once the store has acknowledged it. A PUT whose reply is lost is made
+//! again under a new key. A part or completion whose reply is lost fails the object.
 
 use std::sync::Arc;
 
@@ -40,7 +41,7 @@ pub(super) struct Upload {
 struct Link {
     batches: mpsc::UnboundedSender<Batch>,
     stored_bytes: watch::Receiver<u64>,
-    etag: JoinHandle<Result<String, Error>>,
+    object: JoinHandle<Result<Stored, Error>>,
     _abandon: DropGuard,
 }
 
@@ -49,6 +50,11 @@ struct Batch {
     pieces: Vec<Bytes>,
     credit: Credit,
     is_last: bool,
+}
+
+struct Stored {
+    path: Path,
+    etag: String,
 }
 
 pub(super) struct Uploaded {
@@ -121,8 +127,8 @@ impl Upload {
             let ((stored, stored_bytes), abandoned) = (watch::channel(0), CancellationToken::new());
             let (store, path, io) = (self.store.clone(), self.path.clone(), self.io.clone());
             let sender = Sender { store, path, io, multipart: None, stored };
-            let etag = self.io.spawn(sender.run(received, abandoned.clone()));
-            Link { batches, stored_bytes, etag, _abandon: abandoned.drop_guard() }
+            let object = self.io.spawn(sender.run(received, abandoned.clone()));
+            Link { batches, stored_bytes, object, _abandon: abandoned.drop_guard() }
         });
         self.credit.resize(0);
         let credit = self.io.credit(Use::Buffered, std::mem::take(&mut self.unsent_bytes));
@@ -131,18 +137,18 @@ impl Upload {
         let _ = link.batches.send(Batch { pieces, credit, is_last });
     }
 
-    async fn outcome(&mut self) -> Result<String, Error> {
+    async fn outcome(&mut self) -> Result<Stored, Error> {
         let mut link = self.sender.take().expect("something was handed over");
-        (&mut link.etag).await.map_err(|error| Error::store(&self.path, error))?
+        (&mut link.object).await.map_err(|error| Error::store(&self.path, error))?
     }
 
     /// The rest is on its way before the future is first polled.
     pub fn finish(mut self) -> impl Future<Output = Result<Uploaded, Error>> + Send {
         self.hand_over(true);
         async move {
-            let etag = self.outcome().await?;
+            let Stored { path, etag } = self.outcome().await?;
             let checksum = format!("{:016x}", self.checksum.digest());
-            Ok(Uploaded { key: self.path.to_string(), bytes: self.bytes, checksum, etag })
+            Ok(Uploaded { key: path.to_string(), bytes: self.bytes, checksum, etag })
         }
     }
 }
@@ -160,7 +166,7 @@ impl Sender {
         mut self,
         batches: mpsc::UnboundedReceiver<Batch>,
         abandoned: CancellationToken,
-    ) -> Result<String, Error> {
+    ) -> Result<Stored, Error> {
         let sent = abandoned.run_until_cancelled(self.send_all(batches)).await;
         if let Some(mut multipart) = self.multipart.take() {
             // Parts that this fails to remove are never visible, so nobody need hear of it.
@@ -175,7 +181,7 @@ impl Sender {
     async fn send_all(
         &mut self,
         mut batches: mpsc::UnboundedReceiver<Batch>,
-    ) -> Result<Option<String>, Error> {
+    ) -> Result<Option<Stored>, Error> {
         let (io, path) = (self.io.clone(), self.path.clone());
         let failed = |error| Error::store(&path, error);
         let (mut held, mut parts, mut is_whole) = (Vec::<Batch>::new(), 0, false);
@@ -203,8 +209,9 @@ impl Sender {
             let (payload, credits) = join(std::mem::take(&mut held));
             let bytes = payload.content_length();
             if is_whole && self.multipart.is_none() {
-                let created = rebundle_s3::create(&*self.store, &path, payload);
-                return io.timed(Use::Sending, bytes, created).await.map_err(failed);
+                let created = rebundle_s3::create_anew(&*self.store, keys(&path), payload);
+                let (path, put) = io.timed(Use::Sending, bytes, created).await.map_err(failed)?;
+                return Ok(put.e_tag.map(|etag| Stored { path, etag }));
             }
             parts += 1;
             if parts > MAX_PARTS {
@@ -227,8 +234,15 @@ impl Sender {
         let multipart = self.multipart.as_mut().expect("parts were sent");
         let stored = multipart.complete().await.map_err(failed)?;
         self.multipart = None;
-        Ok(stored.e_tag)
+        Ok(stored.e_tag.map(|etag| Stored { path, etag }))
     }
+}
+
+/// `path`, and then others like it in the same folder.
+fn keys(path: &Path) -> impl Iterator<Item = Path> + use<> {
+    let stem = path.as_ref().trim_end_matches(".parquet").to_owned();
+    let other = move |n: u32| Path::parse(format!("{stem}.{n}.parquet")).ok();
+    [path.clone()].into_iter().chain((1..).map_while(other))
 }
 
 /// The body of one request, and the credit to give back once it has been sent.

@@ -16,12 +16,13 @@ use slatedb::Db;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::lease::{LOOKS_BEFORE_MISSING, RENEW_EVERY};
+use super::lease::RENEW_EVERY;
 use super::{Ended, Term};
 use crate::Halt;
 
 /// How many renewals a write waits for its turn.
 const ROUNDS_BEHIND: usize = 2;
+const LOOKS_BEFORE_MISSING: u32 = 10;
 
 pub(super) struct Audit {
     store: Arc<dyn ObjectStore>,

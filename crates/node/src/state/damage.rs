@@ -5,13 +5,12 @@
 //! whether an object is there is read from a listing. And nothing counts until it has been seen many
 //! times in a row, by a process that has not been deposed.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::error::Error as _;
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use object_store::ObjectStore;
 use object_store::path::Path;
 use rebundle_model::api::nodes::Role;
@@ -19,7 +18,8 @@ use slatedb::admin::Admin;
 use slatedb::{Db, Error, ErrorKind};
 use tokio::time::sleep;
 
-use super::{Ended, Term, read};
+use super::doubts::Doubts;
+use super::{Ended, Term, objects, read};
 use crate::Halt;
 
 pub(super) const TRIES_BEFORE_DAMAGED: u32 = 10;
@@ -46,6 +46,7 @@ pub(super) struct Guard {
     pub db_path: Path,
     pub db: Arc<Db>,
     pub term: Term,
+    pub doubts: Arc<Doubts>,
 }
 
 impl Guard {
@@ -59,7 +60,10 @@ impl Guard {
             loop {
                 let error = match read().await {
                     Err(error) if error.kind() == ErrorKind::Data => error,
-                    outcome => return outcome,
+                    outcome => {
+                        self.doubts.settled().await;
+                        return outcome;
+                    }
                 };
                 tracing::warn!(%error, "cannot read the state; trying again");
                 failures = if is_not_found(&error) { 0 } else { failures + 1 };
@@ -103,8 +107,7 @@ impl Guard {
     /// Whether each table of the manifest is listed, and reaches as far as its index.
     async fn check_tables(&self) -> Result<(), Error> {
         let (manifest, folder) = (self.db.manifest(), self.db_path.clone().join("compacted"));
-        let listing = self.store.list(Some(&folder)).map_ok(|it| (it.location, it.size));
-        let Ok(sizes) = listing.try_collect::<HashMap<_, _>>().await else { return Ok(()) };
+        let Ok(sizes) = objects::table_sizes(&*self.store, &folder).await else { return Ok(()) };
         for table in manifest.all_sst_views().map(|view| &view.sst) {
             let path = folder.clone().join(format!("{}.sst", table.id.value()));
             match sizes.get(&path) {

@@ -19,16 +19,18 @@ use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
 use super::audit::Audit;
-use super::checksum::{Checksummed, Corrupt};
+use super::checksum::Corrupt;
 use super::clock::Clock;
 use super::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
+use super::doubts::{self, Doubts};
 use super::lease::{LeaderLease, Sighting};
 use super::migrate::Stamp;
+use super::objects::Objects;
 use super::read::Reader;
 use super::writer::{self, Progress};
 use super::{Ended, State, Term, VERSION_KEY, cache};
 use crate::Halt;
-use crate::checks::newer_format;
+use crate::checks::{Bucket, newer_format};
 
 const MEMTABLE_BYTES: usize = 16 << 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -56,15 +58,17 @@ pub struct Home {
 
 impl Home {
     pub fn new(store: Arc<dyn ObjectStore>, cluster: Uuid, role: Role) -> Self {
-        let store = Arc::new(Checksummed(store));
         Self { store, role, folder: format!("state/{cluster}/{role}").into() }
     }
 
     /// Writes an empty state. Only `init` does, so a missing state is never taken for a new one.
     pub async fn create(&self) -> object_store::Result<()> {
         let create = async {
-            let db = self.builder().build().await?;
+            let doubts = Arc::default();
+            let db = self.builder(&doubts).build().await?;
             db.put(VERSION_KEY, Stamp::of(StateVersion(0))).await?;
+            db.flush().await?;
+            doubts.settle(&db).await?;
             db.close().await
         };
         create.await.map_err(|error| object_store::Error::Generic {
@@ -114,6 +118,8 @@ impl Home {
         };
         // A takeover that is abandoned at any point must stop renewing.
         let keeper = AbortOnDropHandle::new(tokio::spawn(held.keep(term.clone())));
+        let excludes = Bucket::of_state(&*self.store).still_excludes().await;
+        excludes.map_err(|halt| Setback::Ended(Ended::Halted(halt)))?;
         let state = self.open(epoch, &term).await?;
         keeper.detach();
         Ok(state)
@@ -130,8 +136,9 @@ impl Home {
         // Compaction starts as the state opens, so the clock must be set for it by then.
         let (clock, admin) = (Arc::new(Clock::default()), self.admin());
         clock.pass_files(&admin).await?;
-        let db = self.builder().with_system_clock(clock.clone()).with_expected_epoch(last_epoch);
-        let db = Arc::new(db.build().await?);
+        let doubts = Arc::default();
+        let db = self.builder(&doubts).with_system_clock(clock.clone());
+        let db = Arc::new(db.with_expected_epoch(last_epoch).build().await?);
         let last_write = async {
             // Only now is the old writer fenced, and its last stamps known.
             clock.pass_files(&admin).await?;
@@ -141,7 +148,12 @@ impl Home {
                 Some(Stamp::Later { format, .. }) if format > FORMAT_VERSION => {
                     newer_format(&format!("the {}'s state", self.role), format)
                 }
-                Some(Stamp::Format1(version) | Stamp::Later { version, .. }) => return Ok(version),
+                Some(Stamp::Format1(version) | Stamp::Later { version, .. }) => {
+                    // The last writer may have been killed in the middle of a write to its log.
+                    doubts::leave_the_log(&db).await?;
+                    doubts.settle(&db).await?;
+                    return Ok(version);
+                }
                 None => missing(self.role),
             };
             Err(Setback::Ended(Ended::Halted(halt)))
@@ -162,13 +174,20 @@ impl Home {
         let progress = Arc::new(Progress::new(inherited));
         let audit = Audit::begin(self.store.clone(), self.db_path(), db.clone()).await;
         tokio::spawn(audit.keep(self.role, term.clone(), progress.version.subscribe(), inherited));
-        tokio::spawn(writer::run(db.clone(), term.clone(), progress.clone(), batches));
+        tokio::spawn(writer::run(
+            db.clone(),
+            term.clone(),
+            progress.clone(),
+            doubts.clone(),
+            batches,
+        ));
         let guard = Arc::new(Guard {
             role: self.role,
             store: self.store.clone(),
             db_path: self.db_path(),
             db: db.clone(),
             term: term.clone(),
+            doubts,
         });
         tokio::spawn(guard.clone().patrol(admin));
         tokio::spawn(cache::evict_replaced_tables(db.clone(), term.clone()));
@@ -185,7 +204,7 @@ impl Home {
     }
 
     fn admin(&self) -> Admin {
-        Admin::builder(self.db_path(), self.store.clone()).build()
+        Admin::builder(self.db_path(), Objects::new(self.store.clone(), Arc::default())).build()
     }
 
     fn lease(&self) -> LeaderLease {
@@ -196,8 +215,9 @@ impl Home {
         self.folder.clone().join("db")
     }
 
-    fn builder(&self) -> DbBuilder<Path> {
-        let builder = Db::builder(self.db_path(), self.store.clone()).with_settings(settings());
+    fn builder(&self, doubts: &Arc<Doubts>) -> DbBuilder<Path> {
+        let objects = Objects::new(self.store.clone(), doubts.clone());
+        let builder = Db::builder(self.db_path(), objects).with_settings(settings());
         cache::add_to(builder, self.role)
     }
 }

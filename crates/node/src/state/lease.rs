@@ -4,6 +4,9 @@
 //! it has stopped changing: soon if its holder is gone or does not answer, otherwise after a long wait.
 //! Silence is counted in the standby's own successful requests, never on a clock, so a store that
 //! is down, slow or full, or a machine that stalls as a whole, deposes nobody.
+//!
+//! A rewrite that is cut off can destroy the object. That is only silence, and the lease then moves
+//! on to a new key, the next generation.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +15,7 @@ use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use rebundle_model::api::nodes::Role;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
 use super::probe::Probe;
@@ -30,8 +33,9 @@ const POLLS_IF_FROZEN: u32 = 5;
 const POLLS_IF_SILENT: u32 = 16;
 /// A request that hangs on a dead connection must not use up the holder's time.
 const FIRST_RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
-/// A store of several machines can answer 404 for a moment while one of them restarts.
-pub(super) const LOOKS_BEFORE_MISSING: u32 = 10;
+/// How long a lease must be unreadable, on a store that lists it promptly, before a standby gives it
+/// up. A machine of a store denies objects for up to 15 s after its restart.
+const LOST_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
@@ -48,8 +52,10 @@ struct Holder {
 
 /// The record as it was stored at one moment.
 pub(super) struct Sighting {
+    generation: u64,
     record: Record,
-    version: UpdateVersion,
+    /// None if the object is lost.
+    version: Option<UpdateVersion>,
 }
 
 #[derive(Clone)]
@@ -57,31 +63,62 @@ pub(super) struct LeaderLease {
     store: Arc<dyn ObjectStore>,
     folder: Path,
     role: Role,
+    generation: u64,
+    /// The highest that the store is known to have acknowledged in this generation.
     highest_serial: u64,
-    not_found: u32,
+    /// How long a read may take. It grows on a slow store.
+    patience: Duration,
 }
 
 impl LeaderLease {
     pub fn new(store: Arc<dyn ObjectStore>, folder: Path, role: Role) -> Self {
-        Self { store, folder, role, highest_serial: 0, not_found: 0 }
+        Self {
+            store,
+            folder,
+            role,
+            generation: 0,
+            highest_serial: 0,
+            patience: FIRST_RENEWAL_TIMEOUT,
+        }
     }
 
-    fn path(&self) -> Path {
-        self.folder.clone().join("lease.json")
+    fn path(&self, generation: u64) -> Path {
+        match generation {
+            0 => self.folder.clone().join("lease.json"),
+            later => self.folder.clone().join(format!("{later}.lease.json")),
+        }
     }
 
     /// Only if absent, or a late copy would take the serial back and halt every node.
     pub async fn create(&self) -> object_store::Result<()> {
         let vacant = json(&Record::default());
-        rebundle_s3::create_if_absent(&*self.store, &self.path(), vacant).await.map(drop)
+        rebundle_s3::create(&*self.store, &self.path(0), vacant.into()).await.map(drop)
     }
 
     pub async fn wait_for_vacancy(&mut self, own_url: &str) -> Result<Sighting, Halt> {
         let (mut last, mut unchanged) = (None, 0);
         let (mut pause, mut probing) = (Duration::ZERO, None::<Probe>);
+        let mut lost_since = None;
         loop {
             sleep(std::mem::replace(&mut pause, POLL_EVERY)).await;
-            let Some(seen) = self.look().await? else { continue };
+            // A generation that has been left may still be readable, and would seem silent.
+            if (last.is_none() || unchanged >= POLLS_IF_GONE - 1)
+                && self.find_generation().await? == Some(true)
+            {
+                last = None;
+            }
+            let seen = self.look().await?;
+            if seen.as_ref().is_none_or(|seen| seen.version.is_some()) {
+                lost_since = None;
+            }
+            let Some(seen) = seen else { continue };
+            if seen.version.is_none() {
+                if lost_since.get_or_insert_with(Instant::now).elapsed() >= LOST_AFTER {
+                    tracing::warn!("the {}'s lease is lost; taking over", self.role);
+                    return Ok(seen);
+                }
+                continue;
+            }
             let Some(holder) = &seen.record.holder else { return Ok(seen) };
             let same = last.replace(seen.record.serial) == Some(seen.record.serial);
             unchanged = if same { unchanged + 1 } else { 0 };
@@ -127,13 +164,18 @@ impl LeaderLease {
     /// None if the write lost, failed, or has an unknown fate.
     async fn replace(&mut self, old: &Sighting, holder: &Holder) -> Option<Sighting> {
         let record = Record { serial: old.record.serial + 1, holder: Some(holder.clone()) };
-        let condition = PutMode::Update(old.version.clone());
-        match self.store.put_opts(&self.path(), json(&record).into(), condition.into()).await {
+        let generation = old.generation + u64::from(old.version.is_none());
+        let condition = old.version.clone().map_or(PutMode::Create, PutMode::Update);
+        match self
+            .store
+            .put_opts(&self.path(generation), json(&record).into(), condition.into())
+            .await
+        {
             Ok(written) => {
-                self.highest_serial = record.serial;
-                Some(Sighting { record, version: written.into() })
+                (self.generation, self.highest_serial) = (generation, record.serial);
+                Some(Sighting { generation, record, version: Some(written.into()) })
             }
-            Err(Error::Precondition { .. }) => None,
+            Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => None,
             Err(error) => {
                 tracing::warn!(%error, "cannot write the lease");
                 None
@@ -141,27 +183,45 @@ impl LeaderLease {
         }
     }
 
+    /// Moves to the newest generation, and says whether that is another. None when the store
+    /// cannot say.
+    async fn find_generation(&mut self) -> Result<Option<bool>, Halt> {
+        let listing = self.store.list_with_delimiter(Some(&self.folder));
+        let Ok(Ok(listing)) = timeout(self.patience, listing).await else { return Ok(None) };
+        if listing.common_prefixes.is_empty() {
+            return Err(home::missing(self.role));
+        }
+        let generation = |name: &str| name.strip_suffix(".lease.json")?.parse().ok();
+        let listed = listing.objects.iter().filter_map(|it| generation(it.location.filename()?));
+        let newer = listed.max().filter(|newest| *newest > self.generation);
+        if let Some(newer) = newer {
+            (self.generation, self.highest_serial) = (newer, 0);
+        }
+        Ok(Some(newer.is_some()))
+    }
+
     /// None when the store cannot say.
     async fn look(&mut self) -> Result<Option<Sighting>, Halt> {
         let read = async {
-            let found = self.store.get(&self.path()).await?;
+            let found = self.store.get(&self.path(self.generation)).await?;
             let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
-            Ok((found.bytes().await?, UpdateVersion { e_tag, version }))
+            Ok::<_, Error>((found.bytes().await?, UpdateVersion { e_tag, version }))
         };
-        let (bytes, version) = match read.await {
+        let read = timeout(self.patience, read).await.map_err(|late| late.to_string());
+        if read.is_err() {
+            self.patience = (2 * self.patience).min(2 * LOST_AFTER);
+        }
+        let (bytes, version) = match read.and_then(|read| read.map_err(|it| it.to_string())) {
             Ok(found) => found,
-            Err(Error::NotFound { .. }) if self.not_found == LOOKS_BEFORE_MISSING => {
-                return Err(home::missing(self.role));
-            }
             Err(error) => {
-                self.not_found += u32::from(matches!(error, Error::NotFound { .. }));
-                tracing::warn!(%error, "cannot read the lease");
-                return Ok(None);
+                tracing::warn!(error, "cannot read the lease");
+                let is_lost = self.find_generation().await? == Some(false);
+                let (generation, record) = (self.generation, Record::default());
+                return Ok(is_lost.then_some(Sighting { generation, record, version: None }));
             }
         };
-        self.not_found = 0;
         let record: Record = serde_json::from_slice(&bytes).map_err(|error| {
-            let message = format!("{} is damaged: {error}", self.path());
+            let message = format!("{} is damaged: {error}", self.path(self.generation));
             Halt::new(
                 message,
                 "stop this role's nodes and replace its contents with {\"serial\": 0}",
@@ -173,8 +233,9 @@ impl LeaderLease {
                 self.role, self.highest_serial, record.serial
             )));
         }
-        self.highest_serial = record.serial;
-        Ok(Some(Sighting { record, version }))
+        // What was read may be a write that is cut off, and that the store goes on to undo.
+        self.highest_serial = self.highest_serial.max(record.serial.saturating_sub(1));
+        Ok(Some(Sighting { generation: self.generation, record, version: Some(version) }))
     }
 }
 
@@ -235,7 +296,9 @@ mod tests {
 
     #[tokio::test]
     async fn a_late_copy_of_inits_write_does_not_halt_the_holder() {
-        let mut lease = LeaderLease::new(Arc::new(InMemory::new()), "state".into(), Role::Catalog);
+        let store = Arc::new(InMemory::new());
+        store.put(&"state/db/manifest".into(), "".into()).await.unwrap();
+        let mut lease = LeaderLease::new(store, "state".into(), Role::Catalog);
         lease.create().await.unwrap();
         let vacancy = lease.wait_for_vacancy("here").await.unwrap();
         let mut held = lease.claim(vacancy, Uuid::nil(), "here").await.unwrap();

@@ -11,6 +11,7 @@ use slatedb::config::{CloseOptions, FlushOptions, FlushType};
 use slatedb::{Db, WriteBatch};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use super::doubts::Doubts;
 use super::migrate::Stamp;
 use super::{Ended, Term, VERSION_KEY, stored_key, term_key};
 
@@ -47,6 +48,7 @@ pub(super) async fn run(
     db: Arc<Db>,
     term: Term,
     progress: Arc<Progress>,
+    doubts: Arc<Doubts>,
     mut queue: mpsc::UnboundedReceiver<Batch>,
 ) {
     let flush_due = Notify::new();
@@ -55,7 +57,7 @@ pub(super) async fn run(
     let mut waiting = Vec::new();
     let work = async {
         tokio::select! {
-            outcome = write_groups(&db, &term, &progress, &mut queue, &mut waiting, &flush_due) => outcome,
+            outcome = write_groups(&db, &term, &progress, &doubts, &mut queue, &mut waiting, &flush_due) => outcome,
             outcome = flush_when_due(&db, &flush_due) => outcome,
             // A database that closed by itself, as when fenced, says why on the next call.
             () = async { drop(status.wait_for(|it| it.close_reason.is_some()).await) } => {
@@ -80,6 +82,7 @@ async fn write_groups(
     db: &Db,
     term: &Term,
     progress: &Progress,
+    doubts: &Doubts,
     queue: &mut mpsc::UnboundedReceiver<Batch>,
     waiting: &mut Vec<oneshot::Sender<()>>,
     flush_due: &Notify,
@@ -108,6 +111,7 @@ async fn write_groups(
         let written = db.write(group).await?;
         db.flush().await?;
         written.await_durable().await?;
+        doubts.settle(db).await?;
 
         // The version goes first, so that no answer leaves with a version older than its write.
         progress.version.send_replace(version);

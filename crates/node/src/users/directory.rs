@@ -1,4 +1,4 @@
-//! The cluster's tokens: one object of hashes on the state store, which every node reads.
+//! The cluster's tokens: a register of hashes on the state store, which every node reads.
 //!
 //! A token is refused only on a reading that began after the request did, so a new one works at
 //! once. An analyst's is accepted only on a recent reading, so a revoked one soon stops working.
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use object_store::path::Path;
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{GetOptions, ObjectStore};
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::users::{NewUser, User};
 use rebundle_model::connection::Secret;
@@ -21,6 +21,7 @@ use uuid::Uuid;
 
 use super::Caller;
 use crate::checks::json;
+use crate::register::{self, Register};
 
 /// How long an analyst's revoked token can go on working.
 const FRESH_FOR: Duration = Duration::from_secs(1);
@@ -56,8 +57,7 @@ fn creations(accounts: &Accounts, caller: &Caller) -> impl Iterator<Item = UnixM
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Stored {
-    /// Rises with each write. An ETag depends only on the content, so without this a revocation
-    /// could bring an old one back, and a late copy of the write that added the token would match.
+    /// Rises with each change.
     serial: u64,
     accounts: Accounts,
     /// The serial of the last write to each analyst who was added or revoked lately.
@@ -80,7 +80,7 @@ impl Stored {
 struct Reading {
     began: Instant,
     stored: Stored,
-    version: UpdateVersion,
+    seen: register::Reading,
 }
 
 pub(crate) fn new_token() -> Secret {
@@ -93,7 +93,8 @@ fn hash(token: &str) -> String {
 
 pub(crate) struct Directory {
     store: Arc<dyn ObjectStore>,
-    path: Path,
+    /// The cluster's part of the state.
+    folder: Path,
     latest: watch::Sender<Option<Arc<Reading>>>,
     /// One request to the store at a time, however many unknown tokens arrive.
     turn: tokio::sync::Mutex<()>,
@@ -101,8 +102,12 @@ pub(crate) struct Directory {
 
 impl Directory {
     pub fn new(store: Arc<dyn ObjectStore>, cluster: Uuid) -> Self {
-        let path = format!("state/{cluster}/tokens.json").into();
-        Self { store, path, latest: watch::Sender::default(), turn: tokio::sync::Mutex::default() }
+        let folder = format!("state/{cluster}").into();
+        Self { store, folder, latest: watch::Sender::default(), turn: Default::default() }
+    }
+
+    fn register(&self) -> Register<'_> {
+        Register::new(&*self.store, self.folder.clone().join("tokens"))
     }
 
     pub async fn create(&self, tokens: &[(Caller, &Secret)]) -> object_store::Result<()> {
@@ -111,8 +116,8 @@ impl Directory {
             .map(|(caller, token)| (hash(token.expose()), Account { caller, created }))
             .collect();
         let body = json(&Stored { accounts, ..Stored::default() });
-        // Only if absent, or a late copy would bring these tokens back and drop all others.
-        rebundle_s3::create_if_absent(&*self.store, &self.path, body).await.map(drop)
+        // Only if absent, or a repeat would bring these tokens back and drop all others.
+        self.register().update(|old| old.is_none().then(|| body.clone())).await
     }
 
     pub async fn identify(&self, token: &str) -> Result<Option<Caller>, Problem> {
@@ -251,19 +256,21 @@ impl Directory {
         &self,
         change: impl Fn(&mut Stored) -> Result<(), Problem>,
     ) -> Result<(), Problem> {
+        // A write that was not acknowledged is made again, even if it can be read.
+        let mut has_tried = false;
         loop {
             let reading = self.read().await?;
             let mut stored = reading.stored.clone();
             change(&mut stored)?;
-            if stored.accounts == reading.stored.accounts {
+            if stored.accounts != reading.stored.accounts {
+                stored.serial += 1;
+            } else if !has_tried {
                 return Ok(());
             }
-            let condition = PutMode::Update(reading.version.clone());
-            let body = json(&Stored { serial: stored.serial + 1, ..stored });
-            match self.store.put_opts(&self.path, body.into(), condition.into()).await {
+            match self.register().write(&reading.seen, json(&stored)).await {
                 // This brings the node's own copy up to date.
-                Ok(_) => return self.read().await.map(drop),
-                Err(Error::Precondition { .. }) => {}
+                Ok(Some(_)) => return self.read().await.map(drop),
+                Ok(None) => has_tried = true,
                 Err(error) => return Err(unavailable(error.into())),
             }
         }
@@ -279,11 +286,17 @@ impl Directory {
                 return Ok(shared);
             }
             let began = Instant::now();
-            let found = self.store.get(&self.path).await?;
-            let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
-            let stored = serde_json::from_slice(&found.bytes().await?)?;
-            let version = UpdateVersion { e_tag, version };
-            let reading = Arc::new(Reading { began, stored, version });
+            let seen = self.register().read().await?;
+            let stored = match &seen.value {
+                Some(value) => value.clone(),
+                // Formats 1 and 2 kept them in one object, which stands until the first change.
+                None => {
+                    let path = self.folder.clone().join("tokens.json");
+                    rebundle_s3::get(&*self.store, &path, GetOptions::new()).await?.bytes().await?
+                }
+            };
+            let stored = serde_json::from_slice(&stored)?;
+            let reading = Arc::new(Reading { began, stored, seen });
             // Every link is listening, so they are woken only for a change.
             self.latest.send_if_modified(|latest| {
                 latest
@@ -306,6 +319,7 @@ fn unavailable(error: anyhow::Error) -> Problem {
 
 #[cfg(test)]
 mod tests {
+    use object_store::ObjectStoreExt;
     use object_store::memory::InMemory;
 
     use super::*;
@@ -319,6 +333,23 @@ mod tests {
         directory.revoke_old(&Caller::Operator).await.unwrap();
         directory.create(&[(Caller::Operator, &first)]).await.unwrap();
         assert_eq!(directory.identify(first.expose()).await, Ok(None));
+    }
+
+    #[tokio::test]
+    async fn tokens_of_an_older_format_are_carried_over_and_never_overwritten() {
+        let (store, first) = (Arc::new(InMemory::new()), new_token());
+        let account = Account { caller: Caller::Operator, created: UnixMillis(1) };
+        let old = json(&Stored {
+            accounts: [(hash(first.expose()), account)].into(),
+            ..Stored::default()
+        });
+        let path = format!("state/{}/tokens.json", Uuid::nil()).into();
+        store.put(&path, old.clone().into()).await.unwrap();
+        let directory = || Directory::new(store.clone(), Uuid::nil());
+        let second = directory().issue(&Caller::Worker).await.unwrap();
+        assert_eq!(store.get(&path).await.unwrap().bytes().await.unwrap(), old);
+        assert_eq!(directory().identify(first.expose()).await, Ok(Some(Caller::Operator)));
+        assert_eq!(directory().identify(second.expose()).await, Ok(Some(Caller::Worker)));
     }
 
     #[test]

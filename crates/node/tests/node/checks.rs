@@ -14,7 +14,7 @@ use rebundle_model::connection::{Connection, StoreAccess};
 use rebundle_node::checks::{Bucket, verify_identity};
 use rebundle_node::init::{self, NewCluster};
 use rebundle_node::{Halt, Node, Settings};
-use rebundle_s3::{Creation, create_if_absent};
+use rebundle_s3::{Creation, create};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 use uuid::Uuid;
@@ -22,7 +22,7 @@ use uuid::Uuid;
 use crate::cluster::{Fixture, activate, empty_store, soon};
 use crate::faulty::{Fault, Faulty};
 
-fn in_memory(fault: Fault) -> (Arc<Faulty>, StoreAccess) {
+pub fn in_memory(fault: Fault) -> (Arc<Faulty>, StoreAccess) {
     let access = StoreAccess {
         endpoint: "memory".into(),
         access_key: String::new(),
@@ -41,13 +41,16 @@ async fn refusal(settings: Settings) -> String {
 }
 
 #[tokio::test]
-async fn create_if_absent_knows_its_own_retry_and_retries_a_409() {
-    for fault in [Fault::Resend, Fault::ConflictOnce] {
-        let (store, _) = in_memory(fault);
-        for expected in [Creation::Created, Creation::Taken] {
-            let outcome = create_if_absent(&*store, &"key".into(), "same".into()).await.unwrap();
-            assert_eq!(outcome, expected, "{fault:?}");
-        }
+async fn a_creation_counts_only_if_it_was_acknowledged_and_a_409_is_retried() {
+    for (fault, is_stored) in [(Fault::Resend, false), (Fault::ConflictOnce, true)] {
+        let ((store, _), path) = (in_memory(fault), "key".into());
+        let create = async || create(&*store, &path, "same".into()).await.unwrap();
+        let outcomes = (create().await, create().await, is_stored);
+        use Creation::{Stored, Taken, Unsure};
+        assert!(
+            matches!(outcomes, (Unsure, Taken, false) | (Stored(_), Taken, true)),
+            "{outcomes:?}"
+        );
     }
 }
 

@@ -10,9 +10,10 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
     Attributes, CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult,
-    MultipartUpload, ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload,
-    PutResult, Result,
+    MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions,
+    PutOptions, PutPayload, PutResult, Result,
 };
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -28,6 +29,14 @@ pub enum Fault {
     LoseReplies,
     /// Every PUT is sent twice, as by a client that missed the first reply.
     Resend,
+    /// The first creation of a path that contains this is cut off, and then one in about this many.
+    /// It can be read for now. The client's second try is refused.
+    HalfKeeps(&'static str, u64),
+    /// The process dies in the PUT with this number. That half keeps a new object, and destroys an
+    /// old one.
+    KillsAt(u64),
+    /// Reads of a path that contains this get a 404, though it is listed.
+    Denies(&'static str),
     /// The next PUT is answered 409 and stores nothing.
     ConflictOnce,
     /// Reading a table of the state gets a 404, though the table is there.
@@ -50,6 +59,9 @@ pub struct Faulty {
     puts: AtomicU64,
     table_bytes_read: AtomicU64,
     hang_after: AtomicU64,
+    creations: AtomicU64,
+    half_kept: Mutex<Vec<Path>>,
+    replacing: Mutex<Vec<Path>>,
 }
 
 fn broken() -> Error {
@@ -64,6 +76,9 @@ impl Faulty {
             puts: 0.into(),
             table_bytes_read: 0.into(),
             hang_after: u64::MAX.into(),
+            creations: 0.into(),
+            half_kept: Mutex::default(),
+            replacing: Mutex::default(),
         })
     }
 
@@ -81,6 +96,20 @@ impl Faulty {
 
     pub fn table_bytes_read(&self) -> u64 {
         self.table_bytes_read.load(Ordering::Relaxed)
+    }
+
+    /// As when one of the store's machines goes down. Returns how many objects that loses.
+    pub async fn lose_what_was_half_kept(&self) -> usize {
+        let paths = std::mem::take(&mut *self.half_kept.lock());
+        for path in &paths {
+            self.inner.delete(path).await.unwrap();
+        }
+        paths.len()
+    }
+
+    /// The path of each write whose late copy could replace an object or a part.
+    pub fn replacing_writes(&self) -> Vec<Path> {
+        self.replacing.lock().clone()
     }
 
     fn admit(&self, path: Option<&Path>) -> impl Future<Output = Result<Fault>> + use<> {
@@ -115,7 +144,25 @@ impl ObjectStore for Faulty {
         if serial + 1 == self.hang_after.load(Ordering::Relaxed) {
             self.set(Fault::HANG);
         }
+        if opts.mode != PutMode::Create {
+            self.replacing.lock().push(path.clone());
+        }
+        // Lets racing writers interleave.
+        tokio::task::yield_now().await;
         match (fault, &opts.mode) {
+            (Fault::HalfKeeps(part, one_in), PutMode::Create) if path.as_ref().contains(part) => {
+                let stored = self.inner.put_opts(path, body.clone(), opts.clone()).await?;
+                let number = self.creations.fetch_add(1, Ordering::Relaxed);
+                if !(number.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 40).is_multiple_of(one_in) {
+                    return Ok(stored);
+                }
+                self.half_kept.lock().push(path.clone());
+            }
+            (Fault::KillsAt(fatal), _) if serial == fatal => {
+                self.inner.put_opts(path, body, opts).await?;
+                self.half_kept.lock().push(path.clone());
+                return std::future::pending().await;
+            }
             (Fault::Full, _) => return Err(broken()),
             (Fault::LoseReplies, _) if serial.is_multiple_of(3) => {
                 return self.inner.put_opts(path, body, opts).await.and(Err(broken()));
@@ -141,6 +188,7 @@ impl ObjectStore for Faulty {
         opts: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
         self.admit(Some(path)).await?;
+        self.replacing.lock().push(path.clone());
         self.inner.put_multipart_opts(path, opts).await
     }
 
@@ -148,6 +196,9 @@ impl ObjectStore for Faulty {
         let is_table = path.as_ref().contains("/compacted/");
         match self.admit(Some(path)).await? {
             Fault::HideTables if is_table => {
+                Err(Error::NotFound { path: path.to_string(), source: "404".into() })
+            }
+            Fault::Denies(part) if path.as_ref().contains(part) => {
                 Err(Error::NotFound { path: path.to_string(), source: "404".into() })
             }
             Fault::GarbleTables if is_table => {

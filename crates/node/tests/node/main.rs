@@ -2,6 +2,7 @@
 
 mod checks;
 mod cluster;
+mod cut_off;
 mod damage;
 mod faulty;
 mod http;

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use object_store::ObjectStoreExt;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::users::User;
 use rebundle_model::connection::{Connection, Secret};
@@ -40,8 +39,9 @@ async fn a_token_works_everywhere_at_once_until_it_is_revoked() {
 
     assert_eq!(ada.store, fixture.store.read_only_access());
     let store = rebundle_s3::connect(&ada.store).unwrap();
-    let tokens = store.get(&format!("state/{}/tokens.json", fixture.cluster.id).into()).await;
-    let stored = String::from_utf8(tokens.unwrap().bytes().await.unwrap().into()).unwrap();
+    let tokens = format!("state/{}/tokens", fixture.cluster.id).into();
+    let tokens = rebundle_node::register::Register::new(&store, tokens).read().await.unwrap();
+    let stored = String::from_utf8(tokens.value.unwrap().into()).unwrap();
     assert!(stored.contains("ada") && !stored.contains("rb_"), "only hashes are stored");
 
     assert_eq!(

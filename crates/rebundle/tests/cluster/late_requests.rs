@@ -134,7 +134,7 @@ fn a_cancel_whose_first_try_arrives_after_a_resume_stops_nothing() {
 fn a_late_copy_of_the_write_that_added_an_analyst_does_not_undo_her_revocation() {
     let cluster = start();
     let settings = rebundle_node::Settings::read(&cluster.node("catalog-1").config).unwrap();
-    let write = format!("PUT /{}/state/{}/tokens.json", settings.store.bucket, settings.cluster);
+    let write = format!("PUT /{}/state/{}/tokens/", settings.store.bucket, settings.cluster);
     let link = cluster.links.iter().find(|link| link.from == "catalog-1" && link.to == "store");
     let link = &link.unwrap().proxy;
     link.set(Condition::Strands(write.leak(), u64::MAX));

@@ -51,7 +51,7 @@ fn an_analysts_store_keys_read_tables_but_not_the_state_or_tokens() {
     let anns = serde_json::from_slice::<Connection>(&file).unwrap().store;
     let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/catalog-1.toml"));
     let settings = settings.unwrap();
-    let tokens = format!("state/{}/tokens.json", settings.cluster);
+    let tokens = format!("state/{}/tokens/{:020}", settings.cluster, 1);
     let state = settings.state_store.as_ref().unwrap();
     let get = |keys, bucket: &str, key: &str| {
         let store = rebundle_s3::connect_bucket(keys, bucket).unwrap();

@@ -120,11 +120,12 @@ fn an_upgrade_raises_the_format_so_that_an_older_release_refuses() {
         cluster.active(Role::Catalog);
         let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/catalog-1.toml"));
         let settings = settings.unwrap();
-        for bucket in [&settings.store, settings.state_access()] {
+        // The data bucket keeps its format, so that a backup of the state is a way back.
+        for (bucket, is_raised) in [(&settings.store, false), (settings.state_access(), true)] {
             let store = rebundle_s3::connect(bucket).unwrap();
             let read = async { store.get(&"identity.json".into()).await?.bytes().await };
             let identity: Value = serde_json::from_slice(&cluster.block_on(read).unwrap()).unwrap();
-            assert_eq!(identity["format"], FORMAT_VERSION);
+            assert_eq!(identity["format"] == FORMAT_VERSION, is_raised);
         }
     }
 }

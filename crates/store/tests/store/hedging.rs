@@ -20,7 +20,7 @@ use crate::policy::{FOUND, mock};
 const LATE: Duration = Duration::from_millis(1200);
 
 /// A prompt store, but for the key `late`. It counts the requests for that one.
-async fn store_with_a_late_key(encryption: &'static str) -> (AmazonS3, Arc<AtomicU64>) {
+async fn store_with_a_late_key() -> (AmazonS3, Arc<AtomicU64>) {
     let copies = Arc::new(AtomicU64::new(0));
     let counted = copies.clone();
     let answer = async move |uri: Uri, _body: Bytes| {
@@ -28,39 +28,32 @@ async fn store_with_a_late_key(encryption: &'static str) -> (AmazonS3, Arc<Atomi
             counted.fetch_add(1, Relaxed);
             sleep(LATE).await;
         }
-        (FOUND, [("x-amz-server-side-encryption", encryption)])
+        FOUND
     };
     let (store, path, id) = (mock(Router::new().fallback(answer)).await, "key".into(), "1".into());
     for _ in 0..16 {
         store.head(&path).await.unwrap();
         store.put_part(&path, &id, 0, "part".into()).await.unwrap();
-        rebundle_s3::create(&store, &path, "whole".into()).await.unwrap();
+        let _stored = rebundle_s3::create(&store, &path, "whole".into()).await.unwrap();
     }
     (store, copies)
 }
 
 #[tokio::test]
-async fn late_reads_and_parts_are_copied_and_whole_objects_are_not() {
-    let ((store, copies), late) = (store_with_a_late_key("AES256").await, "late".into());
+async fn late_reads_are_copied_and_late_writes_are_not() {
+    let ((store, copies), late) = (store_with_a_late_key().await, "late".into());
     store.head(&late).await.unwrap();
     assert_eq!(copies.swap(0, Relaxed), 2);
     store.put_part(&late, &"1".into(), 0, "part".into()).await.unwrap();
-    assert_eq!(copies.swap(0, Relaxed), 2);
-    rebundle_s3::create(&store, &late, "whole".into()).await.unwrap();
+    assert_eq!(copies.swap(0, Relaxed), 1);
+    let _stored = rebundle_s3::create(&store, &late, "whole".into()).await.unwrap();
     store.put(&late, "whole".into()).await.unwrap();
     assert_eq!(copies.load(Relaxed), 2);
 }
 
 #[tokio::test]
-async fn a_part_is_not_copied_where_that_would_change_its_etag() {
-    let (store, copies) = store_with_a_late_key("aws:kms").await;
-    store.put_part(&"late".into(), &"1".into(), 0, "part".into()).await.unwrap();
-    assert_eq!(copies.load(Relaxed), 1);
-}
-
-#[tokio::test]
 async fn a_store_that_turns_slow_gets_few_copies() {
-    let ((store, copies), late) = (store_with_a_late_key("AES256").await, "late".into());
+    let ((store, copies), late) = (store_with_a_late_key().await, "late".into());
     try_join_all((0..40).map(|_| store.head(&late))).await.unwrap();
     assert!((41..=44).contains(&copies.load(Relaxed)), "{copies:?}");
 }

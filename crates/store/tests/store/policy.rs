@@ -12,13 +12,13 @@ use object_store::aws::AmazonS3;
 use object_store::{ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 use rebundle_model::connection::StoreAccess;
-use rebundle_s3::{ErrorKind, Missing, Refusal};
+use rebundle_s3::{Creation, ErrorKind, Missing, Refusal};
 use rebundle_store::{Config, Server};
 use rebundle_testkit::{Condition, Proxy};
 use tokio::net::TcpListener;
 
 /// Half of the time after which a request is given up.
-const WELL_BEFORE_THE_TIMEOUT: Duration = Duration::from_secs(15);
+pub const WELL_BEFORE_THE_TIMEOUT: Duration = Duration::from_secs(15);
 pub const FOUND: [(&str, &str); 2] =
     [("etag", "\"1\""), ("last-modified", "Wed, 21 Oct 2015 07:28:00 GMT")];
 
@@ -29,7 +29,7 @@ pub async fn mock(routes: Router) -> AmazonS3 {
     rebundle_s3::connect(&config.access()).unwrap()
 }
 
-fn error(code: &str) -> String {
+pub fn error(code: &str) -> String {
     format!("<Error><Code>{code}</Code></Error>")
 }
 
@@ -64,7 +64,8 @@ async fn an_upload_that_timed_out_at_the_store_is_sent_again() {
         _ => (StatusCode::OK, FOUND, String::new()),
     };
     let store = mock(Router::new().fallback(answer)).await;
-    rebundle_s3::create(&store, &"key".into(), "body".into()).await.unwrap();
+    let created = rebundle_s3::create(&store, &"key".into(), "body".into()).await.unwrap();
+    assert!(matches!(created, Creation::Stored(_)));
 }
 
 #[tokio::test]
@@ -107,7 +108,7 @@ async fn a_store_that_is_always_slow_works_and_is_soon_asked_only_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn each_step_of_a_multipart_upload_may_stall() {
+async fn the_start_of_a_multipart_upload_may_stall() {
     let dir = tempfile::tempdir().unwrap();
     let server = Server::start(Config::generate(dir.path())).await.unwrap();
     let link = Proxy::start(server.access().endpoint["http://".len()..].parse().unwrap()).await;
@@ -117,12 +118,10 @@ async fn each_step_of_a_multipart_upload_may_stall() {
     let began = Instant::now();
     stall("POST ");
     let mut upload = store.put_multipart(&path).await.unwrap();
-    stall("PUT ");
     upload.put_part(PutPayload::from(vec![7; 5 << 20])).await.unwrap();
-    stall("POST ");
     upload.complete().await.unwrap();
     assert!(began.elapsed() < WELL_BEFORE_THE_TIMEOUT);
-    assert_eq!((link.spoiled(), store.head(&path).await.unwrap().size), (3, 5 << 20));
+    assert_eq!((link.spoiled(), store.head(&path).await.unwrap().size), (1, 5 << 20));
 }
 
 #[tokio::test(flavor = "multi_thread")]
