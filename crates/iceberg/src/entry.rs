@@ -31,7 +31,8 @@ struct File {
     partition: Partition,
     record_count: i64,
     file_size_in_bytes: i64,
-    column_sizes: Unset,
+    /// Empty, since pyiceberg cannot take a null.
+    column_sizes: ByColumn<i64>,
     value_counts: ByColumn<i64>,
     null_value_counts: ByColumn<i64>,
     nan_value_counts: Unset,
@@ -102,7 +103,7 @@ impl Entry {
             partition: Partition { rebundle_first_block: Some(first_block.cast_signed()) },
             record_count: file.rows.cast_signed(),
             file_size_in_bytes: file.bytes.cast_signed(),
-            column_sizes: None,
+            column_sizes: Some(Vec::new()),
             value_counts: block.has(file.rows.cast_signed()),
             null_value_counts: block.has(0),
             nan_value_counts: None,

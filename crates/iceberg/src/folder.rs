@@ -4,6 +4,9 @@
 //! never fork the history. `version-hint.text` names the newest and never goes back. Manifests and
 //! lists are written once, under names that start with the generation that brought them.
 //!
+//! The hint moves only to a generation that the store has acknowledged, so no other is served. It is
+//! the one thing that is overwritten, and a listing rebuilds it if that destroys it.
+//!
 //! A generation reuses files only from the one before it. So a file that one generation lacks is
 //! needed by no later one, which is all that [`Folder::tidy`] has to know.
 
@@ -15,7 +18,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::ManifestFile;
 use object_store::path::Path;
-use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, PutMode, UpdateVersion};
 use rebundle_catalog_core::Result;
 use rebundle_model::{TableId, UnixMillis, layout};
 use rebundle_s3::Creation;
@@ -25,6 +28,8 @@ use crate::document::{Document, Snapshot};
 use crate::{failed, manifests};
 
 const HINT: &str = "version-hint.text";
+/// For a write whose reply is lost, or that loses a race.
+const TRIES: usize = 8;
 const LISTS_READ_AT_ONCE: usize = 16;
 
 /// Counts a table's `metadata.json` files, from 1.
@@ -55,6 +60,15 @@ pub struct Stored {
     pub document: Document,
 }
 
+/// What the next generation builds on.
+pub struct Newest {
+    pub generation: Generation,
+    /// None if it is missing or damaged.
+    pub stored: Option<Stored>,
+    /// Whether the hint names it. If not, its writer may have died before it was stored whole.
+    pub is_published: bool,
+}
+
 #[derive(Clone)]
 pub struct Folder {
     store: Arc<dyn ObjectStore>,
@@ -72,51 +86,71 @@ impl Folder {
         format!("{}{}", self.bucket_url, layout::table(self.table))
     }
 
-    /// A name that no file has had. `what` is for people who look at the folder.
-    pub fn new_avro_url(&self, generation: Generation, what: &str) -> String {
-        self.url(&format!("{}-{what}-{}.avro", generation.0, Uuid::new_v4().simple()))
+    /// Stores a file under a name that none has had, and returns its URL. `what` is for people who
+    /// look at the folder.
+    pub async fn put_avro(
+        &self,
+        generation: Generation,
+        what: &str,
+        body: Bytes,
+    ) -> Result<String> {
+        let name = |_| format!("{}-{what}-{}.avro", generation.0, Uuid::new_v4().simple());
+        let paths = (0..).map(|n: u32| self.path(&name(n)));
+        let stored = rebundle_s3::create_anew(&*self.store, paths, body.into()).await;
+        Ok(format!("{}{}", self.bucket_url, stored.map_err(failed)?.0))
     }
 
-    pub async fn put(&self, url: &str, body: Bytes) -> Result<()> {
-        self.store.put(&self.path(name_in(url)), body.into()).await.map(drop).map_err(failed)
+    /// The newest document, unless it takes [`Self::newest`] to find it.
+    pub async fn published(&self) -> Option<Stored> {
+        let hinted = self.hint().await.ok()??;
+        let next = self.path(&hinted.next().document_name());
+        let next = self.store.get_opts(&next, GetOptions::new().with_head(true));
+        match tokio::join!(next, self.document(hinted)) {
+            (Err(Error::NotFound { .. }), stored) => stored.ok()?,
+            _ => None,
+        }
     }
 
-    /// The newest generation, and its document unless that is missing or damaged.
-    pub async fn newest(&self) -> Result<(Generation, Option<Stored>)> {
-        let (hinted, _) = self.hint().await?;
-        let mut newest = hinted;
-        while self.get(&newest.next().document_name()).await?.is_some() {
-            newest = newest.next();
-        }
-        if newest != hinted {
-            // Its writer may have died between the document and the hint.
-            self.point_to(newest).await?;
-        }
-        Ok((newest, self.document(newest).await?))
+    pub async fn newest(&self) -> Result<Newest> {
+        let (listed, _) = self.list().await?;
+        let hinted = self.hint().await.map(Option::unwrap_or_default).ok();
+        let generation = listed.max(hinted.unwrap_or_default());
+        let is_published = hinted == Some(generation);
+        let stored = match self.document(generation).await {
+            Err(_) if !is_published => None,
+            stored => stored?,
+        };
+        Ok(Newest { generation, stored, is_published })
     }
 
-    /// None if another process has written this generation first.
-    pub async fn append(&self, next: Generation, document: Document) -> Result<Option<Stored>> {
-        let name = next.document_name();
-        let body = serde_json::to_vec(&document).map_err(failed)?;
-        let path = self.path(&name);
-        let created = rebundle_s3::create(&*self.store, &path, body.into()).await;
-        if matches!(created.map_err(failed)?, Creation::Taken) {
-            return Ok(None);
+    /// None if another process has written this generation first, or a later one since.
+    pub async fn append(&self, mut next: Generation, document: Document) -> Result<Option<Stored>> {
+        let body = Bytes::from(serde_json::to_vec(&document).map_err(failed)?);
+        for _ in 0..TRIES {
+            let name = next.document_name();
+            let path = self.path(&name);
+            match rebundle_s3::create(&*self.store, &path, body.clone().into()).await {
+                Ok(Creation::Stored(_)) => {
+                    let stored = Stored { url: self.url(&name), document };
+                    return Ok(self.point_to(next).await?.then_some(stored));
+                }
+                Ok(Creation::Taken) => return Ok(None),
+                Ok(Creation::Unsure) => next = next.next(),
+                Err(error) => return Err(failed(error)),
+            }
         }
-        self.point_to(next).await?;
-        Ok(Some(Stored { url: self.url(&name), document }))
+        Err(failed("the store does not acknowledge its writes"))
     }
 
     /// None if the snapshot's list is missing or damaged.
     pub async fn manifests(&self, snapshot: &Snapshot) -> Result<Option<Vec<ManifestFile>>> {
         let list = self.get(name_in(&snapshot.manifest_list)).await?;
-        Ok(list.and_then(|(bytes, _)| manifests::parse_list(&bytes).ok()))
+        Ok(list.and_then(|bytes| manifests::parse_list(&bytes).ok()))
     }
 
     /// Deletes what only those generations need that were replaced more than `grace` ago.
     pub async fn tidy(&self, now: UnixMillis, grace: Duration) -> Result<()> {
-        let (hinted, _) = self.hint().await?;
+        let hinted = self.hint().await?.unwrap_or_default();
         let listing = self.store.list(Some(&layout::metadata(self.table).into()));
         let objects: Vec<ObjectMeta> = listing.try_collect().await.map_err(failed)?;
         let name = |object: &ObjectMeta| name_in(object.location.as_ref()).to_owned();
@@ -162,30 +196,41 @@ impl Folder {
     async fn document(&self, generation: Generation) -> Result<Option<Stored>> {
         let name = generation.document_name();
         let document = self.get(&name).await?;
-        let document = document.and_then(|(bytes, _)| serde_json::from_slice(&bytes).ok());
+        let document = document.and_then(|bytes| serde_json::from_slice(&bytes).ok());
         Ok(document.map(|document| Stored { url: self.url(&name), document }))
     }
 
-    /// What the hint says, and the condition for replacing exactly that.
-    async fn hint(&self) -> Result<(Generation, PutMode)> {
-        let Some((text, meta)) = self.get(HINT).await? else {
-            return Ok((Generation::default(), PutMode::Create));
-        };
-        let generation = String::from_utf8_lossy(&text).trim().parse().map(Generation);
-        let version = UpdateVersion { e_tag: meta.e_tag, version: meta.version };
-        Ok((generation.unwrap_or_default(), PutMode::Update(version)))
+    async fn hint(&self) -> Result<Option<Generation>> {
+        let text = self.get(HINT).await?;
+        Ok(text.and_then(|text| String::from_utf8_lossy(&text).trim().parse().ok().map(Generation)))
     }
 
-    async fn point_to(&self, generation: Generation) -> Result<()> {
-        // A lost race means that the hint has moved on, so a few rounds settle it.
-        for _ in 0..8 {
-            let (hinted, mode) = self.hint().await?;
-            if hinted >= generation {
-                return Ok(());
+    /// The newest generation that is listed, and the condition for replacing the hint as listed.
+    async fn list(&self) -> Result<(Generation, PutMode)> {
+        // Manifests and lists, whose names start with a digit, come before this.
+        let (folder, after) = (layout::metadata(self.table).into(), self.path("v"));
+        let mut listing = self.store.list_with_offset(Some(&folder), &after);
+        let (mut newest, mut mode) = (Generation::default(), PutMode::Create);
+        while let Some(object) = listing.try_next().await.map_err(failed)? {
+            let name = name_in(object.location.as_ref());
+            newest = newest.max(Generation::of_document(name).unwrap_or_default());
+            if name == HINT {
+                mode = PutMode::Update(UpdateVersion { e_tag: object.e_tag, version: None });
+            }
+        }
+        Ok((newest, mode))
+    }
+
+    /// False if there is a later generation.
+    async fn point_to(&self, generation: Generation) -> Result<bool> {
+        for _ in 0..TRIES {
+            let (newest, mode) = self.list().await?;
+            if newest > generation {
+                return Ok(false);
             }
             let text = generation.0.to_string();
             match self.store.put_opts(&self.path(HINT), text.into(), mode.into()).await {
-                Ok(_) => return Ok(()),
+                Ok(_) => return Ok(true),
                 Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => {}
                 Err(error) => return Err(failed(error)),
             }
@@ -193,12 +238,9 @@ impl Folder {
         Err(failed(format!("the store keeps refusing to replace {HINT}")))
     }
 
-    async fn get(&self, name: &str) -> Result<Option<(Bytes, ObjectMeta)>> {
-        match self.store.get(&self.path(name)).await {
-            Ok(found) => {
-                let meta = found.meta.clone();
-                Ok(Some((found.bytes().await.map_err(failed)?, meta)))
-            }
+    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        match rebundle_s3::get(&*self.store, &self.path(name), GetOptions::new()).await {
+            Ok(found) => found.bytes().await.map(Some).map_err(failed),
             Err(Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(failed(error)),
         }

@@ -166,9 +166,8 @@ impl Writer<'_> {
             ("total-position-deletes", "0".into()),
             ("total-equality-deletes", "0".into()),
         ];
-        let manifest_list = self.folder.new_avro_url(self.generation, "list");
         let list = self.encoder.list(version, manifests.into_iter()).await.map_err(failed)?;
-        self.folder.put(&manifest_list, list).await?;
+        let manifest_list = self.folder.put_avro(self.generation, "list", list).await?;
         Ok(Snapshot {
             snapshot_id: snapshot_id(self.table.id, version),
             sequence_number: version,
@@ -186,13 +185,13 @@ impl Writer<'_> {
         group: Group,
         held: Vec<Held>,
     ) -> Result<ManifestFile> {
-        let url = self.folder.new_avro_url(self.generation, &format!("m{}", group.0));
         let encoder = self.encoder.clone();
-        let encode = move || futures::executor::block_on(encoder.manifest(&url, version, &held));
+        let encode = move || futures::executor::block_on(encoder.manifest(version, &held));
         let encoded = tokio::task::spawn_blocking(encode).await.map_err(failed)?;
         let (manifest, bytes) = encoded.map_err(failed)?;
-        self.folder.put(&manifest.manifest_path, bytes).await?;
-        Ok(manifest)
+        let what = format!("m{}", group.0);
+        let manifest_path = self.folder.put_avro(self.generation, &what, bytes).await?;
+        Ok(ManifestFile { manifest_path, ..manifest })
     }
 }
 

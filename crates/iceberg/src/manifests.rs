@@ -48,16 +48,15 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    /// A manifest that will be stored at `url`, and its entry for a list. `bundles` are in order.
+    /// A manifest, and its entry for a list but for the path. `bundles` are in order.
     pub async fn manifest(
         &self,
-        url: &str,
         version: TableVersion,
         bundles: &[Held],
     ) -> iceberg::Result<(ManifestFile, Bytes)> {
         let memory = FileIO::new_with_memory();
         let writer = ManifestWriterBuilder::new(
-            memory.new_output(url)?,
+            memory.new_output("manifest")?,
             Some(snapshot_id(self.table, version)),
             self.shape.schema_at(version).clone(),
             self.shape.spec.clone(),
@@ -65,7 +64,7 @@ impl Encoder {
         .build_v2_data();
         // With no entries, this writes the header and nothing else.
         let empty = writer.write_manifest_file().await?;
-        let header = memory.new_input(url)?.read().await?;
+        let header = memory.new_input("manifest")?.read().await?;
         let reader = apache_avro::Reader::new(&header[..])?;
         let marker = apache_avro::read_marker(&header);
         let mut rows =
@@ -170,11 +169,14 @@ mod tests {
 
             let encoder = Encoder { table: table.id, shape, bucket_url: "s3://b/".into() };
             let bundles = [held(17_000_000, 8), held(17_499_000, 4)];
-            let (listed, bytes) = encoder.manifest("m", table.version, &bundles).await.unwrap();
+            let (listed, bytes) = encoder.manifest(table.version, &bundles).await.unwrap();
             let manifest = Manifest::parse_avro(&bytes).unwrap();
             let [_, entry] = manifest.entries() else { panic!("{manifest:?}") };
             let file = entry.data_file();
             assert_eq!((entry.sequence_number(), entry.is_alive()), (Some(4), true));
+            let mut rows = apache_avro::Reader::new(&bytes[..]).unwrap();
+            let row = serde_json::Value::try_from(rows.next().unwrap().unwrap()).unwrap();
+            assert_eq!(row["data_file"]["column_sizes"], json!([]), "pyiceberg cannot take a null");
             assert_eq!(file.file_path(), "s3://b/r.17499000.0");
             assert_eq!((file.record_count(), file.file_size_in_bytes()), (3, 70));
             assert_eq!(file.partition()[0], Some(Literal::from(datum(17_499_000))));

@@ -13,7 +13,7 @@ use rebundle_model::api::tables::IcebergLocation;
 use rebundle_model::{Problem, TableId};
 use tokio::sync::{Notify, Semaphore};
 
-use crate::folder::{Folder, Stored};
+use crate::folder::{Folder, Newest, Stored};
 use crate::history::{History, Need};
 use crate::{Moment, Source, failed};
 
@@ -93,6 +93,13 @@ impl Warehouse {
         }
     }
 
+    /// Returns once every run that has finished can be read without the catalog.
+    pub async fn flush(&self) -> Result<()> {
+        let moment = &self.moment().await?;
+        let mut failures = for_each(targets(moment).await?, |it| self.catch_up(moment, it)).await;
+        failures.pop().map_or(Ok(()), |(_, problem)| Err(problem))
+    }
+
     /// Unlists expired snapshots and deletes old metadata. Call it between expiry and the sweep.
     pub async fn tidy(&self) -> Result<()> {
         let moment = &self.moment().await?;
@@ -107,9 +114,14 @@ impl Warehouse {
         Ok(())
     }
 
-    /// Where a reader finds a target without the catalog, once every finished run is there.
+    /// Where a reader finds a target without the catalog, once every commit so far is there.
     pub async fn locate(&self, table: TableId) -> Result<IcebergLocation> {
-        let stored = self.catch_up(&self.moment().await?, table).await?;
+        let history = history_of(&self.moment().await?, table).await?;
+        // Version 0 is a table that no run has committed to yet.
+        let stored = match history.filter(|history| history.table.version.0 > 0) {
+            Some(history) => self.update(history, Need::EveryCommit).await?,
+            None => None,
+        };
         Ok(IcebergLocation {
             location: self.folder(table).table_location(),
             metadata_location: stored.map(|stored| stored.url),
@@ -134,9 +146,9 @@ impl Warehouse {
     }
 
     async fn update(&self, wanted: History, need: Need) -> Result<Option<Stored>> {
-        let (_, newest) = self.folder(wanted.table.id).newest().await?;
-        if self.tells(newest.as_ref(), &wanted, need).await? {
-            return Ok(newest);
+        let published = self.folder(wanted.table.id).published().await;
+        if published.is_some() && self.tells(published.as_ref(), &wanted, need).await? {
+            return Ok(published);
         }
         // A reader who gives up must not throw away the work that the next one needs.
         let this = self.clone();
@@ -155,9 +167,9 @@ impl Warehouse {
         let _room = if is_large { Some(self.0.files.acquire_many(files).await) } else { None };
         // Only a deposed catalog's last write can come between, so this goes round at most twice.
         for _ in 0..3 {
-            let (generation, newest) = folder.newest().await?;
+            let Newest { generation, stored: newest, is_published } = folder.newest().await?;
             // Loads that waited together share one write.
-            if self.tells(newest.as_ref(), &wanted, need).await? {
+            if is_published && self.tells(newest.as_ref(), &wanted, need).await? {
                 return Ok(newest);
             }
             // Taken after the document was read, so that no generation is older than the last.

@@ -17,6 +17,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use rebundle_model::api::nodes::{NodeStatus, Role};
 use rebundle_model::connection::StoreAccess;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::SimpleAuth;
 use s3s::service::S3ServiceBuilder;
@@ -43,6 +44,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     // The parser's full message quotes the line, which may hold a key.
     let config = toml::from_str(&text)
         .map_err(|error| anyhow::anyhow!("{path} is not valid: {}", error.message()))?;
+    // Each connection and each object that is being read takes a file.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
     let mut server = Server::start(config).await?;
     tracing::info!(address = %server.config.listen, "the store is serving");
     Ok((&mut server.serving).await??)

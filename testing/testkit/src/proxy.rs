@@ -40,6 +40,9 @@ pub enum Condition {
     UploadsAt(u64),
     /// The store carries out every PUT, and the reply to one in this many is lost.
     LosesPutReplies(u64),
+    /// The store carries out the next PUT whose first line has this text, and its reply is lost.
+    /// [`Proxy::half_kept`] then names the object, for the test to lose it.
+    HalfKeeps(&'static str),
     /// One in this many requests with this method breaks the client's connection, and reaches the
     /// server only when the condition changes: long after the client's second try.
     Strands(&'static str, u64),
@@ -69,6 +72,7 @@ struct Link {
     occasions: AtomicU64,
     spoiled: AtomicU64,
     answered_too_late: AtomicU64,
+    half_kept: parking_lot::Mutex<Vec<String>>,
 }
 
 impl Proxy {
@@ -84,6 +88,7 @@ impl Proxy {
             occasions: 0.into(),
             spoiled: 0.into(),
             answered_too_late: 0.into(),
+            half_kept: Vec::new().into(),
         });
         let serving = link.clone();
         tokio::spawn(async move {
@@ -122,6 +127,11 @@ impl Proxy {
         self.link.spoiled.load(Relaxed)
     }
 
+    /// The key of each object that [`Condition::HalfKeeps`] has struck since the last call.
+    pub fn half_kept(&self) -> Vec<String> {
+        std::mem::take(&mut self.link.half_kept.lock())
+    }
+
     /// How many stranded requests have since been delivered and answered.
     pub fn answered_too_late(&self) -> u64 {
         self.link.answered_too_late.load(Relaxed)
@@ -147,7 +157,12 @@ impl Link {
         client.set_nodelay(true)?;
         server.set_nodelay(true)?;
         let ((from_client, to_client), (from_server, to_server)) = (client.split(), server.split());
-        let connection = Connection { link: self, put_sent: false.into(), hang_up: SetOnce::new() };
+        let connection = Connection {
+            link: self,
+            put_sent: false.into(),
+            is_half_kept: false.into(),
+            hang_up: SetOnce::new(),
+        };
         let requests = connection.requests(from_client, to_server);
         tokio::try_join!(requests, connection.replies(from_server, to_client)).map(drop)
     }
@@ -168,6 +183,7 @@ fn first_line(request: &[u8]) -> std::borrow::Cow<'_, str> {
 struct Connection<'a> {
     link: &'a Link,
     put_sent: AtomicBool,
+    is_half_kept: AtomicBool,
     /// The last that the client is told.
     hang_up: SetOnce<&'static [u8]>,
 }
@@ -205,6 +221,16 @@ impl Connection<'_> {
                 Condition::UploadsAt(rate) if length > MAX_HEAD_BYTES => {
                     let _turn = self.link.line.lock().await;
                     sleep(Duration::from_secs_f64(length as f64 / rate as f64)).await;
+                }
+                Condition::HalfKeeps(text)
+                    if is_put
+                        && first_line(request).contains(text)
+                        && self.link.strikes(u64::MAX) =>
+                {
+                    let line = first_line(request);
+                    let path = line.split([' ', '?']).nth(1).unwrap_or_default();
+                    self.link.half_kept.lock().extend(path.splitn(3, '/').nth(2).map(String::from));
+                    self.is_half_kept.store(true, Relaxed);
                 }
                 Condition::Full if is_put => {
                     let _first_wins = self.hang_up.set(NO_SPACE);
@@ -258,6 +284,7 @@ impl Connection<'_> {
             let answers_put = self.put_sent.swap(false, Relaxed);
             match self.link.now() {
                 _ if length == 0 => return client.shutdown().await,
+                _ if self.is_half_kept.load(Relaxed) => break b"",
                 Condition::Slow(delay) => sleep(delay).await,
                 Condition::LosesPutReplies(one_in) if answers_put && self.link.strikes(one_in) => {
                     break b"";

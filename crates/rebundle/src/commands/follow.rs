@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rebundle_client::{Client, Error, Patience};
+use rebundle_model::ProblemKind;
 use rebundle_model::api::runs::BundleState::{Committed, Failed, Superseded};
 use rebundle_model::api::runs::{Counts, RunState, RunStatus, StatusQuery, WaitingFor};
 use rebundle_model::list_ranges;
@@ -55,7 +56,7 @@ pub async fn to_the_end(
     Ok(conclude(&status)?)
 }
 
-/// Shows progress until the run has ended.
+/// Shows progress until the run has ended, and if it is done, until its table's location has its rows.
 pub async fn follow(
     global: &Global,
     mut client: Client,
@@ -65,9 +66,24 @@ pub async fn follow(
     let mut progress = Progress::new(status.counts.total);
     let query = StatusQuery { bundles: false, wait_ms: progress.refresh_ms() };
     let mut silent_since = None;
-    while !status.state.has_ended() {
-        let asked = Instant::now();
-        match client.clone().with_patience(PATIENCE).status(&status.run, query).await {
+    loop {
+        let (asked, hasty) = (Instant::now(), client.clone().with_patience(PATIENCE));
+        let latest = match status.state {
+            RunState::Queued | RunState::Running => hasty.status(&status.run, query).await,
+            // The catalog answers this once it has written the table's Iceberg metadata.
+            RunState::Done => match hasty.table(&status.table).await {
+                Ok(_) => return Ok(status),
+                Err(Error::Refused(busy)) if busy.kind == ProblemKind::Overloaded => {
+                    tokio::time::sleep(RECONNECT_PAUSE).await;
+                    continue;
+                }
+                // The table has been dropped since, for instance.
+                Err(Error::Refused(_)) => return Ok(status),
+                Err(error) => Err(error),
+            },
+            RunState::Failed | RunState::Cancelled => return Ok(status),
+        };
+        match latest {
             Ok(latest) => {
                 (status, silent_since) = (latest, None);
                 if !status.state.has_ended() {
@@ -88,7 +104,6 @@ pub async fn follow(
             },
         }
     }
-    Ok(status)
 }
 
 /// A bar on a terminal, and otherwise a line whenever there is news.

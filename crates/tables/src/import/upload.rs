@@ -1,7 +1,8 @@
 //! Puts local files in the store, named by their content so that an unchanged one is sent once.
 //!
-//! An upload never replaces an object. If a file's key holds other bytes, the file goes under the
-//! next digest up.
+//! An upload never replaces an object, and counts only if the store acknowledges it. One that is
+//! merely found may have been cut off, and be on too few of the store's drives. So if a file's key
+//! holds anything that the source does not list, the file goes under another digest a little above.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -32,8 +33,10 @@ const FILES_PER_REQUEST: usize = 500;
 /// little, since many share the line.
 const ANSWER_TIME: Duration = Duration::from_secs(60);
 const SLOWEST_UPLOAD: u64 = 4 << 10;
-/// How many keys a file is tried under.
-pub const PLACES: u128 = 8;
+/// How far above a file's digest the one in its key may be.
+pub const PLACES: u128 = 1 << 32;
+/// How many keys one import tries a file under.
+const TRIES: usize = 8;
 
 /// A local file, and what is known of its content.
 struct Hashed {
@@ -55,8 +58,8 @@ impl Hashed {
             });
         let digest = Digest(content.await?.hash.digest128());
         let file = Self { local, digest, checksum: crc.finish(), place: 0 };
-        let place = (0..PLACES).find(|&place| registered.contains(&file.digest_at(place)));
-        Ok(Self { place: place.unwrap_or(0), ..file })
+        let place = registered.range(digest..).next().map(|it| it.0 - digest.0);
+        Ok(Self { place: place.filter(|place| *place < PLACES).unwrap_or(0), ..file })
     }
 
     fn digest_at(&self, place: u128) -> Digest {
@@ -103,7 +106,15 @@ pub async fn place_in_store(
     for group in groups {
         let mut unplaced =
             concurrently(group, || (), |input| Hashed::read(input, known.clone())).await?;
-        while !unplaced.is_empty() {
+        for tries in 0.. {
+            let Some(first) = unplaced.first() else { break };
+            if tries == TRIES {
+                let message =
+                    format!("the store acknowledged no upload of /{}", first.local.file.key);
+                return Err(Problem::unavailable(message)
+                    .hint("try again once it is sound")
+                    .into());
+            }
             let request = UploadRequest {
                 table: table.clone(),
                 digests: unplaced.iter().map(|it| it.digest_at(it.place).to_string()).collect(),
@@ -124,7 +135,7 @@ pub async fn place_in_store(
 
 enum Placing {
     Placed(SourceFile),
-    /// The key holds other bytes, so the file has moved on to its next place.
+    /// The key is spent, so the file has moved on to another place.
     Taken(Hashed),
 }
 
@@ -144,35 +155,33 @@ impl Uploader {
             Placing::Placed(SourceFile { bucket, key, etag, ..file.local.file.clone() })
         };
         // The store's client retries by itself, so only the signed PUT is repeated here.
-        let stored = match self.store.head(&path).await {
+        let etag = match self.store.head(&path).await {
             Err(object_store::Error::NotFound { .. }) => {
                 let put = (|| self.put(&file.local, &to))
                     .retry(ExponentialBuilder::new().with_jitter().with_max_times(5))
                     .when(|problem| problem.kind == ProblemKind::Unavailable);
-                match put.await? {
-                    Some(etag) => return Ok(placed(etag)),
-                    None => self.store.head(&path).await,
-                }
+                put.await?
             }
-            found => found,
+            found => {
+                let found = found.map_err(store_problem)?;
+                let is_kept =
+                    found.size == file.local.file.bytes && self.holds(&found, file.digest).await?;
+                found.e_tag.filter(|_| is_kept)
+            }
         };
-        let stored = stored.map_err(store_problem)?;
-        if stored.size == file.local.file.bytes && self.holds(&stored, file.digest).await? {
-            Ok(placed(stored.e_tag.unwrap_or_default()))
-        } else if file.place + 1 < PLACES {
-            Ok(Placing::Taken(Hashed { place: file.place + 1, ..file }))
-        } else {
-            let message = format!("{path} and the keys before it hold damaged copies of a file");
-            Err(Problem::conflict(message).hint("ask the operator to check the store").into())
-        }
+        Ok(match etag {
+            Some(etag) => placed(etag),
+            None => Placing::Taken(Hashed { place: rand::random_range(1..PLACES), ..file }),
+        })
     }
 
-    /// A key promises nothing: the object may be damaged, or someone else's.
-    /// So it is read, unless it has stayed as the source has it.
+    /// Whether the source lists the object, and it has stayed as it was or still has the right bytes.
     async fn holds(&self, stored: &ObjectMeta, digest: Digest) -> anyhow::Result<bool> {
         let (key, etag) = (stored.location.as_ref(), stored.e_tag.as_deref());
-        if self.registered.get(key).is_some_and(|known| Some(&**known) == etag) {
-            return Ok(true);
+        match self.registered.get(key) {
+            None => return Ok(false),
+            Some(known) if Some(&**known) == etag => return Ok(true),
+            Some(_) => {}
         }
         let content = Content::read(&*self.store, key, etag, |_| Ok(())).await?;
         Ok(Digest(content.hash.digest128()) == digest)
