@@ -322,15 +322,15 @@ bundles: 2.3 to 3.9 s and 2.5 to 3.2 s after a kill of the scheduler and the cat
 and 8.7 to 9.4 s after a pause. There 220 uploaded files went unused, probably from
 [tasks that started as they were taken back](scheduling.md#tasks-that-start-as-they-are-taken-back). At full size on a quieter machine none did.
 
-## Open findings on a6a9898
+## Findings on a6a9898
 
 Seeds 3001 to 3004 made 52,864 calls under 251 faults, and the simulator ran seeds 5,000,000 to 5,019,999. No row was
-wrong, lost or doubled. All four black-box runs failed, as did five simulator seeds. None of these is mended.
+wrong, lost or doubled. All four black-box runs failed, as did five simulator seeds.
 
 | Seeds | Failure | Cause |
 |---|---|---|
-| 3001 | One uploaded source file is never collected | **Not found; it may be a leak.** The source had appends, a refused import and restores while POSTs were stranded. An upload that was never registered waits seven days, which was not ruled out |
-| 3003 | A bundle has a second generation | The checker. A job that would keep its files lost a race and failed, as designed, but `check/jobs.rs` allows a successor only after spoilt files |
-| 3002, 3004 | No violation, but a forged record is caught under another promise than the test expects | The test. A dropped table's rows in its namesake show as `FreshReads` in some records |
+| 3001 | One uploaded source file is never collected | The product. A stranded `POST /uploads` of an append arrived after the drop, and held its files for seven days |
+| 3003 | A bundle has a second generation | The checker. A job that would keep its files lost a race and failed, as designed, but the checker allowed a successor only after spoilt files. It now allows one where the bundle had the run's rows, and an older run replaced them after the submit. `a_job_that_would_have_kept_its_files_may_fail_only_by_losing_a_race` plays that race, and three forgeries of it |
+| 3002, 3004 | No violation, but a forged record is caught under another promise than the test expects | The checker named only a read's first wrong bundle. If the old table lacked that one, it looked stale. It now names each promise that a read breaks, and the forgery is unchanged |
 | 5002882, 5008435, 5009862, 5010396 | A job failed, though its files are sound | Probably the oracle. The catalog found a file missing, and a late copy seems to have made it again before the oracle looked |
 | 5008434 | A rollback failed, though its files are sound | The oracle. It failed on injected 404s, a newer run committed in the same write, and the oracle looked at that run's files |

@@ -57,7 +57,7 @@ Of the changes since 7da76f0, by a reviewer who made none of them.
 | A burst of submits | 7fe9d21 let it read 1.3 times the source, not 1.25 | No | 1.25 again, and it passes |
 | The simulator's `acknowledged` check | It excuses any result that overlaps a span that was ever only digested | No. That includes the later result, with files | **Not mended** |
 | The simulator's late copies | b6c1ca2 delivers those still pending as soon as the faults end | Not quite. None lands after a later sweep | **Not mended** |
-| `more_runs_than_slots_do_not_pre_empt_each_other` | Sharing is off | No longer tests the default | **Not mended** |
-| The urgent run | Its runs cannot share | Its new companion does not require that nothing is redone | **Not mended** |
+| `more_runs_than_slots_do_not_pre_empt_each_other` | Sharing is off | No longer tests the default | Both ways. Shared runs commit 28 to 32 bundles, not 12, so they have their own range, of the same quarter either side |
+| The urgent run | Its runs cannot share | Its new companion does not require that nothing is redone | It does, and passes |
 | Routed functions (bb2b926) | The case `hex(address) IN (...)` is gone | Yes in what is left. By hand, the case is exact | Unchanged |
 | The oracle's `bytes(20)`, the crowds, P4 for digested spans | | Yes | Unchanged |

@@ -39,6 +39,7 @@ pub use check::{Promise, Violation, check};
 use clients::Clients;
 use coverage::Coverage;
 use faults::Faults;
+pub use function::Function;
 use oracle::Oracle;
 use record::Record;
 use recorder::Recorder;
@@ -80,6 +81,12 @@ pub struct Options {
     pub python: Option<PathBuf>,
 }
 
+impl Options {
+    fn source(&self) -> Source {
+        Source { bundles: self.bundles }
+    }
+}
+
 /// Runs the test. The error names the seed, the violations and the folder with the evidence.
 pub fn run(options: &Options) -> Result<Record, String> {
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
@@ -96,6 +103,24 @@ pub fn run(options: &Options) -> Result<Record, String> {
     cluster.keep_logs(&kept);
     fs::write(kept.join("record.json"), serde_json::to_vec(&record).unwrap()).unwrap();
     Err(format!("{}The record and logs are in {}", report(&record, &violations), kept.display()))
+}
+
+/// Only the episode in which unchanged bundles lose a race.
+pub fn run_a_race(options: &Options) -> Record {
+    let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    let retention = options.retention.unwrap_or_default();
+    let cluster = deploy(options, retention, &mut rng);
+    let (recorder, oracle) = (Recorder::new(&cluster), start_oracle(&cluster, options));
+    Clients::new(&recorder, options.source(), oracle.as_ref()).lose_a_race(&mut rng);
+    let settled_at = audit::settle(&recorder);
+    audit::read_everything(&recorder, None);
+    let incidents = audit::crashes(&cluster);
+    Record { settled_at, incidents, ..record(&recorder, options, retention) }
+}
+
+fn start_oracle(cluster: &Deployment, options: &Options) -> Option<Oracle> {
+    let python = options.python.as_ref()?;
+    Some(Oracle::start(python, cluster.path("oracle"), options.seed, options.source()))
 }
 
 fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deployment {
@@ -128,11 +153,8 @@ fn exercise(
     retention: Duration,
     rng: &mut ChaCha8Rng,
 ) -> Record {
-    let source = Source { bundles: options.bundles };
-    let recorder = Recorder::new(cluster);
-    let oracle = (options.python.as_ref())
-        .map(|python| Oracle::start(python, cluster.path("oracle"), options.seed, source));
-    let clients = Clients::new(&recorder, source, oracle.as_ref());
+    let (recorder, oracle) = (Recorder::new(cluster), start_oracle(cluster, options));
+    let clients = Clients::new(&recorder, options.source(), oracle.as_ref());
     let users = Users::new(&recorder);
     let faults = Faults::new(&recorder);
     let mut coverage = Coverage::default();
@@ -202,11 +224,17 @@ fn exercise(
     incidents.extend(audit::crashes(cluster));
     coverage.sample(cluster);
     incidents.extend(coverage.missing().iter().map(|path| format!("the test never saw {path}")));
+    let rare_paths = coverage.totals();
+    Record { settled_at, inventory, incidents, rare_paths, ..record(&recorder, options, retention) }
+}
+
+/// The calls and the faults, with no audit.
+fn record(recorder: &Recorder<'_>, options: &Options, retention: Duration) -> Record {
     let mut calls = std::mem::take(&mut *recorder.calls.lock());
     calls.sort_by_key(|call| call.end);
     Record {
         seed: options.seed,
-        source,
+        source: options.source(),
         max_active: MAX_ACTIVE as usize,
         max_unfinished: (MAX_ACTIVE + MAX_QUEUED) as usize,
         retention: retention.as_micros() as record::Time,
@@ -214,10 +242,10 @@ fn exercise(
         calls,
         forgotten: std::mem::take(&mut recorder.forgotten.lock()),
         faults: std::mem::take(&mut recorder.faults.lock()),
-        settled_at,
-        inventory,
-        incidents,
-        rare_paths: coverage.totals(),
+        settled_at: None,
+        inventory: None,
+        incidents: Vec::new(),
+        rare_paths: Default::default(),
     }
 }
 

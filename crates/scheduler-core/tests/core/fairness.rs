@@ -42,6 +42,9 @@ fn less_urgent_runs_share_an_urgent_ones_reads_only_while_they_are_few() {
         let tasks = world.leases.iter().map(|(_, task)| &task.jobs);
         let urgent = tasks.filter(|jobs| jobs.iter().any(|job| job.run.as_str() == "urgent"));
         assert_eq!(urgent.map(Vec::len).max(), Some(sharers));
+        for run in 0..others {
+            assert_eq!(world.status(&format!("slow-{run}")).work.redone_ms, 0, "{others} others");
+        }
     }
 }
 
@@ -126,15 +129,18 @@ fn a_small_run_gets_a_slot_from_tasks_that_some_of_their_sharers_have_left() {
 
 #[test]
 fn more_runs_than_slots_do_not_pre_empt_each_other() {
-    let config = Config { share_scans: false, ..Config::default() };
-    let mut world = World::new(config, 1, 4, vec![1_000_000; 70]);
-    let runs = ["a", "b", "c", "d", "e", "f", "g"];
-    runs.into_iter()
-        .for_each(|run| _ = world.submit(Ask::new(run).by(run).split(Splitting::Blocks)));
-    world.pass(20_000);
-    let settled_in = world.count(Rare::Preempted);
-    world.pass(200_000);
-    assert_eq!(world.count(Rare::Preempted), settled_in);
-    let committed = runs.map(|run| world.status(run).counts.committed);
-    assert!(committed.iter().all(|count| (9..=15).contains(count)), "{committed:?}");
+    // Runs that share their scans get more done. Either way, each is within a quarter of its due.
+    for (share_scans, due) in [(true, 21..=35), (false, 9..=15)] {
+        let mut world =
+            World::new(Config { share_scans, ..Config::default() }, 1, 4, vec![1_000_000; 70]);
+        let runs = ["a", "b", "c", "d", "e", "f", "g"];
+        runs.into_iter()
+            .for_each(|run| _ = world.submit(Ask::new(run).by(run).split(Splitting::Blocks)));
+        world.pass(20_000);
+        let settled_in = world.count(Rare::Preempted);
+        world.pass(200_000);
+        assert_eq!(world.count(Rare::Preempted), settled_in);
+        let committed = runs.map(|run| world.status(run).counts.committed);
+        assert!(committed.iter().all(|count| due.contains(count)), "{committed:?}");
+    }
 }

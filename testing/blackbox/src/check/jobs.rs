@@ -23,6 +23,8 @@ pub(super) struct Commit<'a> {
 /// For each table and bundle, in the order of runs.
 pub(super) type Commits<'a> = BTreeMap<(&'a str, u64), Vec<Commit<'a>>>;
 
+type Words<'a> = BTreeMap<&'a JobId, Vec<(&'a Call, Word)>>;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Word {
     Scheduler { state: BundleState, attempts: u32 },
@@ -31,11 +33,12 @@ enum Word {
 
 pub(super) fn check<'a>(history: &History<'a>, found: &mut Found) -> Commits<'a> {
     let mut commits = Commits::new();
-    for (job, words) in words(history, found) {
+    let words = words(history, found);
+    for (job, words) in &words {
         let mut broken = BTreeMap::new();
         let is_conflict = words.iter().any(|(_, word)| *word == Word::Catalog(JobState::Failed))
             && history.is_conflicted(&job.run, job.bundle);
-        for ((first, was), (second, is)) in in_order(&words) {
+        for ((first, was), (second, is)) in in_order(words) {
             if let Some(promise) = broken_by(*was, *is, is_conflict) {
                 broken.entry(promise).or_insert_with(|| {
                     format!("{job} is {was:?} in {}, then {is:?} in {}", at(first), at(second))
@@ -60,24 +63,80 @@ pub(super) fn check<'a>(history: &History<'a>, found: &mut Found) -> Commits<'a>
         }
     }
     commits.values_mut().for_each(|commits| commits.sort_by_key(|commit| commit.seq));
+    explain_failures(history, &words, &commits, found);
     respect_the_order(history, &commits, found);
     show_each_overwrite(history, &commits, found);
     allow_rollbacks(history, &commits, found);
     commits
 }
 
-/// All that was said about each job. Checks the rows and the generation on the way.
-fn words<'a>(
-    history: &History<'a>,
+/// A job fails, and has a successor, only if a client spoilt its files or it lost a race.
+fn explain_failures(
+    history: &History<'_>,
+    words: &Words<'_>,
+    commits: &Commits<'_>,
     found: &mut Found,
-) -> BTreeMap<&'a JobId, Vec<(&'a Call, Word)>> {
-    let mut words = BTreeMap::<_, Vec<_>>::new();
-    let mut expected = BTreeMap::new();
+) {
     let spoilt = history.record.calls.iter().filter_map(|call| match &call.request {
         Request::Spoil(job) => Some(job),
         _ => None,
     });
     let spoilt: Vec<_> = spoilt.collect();
+    for (job, words) in words {
+        let is_spoilt = spoilt.contains(job);
+        let spoilings = spoilt.iter().filter(|it| (&it.run, it.bundle) == (&job.run, job.bundle));
+        let spoilings = spoilings.count();
+        for (call, word) in words {
+            let lost = || may_have_lost_a_race(history, commits, job, call.end);
+            let generation = usize::from(job.generation);
+            let fits = (generation <= spoilings || generation == spoilings + 1 && lost())
+                && match word {
+                    Word::Catalog(JobState::Failed) => {
+                        is_spoilt
+                            || history.is_conflicted(&job.run, job.bundle)
+                            || generation == 0 && lost()
+                    }
+                    Word::Catalog(_) => !is_spoilt,
+                    Word::Scheduler { .. } => !(is_spoilt && word.is_committed()),
+                };
+            require!(found, SettledCommits, fits, "{} shows {job} as {word:?}", at(call));
+        }
+    }
+}
+
+/// Whether the bundle had the rows of this job's run, and an older run replaced them between the
+/// submit and `until`. Only a first generation keeps files, so it explains one failure.
+fn may_have_lost_a_race(
+    history: &History<'_>,
+    commits: &Commits<'_>,
+    job: &JobId,
+    until: Time,
+) -> bool {
+    let Some(run) = history.runs.get(&job.run) else { return false };
+    let (bundle, seq) = (job.bundle.0, history.seq(run.id));
+    let commits = commits.get(&(history.table_of(run.id), bundle)).map_or(&[][..], Vec::as_slice);
+    let is_empty = |run: &RunId| history.output(run, bundle).rows == 0;
+    // Rows bear the ID of their function's first run, so no other function's are the same.
+    let has_its_rows = |count| {
+        history.author(&commits[..count]).is_some_and(|author| {
+            history.origin(author).id == history.origin(run.id).id
+                || is_empty(author) && is_empty(run.id)
+        })
+    };
+    matches!(run.work, Work::Function(_))
+        && commits.iter().enumerate().any(|(place, rival)| {
+            rival.seq < seq
+                && run.submitted_at() < rival.by
+                && rival.after < until
+                && has_its_rows(place)
+                && !has_its_rows(place + 1)
+        })
+}
+
+/// All that was said about each job. Checks the rows on the way.
+fn words<'a>(history: &History<'a>, found: &mut Found) -> Words<'a> {
+    let mut words = BTreeMap::<_, Vec<_>>::new();
+    let mut expected = BTreeMap::new();
     for call in &history.record.calls {
         let from_scheduler = call.statuses().iter().flat_map(bundles).map(|(_, it)| {
             (&it.job, Word::Scheduler { state: it.state, attempts: it.attempts }, it.rows)
@@ -88,19 +147,6 @@ fn words<'a>(
         };
         for (job, word, rows) in from_scheduler.chain(from_catalog) {
             words.entry(job).or_default().push((call, word));
-            // Unless a client spoilt its files, only a wrong collection can fail a job.
-            let is_spoilt = spoilt.contains(&job);
-            let failures =
-                spoilt.iter().filter(|it| (&it.run, it.bundle) == (&job.run, job.bundle));
-            let fits = usize::from(job.generation) <= failures.count()
-                && match word {
-                    Word::Catalog(JobState::Failed) => {
-                        is_spoilt || history.is_conflicted(&job.run, job.bundle)
-                    }
-                    Word::Catalog(_) => !is_spoilt,
-                    Word::Scheduler { .. } => !(is_spoilt && word.is_committed()),
-                };
-            require!(found, SettledCommits, fits, "{} shows {job} as {word:?}", at(call));
             let work = history.runs.get(&job.run).map(|run| run.work);
             let computes =
                 matches!(work, Some(Work::Function(_) | Work::Question(_) | Work::Redo { .. }));

@@ -39,6 +39,9 @@ struct Window<'a> {
 /// For each bundle, the fewest commits that explain a read.
 type Explanation = Vec<(u64, usize)>;
 
+/// The first sign of each promise that a read breaks.
+type Broken = BTreeMap<Promise, String>;
+
 pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut Found) {
     let made = commits.iter().flat_map(|((_, bundle), all)| all.iter().map(|it| (it.run, *bundle)));
     let outputs = made.map(|(run, bundle)| ((run, bundle), history.output(run, bundle))).collect();
@@ -149,9 +152,10 @@ impl<'a> Reads<'a, '_> {
             }
             [] => {
                 let reason = unfitting.into_iter().filter_map(|(_, why)| why.err()).next_back();
-                let (promise, why) =
-                    reason.unwrap_or((Promise::WholeAdmission, "no run made it".into()));
-                found.push(promise, format!("{} of {name}: {why}", at(call)));
+                let unmade = || [(Promise::WholeAdmission, "no run made it".into())].into();
+                for (promise, why) in reason.unwrap_or_else(unmade) {
+                    found.push(promise, format!("{} of {name}: {why}", at(call)));
+                }
             }
             _ => {}
         }
@@ -195,17 +199,18 @@ impl<'a> Reads<'a, '_> {
             && !self.commits_to(table).any(may_have_ended_it)
     }
 
-    fn explain(&self, call: &Call, table: &'a str) -> Result<Explanation, (Promise, String)> {
+    fn explain(&self, call: &Call, table: &'a str) -> Result<Explanation, Broken> {
         let (version, last) = match &call.answer {
             Answer::Rows { version, bundles, .. } => (*version, bundles.keys().last()),
             Answer::Holders { version, bundles, .. } => (Some(*version), bundles.keys().last()),
-            _ => return Err((Promise::Contract, "it has no answer".into())),
+            _ => return Err([(Promise::Contract, "it has no answer".into())].into()),
         };
         if let Some(last) = last.filter(|last| **last >= self.history.record.source.bundles) {
-            return Err((Promise::ExactRows, format!("it has bundle {last}")));
+            return Err([(Promise::ExactRows, format!("it has bundle {last}"))].into());
         }
         let Window { from, until, whole } = self.window(call, table);
         let (mut explanation, mut fewest, mut most, mut total) = (Vec::new(), 0, 0, 0);
+        let mut broken = Broken::new();
         for bundle in 0..self.history.record.source.bundles {
             let commits = self.commits.get(&(table, bundle)).map_or(&[][..], Vec::as_slice);
             let is_due = |it: &Commit<'_>| it.by < from || whole.contains(it.run);
@@ -229,7 +234,8 @@ impl<'a> Reads<'a, '_> {
                 };
                 let why =
                     format!("{table}[{bundle}] is {seen}, after {known} to {possible} of {runs:?}");
-                return Err((promise, why));
+                broken.entry(promise).or_insert(why);
+                continue;
             };
             explanation.push((bundle, low));
             (fewest, most) = (fewest + low as u64, most + high as u64);
@@ -238,10 +244,13 @@ impl<'a> Reads<'a, '_> {
                 .author(&commits[..low])
                 .map_or(0, |run| self.outputs[&(run, bundle)].rows);
         }
+        if !broken.is_empty() {
+            return Err(broken);
+        }
         if let Answer::Holders { rows, .. } = call.answer
             && rows != total
         {
-            return Err((Promise::Contract, format!("it counts {rows} rows, not {total}")));
+            return Err([(Promise::Contract, format!("it counts {rows} rows, not {total}"))].into());
         }
         for (run, _) in self.history.accepted() {
             if matches!(run.work, Work::Function(it) if it.widens && it.table == table) {
@@ -252,10 +261,10 @@ impl<'a> Reads<'a, '_> {
         // Each swap adds one to the version, as does each run that adds columns. So this finds a
         // mix of versions, and a change that was made twice.
         match version.filter(|version| !(fewest..=most).contains(version)) {
-            Some(version) => Err((
-                Promise::FreshReads,
-                format!("version {version} shows {fewest} to {most} changes"),
-            )),
+            Some(version) => {
+                let why = format!("version {version} shows {fewest} to {most} changes");
+                Err([(Promise::FreshReads, why)].into())
+            }
             None => Ok(explanation),
         }
     }

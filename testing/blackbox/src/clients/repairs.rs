@@ -87,11 +87,7 @@ impl Clients<'_> {
         let work = Work::Function(self.function(rng, &table));
         cluster.ok("faults --drop-request 1");
         self.offer(&run, &work);
-        eventually("every job is sealed", || {
-            let call = self.recorder.send(Request::Status(run.clone()));
-            let is_sealed = |it: &RunStatus| it.counts.pending + it.counts.running == 0;
-            call.statuses().iter().any(is_sealed).then_some(()).ok_or(call.said)
-        });
+        self.until_sealed(&run);
         let keys = store.list(Some(&layout::TABLES.into())).map_ok(|object| object.location);
         let keys: Vec<Path> = cluster.block_on(keys.try_collect()).unwrap();
         let job_of = |key: &Path| layout::job_of(key.as_ref());
@@ -104,6 +100,14 @@ impl Clients<'_> {
         self.follow(&run, work);
         self.recorder.send(Request::Job(job));
         self.read_every_way(rng, &table);
+    }
+
+    pub(super) fn until_sealed(&self, run: &RunId) {
+        eventually("every job is sealed", || {
+            let call = self.recorder.send(Request::Status(run.clone()));
+            let is_sealed = |it: &RunStatus| it.counts.pending + it.counts.running == 0;
+            call.statuses().iter().any(is_sealed).then_some(()).ok_or(call.said)
+        });
     }
 
     /// Runs each command that `verify` prints, and reads the table.

@@ -4,6 +4,8 @@
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use rebundle_model::JobId;
+use rebundle_model::api::nodes::Role;
 
 use super::{Clients, SAME};
 use crate::function::{Function, Shape};
@@ -63,6 +65,36 @@ impl Clients<'_> {
         self.insist(Work::Function(Function { repeats: Some(first.clone()), ..function }));
         self.recorder.send(Request::Export(table.clone()));
         self.insist(Work::Rollback(first));
+        self.read_every_way(rng, &table);
+    }
+
+    /// Makes a table's rows again while an older run, whose commits were held off, replaces them. So
+    /// each job means to keep files that hold other rows by then. Nobody else may be setting faults.
+    pub fn lose_a_race(&self, rng: &mut ChaCha8Rng) {
+        if self.oracle.is_none() {
+            return;
+        }
+        let (cluster, table) = (self.recorder.cluster, self.recorder.fresh_name(SAME));
+        let function =
+            Function { shape: Shape::PythonRows, weight: 0, ..self.function(rng, &table) };
+        let first = self.insist(Work::Function(function.clone()));
+        let (rival, repeat) = (self.fresh_id(), self.fresh_id());
+        let others = Work::Function(Function { factor: function.factor + 1, ..function.clone() });
+        let same = Work::Function(Function { repeats: Some(first), ..function });
+        cluster.ok("faults --drop-request 1");
+        self.offer(&rival, &others);
+        self.until_sealed(&rival);
+        cluster.of(Role::Worker).for_each(|worker| worker.pause());
+        self.offer(&repeat, &same);
+        cluster.ok("faults --clear");
+        self.follow(&rival, others);
+        cluster.of(Role::Worker).for_each(|worker| worker.wake());
+        self.follow(&repeat, same);
+        let status = self.recorder.send(Request::Status(repeat));
+        for bundle in status.statuses().iter().flat_map(|it| it.bundles.iter().flatten()) {
+            self.recorder.send(Request::Job(JobId { generation: 0, ..bundle.job.clone() }));
+        }
+        self.recorder.send(Request::Export(table.clone()));
         self.read_every_way(rng, &table);
     }
 

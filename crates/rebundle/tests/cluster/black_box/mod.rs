@@ -1,5 +1,6 @@
 //! The fixed share of the black-box test, and proof that its checker can fail.
 
+mod races;
 mod second_lives;
 mod second_thoughts;
 mod upgrade;
@@ -95,9 +96,8 @@ const FORGERIES: [(&str, Forge, Promise); 56] = [
     ),
 ];
 
-#[test]
-fn every_promise_holds_under_faults_and_a_forged_record_is_caught() {
-    let options = Options {
+fn options() -> Options {
+    Options {
         binary: env!("CARGO_BIN_EXE_rebundle").into(),
         seed: 1,
         duration: Duration::from_secs(60),
@@ -106,8 +106,12 @@ fn every_promise_holds_under_faults_and_a_forged_record_is_caught() {
         rounds: 16,
         retention: None,
         python: Some(python().into()),
-    };
-    let record = run(&options).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+#[test]
+fn every_promise_holds_under_faults_and_a_forged_record_is_caught() {
+    let record = run(&options()).unwrap_or_else(|failure| panic!("{failure}"));
     println!("{}", report(&record, &[]));
 
     let forgeries =

@@ -6,9 +6,10 @@ use rebundle_blackbox::Promise;
 use rebundle_blackbox::record::{Answer, Call, DONE, INVALID, NOT_DONE, Record, Request, Work};
 use rebundle_model::api::tables::JobState;
 
-use super::{Forge, is_verify, last, repeat_at_the_end};
+use super::{Forge, is_verify, last, repeat_at_the_end, statuses};
 
-pub const FORGERIES: [(&str, Forge, Promise); 19] = [
+pub const FORGERIES: [(&str, Forge, Promise); 20] = [
+    ("a redo that holds bundles back after a commit", hold_a_redo_back, Promise::Shrinking),
     ("damage that `verify` misses", miss_damage, Promise::Repairs),
     ("damage where there is none", invent_damage, Promise::Repairs),
     ("damage blamed on another run", blame_another_run, Promise::Repairs),
@@ -157,4 +158,12 @@ fn show_a_forgotten_run(record: &mut Record) {
     if let Answer::Runs(list) = &mut last(record, |it| matches!(it, Request::Runs)).answer {
         list.extend(forgotten);
     }
+}
+
+fn hold_a_redo_back(record: &mut Record) {
+    let is_redo = |it: &Call| matches!(it.request, Request::Submit { work: Work::Redo { .. }, .. });
+    let redo = first(&mut record.calls, is_redo).accepted().cloned();
+    let status =
+        statuses(record).rfind(|it| Some(&it.run) == redo.as_ref() && it.counts.committed > 0);
+    status.expect("it was seen to commit").held_back = 1;
 }
