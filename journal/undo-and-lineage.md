@@ -1,5 +1,7 @@
 # Rollbacks that stack, and what a bundle was made from
 
+This is the design of 0.2.0. [One history](one-history.md) has what changed since.
+
 In 0.1.0 a rollback put back what its run had replaced, unless a later run held the bundle. With two bad
 runs, rolled back in either order, both commands exited 0 and a bad run's rows stayed. `table` then named the
 rollback, with the digest of the function that it had undone. Nothing recorded what a bundle was read from.

@@ -1,6 +1,6 @@
 //! Matches a run's columns to its target's, and gives new ones their field IDs.
 //!
-//! A target's columns never change type or leave, so no reader can see mixed types.
+//! A target's columns never change type, so no reader can see mixed types.
 
 use std::collections::BTreeSet;
 
@@ -120,8 +120,7 @@ pub fn added(
     Err(Problem::invalid(message).hint(hint))
 }
 
-/// Forgets each 256-bit type of `target` that `output` does not share. A column's rows may come from
-/// any run into it, and no rollback brings a type back.
+/// Forgets each 256-bit type of `target` that `output` does not share.
 pub fn keep_shared_numbers(target: &mut [Column], output: &[Column]) {
     for column in target {
         let new = named(output, &column.name);
@@ -160,12 +159,12 @@ pub fn assign_ids(columns: &mut [Column], last_id: &mut i32) {
     }
 }
 
-fn named<'c>(columns: &'c [Column], name: &str) -> Option<&'c Column> {
+pub(crate) fn named<'c>(columns: &'c [Column], name: &str) -> Option<&'c Column> {
     columns.iter().find(|column| column.name == name)
 }
 
 /// Ignores field IDs, and the names of list elements and map entries, which Iceberg does not keep.
-fn same_type(a: &ColumnType, b: &ColumnType) -> bool {
+pub(crate) fn same_type(a: &ColumnType, b: &ColumnType) -> bool {
     use ColumnType::{List, Map, Struct};
     match (a, b) {
         (List(a), List(b)) => same_type(&a.ty, &b.ty),

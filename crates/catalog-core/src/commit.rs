@@ -10,6 +10,8 @@ use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{JobId, RunId, TableId, UnixMillis};
 
+use crate::evolution::Makers;
+use crate::history::History;
 use crate::probes::Sabotage;
 use crate::records::{
     Content, Guard, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
@@ -17,11 +19,7 @@ use crate::records::{
 use crate::staged::{self, Checked, Verdict};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::writers::Writers;
 use crate::{Note, Rare, Records, Result, Sabotaged, coverage, keys, runs, unchanged, undo};
-
-/// Of a bundle's standing runs, the newest few are all that a rollback mostly has to look at.
-const RUNS_READ_AHEAD: usize = 3;
 
 /// What a commit comes to, before its files are looked at.
 #[expect(clippy::large_enum_variant, reason = "most are swaps")]
@@ -42,9 +40,10 @@ pub struct CommitTxn<'t, 'a> {
     /// Lacks purged tables, whose runs are all closed.
     tables: BTreeMap<TableId, Table>,
     /// Only for tables where one of the commits needs more than the order of two runs.
-    writers: BTreeMap<TableId, Writers>,
+    histories: BTreeMap<TableId, History>,
     /// For each run that reads its own target, the version that it reads.
     updates: BTreeMap<RunId, TableVersion>,
+    makers: Makers,
 }
 
 impl<'t, 'a> CommitTxn<'t, 'a> {
@@ -63,8 +62,8 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         });
         let outcomes = jobs().map(|job| String::from(keys::jobs(&job.run, job.bundle)));
         txn.preload(outcomes.chain(partitions))?;
-        let (writers, updates) = Default::default();
-        let mut loaded = Self { txn, sabotaged, runs, tables, writers, updates };
+        let (histories, updates, makers) = Default::default();
+        let mut loaded = Self { txn, sabotaged, runs, tables, histories, updates, makers };
         loaded.load_histories(commits)?;
         loaded.load_origins(commits)?;
         Ok(loaded)
@@ -94,17 +93,11 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             entangled.extend(run.builds_on_target().then_some(run.opened.table));
         }
         for table in entangled {
-            self.writers.insert(table, Writers::load(self.txn, table)?);
+            self.histories.insert(table, History::load(self.txn, table)?);
         }
-        let due = opened().filter(|(_, run)| run.rolls_back.is_some()).flat_map(|(job, run)| {
-            let standing = self.writers[&run.opened.table].standing_in(job.bundle);
-            standing.take(RUNS_READ_AHEAD).map(|(writer, _)| keys::jobs(&writer.run, job.bundle))
-        });
-        let due: Vec<_> = due.collect();
-        self.txn.preload(due.iter().cloned())?;
-        let due = self.txn.find_many(due)?.into_iter().flatten();
-        let origins = due.filter_map(|mut jobs| jobs.generations.pop()?.kept_from);
-        self.txn.preload(origins.map(|job| keys::jobs(&job.run, job.bundle)))
+        let undoing = opened().filter(|(_, run)| run.rolls_back.is_some());
+        let due = undoing.map(|(job, run)| (&self.histories[&run.opened.table], job.bundle));
+        undo::preload(self.txn, due)
     }
 
     /// The jobs that staged the files which these commits would keep.
@@ -165,8 +158,8 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                 self.txn.rare(Rare::FileUnchecked);
                 return Ok(JobAnswer::Open);
             }
-            (Ruling::Swap { held, content }, Verdict::Sound) => {
-                self.swap(job, held, content.clone());
+            (Ruling::Swap { held, mut content }, Verdict::Sound) => {
+                self.swap(job, held, &mut content)?;
                 (Outcome::Committed { rows: content.as_ref().map_or(0, Content::rows) }, content)
             }
         };
@@ -198,7 +191,15 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         }
     }
 
-    fn rule(&self, Commit { job, manifest }: &Commit) -> Result<Ruling> {
+    fn rule(&self, commit: &Commit) -> Result<Ruling> {
+        let ruling = self.rule_on_rows(commit)?;
+        let Ruling::Swap { content: Some(content), .. } = &ruling else { return Ok(ruling) };
+        let table = &self.tables[&self.runs[&commit.job.run].0.opened.table];
+        let clash = self.makers.clash(self.txn, table, content)?;
+        Ok(clash.map_or(ruling, |reason| Ruling::Refuse(Outcome::Conflicted { reason })))
+    }
+
+    fn rule_on_rows(&self, Commit { job, manifest }: &Commit) -> Result<Ruling> {
         let Some((run, progress)) = self.runs.get(&job.run) else {
             return Ok(Ruling::Answer(unknown_run(job)));
         };
@@ -261,8 +262,9 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             }
             (Manifest::Restore, Some((subject, _))) => {
                 let now = held.as_ref().and_then(|held| held.content.as_ref());
-                Ok(match undo::due(self.txn, &self.writers[&run.opened.table], job.bundle)? {
-                    Err(reason) => Ruling::Refuse(Outcome::Conflicted { reason }),
+                let history = self.histories[&run.opened.table].seen_by(run.opened.seq);
+                Ok(match undo::due(self.txn, &history, job.bundle)? {
+                    Err(obstacle) => Ruling::Refuse(obstacle.outcome()),
                     Ok(content) if content.as_ref() == now => {
                         let by = held.map_or(subject.clone(), |held| held.job.run);
                         Ruling::Refuse(Outcome::Superseded { by })
@@ -281,16 +283,31 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
     /// What a job comes to whose bundle the newer run `by` has taken.
     fn overtaken(&self, run: &Run, held: Option<&Held>, by: RunId) -> Result<Outcome> {
         let held = held.filter(|held| held.job.run == by);
-        let Some((held, writers)) = held.zip(self.writers.get(&run.opened.table)) else {
+        let Some((held, history)) = held.zip(self.histories.get(&run.opened.table)) else {
             return Ok(Outcome::Superseded { by });
         };
         match run.rolls_back {
-            None => undo::outcome_under(self.txn, writers, run.opened.seq, held),
-            Some(_) => undo::outcome_of_late_rollback(self.txn, writers, held),
+            None => undo::outcome_under(self.txn, history, run.opened.seq, held),
+            Some(_) => {
+                undo::outcome_of_late_rollback(self.txn, &history.seen_by(run.opened.seq), held)
+            }
         }
     }
 
-    fn swap(&mut self, job: &JobId, replaced: Option<Held>, content: Option<Content>) {
+    fn swap(
+        &mut self,
+        job: &JobId,
+        replaced: Option<Held>,
+        content: &mut Option<Content>,
+    ) -> Result<()> {
+        let old = replaced.as_ref().and_then(|held| held.content.as_ref());
+        if let Some((old, new)) = old.zip(content.as_mut().filter(|it| it.made_by() == job))
+            && new.same_since.is_some()
+            && self.makers.differ_in_type(self.txn, [old, new])?
+        {
+            new.same_since = None;
+        }
+        let content = content.clone();
         let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
         let table = self.tables.get_mut(&run.opened.table).expect("an open job has a table");
         progress.guard =
@@ -311,8 +328,10 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         // The replaced content's reference moves from the partition to this step.
         self.txn.advance(table, StepKind::Swap { bundle: job.bundle, replaced });
         progress.first_swap.get_or_insert(table.version);
+        content.iter().try_for_each(|content| self.makers.admit(self.txn, table, content))?;
         let held = Held { job: job.clone(), seq: run.opened.seq, version: table.version, content };
         self.txn.put(keys::partition(table.id, job.bundle), &held);
+        Ok(())
     }
 
     /// `content` is what the job has just put in its bundle.
@@ -353,8 +372,13 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         if !matches!(outcome, Outcome::Failed { .. } | Outcome::Conflicted { .. }) {
             let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
             progress.settled += 1;
+            if let Some(history) = self.histories.get_mut(&run.opened.table) {
+                history.take_effect(run.opened.seq);
+            }
             if progress.settled == run.bundles.len() {
-                runs::finish(self.txn, &job.run, progress, &self.tables[&run.opened.table])?;
+                let table =
+                    self.tables.get_mut(&run.opened.table).expect("an open job has a table");
+                runs::finish(self.txn, &job.run, run, progress, table)?;
             }
         }
         if job.generation > 0 {

@@ -64,7 +64,7 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
 fn replaced(step: &Step) -> Option<&Content> {
     match &step.kind {
         StepKind::Swap { replaced, .. } => replaced.as_ref()?.content.as_ref(),
-        StepKind::AddedColumns | StepKind::Import => None,
+        StepKind::Columns | StepKind::Import => None,
     }
 }
 

@@ -21,6 +21,7 @@ use crate::records::{
 };
 use crate::reservations::{Reservation, Reserved, UnorderedRun};
 use crate::restore::LoggedEdit;
+use crate::stale::Inherited;
 use crate::writers::Writer;
 
 pub struct Key<T>(String, PhantomData<T>);
@@ -192,6 +193,14 @@ pub fn writer(table: TableId, run: RunSeq) -> Key<Writer> {
 
 pub fn writers_after(table: TableId, run: RunSeq) -> Keys<Writer> {
     between(writer(table, RunSeq(run.0.saturating_add(1))), writer(table, RunSeq(u64::MAX)))
+}
+
+pub fn inherited(table: TableId, from: TableId) -> Key<Inherited> {
+    key(format!("in/{table}/inherited/{from}"))
+}
+
+pub fn all_inherited(table: TableId) -> Keys<Inherited> {
+    under(&format!("in/{table}/inherited"))
 }
 
 pub fn held_uploads(table: TableId, version: TableVersion) -> Key<HeldUploads> {

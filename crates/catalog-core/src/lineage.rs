@@ -1,4 +1,4 @@
-//! What each bundle of a target was made from, and whether that still holds.
+//! What each bundle of a target was made from.
 //!
 //! A bundle names the run that made its rows, and the run records its inputs once, at its open. So
 //! a commit pays nothing, and a rollback carries the lineage along with the files.
@@ -10,25 +10,23 @@
 //! An update marks its own target by the runs that made the rows, changed or not, since rollbacks
 //! must know which run it rests on.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use itertools::Itertools;
 use rangemap::RangeMap;
-use rebundle_model::api::undo::{InputVersion, Stale};
+use rebundle_model::api::undo::InputVersion;
+use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
-use rebundle_model::{
-    BlockRange, BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName, list_ranges,
-};
+use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::records::{Content, Held, Table, TableKind};
+use crate::history::{History, overlap};
+use crate::records::{Content, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::writers::Writers;
-use crate::{Records, Result, keys, read};
+use crate::{Records, Result, keys, mixtures, read};
 
 /// One source as a run read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -51,16 +49,16 @@ struct Marked {
 }
 
 /// From blocks to their mark.
-type MarkMap = RangeMap<u64, u64>;
+pub(crate) type MarkMap = RangeMap<u64, u64>;
 
 impl Marks {
-    fn of(map: &MarkMap) -> Self {
+    pub(crate) fn of(map: &MarkMap) -> Self {
         let marked =
             |(&Range { start, end }, &mark)| Marked { blocks: BlockRange { start, end }, mark };
         Self(map.iter().map(marked).collect())
     }
 
-    fn map(&self) -> MarkMap {
+    pub(crate) fn map(&self) -> MarkMap {
         self.0.iter().map(|it| (it.blocks.start..it.blocks.end, it.mark)).collect()
     }
 }
@@ -75,41 +73,44 @@ impl Input {
     pub fn shown(&self) -> InputVersion {
         InputVersion { table: self.name.clone(), version: self.version }
     }
-}
 
-fn span(bundles: &BundleSet) -> Range<BundleId> {
-    let mut all = bundles.iter();
-    let first = all.next().expect("a run has bundles");
-    first..BundleId(all.next_back().unwrap_or(first).0 + 1)
-}
-
-fn bundles_in(blocks: &Range<u64>) -> impl Iterator<Item = BundleId> + use<> {
-    BlockRange { start: blocks.start, end: blocks.end }.bundles()
+    /// The table that a function would now read in its place: what has the name that was read or,
+    /// if nothing has, the name that the table was given since.
+    pub(crate) fn table_now(&self, records: &dyn Records) -> Result<Option<Table>> {
+        if let Some(table) = read::find_table(records, &self.name)? {
+            return Ok(Some(table));
+        }
+        let read = read::table_with_id(records, self.id)?;
+        read.map_or(Ok(None), |read| read::find_table(records, &read.name))
+    }
 }
 
 fn within(marks: &MarkMap, bundles: &BundleSet) -> MarkMap {
     let mut clipped = MarkMap::new();
     for &BlockRange { start, end } in bundles.ranges() {
         for (blocks, mark) in marks.overlapping(start..end) {
-            clipped.insert(blocks.start.max(start)..blocks.end.min(end), *mark);
+            clipped.insert(overlap(blocks, &(start..end)), *mark);
         }
     }
     clipped
 }
 
-/// The run whose function made each bundle's rows, by its place in the order.
-fn makers(writers: &Writers, held: &[Held]) -> MarkMap {
-    marks_by(writers, held, |content| &content.made_by().run)
-}
-
-fn marks_by(writers: &Writers, held: &[Held], run: fn(&Content) -> &RunId) -> MarkMap {
-    let places: BTreeMap<&RunId, RunSeq> = writers.iter().map(|it| (&it.run, it.seq)).collect();
-    let contents = held.iter().filter_map(|held| held.content.as_ref());
-    let marked = contents.map(|it| (it.staged_by.bundle.blocks(), places[run(it)].0));
+/// From single bundles, in block order.
+pub(crate) fn joined(marks: impl Iterator<Item = (BundleId, u64)>) -> MarkMap {
+    let marked = marks.map(|(bundle, mark)| (bundle.blocks(), mark));
     let joined = marked.map(|(blocks, mark)| (blocks.start..blocks.end, mark)).coalesce(|a, b| {
         if (a.0.end, a.1) == (b.0.start, b.1) { Ok((a.0.start..b.0.end, a.1)) } else { Err((a, b)) }
     });
     joined.collect()
+}
+
+/// Of a table's current version.
+pub(crate) fn marks(records: &dyn Records, table: &Table) -> Result<MarkMap> {
+    if matches!(table.kind, TableKind::Imported(_)) {
+        return import_marks(records, table.id, table.version);
+    }
+    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
+    Ok(History::load(records, table.id)?.marks(&held, Content::changed_by))
 }
 
 /// A source's first version has no record of its marks, nor has one of format 1.
@@ -121,7 +122,17 @@ fn import_marks(records: &dyn Records, id: TableId, version: TableVersion) -> Re
     Ok(covered.ranges().iter().map(|it| (it.start..it.end, version.0)).collect())
 }
 
-/// Marks the bundles whose files differ between a source's `old` version and its `new` one.
+/// Whether a file gives the same values in both versions of a source. A column that is new, or had
+/// no type for want of values, comes from other files.
+fn reads_alike(old: &Table, new: &Table) -> bool {
+    let (TableKind::Imported(before), TableKind::Imported(after)) = (&old.kind, &new.kind) else {
+        panic!("a target was imported")
+    };
+    let is_kept = |column: &SourceColumn| column.ty == "Null" || after.contains(column);
+    old.block_column == new.block_column && before.iter().all(is_kept)
+}
+
+/// Marks the bundles whose rows differ between a source's `old` version and its `new` one.
 pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()> {
     let (before, after) =
         (read::imported(txn, old.id, old.version)?, read::imported(txn, new.id, new.version)?);
@@ -130,7 +141,7 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
     };
     let mut marks: MarkMap =
         after.covered.ranges().iter().map(|it| (it.start..it.end, new.version.0)).collect();
-    if old.block_column == new.block_column {
+    if reads_alike(old, new) {
         let mut kept = within(&import_marks(txn, old.id, old.version)?, &after.covered);
         let (before, after) = (identify(before.files), identify(after.files));
         let changed = BundleSet::covering(before.symmetric_difference(&after).map(|file| file.0));
@@ -156,200 +167,27 @@ pub(crate) fn input(
     target: &TableName,
 ) -> Result<Input> {
     let source = records.require(&keys::table(pin.id))?;
-    let marks = match source.kind {
-        TableKind::Imported(_) => import_marks(records, pin.id, pin.version)?,
-        TableKind::Target(_) => {
-            let writers = Writers::load(records, pin.id)?;
-            let reader = Reader { records, source: &source, writers: &writers, bundles, target };
-            match reader.read(pin.version)? {
-                Ok(marks) => marks,
-                Err(_) => match reader.read(source.version)? {
-                    Ok(_) => return Err(Problem::outdated(&pin.name)),
-                    Err(refusal) => return Err(refusal),
-                },
+    let marks = if matches!(source.kind, TableKind::Imported(_)) {
+        import_marks(records, pin.id, pin.version)?
+    } else {
+        let (history, is_update) = (History::load(records, pin.id)?, source.name == *target);
+        // The inner error is the refusal.
+        let read = |version| -> Result<Result<MarkMap>> {
+            let held = read::partitions_in(records, &source, version, bundles)?;
+            let found = mixtures::leftovers(records, &history, &history.bases(&held), version)?;
+            Ok(match found.iter().find(|it| !(is_update && it.is_of_an_update(&history))) {
+                Some(leftover) => Err(leftover.refusal(&history, &source.name)),
+                None if is_update => Ok(history.marks(&held, |content| &content.made_by().run)),
+                None => Ok(history.marks(&held, Content::changed_by)),
+            })
+        };
+        match read(pin.version)? {
+            Ok(marks) => marks,
+            Err(_) => {
+                return Err(read(source.version)?.err().unwrap_or(Problem::outdated(&pin.name)));
             }
         }
     };
     let marks = Marks::of(&within(&marks, bundles));
     Ok(Input { name: pin.name.clone(), id: pin.id, version: pin.version, marks })
-}
-
-struct Reader<'a> {
-    records: &'a dyn Records,
-    source: &'a Table,
-    writers: &'a Writers,
-    bundles: &'a BundleSet,
-    target: &'a TableName,
-}
-
-impl Reader<'_> {
-    /// The inner error is the refusal.
-    fn read(&self, version: TableVersion) -> Result<Result<MarkMap>> {
-        let partitions = |span| read::partitions(self.records, self.source, version, span);
-        let held = partitions(span(self.bundles))?;
-        let read = within(&makers(self.writers, &held), self.bundles);
-        let mut found = leftovers(self.writers, &read);
-        // An update of just what a run has left is how that run is finished with a mended function.
-        let is_update = self.source.name == *self.target;
-        if is_update {
-            found.retain(|it| it.matters_beside(&read));
-        } else if !found.iter().all(|it| it.matters_beside(&read)) {
-            let whole = makers(self.writers, &partitions(read::EVERY_BUNDLE)?);
-            found.retain(|it| it.matters_beside(&whole));
-        }
-        let Some(first) = found.first() else {
-            let changes = || marks_by(self.writers, &held, Content::changed_by);
-            return Ok(Ok(if is_update { read } else { changes() }));
-        };
-        let (name, blocks) = (&self.source.name, list_ranges(first.bundles.ranges()));
-        let (reason, run) = (first.reason(self.writers), &self.writers.get(first.run).run);
-        let hint = match self.writers.undoer(first.run) {
-            Some(_) => format!("roll `{run}` back again, or run a function over those `--blocks`"),
-            None => format!(
-                "finish it with `rebundle resume {run}` or a new run over those `--blocks`, or undo \
-                 it with `rebundle rollback {run}`"
-            ),
-        };
-        let message = format!("`{name}` is half rewritten in blocks {blocks}: {reason}");
-        Ok(Err(Problem::conflict(message).hint(hint)))
-    }
-}
-
-/// A table whose rows come partly from a function that was meant to be replaced is no fit successor.
-pub(crate) fn refuse_to_publish_a_mixture(records: &dyn Records, table: &Table) -> Result<()> {
-    let writers = Writers::load(records, table.id)?;
-    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
-    let whole = makers(&writers, &held);
-    let found = leftovers(&writers, &whole).into_iter().find(|it| it.matters_beside(&whole));
-    found.map_or(Ok(()), |it| {
-        let (name, blocks, reason) = (&table.name, list_ranges(it.bundles.ranges()), it.reason(&writers));
-        Err(Problem::conflict(format!("`{name}` is half rewritten in blocks {blocks}: {reason}"))
-            .hint("run a function over those `--blocks`, or pass `--allow-shrink` to publish it as it is"))
-    })
-}
-
-/// Bundles that a run or a rollback set out to replace, and did not.
-struct Leftover {
-    /// The run that should hold them, or the one that should not.
-    run: RunSeq,
-    is_rolled_back: bool,
-    bundles: BundleSet,
-}
-
-impl Leftover {
-    /// A run that holds no bundle has not mixed two functions' rows.
-    fn matters_beside(&self, makers: &MarkMap) -> bool {
-        self.is_rolled_back || makers.iter().any(|(_, maker)| *maker == self.run.0)
-    }
-
-    fn reason(&self, writers: &Writers) -> String {
-        let run = &writers.get(self.run).run;
-        match writers.undoer(self.run) {
-            Some(by) => format!("run `{}` has not undone the rows of `{run}` there", by.run),
-            None => format!("run `{run}` has not replaced the older rows there"),
-        }
-    }
-}
-
-fn leftovers(writers: &Writers, makers: &MarkMap) -> Vec<Leftover> {
-    let set = |marks: &mut dyn Iterator<Item = &Range<u64>>| {
-        BundleSet::covering(marks.map(|&Range { start, end }| BlockRange { start, end }))
-    };
-    let undone = makers.iter().filter(|(_, maker)| writers.undoer(RunSeq(**maker)).is_some());
-    let undone = undone.map(|(blocks, maker)| (RunSeq(*maker), blocks)).into_group_map();
-    let undone = undone.into_iter().sorted_by_key(|(run, _)| *run).map(|(run, blocks)| Leftover {
-        run,
-        is_rolled_back: true,
-        bundles: set(&mut blocks.into_iter()),
-    });
-    let unfinished = writers.standing().map(|(writer, recipe)| {
-        // The same function over the same table makes no mixture, unless it builds on its own rows.
-        let is_other = |maker: RunSeq| {
-            recipe.is_update
-                || writers.get(maker).recipe().is_none_or(|older| older.digest != recipe.digest)
-        };
-        let held = within(makers, &writer.bundles);
-        let older = held.iter().filter(|(_, it)| **it < writer.seq.0 && is_other(RunSeq(**it)));
-        let bundles = set(&mut older.map(|(blocks, _)| blocks));
-        Leftover { run: writer.seq, is_rolled_back: false, bundles }
-    });
-    undone.chain(unfinished.filter(|it| !it.bundles.is_empty())).collect()
-}
-
-/// The bundles of a target that are half rewritten, or whose inputs have changed. `held` is all
-/// that it has.
-pub(crate) fn stale(records: &dyn Records, writers: &Writers, held: &[Held]) -> Result<Vec<Stale>> {
-    let makers = makers(writers, held);
-    let mut by_reason = BTreeMap::<String, Vec<BlockRange>>::new();
-    for leftover in leftovers(writers, &makers).iter().filter(|it| it.matters_beside(&makers)) {
-        by_reason.entry(leftover.reason(writers)).or_default().extend(leftover.bundles.ranges());
-    }
-    let mut sources = Sources { records, tables: BTreeMap::new(), marks: BTreeMap::new() };
-    for (blocks, maker) in makers.iter() {
-        let recipe = writers.get(RunSeq(*maker)).recipe().expect("only a function makes rows");
-        for input in recipe.inputs.iter().filter(|input| input.id != writers.table) {
-            let (change, bundles): (_, Vec<_>) = match sources.table(input)? {
-                None => ("has been dropped", bundles_in(blocks).collect()),
-                // It was published over the table that it was made from.
-                Some(now) if now.id == writers.table => continue,
-                Some(now) if now.id != input.id => {
-                    ("has been replaced", bundles_in(blocks).collect())
-                }
-                Some(now) if now.version == input.version => continue,
-                Some(now) => {
-                    let marks = sources.marks(&now)?;
-                    let differs =
-                        |it: &BundleId| marks.get(&it.first_block()).copied() != input.mark_of(*it);
-                    ("has changed", bundles_in(blocks).filter(differs).collect())
-                }
-            };
-            let reason = format!("the source `{}` {change}", input.name);
-            by_reason.entry(reason).or_default().extend(bundles.into_iter().map(BundleId::blocks));
-        }
-    }
-    let mut stale = Vec::new();
-    for (reason, ranges) in by_reason {
-        let entry = |&blocks| Stale { blocks, reason: reason.clone() };
-        stale.extend(BundleSet::covering(ranges).ranges().iter().map(entry));
-    }
-    stale.sort_by_key(|it| it.blocks);
-    Ok(stale)
-}
-
-/// Sources as they are now, each read once.
-struct Sources<'a> {
-    records: &'a dyn Records,
-    tables: BTreeMap<(TableName, TableId), Option<Table>>,
-    marks: BTreeMap<TableId, MarkMap>,
-}
-
-impl Sources<'_> {
-    /// What has the name that was read or, if nothing has, that table under its new one.
-    fn table(&mut self, Input { name, id, .. }: &Input) -> Result<Option<Table>> {
-        Ok(match self.tables.entry((name.clone(), *id)) {
-            Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(place) => {
-                let table = match read::find_table(self.records, name)? {
-                    Some(table) => Some(table),
-                    None => read::table_with_id(self.records, *id)?,
-                };
-                place.insert(table.filter(|table| table.retired.is_none())).clone()
-            }
-        })
-    }
-
-    fn marks(&mut self, table: &Table) -> Result<&MarkMap> {
-        let records = self.records;
-        Ok(match self.marks.entry(table.id) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => place.insert(match table.kind {
-                TableKind::Imported(_) => import_marks(records, table.id, table.version)?,
-                TableKind::Target(_) => {
-                    let writers = Writers::load(records, table.id)?;
-                    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
-                    marks_by(&writers, &held, Content::changed_by)
-                }
-            }),
-        })
-    }
 }

@@ -54,8 +54,7 @@ pub fn holders(
     table: &Table,
     bundles: &BundleSet,
 ) -> impl Iterator<Item = Result<Held>> {
-    // A table that has lost its name takes no more commits.
-    let may_hold = table.version.0 > 0 && table.retired.is_none();
+    let may_hold = table.version.0 > 0;
     let spans = bundles.iter().filter(move |_| may_hold).map(|bundle| (bundle, bundle));
     let scans = spans.coalesce(|(first, last), (next, _)| {
         let fits = next.0 - first.0 < BUNDLES_PER_SCAN;

@@ -17,11 +17,12 @@ use rebundle_model::{
 };
 
 use crate::coverage::{self, Holes};
+use crate::history::{Bases, History};
 use crate::lineage::Input;
 use crate::records::{FinishedRun, Held, Run, Standing, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
-use crate::writers::{Writer, Writers};
-use crate::{Records, Result, keys, lineage, runs};
+use crate::writers::Writer;
+use crate::{Records, Result, keys, runs, stale};
 
 pub const EVERY_BUNDLE: Range<BundleId> = BundleId(0)..BundleId(u64::MAX);
 
@@ -75,9 +76,11 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
         }
         TableKind::Target(_) => {
             let held = partitions(records, &table, table.version, EVERY_BUNDLE)?;
-            let writers = Writers::load(records, table.id)?;
-            let stale = lineage::stale(records, &writers, &held)?;
-            (coverage::of_bundles(records, &held)?, written(records, &writers, &held)?, stale)
+            let history = History::load(records, table.id)?;
+            let bases = history.bases(&held);
+            let written = written(records, &history, &bases, &held)?;
+            let stale = stale::stale(records, &table, &history, &bases)?;
+            (coverage::of_bundles(records, &held)?, written, stale)
         }
     };
     let (partial, blocks) = (coverage.partial(), coverage.blocks);
@@ -155,6 +158,21 @@ pub fn partitions(
     Ok(held.into_values().flatten().filter(|held| held.content.is_some()).collect())
 }
 
+/// Those of [`partitions`] that are among `bundles`.
+pub(crate) fn partitions_in(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+    bundles: &BundleSet,
+) -> Result<Vec<Held>> {
+    let (Some(first), Some(last)) = (bundles.iter().next(), bundles.iter().next_back()) else {
+        return Ok(Vec::new());
+    };
+    let mut held = partitions(records, table, version, first..BundleId(last.0 + 1))?;
+    held.retain(|held| bundles.contains(held.job.bundle));
+    Ok(held)
+}
+
 /// The bundles that were swapped after `version`.
 pub fn changed_since(
     records: &dyn Records,
@@ -176,7 +194,7 @@ fn swaps_after(
     let steps = records.all(keys::steps_after(table.id, version))?.into_iter();
     let swaps = steps.filter_map(|step| match step.kind {
         StepKind::Swap { bundle, replaced } => Some((bundle, replaced)),
-        StepKind::AddedColumns | StepKind::Import => None,
+        StepKind::Columns | StepKind::Import => None,
     });
     Ok(swaps.collect())
 }
@@ -247,19 +265,26 @@ pub fn replaced(records: &dyn Records, id: &RunId) -> Result<Vec<Written>> {
     });
     // Here it is the swap that counts, and not whose rows it brought.
     held.iter_mut().for_each(|held| held.content = None);
-    written(records, &Writers::load(records, run.opened.table)?, &held)
+    let history = History::load(records, run.opened.table)?;
+    written(records, &history, &history.bases(&held), &held)
 }
 
-/// Joins neighbours that one run made, and one put there.
-fn written(records: &dyn Records, writers: &Writers, held: &[Held]) -> Result<Vec<Written>> {
+/// Joins neighbours that the same runs made, and one put there.
+fn written(
+    records: &dyn Records,
+    history: &History,
+    bases: &Bases,
+    held: &[Held],
+) -> Result<Vec<Written>> {
     let runs = runs::load_many(records, held.iter().map(Held::maker))?;
     let joins = |a: &Held, b: &Held| {
         (&a.job.run, a.maker(), a.job.bundle.0 + 1) == (&b.job.run, b.maker(), b.job.bundle.0)
+            && bases.of(a.job.bundle) == bases.of(b.job.bundle)
     };
     let ranges = held.chunk_by(joins).map(|range| {
         let (first, last, maker) = (&range[0].job, &range[range.len() - 1].job, range[0].maker());
         let (run, _) = &runs[maker];
-        let inputs = writers.find(run.opened.seq).and_then(Writer::recipe).map(|it| &it.inputs);
+        let inputs = history.find(run.opened.seq).and_then(Writer::recipe).map(|it| &it.inputs);
         Written {
             blocks: BlockRange { start: first.bundle.first_block(), end: last.bundle.blocks().end },
             run: maker.clone(),
@@ -267,6 +292,12 @@ fn written(records: &dyn Records, writers: &Writers, held: &[Held]) -> Result<Ve
             digest: run.digest.clone(),
             inputs: inputs.into_iter().flatten().map(Input::shown).collect(),
             restored_by: (first.run != *maker).then(|| first.run.clone()),
+            beneath: bases
+                .of(first.bundle)
+                .iter()
+                .skip(1)
+                .map(|it| history.get(*it).run.clone())
+                .collect(),
         }
     });
     Ok(ranges.collect())

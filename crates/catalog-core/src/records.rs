@@ -19,6 +19,7 @@ use crate::faults::FaultsRecord;
 use crate::lineage::Marks;
 use crate::reservations::{Reservation, Reserved, UnorderedRun};
 use crate::restore::{self, LoggedEdit};
+use crate::stale::Inherited;
 use crate::writers::{self, Writer};
 
 /// The steps that bring older records up to date, oldest first.
@@ -35,6 +36,7 @@ stored_records![
     Held,
     HeldUploads,
     Holes,
+    Inherited,
     Jobs,
     LoggedEdit,
     Marks,
@@ -83,8 +85,9 @@ pub enum TableKind {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Target {
-    /// Oldest first, and never empty. Each adds columns to the one before.
+    /// Oldest first, and never empty. Each has all columns of the first.
     pub schemas: Vec<Schema>,
+    /// Counts those that runs have reserved, which no schema may have.
     pub last_field_id: i32,
     pub newest_run: RunId,
 }
@@ -210,8 +213,13 @@ pub struct Step {
 #[serde(rename_all = "snake_case")]
 #[expect(clippy::large_enum_variant, reason = "most are swaps")]
 pub enum StepKind {
-    Swap { bundle: BundleId, replaced: Option<Held> },
-    AddedColumns,
+    Swap {
+        bundle: BundleId,
+        replaced: Option<Held>,
+    },
+    /// Only the columns changed.
+    #[serde(rename = "added_columns")]
+    Columns,
     Import,
 }
 

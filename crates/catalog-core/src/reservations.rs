@@ -145,8 +145,8 @@ pub fn check(
         return Err(Problem::conflict(format!("run `{run}` was cancelled before it was accepted"))
             .hint("nothing was started; submit it again if you still want it"));
     }
-    if txn.find(&keys::name_seq(&request.target))?.is_some_and(|fenced| seq <= fenced) {
-        let name = &request.target;
+    let (name, fence) = (&request.target, txn.find(&keys::name_seq(&request.target))?);
+    if fence.is_some_and(|fenced| seq <= fenced) {
         let message =
             format!("`{name}` was dropped, published or restored after this run was sent");
         return Err(Problem::conflict(message)
@@ -156,7 +156,16 @@ pub fn check(
     if sabotaged.by(Sabotage::OrderByArrival) {
         return Ok(Place { seq: None, ..place });
     }
-    let Some(target) = target else { return Ok(place) };
+    let Some(target) = target else {
+        if place.on_arrival && fence.is_some() && !sabotaged.by(Sabotage::TrustArrival) {
+            return Err(Problem::invalid(format!(
+                "the submit names no `seq`, so it may have been sent before the last `{name}` was \
+                 dropped or lost that name"
+            ))
+            .hint(reserve_first(run)));
+        }
+        return Ok(place);
+    };
 
     let undone = request.rolls_back().map(|undone| runs::load(txn, undone)).transpose()?;
     let undone = undone.map(|(run, _)| run.opened.seq);

@@ -70,9 +70,36 @@ pub(crate) fn logging(
     Ok(table)
 }
 
+/// The edits that a restore of the name would come to, oldest first, and then those that it would
+/// pass over. Nothing is left to undo of a publish that replaced nothing, once its table has moved on.
+fn log(records: &dyn Records, name: &TableName) -> Result<(Vec<LoggedEdit>, Vec<LoggedEdit>)> {
+    let mut log = records.all(keys::edits(name))?;
+    let is_free = records.find(&keys::name(name))?.is_none();
+    let is_moot =
+        |it: &&LoggedEdit| is_free && matches!(it.kind, EditKind::Published { replaced: None, .. });
+    let moot = log.split_off(log.len() - log.iter().rev().take_while(is_moot).count());
+    Ok((log, moot))
+}
+
+/// The name whose restore would now give `table` the name `wanted` back.
+pub(crate) fn way_back(
+    records: &dyn Records,
+    table: TableId,
+    wanted: &TableName,
+) -> Result<Option<TableName>> {
+    let Some(Table { name, .. }) = read::table_with_id(records, table)? else { return Ok(None) };
+    let undoes_it = log(records, &name)?.0.pop().is_some_and(|last| match last.kind {
+        EditKind::Dropped => last.table == table && name == *wanted,
+        EditKind::Published { from, .. } if last.table == table => from == *wanted,
+        EditKind::Published { replaced, .. } => replaced == Some(table) && name == *wanted,
+        EditKind::FirstImport | EditKind::Imported { .. } => false,
+    });
+    Ok(undoes_it.then_some(name))
+}
+
 /// The other name that a restore of this one would write.
 pub fn other_name(records: &dyn Records, name: &TableName) -> Result<Option<TableName>> {
-    Ok(records.all(keys::edits(name))?.pop().and_then(|last| match last.kind {
+    Ok(log(records, name)?.0.pop().and_then(|last| match last.kind {
         EditKind::Published { from, .. } => Some(from),
         EditKind::Dropped | EditKind::FirstImport | EditKind::Imported { .. } => None,
     }))
@@ -94,7 +121,7 @@ pub(crate) fn restore(
         Problem::not_found(format!("`{name}` has no drop, publish or import to undo"))
             .hint(format!("to undo runs, use `rebundle restore {name} --to RUN`"))
     };
-    let mut log = txn.all(keys::edits(name))?;
+    let (mut log, moot) = log(txn, name)?;
     let last = log.pop().ok_or_else(nothing)?;
     let current = read::find_table(txn, name)?;
     let is_same = current.as_ref().is_some_and(|table| table.id == last.table);
@@ -111,6 +138,7 @@ pub(crate) fn restore(
         (EditKind::Published { from, replaced }, published) => {
             let replaced = replaced.map(|id| retained(txn, id, name)).transpose()?;
             let moved = published.map(|table| unpublish(txn, table, &from)).transpose()?;
+            replaced.iter().for_each(|old| txn.delete(keys::inherited(last.table, old.id)));
             let unpublished = moved.is_some().then_some(from);
             let table = replaced.map(|table| give_name(txn, table, name)).or(moved);
             (TableEdit::Publish, unpublished, table.ok_or_else(nothing)?)
@@ -140,7 +168,7 @@ pub(crate) fn restore(
         (EditKind::FirstImport | EditKind::Imported { .. }, None) => return Err(nothing()),
     };
     [name].into_iter().chain(other).try_for_each(|name| reservations::fence(txn, name))?;
-    txn.delete(keys::edit(name, &last));
+    moot.iter().chain([&last]).for_each(|edit| txn.delete(keys::edit(name, edit)));
     Ok(Restored { undid, unpublished, table: read::summary(&table) })
 }
 

@@ -4,28 +4,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened};
 use rebundle_model::schema::Column;
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName};
 
 use crate::records::{
-    Area, FinishedRun, Guard, Progress, Run, Schema, StepKind, Table, TableKind, Target, Totals,
-    Use,
+    Area, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
+use crate::redo::{self, Newcomer};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::undo::Plan;
 use crate::writers::{Act, Recipe, Writer};
 use crate::{
-    Config, Note, Rare, Records, Result, collect, columns, coverage, keys, lineage, overwrites,
-    read, reservations, revisions, shrink, unchanged, undo,
+    Config, Note, Rare, Records, Result, collect, columns, coverage, evolution, keys, lineage,
+    overwrites, read, reservations, revisions, shrink, unchanged, undo,
 };
 
 /// The outer error is a failed read, which answers nothing.
 pub fn call(txn: &mut Txn, call: &Call, config: Config) -> Result<Result<CallAnswer>> {
     crate::unless_unreadable(match call {
-        Call::Describe { sources, target } => describe(txn, sources, target),
+        Call::Describe { sources, target, redo } => describe(txn, sources, target, redo.as_ref()),
         Call::Open(request) => open(txn, request, config).map(CallAnswer::Opened),
         Call::Release { run, made } => shrink::release(txn, run, made).map(CallAnswer::Counted),
         Call::Digests { run, from } => unchanged::page(txn, run, *from).map(CallAnswer::Digests),
@@ -49,8 +50,16 @@ pub fn load(records: &dyn Records, id: &RunId) -> Result<(Run, Progress)> {
     load_many(records, [id].into_iter())?.remove(id).ok_or_else(|| Problem::unknown_run(id))
 }
 
-fn describe(txn: &Txn, sources: &[TableName], target: &TableName) -> Result<CallAnswer> {
-    let sources = sources.iter().map(|name| Ok(read::table(txn, name)?.pin()));
+fn describe(
+    txn: &Txn,
+    sources: &[TableName],
+    target: &TableName,
+    redo: Option<&Redo>,
+) -> Result<CallAnswer> {
+    let sources = sources.iter().map(|name| match redo {
+        Some(redo) => redo::source(txn, redo, name),
+        None => Ok(read::table(txn, name)?.pin()),
+    });
     Ok(CallAnswer::Described {
         sources: sources.collect::<Result<_>>()?,
         target: read::find_table(txn, target)?.map(|table| table.pin()),
@@ -86,7 +95,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let plan = match &request.kind {
         OpenKind::Function { .. } => None,
         OpenKind::Rollback(run) => Some(undo::plan_rollback(txn, run, &request.target)?),
-        OpenKind::Restore(to) => Some(undo::plan_restore(txn, to, &request.target, own)?),
+        OpenKind::Restore(to) => Some(undo::plan_restore(txn, to, request, own)?),
     };
     let bundles = plan.as_ref().map_or(&request.bundles, |plan| &plan.undoing.bundles).clone();
     let request = &Open { bundles, ..request.clone() };
@@ -96,9 +105,17 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let existing = read::find_table(txn, &request.target)?;
     let place = reservations::check(txn, request, existing.as_ref(), config.sabotaged)?;
     // The oldest version of each table that the run needs.
-    let mut pins = BTreeMap::new();
+    let (mut pins, mut written) = (BTreeMap::new(), None);
     let (mut table, act, rolls_back, undoing) = match &request.kind {
-        OpenKind::Function { sources, columns, block_column, evolve_schema, new_table } => {
+        OpenKind::Function {
+            sources,
+            columns,
+            left_null,
+            block_column,
+            evolve_schema,
+            redo,
+            new_table,
+        } => {
             let mut inputs = Vec::new();
             for source in sources {
                 check_pin(txn, source)?;
@@ -106,20 +123,50 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 pins.insert(source.id, source.version);
             }
             columns::check(columns, block_column)?;
+            let is_update = existing.as_ref().is_some_and(|it| pins.contains_key(&it.id));
+            let redo = redo.as_ref();
+            let origin =
+                redo.map(|it| redo::origin(txn, it, request, existing.as_ref(), is_update));
+            let redo_of = origin.transpose()?.flatten();
+            let is_repair = redo.is_some_and(|it| it.repair.is_some());
+            let recipe =
+                Recipe { digest: request.digest.clone(), is_update, inputs, redo_of, is_repair };
             let table = match existing {
-                Some(table) => {
+                Some(mut table) => {
                     undo::refuse_if_undone(txn, &table, own)?;
-                    fit_target(txn, table, columns, block_column, *evolve_schema)?
+                    written = Some(evolution::fit(
+                        txn,
+                        &mut table,
+                        columns,
+                        left_null,
+                        block_column,
+                        *evolve_schema,
+                    )?);
+                    Newcomer { records: txn, table: &table, request, recipe: &recipe, redo }
+                        .check()?;
+                    // A repair goes on to the updates that gave the rows their other columns.
+                    if !is_repair {
+                        let origin = redo.map(|it| &it.run);
+                        evolution::refuse_to_erase(
+                            txn,
+                            &table,
+                            &request.bundles,
+                            left_null,
+                            origin,
+                        )?;
+                    }
+                    table
                 }
                 None => create_target(txn, request, *new_table, columns, block_column),
             };
             let holes = coverage::of_run(txn, sources, &request.bundles)?;
             txn.put(keys::run_holes(&request.run), &holes);
-            let (digest, is_update) = (request.digest.clone(), pins.contains_key(&table.id));
-            (table, Act::Function(Recipe { digest, is_update, inputs }), None, None)
+            (table, Act::Function(recipe), None, None)
         }
         OpenKind::Rollback(_) | OpenKind::Restore(_) => {
-            let Plan { table, subject, act, undoing } = plan.expect("it was made above");
+            let plan = plan.expect("it was made above");
+            plan.check(txn, &request.run, own)?;
+            let Plan { table, subject, act, undoing, .. } = plan;
             // The rows that are due may be those of any earlier run.
             pins.insert(table.id, table.oldest);
             (table, act, Some(subject), Some(undoing))
@@ -133,7 +180,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     } else {
         target.newest_run = request.run.clone();
     }
-    let columns = target.columns().to_vec();
+    let columns = written.unwrap_or_else(|| target.columns().to_vec());
     let digest_key = unchanged::key(txn, config.fresh_key)?;
     let opened = Opened { seq, table: table.id, rows_before, columns, digest_key, undoing };
     let writer = Writer { run: request.run.clone(), seq, bundles: request.bundles.clone(), act };
@@ -200,39 +247,15 @@ fn create_target(
     }
 }
 
-fn fit_target(
-    txn: &mut Txn,
-    mut table: Table,
-    output: &[Column],
-    block_column: &str,
-    evolve_schema: bool,
-) -> Result<Table> {
-    let name = &table.name;
-    let TableKind::Target(target) = &mut table.kind else {
-        return Err(Problem::invalid(format!("`{name}` is an imported source, not a target"))
-            .hint("runs never write to imported files; give `--into` another name"));
-    };
-    columns::same_block_column(name, &table.block_column, block_column)?;
-    let mut added = columns::added(name, target.columns(), output, evolve_schema)?;
-    let current = target.schemas.last_mut().expect("a target has a schema");
-    columns::keep_shared_numbers(&mut current.columns, output);
-    if !added.is_empty() {
-        columns::assign_ids(&mut added, &mut target.last_field_id);
-        let columns = [target.columns(), &added].concat();
-        target.schemas.push(Schema { since: TableVersion(table.version.0 + 1), columns });
-        txn.advance(&mut table, StepKind::AddedColumns);
-    }
-    Ok(table)
-}
-
 fn close(txn: &mut Txn, id: &RunId) -> Result<()> {
     let (run, mut progress) = load(txn, id)?;
     if progress.closed {
         return Ok(());
     }
-    let table = txn.require(&keys::table(run.opened.table))?;
+    let mut table = txn.require(&keys::table(run.opened.table))?;
     if progress.settled < run.bundles.len() {
-        finish(txn, id, &progress, &table)?;
+        finish(txn, id, &run, &progress, &mut table)?;
+        txn.put(keys::table(table.id), &table);
     }
     for used in run.sources.iter().chain([&table.id]) {
         txn.delete(keys::table_use(*used, id));
@@ -244,13 +267,20 @@ fn close(txn: &mut Txn, id: &RunId) -> Result<()> {
     Ok(())
 }
 
-/// Marks the moment after which a run can change nothing.
-pub fn finish(txn: &mut Txn, id: &RunId, progress: &Progress, table: &Table) -> Result<()> {
+/// Marks the moment after which a run can change nothing. The caller stores the table.
+pub fn finish(
+    txn: &mut Txn,
+    id: &RunId,
+    run: &Run,
+    progress: &Progress,
+    table: &mut Table,
+) -> Result<()> {
     // The run may have been resumed since an edit was sent, which the catalog is not told.
     if table.retired.is_none() {
         revisions::raise(txn, keys::name_revision(&table.name))?;
     }
     if progress.first_swap.is_some() {
+        evolution::settle(txn, table, run)?;
         let finished = FinishedRun { run: id.clone(), version: table.version, at: txn.now };
         txn.put(keys::finished_run(table.id, table.version, id), &finished);
         txn.note(Note::Finished(id.clone(), table.id));

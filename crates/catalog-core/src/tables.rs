@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::Import;
+use rebundle_model::catalog_link::RowCount;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{BundleId, Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges};
 
@@ -13,7 +14,7 @@ use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::uploads::{self, Listed};
-use crate::{Result, keys, lineage, read, reservations, revisions, runs};
+use crate::{Result, keys, mixtures, read, reservations, revisions, runs, stale};
 
 const FILES_PER_RECORD: usize = 500;
 /// In a refusal to drop or publish.
@@ -129,6 +130,9 @@ pub fn publish(
             .hint("give `--as` the name of the table to replace"));
     }
     refuse_if_written(txn, &table)?;
+    if !allow_shrink {
+        mixtures::refuse_to_publish(txn, &table)?;
+    }
     if let Some(mut replaced) = read::find_table(txn, &name)? {
         if matches!(replaced.kind, TableKind::Imported(_)) {
             return Err(is_source(&name));
@@ -136,8 +140,8 @@ pub fn publish(
         refuse_if_written(txn, &replaced)?;
         if !allow_shrink {
             refuse_to_shrink(txn, &table, &replaced)?;
-            lineage::refuse_to_publish_a_mixture(txn, &table)?;
         }
+        stale::refuse_to_publish(txn, &table, &replaced)?;
         replaced.retired =
             Some(Retired { at: txn.now, successor: Some(target.newest_run.clone()) });
         txn.put(keys::table(replaced.id), &replaced);
@@ -147,6 +151,7 @@ pub fn publish(
     txn.put(keys::name(&name), &table.id);
     table.name = name;
     txn.put(keys::table(table.id), &table);
+    stale::inherit(txn, &table)?;
     Ok(table)
 }
 
@@ -156,7 +161,7 @@ fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
     let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
     let message = if !lacking.is_empty() {
         format!("`{from}` lacks blocks {}, which `{name}` has", list_ranges(lacking.ranges()))
-    } else if rows_before > 0 && rows <= rows_before / 10 {
+    } else if (RowCount { before: rows_before, after: rows }).shrinks() {
         format!("`{from}` has {rows} rows, where `{name}` has {rows_before}")
     } else {
         return Ok(());

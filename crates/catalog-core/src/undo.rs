@@ -1,20 +1,28 @@
 //! Rollbacks, and restores to a run.
 //!
-//! Both only change which runs count as rolled back. Each of their jobs then gives its bundle the
-//! rows of the newest run that does not, so they stack in any order. Where those rows cannot be
-//! had, the job is conflicted and the bundle stays as it is.
+//! Both only change which runs stand. Each of their jobs then gives its bundle the rows of the
+//! newest run that does, so they stack in any order. One that could not do so in every bundle is
+//! refused. Where that changes after its open, the job is conflicted and the bundle stays as it is.
 
+use itertools::Itertools;
 use rebundle_model::api::undo::Undone;
-use rebundle_model::catalog_link::Undoing;
+use rebundle_model::catalog_link::{Open, Undoing};
 use rebundle_model::job::Outcome;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableName};
+use rebundle_model::{
+    BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableName, UserName,
+    list_ranges,
+};
 
+use crate::history::History;
 use crate::records::{Content, Held, Jobs, Progress, Run, Table};
 use crate::store::Typed;
-use crate::writers::{Act, Writer, Writers};
-use crate::{Records, Result, keys, read, runs, unchanged};
+use crate::txn::Txn;
+use crate::writers::{Act, Writer};
+use crate::{Records, Result, keys, read, restore, runs, unchanged};
 
+/// Of a bundle's standing runs, the newest few are all that an undo mostly has to look at.
+const RUNS_READ_AHEAD: usize = 3;
 const RERUN: &str = "run the function that you want over those blocks instead";
 
 /// A rollback or a restore that may open.
@@ -24,15 +32,98 @@ pub(crate) struct Plan {
     pub subject: (RunId, RunSeq),
     pub act: Act,
     pub undoing: Undoing,
+    /// Its own bundles, and those where a redo may have finished the run that it undoes.
+    concerns: BundleSet,
+    /// How a refusal begins.
+    cannot: String,
+}
+
+/// Why a bundle cannot be given the rows that are due.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Obstacle {
+    /// This update stands, and what it read would not.
+    Update(RunId),
+    /// This redo stands, and its origin would not.
+    Redo(RunId),
+    Superseded(RunId),
+    Expired(RunId),
+}
+
+impl Obstacle {
+    /// The cause and the way on. `blocks` are a command's options.
+    fn explain(&self, blocks: &str) -> (String, String) {
+        let too = |run| format!("undo that run too, with `rebundle rollback {run}`");
+        let due = |run, fate| format!("the rows of run `{run}` are due here, but {fate}");
+        let redo = |run| format!("make them with `rebundle redo {run} {blocks}`");
+        match self {
+            Self::Update(run) => (
+                format!(
+                    "run `{run}` made its rows here from the table's own, which this would change"
+                ),
+                too(run),
+            ),
+            Self::Redo(run) => {
+                (format!("run `{run}` has made the rows to undo again here"), too(run))
+            }
+            Self::Superseded(run) => (
+                due(run, "it was superseded before it made them"),
+                format!("{}, or roll that run back too", redo(run)),
+            ),
+            Self::Expired(run) => (due(run, "they have expired"), redo(run)),
+        }
+    }
+
+    /// It names no blocks, so that a run's failures are listed together.
+    pub fn outcome(&self) -> Outcome {
+        let (cause, way_on) = self.explain("--blocks A:B");
+        Outcome::Conflicted { reason: format!("{cause}; {way_on}") }
+    }
+}
+
+impl Plan {
+    /// Refuses an undo that would leave some bundle with the wrong rows.
+    pub fn check(&self, txn: &mut Txn, run: &RunId, seq: RunSeq) -> Result<()> {
+        let (bundles, act) = (self.undoing.bundles.clone(), self.act.clone());
+        let own = Writer { run: run.clone(), seq, bundles, act };
+        let history = History::load(txn, self.table.id)?.with(own);
+        preload(txn, self.concerns.iter().map(|bundle| (&history, bundle)))?;
+        let mut stuck = Vec::new();
+        for bundle in self.concerns.iter() {
+            stuck.extend(due(txn, &history, bundle)?.err().map(|obstacle| (obstacle, bundle)));
+        }
+        let Some((first, _)) = stuck.first() else { return Ok(()) };
+        let bundles: BundleSet = stuck.iter().filter(|it| it.0 == *first).map(|it| it.1).collect();
+        let (cause, way_on) = first.explain(&bundles.as_options());
+        let (cannot, blocks) = (&self.cannot, list_ranges(bundles.ranges()));
+        Err(Problem::conflict(format!("{cannot} in blocks {blocks}: {cause}"))
+            .hint(format!("nothing was changed; first {way_on}")))
+    }
+}
+
+/// Reads together most of the jobs that [`due`] will want.
+pub(crate) fn preload<'h>(
+    txn: &mut Txn,
+    bundles: impl Iterator<Item = (&'h History, BundleId)>,
+) -> Result<()> {
+    let due = bundles.flat_map(|(history, bundle)| {
+        let standing = history.standing_in(bundle).take(RUNS_READ_AHEAD);
+        standing.map(move |(writer, _)| keys::jobs(&writer.run, bundle))
+    });
+    let due = due.collect_vec();
+    txn.preload(due.iter().cloned())?;
+    let due = txn.find_many(due)?.into_iter().flatten();
+    let origins = due.filter_map(|mut jobs| jobs.generations.pop()?.kept_from);
+    txn.preload(origins.map(|job| keys::jobs(&job.run, job.bundle)))
 }
 
 pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName) -> Result<Plan> {
-    let refuse = |why: &str| Problem::conflict(format!("run `{id}` cannot be rolled back: {why}"));
+    let cannot = format!("run `{id}` cannot be rolled back");
+    let refuse = |why: &str| Problem::conflict(format!("{cannot}: {why}"));
     let (run, progress) = runs::load(records, id)?;
-    let table = table_of(records, &run, name)?.ok_or_else(|| {
-        refuse(&format!("`{name}` has since been dropped or published"))
-            .hint(format!("`rebundle restore {name}` undoes that"))
-    })?;
+    let Some(table) = table_of(records, &run, name)? else {
+        let why = format!("`{name}` has since been dropped or published");
+        return Err(refuse(&why).hint(way_back(records, &run, name)?));
+    };
     let bundles = reach(records, id, &run, &progress)?;
     if bundles.is_empty() {
         return Err(
@@ -43,31 +134,42 @@ pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName)
         return Err(refuse("the versions that it replaced have expired").hint(RERUN));
     }
     let (seq, undoing) = (run.opened.seq, Undoing { bundles, runs: vec![id.clone()] });
-    Ok(Plan { table, subject: (id.clone(), seq), act: Act::Rollback(seq), undoing })
+    Ok(Plan {
+        table,
+        subject: (id.clone(), seq),
+        act: Act::Rollback(seq),
+        undoing,
+        concerns: run.bundles,
+        cannot,
+    })
 }
 
 /// `own` is the restore's place in the order of runs. It spares those that were sent after it.
 pub(crate) fn plan_restore(
     records: &dyn Records,
     to: &RunId,
-    name: &TableName,
+    Open { target: name, user, .. }: &Open,
     own: RunSeq,
 ) -> Result<Plan> {
-    let refuse = |why: &str| {
-        Problem::conflict(format!("`{name}` cannot be put back as run `{to}` left it: {why}"))
-    };
+    let cannot = format!("`{name}` cannot be put back as run `{to}` left it");
+    let refuse = |why: &str| Problem::conflict(format!("{cannot}: {why}"));
     let (run, _) = runs::load(records, to)?;
-    let table = table_of(records, &run, name)?.ok_or_else(|| {
-        refuse("that run wrote another table").hint(format!(
-            "if that one had this name, `rebundle restore {name}` brings it back first"
-        ))
-    })?;
+    let Some(table) = table_of(records, &run, name)? else {
+        return Err(refuse("that run wrote another table").hint(way_back(records, &run, name)?));
+    };
     let seq = run.opened.seq;
     let mut later = records.all(keys::writers_after(table.id, seq))?;
     later.retain(|writer| writer.seq < own);
     let later = runs::load_many(records, later.iter().map(|writer| &writer.run))?;
-    let mut ranges = Vec::new();
+    let (history, mut ranges) = (History::load(records, table.id)?, Vec::new());
     for (id, (run, progress)) in &later {
+        let is_moot = history.undoer(run.opened.seq).is_some() || progress.settled == 0;
+        if run.user != *user && user.as_str() != UserName::OPERATOR && !(is_moot && progress.closed)
+        {
+            let message = format!("{cannot}: the later run `{id}` belongs to `{}`", run.user);
+            return Err(Problem::new(ProblemKind::Forbidden, message)
+                .hint("only its owner or the operator can undo it"));
+        }
         if has_expired(&table, progress) {
             let why = format!("the versions that run `{id}` replaced have expired");
             return Err(refuse(&why).hint(RERUN));
@@ -77,9 +179,24 @@ pub(crate) fn plan_restore(
     if ranges.is_empty() {
         return Err(refuse("no later run has changed it").hint("there is nothing to undo"));
     }
-    let undoing =
-        Undoing { bundles: BundleSet::covering(ranges), runs: later.into_keys().collect() };
-    Ok(Plan { table, subject: (to.clone(), seq), act: Act::Restore(seq), undoing })
+    let concerns = BundleSet::covering(ranges);
+    let undoing = Undoing { bundles: concerns.clone(), runs: later.into_keys().collect() };
+    Ok(Plan {
+        table,
+        subject: (to.clone(), seq),
+        act: Act::Restore(seq),
+        undoing,
+        concerns,
+        cannot,
+    })
+}
+
+/// For a run whose table no longer has this name.
+fn way_back(records: &dyn Records, run: &Run, name: &TableName) -> Result<String> {
+    Ok(match restore::way_back(records, run.opened.table, name)? {
+        Some(other) => format!("`rebundle restore {other}` gives its table that name back"),
+        None => RERUN.into(),
+    })
 }
 
 /// A function run that opens only after a restore which was sent later has undone it.
@@ -106,7 +223,12 @@ fn has_expired(table: &Table, progress: &Progress) -> bool {
 
 /// The bundles in which undoing a run may matter. Where it was superseded, it may be what keeps
 /// another rollback from going further back.
-fn reach(records: &dyn Records, id: &RunId, run: &Run, progress: &Progress) -> Result<BundleSet> {
+pub(crate) fn reach(
+    records: &dyn Records,
+    id: &RunId,
+    run: &Run,
+    progress: &Progress,
+) -> Result<BundleSet> {
     if run.rolls_back.is_some() || progress.settled == run.bundles.len() {
         return Ok(run.bundles.clone());
     }
@@ -122,18 +244,21 @@ fn is_settled(jobs: &Jobs) -> bool {
 /// What a bundle should hold, or why it cannot be given that.
 pub(crate) fn due(
     records: &dyn Records,
-    writers: &Writers,
+    history: &History,
     bundle: BundleId,
-) -> Result<std::result::Result<Option<Content>, String>> {
+) -> Result<std::result::Result<Option<Content>, Obstacle>> {
     let mut newest = None;
     // An update that has been passed, and the run whose rows it read.
     let mut update: Option<(&RunId, Option<RunSeq>)> = None;
-    for (Writer { run, seq, .. }, recipe) in writers.standing_in(bundle) {
+    for (Writer { run, seq, .. }, recipe) in history.standing_in(bundle) {
         let Some(jobs) = records.find(&keys::jobs(run, bundle))?.filter(is_settled) else {
             continue;
         };
         if let Some((update, _)) = update.filter(|(_, read)| *read != Some(*seq)) {
-            return Ok(Err(rests_on_other_rows(update)));
+            return Ok(Err(Obstacle::Update(update.clone())));
+        }
+        if history.undone_origins(*seq).any(|origin| origin.bundles.contains(bundle)) {
+            return Ok(Err(Obstacle::Redo(run.clone())));
         }
         if newest.is_none() {
             newest = match content_of(records, run, jobs)? {
@@ -141,48 +266,35 @@ pub(crate) fn due(
                 Err(why) => return Ok(Err(why)),
             };
         }
-        let own_rows = recipe.inputs.iter().find(|input| input.id == writers.table);
-        update = own_rows.map(|input| (run, input.mark_of(bundle).map(RunSeq)));
+        update = recipe.is_update.then(|| (run, history.beneath(*seq, bundle)));
         if update.is_none() {
             break;
         }
     }
     Ok(match update {
-        Some((update, Some(_))) => Err(rests_on_other_rows(update)),
+        Some((update, Some(_))) => Err(Obstacle::Update(update.clone())),
         Some((_, None)) | None => Ok(newest),
     })
-}
-
-fn rests_on_other_rows(update: &RunId) -> String {
-    format!(
-        "run `{update}` made its rows here from the table's own, which this would change; \
-         undo that run too, with `rebundle rollback {update}`"
-    )
 }
 
 fn content_of(
     records: &dyn Records,
     run: &RunId,
     jobs: Jobs,
-) -> Result<std::result::Result<Content, String>> {
+) -> Result<std::result::Result<Content, Obstacle>> {
     let Jobs { bundle, generations, references } = jobs;
     let (generation, job) = (0..).zip(generations).last().expect("the job is settled");
     let references = match &job.kept_from {
         Some(origin) => records.require(&keys::jobs(&origin.run, bundle))?.references,
         None => references,
     };
-    let fate = match job.outcome {
+    Ok(match job.outcome {
         Outcome::Committed { .. } if references > 0 => {
-            let id = JobId { run: run.clone(), bundle, generation };
-            return Ok(Ok(unchanged::committed_by(id, job)));
+            Ok(unchanged::committed_by(JobId { run: run.clone(), bundle, generation }, job))
         }
-        Outcome::Committed { .. } => "they have expired",
-        _ => "it was superseded before it made them",
-    };
-    Ok(Err(format!(
-        "the rows of run `{run}` are due here, but {fate}; make them with \
-         `rebundle redo {run} --blocks A:B`, or roll that run back too"
-    )))
+        Outcome::Committed { .. } => Err(Obstacle::Expired(run.clone())),
+        _ => Err(Obstacle::Superseded(run.clone())),
+    })
 }
 
 /// What a function run comes to in a bundle that a rollback or an update has taken.
@@ -191,23 +303,24 @@ fn content_of(
 /// rows older than its own, and to call it done would hide that its work is lost.
 pub(crate) fn outcome_under(
     records: &dyn Records,
-    writers: &Writers,
+    history: &History,
     own: RunSeq,
     held: &Held,
 ) -> Result<Outcome> {
     let (by, bundle) = (held.job.run.clone(), held.job.bundle);
-    let holder = writers.get(held.seq).recipe();
+    let holder = history.get(held.seq).recipe();
+    let replaces = |run| !history.recipe(run).is_update && history.age(run) >= history.age(own);
     // Even if it is being rolled back. That rollback will then find this run due, and say so.
-    if holder.is_some_and(|recipe| !recipe.is_update) {
+    if holder.is_some() && replaces(held.seq) {
         return Ok(Outcome::Superseded { by });
     }
-    for (writer, recipe) in writers.standing_in(bundle).take_while(|(it, _)| it.seq > own) {
+    for (writer, _) in history.standing_in(bundle).take_while(|(it, _)| it.seq > own) {
         let jobs = || records.find(&keys::jobs(&writer.run, bundle));
-        if !recipe.is_update && jobs()?.is_some_and(|jobs| is_settled(&jobs)) {
+        if replaces(writer.seq) && jobs()?.is_some_and(|jobs| is_settled(&jobs)) {
             return Ok(Outcome::Superseded { by });
         }
     }
-    let deed = if holder.is_some() { "updated" } else { "put back" };
+    let deed = if holder.is_some_and(|it| it.is_update) { "updated" } else { "put back" };
     let reason = format!(
         "the newer run `{by}` has {deed} rows here that lack this run's change; \
          run the function again on these `--blocks`"
@@ -218,13 +331,14 @@ pub(crate) fn outcome_under(
 /// What a rollback comes to in a bundle that a newer run has taken, and so it must leave alone.
 pub(crate) fn outcome_of_late_rollback(
     records: &dyn Records,
-    writers: &Writers,
+    history: &History,
     held: &Held,
 ) -> Result<Outcome> {
     let (by, bundle) = (held.job.run.clone(), held.job.bundle);
-    let mut later = writers.iter().rev().take_while(|writer| writer.seq > held.seq);
-    let is_in_hand = later.any(|it| it.recipe().is_none() && it.bundles.contains(bundle));
-    Ok(match due(records, writers, bundle)? {
+    // The holder's own undo has yet to come here, and will count this one.
+    let is_in_hand = history.get(held.seq).recipe().is_some_and(|it| !it.is_update)
+        && history.undoer(held.seq).is_some();
+    Ok(match due(records, history, bundle)? {
         Ok(content) if content == held.content || is_in_hand => Outcome::Superseded { by },
         Ok(_) => Outcome::Conflicted {
             reason: format!(
@@ -232,7 +346,7 @@ pub(crate) fn outcome_of_late_rollback(
                  repeat the command under a new ID"
             ),
         },
-        Err(reason) => Outcome::Conflicted { reason },
+        Err(obstacle) => obstacle.outcome(),
     })
 }
 
@@ -245,7 +359,7 @@ pub fn undone(records: &dyn Records, id: &RunId) -> Result<Option<Undone>> {
             Some(_) => format!("another table has been published as `{name}`"),
             None => format!("`{name}` has been dropped"),
         }),
-        Some(table) => (Writers::load(records, table.id)?.reverser(run.opened.seq))
+        Some(table) => (History::load(records, table.id)?.undoer(run.opened.seq))
             .map(|by| format!("run `{}` has rolled it back", by.run)),
     };
     Ok(reason.map(|reason| Undone { reason }))

@@ -1,19 +1,13 @@
-//! The runs that have written each target, and which of them are rolled back.
-//!
-//! That is never stored. It follows from the table's rollbacks and restores, taken in the order of
-//! runs, so it is the same however far each of them got.
-
-use std::collections::BTreeMap;
+//! The record of each run that has written a target. [`crate::history`] says what they add up to.
 
 use rebundle_model::state::{Change, Record};
-use rebundle_model::{BundleId, BundleSet, RunId, RunSeq, TableId};
+use rebundle_model::{BundleSet, RunId, RunSeq};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::keys;
 use crate::lineage::Input;
 use crate::records::Run;
-use crate::store::Typed;
-use crate::{Records, Result, keys};
 
 /// One run in its target's history. It never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -42,18 +36,12 @@ pub struct Recipe {
     pub is_update: bool,
     /// Empty for a run of format 1, which recorded none.
     pub inputs: Vec<Input>,
-}
-
-/// Function runs, each with whether it is to count as rolled back.
-type Effects = Vec<(RunSeq, bool)>;
-
-pub struct Writers {
-    pub table: TableId,
-    all: BTreeMap<RunSeq, Writer>,
-    /// Of each rollback and restore.
-    effects: BTreeMap<RunSeq, Effects>,
-    /// For a function run, each rollback or restore that had a say on it, oldest first.
-    verdicts: BTreeMap<RunSeq, Vec<(RunSeq, bool)>>,
+    /// The run of this table whose function it applies again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub redo_of: Option<RunSeq>,
+    /// It makes that run's damaged rows again, and so its own are no newer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_repair: bool,
 }
 
 impl Writer {
@@ -65,88 +53,8 @@ impl Writer {
     }
 }
 
-impl Writers {
-    pub fn load(records: &dyn Records, table: TableId) -> Result<Self> {
-        let (all, effects, verdicts) = Default::default();
-        let mut writers = Self { table, all, effects, verdicts };
-        for writer in records.all(keys::writers_after(table, RunSeq(0)))? {
-            let effects = writers.effects_of(&writer.act);
-            for (run, is_undone) in &effects {
-                writers.verdicts.entry(*run).or_default().push((writer.seq, *is_undone));
-            }
-            if writer.recipe().is_none() {
-                writers.effects.insert(writer.seq, effects);
-            }
-            writers.all.insert(writer.seq, writer);
-        }
-        Ok(writers)
-    }
-
-    fn effects_of(&self, act: &Act) -> Effects {
-        match *act {
-            Act::Function(_) => Vec::new(),
-            Act::Rollback(undone) => match self.effects.get(&undone) {
-                Some(effects) => {
-                    effects.iter().map(|(run, is_undone)| (*run, !is_undone)).collect()
-                }
-                None => vec![(undone, true)],
-            },
-            Act::Restore(to) => (self.functions().map(|(writer, _)| writer.seq))
-                .map(|run| (run, run > to || self.undoer_as_of(run, to).is_some()))
-                .filter(|(run, is_undone)| *is_undone != self.undoer(*run).is_some())
-                .collect(),
-        }
-    }
-
-    fn undoer_as_of(&self, run: RunSeq, moment: RunSeq) -> Option<&Writer> {
-        let (by, is_undone) = self.verdicts.get(&run)?.iter().rfind(|(by, _)| *by <= moment)?;
-        is_undone.then(|| &self.all[by])
-    }
-
-    /// The rollback or restore by which a function run is now undone.
-    pub fn undoer(&self, run: RunSeq) -> Option<&Writer> {
-        self.undoer_as_of(run, RunSeq(u64::MAX))
-    }
-
-    /// The later run that has reversed this one, whatever its kind.
-    pub fn reverser(&self, run: RunSeq) -> Option<&Writer> {
-        let Some(effects) = self.effects.get(&run) else { return self.undoer(run) };
-        effects.iter().find_map(|(function, is_undone)| {
-            let (by, is_undone_now) = self.verdicts[function].last()?;
-            (is_undone_now != is_undone).then(|| &self.all[by])
-        })
-    }
-
-    pub fn get(&self, run: RunSeq) -> &Writer {
-        &self.all[&run]
-    }
-
-    /// None while the table is being purged.
-    pub fn find(&self, run: RunSeq) -> Option<&Writer> {
-        self.all.get(&run)
-    }
-
-    /// Oldest first.
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Writer> {
-        self.all.values()
-    }
-
-    fn functions(&self) -> impl DoubleEndedIterator<Item = (&Writer, &Recipe)> {
-        self.iter().filter_map(|writer| Some((writer, writer.recipe()?)))
-    }
-
-    /// The function runs that are not rolled back, newest first.
-    pub fn standing(&self) -> impl Iterator<Item = (&Writer, &Recipe)> {
-        self.functions().rev().filter(|(writer, _)| self.undoer(writer.seq).is_none())
-    }
-
-    pub fn standing_in(&self, bundle: BundleId) -> impl Iterator<Item = (&Writer, &Recipe)> {
-        self.standing().filter(move |(writer, _)| writer.bundles.contains(bundle))
-    }
-}
-
 /// Format 1 had only the runs' own records.
-pub fn from_format_1((key, value): &Record) -> std::result::Result<Vec<Change>, String> {
+pub fn from_format_1((key, value): &Record) -> Result<Vec<Change>, String> {
     let run: Run = serde_json::from_slice(value).map_err(|error| error.to_string())?;
     let id = key.trim_start_matches("run/").parse().map_err(|_| "it names no run")?;
     let (table, seq) = (run.opened.table, run.opened.seq);
@@ -154,7 +62,8 @@ pub fn from_format_1((key, value): &Record) -> std::result::Result<Vec<Change>, 
         Some((_, undone)) => Act::Rollback(undone),
         None => {
             let is_update = run.sources.contains(&table);
-            Act::Function(Recipe { digest: run.digest, is_update, inputs: Vec::new() })
+            let (inputs, redo_of, is_repair) = Default::default();
+            Act::Function(Recipe { digest: run.digest, is_update, inputs, redo_of, is_repair })
         }
     };
     let writer = Writer { run: id, seq, bundles: run.bundles, act };

@@ -47,6 +47,7 @@ const PUBLISH_LOOKUPS_AT_ONCE: usize = 256;
     drop_table,
     crate::undo::restore_table,
     crate::undo::undone,
+    crate::undo::target,
     uploads,
     reservations::reserve,
     reservations::withdraw,
@@ -69,6 +70,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/publish", post(publish))
         .route("/api/v1/tables/{table}/restore", post(crate::undo::restore_table))
         .route("/api/v1/undone/{run}", get(crate::undo::undone))
+        .route("/api/v1/target/{run}", get(crate::undo::target))
         .route("/api/v1/uploads", post(uploads))
         .route(
             "/api/v1/reservations/{run}",

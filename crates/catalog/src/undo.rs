@@ -1,7 +1,7 @@
 //! The part of the users' API that `rebundle_model::api::undo` lists.
 
 use axum::extract::State;
-use rebundle_catalog_core::{Answer, Command, Edit, restore, undo};
+use rebundle_catalog_core::{Answer, Command, Edit, redo, restore, undo};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::undo::{Restored, Undone};
 use rebundle_model::{Problem, RunId, TableName};
@@ -43,4 +43,16 @@ pub async fn undone(
     Path(run): Path<RunId>,
 ) -> ApiResult<Option<Undone>> {
     answer(&shared, &caller, move |records| undo::undone(records, &run)).await
+}
+
+/// Ask what name a run's table has now
+#[utoipa::path(get, path = "/api/v1/target/{run}",
+    params(("run" = String, Path)),
+    responses((status = OK, body = TableName), (status = "default", body = Problem)))]
+pub async fn target(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(run): Path<RunId>,
+) -> ApiResult<TableName> {
+    answer(&shared, &caller, move |records| redo::target(records, &run)).await
 }

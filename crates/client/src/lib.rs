@@ -231,6 +231,11 @@ impl Client {
         self.catalog(Request::get(format!("undone/{run}"))).await
     }
 
+    /// The name that a run's table has now.
+    pub async fn target(&self, run: &RunId) -> Result<TableName> {
+        self.catalog(Request::get(format!("target/{run}"))).await
+    }
+
     pub async fn uploads(&self, request: &UploadRequest) -> Result<Vec<Upload>> {
         self.catalog(Request::new(Method::POST, "uploads", Effect::Reads).json(request)).await
     }

@@ -159,6 +159,19 @@ impl BundleSet {
         other.0.iter().any(|range| self.overlaps(*range))
     }
 
+    pub fn intersection(&self, other: &Self) -> Self {
+        BlockSet::from(self).intersection(&other.into()).bundles()
+    }
+
+    pub fn difference(&self, other: &Self) -> Self {
+        BlockSet::from(self).difference(&other.into()).bundles()
+    }
+
+    /// As a command takes them.
+    pub fn as_options(&self) -> String {
+        self.0.iter().map(|blocks| format!("--blocks {blocks}")).collect::<Vec<_>>().join(" ")
+    }
+
     /// The bundles that hold any block of `ranges`, without visiting each one.
     pub fn covering(ranges: impl IntoIterator<Item = BlockRange>) -> Self {
         let ranges = ranges.into_iter().filter(|range| range.start < range.end);

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::api::runs::Redo;
 use crate::digest::{DigestKey, RowDigest};
 use crate::job::{Manifest, Outcome};
 use crate::schema::Column;
@@ -54,6 +55,8 @@ pub enum Call {
     Describe {
         sources: Vec<TableName>,
         target: TableName,
+        /// The sources are then those that the earlier run read under these names.
+        redo: Option<Redo>,
     },
     Open(Box<Open>),
     /// Asks whether a run that has made these rows so far may begin to commit. If so, the catalog
@@ -103,8 +106,11 @@ pub enum OpenKind {
         sources: Vec<TablePin>,
         /// The function's output, without field IDs.
         columns: Vec<Column>,
+        /// The target's other columns.
+        left_null: Vec<String>,
         block_column: String,
         evolve_schema: bool,
+        redo: Option<Redo>,
         /// The target's identity, if this run creates it.
         new_table: TableId,
     },

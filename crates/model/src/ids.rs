@@ -61,6 +61,11 @@ name_type!(
     "user name"
 );
 
+impl UserName {
+    /// No analyst can have this name.
+    pub const OPERATOR: &str = "operator";
+}
+
 /// A run's place in the catalog's order. Higher is newer.
 #[derive(
     Clone,

@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 use crate::schema::Columns;
 use crate::{BlockRange, BlockSet, BundleSet, Coverage, TableId, TableName};
 
-/// Counts a table's changes: one for each swap, import or added column.
+/// Counts a table's changes: one for each swap, import, or undo that takes columns back.
 #[derive(
     Clone,
     Copy,

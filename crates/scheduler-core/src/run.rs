@@ -169,6 +169,7 @@ impl Run {
         else {
             panic!("{} was leased, but has no open function", self.id());
         };
+        // The runs of format 2 were opened with these too.
         let is_written = |column: &&Column| spec.left_null.iter().all(|it| it.name != column.name);
         Arc::clone(self.plan.get_or_insert_with(|| {
             Arc::new(RunPlan {

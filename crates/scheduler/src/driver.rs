@@ -8,7 +8,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use rebundle_model::api::runs::RunStatus;
+use rebundle_model::api::runs::{FunctionRun, RunStatus};
 use rebundle_model::catalog_link::Request;
 use rebundle_model::state::Record;
 use rebundle_model::time::Now;
@@ -102,9 +102,10 @@ impl Core {
     pub async fn describe(
         &self,
         sources: Vec<TableName>,
-        target: TableName,
+        request: &FunctionRun,
     ) -> Result<Described, Problem> {
-        match self.call(Command::Describe { sources, target }).await? {
+        let (target, redo) = (request.into.clone(), request.redo.clone());
+        match self.call(Command::Describe { sources, target, redo }).await? {
             Answer::Described(described) => Ok(described),
             Answer::Run(_) => unreachable!("`Describe` is about no run"),
         }

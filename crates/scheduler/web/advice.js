@@ -30,7 +30,7 @@ function steps(run, stretches) {
     return [run.resumable ? resume : closed, p(`\`rebundle table ${run.table}\` says which blocks are left, and what mends them.`)];
   }
   if (run.state === "cancelled") {
-    const redo = [p("To run its function on the blocks that remain:"), command(`rebundle redo ${run.run} ${remaining(stretches)}`)];
+    const redo = [p("To run its function on the blocks that remain:"), command(`rebundle redo ${run.run} --spare-newer ${remaining(stretches)}`)];
     return run.resumable ? resume : [closed, redo];
   }
   return [

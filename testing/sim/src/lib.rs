@@ -14,6 +14,7 @@ mod coverage;
 mod dice;
 mod env;
 mod function;
+mod histories;
 mod nemesis;
 mod nodes;
 mod oracle;

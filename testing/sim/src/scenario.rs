@@ -22,11 +22,12 @@ use crate::nemesis::Fault;
 
 pub const SOURCE: &str = "logs";
 /// The first runs are submitted once the source has had time to be imported.
-const FIRST_SUBMIT_MS: u64 = 200;
+pub const FIRST_SUBMIT_MS: u64 = 200;
 /// Enough for a run that counts as long. No other scenario has nearly as many.
 /// Beyond the streams of dice that the source's editions use.
 const UNDOING_STREAM: u64 = 1 << 20;
 const RERUN_STREAM: u64 = UNDOING_STREAM + 1;
+const HISTORY_STREAM: u64 = UNDOING_STREAM + 8;
 const CROWD_BUNDLES: u64 = 1200;
 
 #[derive(Clone, Debug)]
@@ -103,6 +104,7 @@ pub struct Request {
     pub into: TableName,
     pub bundles: Range<u64>,
     pub priority: i8,
+    pub redo: Option<RunId>,
 }
 
 pub fn name<T: FromStr<Err = Problem>>(text: &str) -> T {
@@ -168,6 +170,10 @@ impl Scenario {
             }
             scenario.add_reruns(&mut Dice::new(seed, RERUN_STREAM));
             scenario.add_undoing(dice);
+            let dice = &mut Dice::new(seed, HISTORY_STREAM);
+            if dice.chance(0.3) {
+                scenario.add_history(dice);
+            }
         }
         scenario
     }
@@ -179,8 +185,14 @@ impl Scenario {
             let function = Behaviour::choose(dice, bundles, ms_per_bundle);
             let function =
                 Behaviour { flaw: None, columns: Shape::Usual, row_every: Some(1), ..function };
-            let request =
-                Request { function, from, into: table.clone(), bundles: 0..bundles, priority: 0 };
+            let request = Request {
+                function,
+                from,
+                into: table.clone(),
+                bundles: 0..bundles,
+                priority: 0,
+                redo: None,
+            };
             Deed::Submit { run: name(run), user: name("dee"), body: Body::Function(request) }
         };
         let at = self.storm_ms / 3;
@@ -208,7 +220,8 @@ impl Scenario {
             let salt = base.salt + dice.within(0..=2);
             let function = Behaviour { salt, fix, flaw: None, columns: Shape::Usual, ..base };
             let (from, bundles) = (name(SOURCE), 0..self.bundles);
-            let request = Request { function, from, into: into.clone(), bundles, priority: 0 };
+            let request =
+                Request { function, from, into: into.clone(), bundles, priority: 0, redo: None };
             let (run, body) = (name(&format!("rerun-{index}")), Body::Function(request));
             self.deeds.push((at, Deed::Submit { run, user: name("eve"), body }));
             at +=
@@ -228,6 +241,9 @@ impl Scenario {
                         }
                         _ => Body::Rollback(run),
                     };
+                    // Nobody else may undo the runs of others.
+                    let is_restore = matches!(body, Body::Restore { .. });
+                    let user = if is_restore { name(UserName::OPERATOR) } else { user };
                     Deed::Submit { run: name(&format!("late-{index}")), user, body }
                 }
                 Deed::Drop(name) | Deed::Publish { name, .. } => Deed::Restore(name),
@@ -332,6 +348,7 @@ impl Scenario {
             into: dice.pick(tables),
             bundles: if dice.chance(0.6) { 0..self.bundles } else { part },
             priority: dice.pick(&[0, 0, 0, 1]),
+            redo: None,
         }
     }
 
@@ -351,6 +368,7 @@ impl Scenario {
                 into: name(&format!("t{}", index % 6)),
                 bundles: 0..bundles,
                 priority: 0,
+                redo: None,
             };
             let (run, user) = (name(&format!("r{index}")), name("ada"));
             let at = FIRST_SUBMIT_MS + if bundles == 3 { 3000 } else { 0 };
@@ -368,6 +386,7 @@ impl Scenario {
             into: name("scratch"),
             bundles: 0..self.bundles,
             priority: 0,
+            redo: None,
         };
         let (run, user, body) = (name("hopeless"), name("cy"), Body::Function(request));
         let at = dice.within(FIRST_SUBMIT_MS..=self.storm_ms);

@@ -256,6 +256,8 @@ impl Harness {
                 columns: output,
                 block_column: "block_number".into(),
                 evolve_schema: false,
+                left_null: Vec::new(),
+                redo: None,
                 new_table,
             },
         }

@@ -20,7 +20,6 @@ struct Run {
     closed: bool,
     bundles: BundleSet,
     answers: BTreeMap<u64, (Commit, JobAnswer)>,
-    is_rolled_back: bool,
 }
 
 #[derive(Default)]
@@ -43,19 +42,33 @@ impl Model {
         let Ok(opened) = catalog.try_open(&Open { kind, ..open }) else { return };
         let bundles = opened.undoing.map_or(all, |undoing| undoing.bundles);
         let answers = BTreeMap::new();
-        self.runs.push(Run { undoes, closed: false, bundles, answers, is_rolled_back: false });
+        self.runs.push(Run { undoes, closed: false, bundles, answers });
         let Some(undone) = undoes else { return };
         // As the scheduler does.
         catalog.close(&undone.to_string());
         self.runs[undone].closed = true;
-        let chain: Vec<_> = std::iter::successors(undoes, |run| self.runs[*run].undoes).collect();
-        self.runs[chain[chain.len() - 1]].is_rolled_back = chain.len() % 2 == 1;
+    }
+
+    /// A rollback counts for the jobs of `own` if it is that run, or has settled a job.
+    fn stands(&self, run: usize, own: usize) -> bool {
+        let is_settled = |(_, answer): &(_, JobAnswer)| {
+            matches!(
+                answer,
+                JobAnswer::Recorded(Outcome::Committed { .. } | Outcome::Superseded { .. })
+            )
+        };
+        !self.runs.iter().enumerate().any(|(place, undo)| {
+            undo.undoes == Some(run)
+                && (place == own || undo.answers.values().any(is_settled))
+                && self.stands(place, own)
+        })
     }
 
     /// The newest function run that stands and has reached the bundle, and whether it made rows.
-    fn due(&self, bundle: u64) -> Option<(usize, bool)> {
+    fn due(&self, bundle: u64, own: usize) -> Option<(usize, bool)> {
         let standing = self.runs.iter().enumerate().rev();
-        let mut standing = standing.filter(|(_, run)| run.undoes.is_none() && !run.is_rolled_back);
+        let mut standing =
+            standing.filter(|(place, run)| run.undoes.is_none() && self.stands(*place, own));
         standing.find_map(|(place, run)| match run.answers.get(&bundle)?.1 {
             JobAnswer::Recorded(Outcome::Committed { .. }) => Some((place, true)),
             JobAnswer::Recorded(Outcome::Superseded { .. }) => Some((place, false)),
@@ -72,7 +85,7 @@ impl Model {
             return;
         }
         let (holder, current) = self.held.get(&bundle).copied().unzip();
-        let (newer, due) = (holder.filter(|holder| *holder > run), self.due(bundle));
+        let (newer, due) = (holder.filter(|holder| *holder > run), self.due(bundle, run));
         let (commit, maker, is_conflict) = if undoes.is_none() {
             catalog.upload(&job, 2, 1);
             let is_put_back = newer.is_some_and(|newer| self.runs[newer].undoes.is_some());
@@ -80,7 +93,11 @@ impl Model {
             (catalog.stage(&job, rows_of(run)), Some(run), is_put_back && is_lost)
         } else {
             let commit = Commit { job: id(&job), manifest: Manifest::Restore };
-            (commit, due.map(|(due, _)| due), due.is_some_and(|(_, is_made)| !is_made))
+            let maker = due.map(|(due, _)| due);
+            // A newer rollback has put other rows there, which this one must leave.
+            let is_late =
+                newer.is_some_and(|it| self.runs[it].undoes.is_some()) && current != Some(maker);
+            (commit, maker, is_late || due.is_some_and(|(_, is_made)| !is_made))
         };
         let answer = catalog.commit(&commit);
         let has_expired = || {

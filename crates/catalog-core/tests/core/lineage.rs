@@ -7,7 +7,7 @@ use crate::harness::{Harness, RETENTION, columns, committed, id, superseded};
 use crate::rollback::assert_conflict;
 
 impl Harness {
-    fn open_over(
+    pub fn open_over(
         &mut self,
         run: &str,
         from: &str,
@@ -18,7 +18,7 @@ impl Harness {
         self.try_open(&open)
     }
 
-    fn land(&mut self, run: &str, bundle: u64) -> JobAnswer {
+    pub fn land(&mut self, run: &str, bundle: u64) -> JobAnswer {
         let commit = self.stage(&format!("{run}.{}.0", bundle * 1000), 7);
         self.commit(&commit)
     }
@@ -35,7 +35,7 @@ impl Harness {
     }
 }
 
-const NONE: [&str; 0] = [];
+pub const NONE: [&str; 0] = [];
 
 #[test]
 fn only_bundles_whose_input_was_rewritten_are_stale_also_after_its_version_has_expired() {
@@ -174,10 +174,12 @@ fn a_run_is_not_rolled_back_from_under_an_update() {
     catalog.write("good", "swaps", 0..2, 1);
     catalog.write("bad", "swaps", 0..2, 2);
     catalog.derive("update", "swaps", "swaps", 1..2);
-    let answers = catalog.roll_back("bad");
-    assert_eq!(answers[0], committed(1));
-    assert_conflict(&answers[1], "`rebundle rollback update`");
+    let problem = catalog.open_rollback("undo", "bad").unwrap_err();
+    assert!(problem.message.contains("in blocks 1000:2000"), "{problem}");
+    assert!(problem.hint.unwrap().ends_with("`rebundle rollback update`"));
+    assert_eq!((catalog.rows("swaps"), catalog.stale("swaps")), (vec![(0, 2), (1, 7)], vec![]));
     catalog.roll_back("update");
+    catalog.roll_back("bad");
     assert_eq!(catalog.rows("swaps"), [(0, 1), (1, 1)]);
 }
 

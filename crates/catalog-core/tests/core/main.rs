@@ -2,11 +2,14 @@
 
 mod collection;
 mod commits;
+mod evolution;
 mod faults;
 mod harness;
 mod histories;
 mod lineage;
+mod marks;
 mod opens;
+mod redo;
 mod reservations;
 mod restore;
 mod revisions;
@@ -16,4 +19,5 @@ mod sabotage;
 mod shrinking;
 mod tables;
 mod unchanged;
+mod undoing;
 mod uploads;

@@ -6,7 +6,7 @@ use rebundle_model::schema::{Column, ColumnType};
 
 use crate::harness::{Harness, RETENTION, column, columns, committed, id};
 
-fn evolving(mut open: Open) -> Open {
+pub fn evolving(mut open: Open) -> Open {
     if let OpenKind::Function { evolve_schema, .. } = &mut open.kind {
         *evolve_schema = true;
     }
@@ -114,6 +114,8 @@ fn columns_are_added_on_request_with_new_field_ids_nested_ones_too() {
     let ColumnType::Struct(fields) = &element.ty else { panic!() };
     assert_eq!((element.id, fields[0].id), (4, 5));
 
+    let commit = catalog.stage("new.1000.0", 5);
+    assert_eq!(catalog.commit(&commit), committed(5));
     let again = catalog.submit("again", "swaps", 2..3, output, &[]);
     assert_eq!(catalog.try_open(&again).unwrap().columns, opened.columns);
     let TableKind::Target(target) = catalog.table("swaps").kind else { panic!() };
@@ -128,7 +130,7 @@ fn columns_are_added_on_request_with_new_field_ids_nested_ones_too() {
 fn an_unknown_source_gets_a_suggestion() {
     let mut catalog = Harness::new();
     catalog.import("logs", &[0]).unwrap();
-    let describe = Call::Describe { sources: vec![id("log")], target: id("swaps") };
+    let describe = Call::Describe { sources: vec![id("log")], target: id("swaps"), redo: None };
     let problem = catalog.call(describe).unwrap_err();
     assert_eq!(problem.kind, ProblemKind::NotFound);
     assert_eq!(problem.hint.unwrap(), "did you mean `logs`?");

@@ -139,11 +139,11 @@ fn rows_that_a_superseded_run_never_made_are_not_passed_over() {
     catalog.write("bad", "swaps", 0..2, 3);
     assert_eq!(catalog.commit(&late), superseded("bad"));
 
-    let answers = catalog.roll_back("bad");
-    assert_eq!(answers[0], committed(2));
-    assert_conflict(&answers[1], "`rebundle redo slow --blocks");
-    assert_eq!(catalog.rows("swaps"), [(0, 2), (1, 3)]);
+    let problem = catalog.open_rollback("undo", "bad").unwrap_err();
+    assert!(problem.hint.unwrap().contains("`rebundle redo slow --blocks 1000:2000`"));
+    assert_eq!(catalog.rows("swaps"), [(0, 3), (1, 3)]);
     catalog.roll_back("slow");
+    catalog.roll_back("bad");
     assert_eq!(catalog.rows("swaps"), [(0, 1), (1, 1)]);
 }
 
@@ -157,7 +157,8 @@ fn rows_that_have_expired_beneath_two_rollbacks_are_not_taken_for_none() {
     assert_eq!(catalog.roll_back("a"), [superseded("b")]);
     catalog.wait(RETENTION / 2);
     catalog.collect();
-    assert_conflict(&catalog.roll_back("b")[0], "`good` are due here, but they have expired");
+    let problem = catalog.open_rollback("undo", "b").unwrap_err();
+    assert!(problem.message.ends_with("`good` are due here, but they have expired"), "{problem}");
     assert_eq!(catalog.rows("swaps"), [(0, 3)]);
 }
 
@@ -279,7 +280,7 @@ fn a_rollback_swaps_in_only_the_files_that_were_checked() {
     // `older` is rolled back while its files are being looked up for `undo`.
     catalog.hold_checks = true;
     catalog.send_jobs(&[restoring("undo.0.0")], &[]);
-    catalog.open_rollback("undo-older", "older").unwrap();
+    assert_eq!(catalog.roll_back("older"), [superseded("bad")]);
     catalog.release();
     assert_eq!(catalog.job_answers(), [JobAnswer::Open]);
     assert_eq!(catalog.restore("undo.0.0"), committed(1));

@@ -7,7 +7,7 @@ use rebundle_model::{BlockRange, BundleId, ProblemKind};
 use crate::harness::{Harness, RETENTION, columns, committed, id, superseded};
 
 impl Harness {
-    fn publish(&mut self, table: &str, name: &str) -> Result<Answer> {
+    pub fn publish(&mut self, table: &str, name: &str) -> Result<Answer> {
         self.edit(Edit::Publish { table: id(table), name: id(name), allow_shrink: false })
     }
 }

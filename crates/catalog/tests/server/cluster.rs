@@ -122,6 +122,8 @@ impl Cluster {
                 columns: vec![Column::new("block_number", ColumnType::Long)],
                 block_column: "block_number".into(),
                 evolve_schema: false,
+                left_null: Vec::new(),
+                redo: None,
                 new_table: TableId(Uuid::new_v4()),
             },
         };

@@ -66,7 +66,8 @@ impl Cluster {
 
     /// What a run that reads `source` now would find in the bucket.
     async fn listing(&mut self, source: &str) -> Listing {
-        let describe = Call::Describe { sources: vec![id(source)], target: id("other") };
+        let describe =
+            Call::Describe { sources: vec![id(source)], target: id("other"), redo: None };
         let Ok(CallAnswer::Described { sources, target: None }) = self.call(describe).await else {
             panic!("{source} was not described")
         };

@@ -71,7 +71,8 @@ pub struct FunctionRun {
     pub per_bundle: bool,
     #[serde(default)]
     pub evolve_schema: bool,
-    /// Columns of the target that the function need not return. They are then null in its bundles.
+    /// Columns of the target that the function need not return. They are then null in its bundles,
+    /// none of which may have them now.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub null_if_missing: Vec<String>,
     /// The output's block column. Defaults to the target's, or to `block_number`.
@@ -83,6 +84,33 @@ pub struct FunctionRun {
     #[serde(default, with = "humantime_serde")]
     #[schema(value_type = Option<String>, example = "10m")]
     pub task_timeout: Option<Duration>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub redo: Option<Redo>,
+}
+
+/// Says that a run applies an earlier one's function again, to the tables which that one read.
+///
+/// It is refused where it would apply an update twice, or where a newer run has yet to write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Redo {
+    pub run: RunId,
+    /// Refuse unless `into` is the table that `run` wrote.
+    #[serde(default)]
+    pub same_table: bool,
+    /// Refuse to replace the rows of a newer run.
+    #[serde(default)]
+    pub spare_newer: bool,
+    /// It makes damaged rows again. Refuse unless the bundles are as this run, or a repair of its
+    /// rows, left them.
+    #[serde(default)]
+    pub repair: Option<RunId>,
+}
+
+impl Redo {
+    pub fn of(run: RunId) -> Self {
+        Self { run, same_table: false, spare_newer: false, repair: None }
+    }
 }
 
 impl FunctionRun {

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `POST /api/v1/tables/{table}/restore` | a [revision](super::revisions) | [`Restored`] |
 //! | `GET /api/v1/undone/{run}` | | [`Undone`], or null |
+//! | `GET /api/v1/target/{run}` | | the name that the run's table has now |
 
 use serde::{Deserialize, Serialize};
 use strum::Display;

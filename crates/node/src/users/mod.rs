@@ -30,7 +30,7 @@ impl Caller {
     pub fn name(&self) -> UserName {
         let name = match self {
             Self::Analyst { name, .. } => return name.clone(),
-            Self::Operator => "operator",
+            Self::Operator => UserName::OPERATOR,
             Self::Worker => "worker",
             Self::Scheduler => "scheduler",
         };

@@ -195,25 +195,31 @@ pub async fn verify(global: &Global, table: &TableName) -> anyhow::Result<()> {
     Err(Exit::new(Code::Failed, message, hint).into())
 }
 
-/// A `redo` for each run that made damaged files, each after a line break.
+/// A `redo` for each run behind the damaged files, each after a line break. An update's rows are
+/// made again from the run that wrote them whole.
 async fn repairs(client: &Client, table: &TableName, damaged: &[Damage]) -> anyhow::Result<String> {
-    let Columns::Target(columns) = client.table(table).await?.summary.pin.columns else {
+    let detail = client.table(table).await?;
+    let Columns::Target(columns) = detail.summary.pin.columns else {
         anyhow::bail!("`{table}` is no longer a target");
     };
-    let mut by_run: BTreeMap<&RunId, Vec<BundleId>> = BTreeMap::new();
-    for damage in damaged {
-        by_run.entry(&damage.made_by).or_default().push(damage.job.bundle);
+    let mut by_basis: BTreeMap<Vec<&RunId>, Vec<BundleId>> = BTreeMap::new();
+    for Damage { made_by, job, first_block, .. } in damaged {
+        let place = detail.written.partition_point(|it| it.blocks.end <= *first_block);
+        let written = detail.written.get(place).filter(|it| it.run == *made_by);
+        let beneath = written.into_iter().flat_map(|it| it.beneath.iter().rev());
+        by_basis.entry(beneath.chain([made_by]).collect()).or_default().push(job.bundle);
     }
     let mut commands = String::new();
-    for (run, bundles) in by_run {
-        commands += &format!("\n  rebundle redo {run} --into {table}");
-        for blocks in BundleSet::from_iter(bundles).ranges() {
-            commands += &format!(" --blocks {blocks}");
-        }
-        // The damaged files lacked these columns too, so no value is lost.
-        let made = client.columns(run).await?;
-        for added in columns.iter().filter(|column| made.iter().all(|it| it.name != column.name)) {
-            commands += &format!(" --null-if-missing {}", shlex::try_quote(&added.name)?);
+    for (basis, bundles) in by_basis {
+        let blocks = BundleSet::from_iter(bundles).as_options();
+        // Each goes ahead only on what the one before it has left.
+        for (run, holder) in basis.iter().zip(basis.last().into_iter().chain(&basis)) {
+            commands +=
+                &format!("\n  rebundle redo {run} --into {table} {blocks} --repair {holder}");
+            let made = client.columns(run).await?;
+            for added in columns.iter().filter(|it| made.iter().all(|own| own.name != it.name)) {
+                commands += &format!(" --null-if-missing {}", shlex::try_quote(&added.name)?);
+            }
         }
     }
     Ok(commands)

@@ -6,11 +6,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use rebundle_model::api::runs::{
-    BlockBounds, BundleState, DryRun, FunctionRun, StatusQuery, Submit,
-};
+use rebundle_model::api::runs::{BlockBounds, DryRun, FunctionRun, Redo, Submit};
 use rebundle_model::plan::Splitting;
-use rebundle_model::{BundleSet, RunId, TableName, list_ranges};
+use rebundle_model::{RunId, TableName, list_ranges};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -106,7 +104,7 @@ pub struct RestoreArgs {
 pub struct RedoArgs {
     /// The run whose function is applied again, to the sources as they are now
     run: RunId,
-    /// [default: that run's table]
+    /// [default: that run's table, under the name that it has now]
     #[arg(long, value_name = "TABLE")]
     into: Option<TableName>,
     /// Blocks from A up to but not including B; repeat for several [default: that run's]
@@ -124,9 +122,15 @@ pub struct RedoArgs {
     /// Add the function's new columns to the table
     #[arg(long)]
     evolve_schema: bool,
-    /// A column that was added since, and becomes null in these blocks; repeat for several
+    /// A column that was added since, and that these blocks lack; repeat for several
     #[arg(long, value_name = "COLUMN", allow_hyphen_values = true)]
     null_if_missing: Vec<String>,
+    /// Refuse if a newer run has written any of the blocks, as a redo with no --blocks does
+    #[arg(long)]
+    spare_newer: bool,
+    /// Make damaged rows again, provided that the blocks are still as this run left them
+    #[arg(long, value_name = "RUN")]
+    repair: Option<RunId>,
     #[command(flatten)]
     start: StartArgs,
 }
@@ -158,6 +162,7 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         block_column: args.block_column,
         priority: args.priority,
         task_timeout: args.task_timeout,
+        redo: None,
     };
     if args.dry_run {
         return global.show(&global.client()?.dry_run(&run).await?, describe_dry_run);
@@ -166,9 +171,16 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
 }
 
 pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
-    let earlier = global.client()?.function(&args.run).await?;
+    let client = global.client()?;
+    let earlier = client.function(&args.run).await?;
+    let (same_table, spare_newer) =
+        (args.into.is_none(), args.spare_newer || args.blocks.is_empty());
     let run = FunctionRun {
-        into: args.into.unwrap_or(earlier.into),
+        into: match args.into {
+            Some(table) => table,
+            None => client.target(&args.run).await?,
+        },
+        redo: Some(Redo { run: args.run, same_table, spare_newer, repair: args.repair }),
         blocks: if args.blocks.is_empty() { earlier.blocks } else { args.blocks },
         skip_gaps: args.skip_gaps,
         per_bundle: args.per_bundle || earlier.per_bundle,
@@ -179,39 +191,7 @@ pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
         null_if_missing: args.null_if_missing,
         ..earlier
     };
-    if run.from.contains(&run.into) {
-        refuse_to_update_twice(global, &args.run, &run).await?;
-    }
     start(global, new_id(run.into.name()), Submit::Function(run), args.start).await
-}
-
-/// A redo is meant to give the same rows again, which a function of its own target would not.
-async fn refuse_to_update_twice(
-    global: &Global,
-    earlier: &RunId,
-    redo: &FunctionRun,
-) -> anyhow::Result<()> {
-    let client = global.client()?;
-    let status = client.status(earlier, StatusQuery { bundles: true, wait_ms: 0 }).await?;
-    let is_redone = |block: u64| {
-        let holds =
-            |it: &BlockBounds| (it.start.unwrap_or(0)..it.end.unwrap_or(u64::MAX)).contains(&block);
-        redo.blocks.iter().any(holds)
-    };
-    let twice: BundleSet = (status.bundles.iter().flatten())
-        .filter(|it| it.state == BundleState::Committed && is_redone(it.first_block))
-        .map(|it| it.job.bundle)
-        .collect();
-    if status.table != redo.into || twice.is_empty() || client.undone(earlier).await?.is_some() {
-        return Ok(());
-    }
-    let (table, blocks) = (&redo.into, list_ranges(twice.ranges()));
-    let message = format!(
-        "run `{earlier}` reads `{table}` itself, so a redo would change blocks {blocks} twice"
-    );
-    let hint =
-        format!("`rebundle rollback {earlier}` first, or use `rebundle run` if twice is meant");
-    Err(Exit::new(Code::Invalid, message, hint).into())
 }
 
 pub async fn restore(global: &Global, args: RestoreArgs) -> anyhow::Result<()> {

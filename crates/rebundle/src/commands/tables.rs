@@ -128,7 +128,7 @@ fn describe(detail: &TableDetail) -> String {
     };
     let mut sections = vec![facts, output::table(["COLUMN", "TYPE"], columns)];
     if !detail.written.is_empty() {
-        let row = |Written { blocks, run, user, digest, inputs, restored_by }: &Written| {
+        let row = |Written { blocks, run, user, digest, inputs, restored_by, .. }: &Written| {
             let restored = restored_by.as_ref().map(|by| format!(", put back by {by}"));
             let inputs: Vec<_> =
                 inputs.iter().map(|it| format!("{} v{}", it.table, it.version.0)).collect();

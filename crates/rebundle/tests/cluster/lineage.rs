@@ -20,6 +20,10 @@ fn a_table_shows_its_inputs_and_the_bundles_that_they_have_left_behind() {
 
     cluster.ok("run triple.sql --into t --blocks 1k:2k --id fix");
     assert!(cluster.ok("table down").stdout.contains("1000:2000  the source `t` has changed"));
+    cluster.ok("run double.sql --into down --blocks :1k");
+    for newer_rows in ["", "--blocks :2k --spare-newer"] {
+        cluster.run(&format!("redo down {newer_rows}")).exits(2).says("blocks 0:1000 of `down`");
+    }
     cluster.ok("redo down --blocks 1k:2k");
     assert!(stale(&cluster, "down").is_empty());
     cluster.ok("rollback fix");

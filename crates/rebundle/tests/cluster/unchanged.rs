@@ -121,7 +121,7 @@ fn damaged_files_are_rewritten_even_if_the_store_does_not_show_the_damage() {
     assert_eq!(cluster.json::<RunStatus>("run double.sql --into t --id again").unchanged, 1);
     let verified = cluster.run("verify t").exits(1).says("1 damaged bundle");
     let command = verified.stderr.lines().last().unwrap().trim().strip_prefix("rebundle ").unwrap();
-    assert_eq!(command, "redo again --into t --blocks 2000:3000");
+    assert_eq!(command, "redo again --into t --blocks 2000:3000 --repair again");
     assert_eq!(cluster.json::<RunStatus>(command).unchanged, 0);
     cluster.ok("verify t");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2));

@@ -50,10 +50,10 @@ fn a_rollback_names_the_blocks_where_the_run_beneath_was_superseded() {
 
     cluster
         .run("rollback bad")
-        .exits(1)
-        .says("(blocks 1000:2000)")
-        .says("rebundle redo slow --blocks");
-    assert!(cluster.ok("table t").stdout.contains("has not undone the rows of `bad`"));
+        .exits(2)
+        .says("in blocks 1000:2000")
+        .says("`rebundle redo slow --blocks 1000:2000`");
+    assert_eq!(cluster.json::<TableDetail>("table t").stale, []);
     cluster.ok("redo slow --blocks 1000:2000");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2));
     assert_eq!(cluster.json::<TableDetail>("table t").stale, []);
@@ -71,6 +71,7 @@ fn a_run_that_is_resumed_after_a_rollback_took_its_blocks_is_not_done() {
     cluster.ok("rollback bad");
     cluster.ok("resume slow");
     cluster.run("wait slow").exits(1).says("(blocks 1000:2000)").says("lack this run's change");
+    cluster.run("resume slow").exits(2).says("nothing left to try");
 }
 
 #[test]

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{
     Call, CallAnswer, MAX_CALLS_PER_REQUEST, RequestBody, RequestId,
 };
@@ -51,6 +52,7 @@ pub(crate) struct Control {
 struct Describe {
     sources: Vec<TableName>,
     target: TableName,
+    redo: Option<Redo>,
     asked_at: Tick,
 }
 
@@ -68,9 +70,10 @@ impl Control {
         call: CallId,
         sources: Vec<TableName>,
         target: TableName,
+        redo: Option<Redo>,
         now: Tick,
     ) {
-        self.describes.insert(call, Describe { sources, target, asked_at: now });
+        self.describes.insert(call, Describe { sources, target, redo, asked_at: now });
     }
 
     pub fn note_burst(&mut self, now: Tick) {
@@ -137,10 +140,11 @@ impl Scheduler {
         let opens = opens.map(|(submit, run)| {
             (Subject::Open(run.clone(), *submit), Call::Open(Box::new(self.open_call(run))))
         });
-        let describes = control.describes.iter().map(|(call, Describe { sources, target, .. })| {
-            let (sources, target) = (sources.clone(), target.clone());
-            (Subject::Describe(*call), Call::Describe { sources, target })
-        });
+        let describes =
+            control.describes.iter().map(|(call, Describe { sources, target, redo, .. })| {
+                let (sources, target, redo) = (sources.clone(), target.clone(), redo.clone());
+                (Subject::Describe(*call), Call::Describe { sources, target, redo })
+            });
         let releases = control.releases.iter().map(|run| {
             let held_back = &self.runs[run].held_back;
             let call = Call::Release { run: run.clone(), made: held_back.rows_by_bundle() };

@@ -77,9 +77,9 @@ impl Calls {
 impl Scheduler {
     pub(crate) fn on_call(&mut self, id: CallId, command: Command) {
         let (run, wish) = match command {
-            Command::Describe { sources, target } => {
+            Command::Describe { sources, target, redo } => {
                 self.arrivals.expect(target.clone(), sources.clone(), self.now.tick);
-                return self.catalog.control.describe(id, sources, target, self.now.tick);
+                return self.catalog.control.describe(id, sources, target, redo, self.now.tick);
             }
             Command::Attach { run, submit } => {
                 (run, Wish::Attach { fingerprint: fingerprint(&submit) })

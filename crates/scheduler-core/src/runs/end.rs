@@ -89,7 +89,10 @@ impl Scheduler {
         run.phase = Phase::Ending;
         // Resuming would only make the same rows again.
         let shrinks = matches!(run.header.stop, Some(Stop::Shrinks { .. }));
-        run.header.closing = summary.state == Ending::Done || shrinks;
+        let can_try = |it: &Verdict| matches!(it, Verdict::GaveUp(_) | Verdict::Unrestored(_));
+        let is_spent =
+            run.unsealed() == 0 && !run.jobs.values().filter_map(Job::verdict).any(can_try);
+        run.header.closing = is_spent || shrinks;
         run.header.summary = Some(summary);
         run.save_cost(&mut self.out, self.now.tick);
         self.out.when_durable(Then::ShowEnd(id.clone()));
@@ -279,8 +282,11 @@ impl Header {
             return Err(Problem::conflict(message)
                 .hint(format!("if that is meant, `rebundle redo {} --allow-shrink`", self.run)));
         }
-        let message = format!("run `{}` has expired, or was closed or rolled back", self.run);
-        Err(Problem::conflict(message).hint("submit its function again, under a new ID"))
+        let message = format!(
+            "run `{}` has nothing left to try, has expired, or was closed or rolled back",
+            self.run
+        );
+        Err(Problem::conflict(message).hint("submit it again, under a new ID"))
     }
 }
 

@@ -139,6 +139,7 @@ impl Scheduler {
             rewrite: request.rewrite,
             evolve_schema: request.evolve_schema,
             new_table,
+            redo: request.redo,
             task_timeout: request.task_timeout.unwrap_or(self.config.task_timeout),
         };
         let spec = Spec { bundles, purpose: Purpose::Function(Box::new(function)) };
@@ -243,7 +244,9 @@ impl Scheduler {
             kind: match &spec.purpose {
                 Purpose::Function(function) => OpenKind::Function {
                     sources: function.sources.clone(),
-                    columns: [&function.columns[..], &function.left_null].concat(),
+                    columns: function.columns.clone(),
+                    left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),
+                    redo: function.redo.clone(),
                     block_column: function.block_column.clone(),
                     evolve_schema: function.evolve_schema,
                     new_table: function.new_table,

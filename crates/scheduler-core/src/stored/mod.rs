@@ -22,7 +22,8 @@ use std::ops::Range;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{
-    BlockBounds, BundleDetail, BundleStatus, FunctionRun, ListQuery, LogEntry, RunLogs, RunStatus,
+    BlockBounds, BundleDetail, BundleStatus, FunctionRun, ListQuery, LogEntry, Redo, RunLogs,
+    RunStatus,
 };
 use rebundle_model::format::Migration;
 use rebundle_model::schema::Column;
@@ -220,6 +221,7 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
         block_column: Some(spec.block_column),
         priority: 0,
         task_timeout: Some(spec.task_timeout),
+        redo: Some(Redo::of(status.run.clone())),
     }))
 }
 

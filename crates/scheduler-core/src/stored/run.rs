@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rebundle_model::api::runs::{Counts, ErrorGroup, RunState, RunStatus, Work};
+use rebundle_model::api::runs::{Counts, ErrorGroup, Redo, RunState, RunStatus, Work};
 use rebundle_model::catalog_link::{Opened, RequestId};
 use rebundle_model::plan::{Function, Splitting};
 use rebundle_model::schema::Column;
@@ -159,6 +159,8 @@ pub(crate) struct FunctionSpec {
     pub rewrite: bool,
     pub evolve_schema: bool,
     pub new_table: TableId,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub redo: Option<Redo>,
     #[schema(value_type = Object)]
     pub task_timeout: Duration,
 }

@@ -108,7 +108,7 @@ fn only_a_recorded_failure_starts_a_generation_and_generations_are_capped() {
     assert_eq!(generations, [1, MAX_GENERATIONS - 1, 0]);
     let pressure = world.scheduler.pressure(world.clock());
     assert!(pressure.requests_sent < world.now / 200, "it spun: {pressure:?}");
-    world.resume("fix").unwrap();
+    assert!(world.resume("fix").unwrap_err().message.contains("nothing left to try"));
     assert_eq!((world.wait("fix").state, world.alarms.len()), (RunState::Failed, 0));
 }
 
@@ -199,7 +199,7 @@ fn each_resume_of_a_rollback_tries_its_failed_bundles_in_their_next_generation()
     assert_eq!(world.holders("swaps"), ["bad", "bad", "undo"]);
 
     world.is_missing = Box::new(|key| key.contains("/good.0."));
-    for _ in 0..MAX_GENERATIONS + 2 {
+    for _ in 1..MAX_GENERATIONS {
         world.resume("undo").unwrap();
         world.take_over(0);
         assert_eq!(world.wait("undo").counts.failed, 1);
@@ -208,6 +208,7 @@ fn each_resume_of_a_rollback_tries_its_failed_bundles_in_their_next_generation()
     assert_eq!(generations, [MAX_GENERATIONS - 1, 1, 0]);
 
     world.is_missing = Box::new(|_| false);
+    assert!(world.resume("undo").unwrap_err().message.contains("nothing left to try"));
     world.roll_back("again", "bad").unwrap();
     world.finish("again");
     assert_eq!(world.holders("swaps"), ["again", "undo", "undo"]);

@@ -197,8 +197,7 @@ impl Submitter {
             );
             Problem::new(ProblemKind::Overloaded, message).hint("try again in a minute")
         })?;
-        let described =
-            self.core.describe(self.sources(user, request).await?, request.into.clone()).await?;
+        let described = self.core.describe(self.sources(user, request).await?, request).await?;
         let target = described.target.as_ref();
         let mut target_columns = target.map(target_columns).transpose()?;
         // A Python function that gives no sample rows is taken to return just these.

@@ -64,14 +64,16 @@ fn has_let_go(history: &History<'_>, run: &Run<'_>, close: &Call, found: &mut Fo
     }
 }
 
-/// A run also closes when it is done, when it is refused for shrinking or rolled back, and when it expires.
+/// A run also closes when it is done or has nothing left to try, when it is refused for shrinking or
+/// rolled back, and when it expires.
 fn closes_unasked(history: &History<'_>, run: &Run<'_>, seen: &Call, status: &RunStatus) -> bool {
     let undoes_it = |it: &&Run<'_>| matches!(it.work, Work::Rollback(undone) if undone == run.id);
     let resumes = run.seen.iter().filter(|(call, status)| {
         matches!(call.request, Request::Resume(_)) && !status.state.has_ended()
     });
     let at_work = resumes.map(|(call, _)| call.begin).fold(run.submitted_at(), Ord::max);
-    status.state == RunState::Done
+    let mut failed = status.errors.iter().flat_map(|it| it.bundles.iter());
+    (status.counts.pending == 0 && failed.all(|bundle| history.is_conflicted(run.id, bundle)))
         || status.rows_refused.is_some()
         || history.runs.values().filter(undoes_it).any(|it| it.submitted_at() < seen.end)
         || at_work + history.record.run_expiry <= seen.end

@@ -252,14 +252,18 @@ impl<'a> Reads<'a, '_> {
         {
             return Err([(Promise::Contract, format!("it counts {rows} rows, not {total}"))].into());
         }
-        for (run, _) in self.history.accepted() {
-            if matches!(run.work, Work::Function(it) if it.widens && it.table == table) {
-                fewest += u64::from(run.accepted_by() < from);
-                most += u64::from(run.submitted_at() < until);
-            }
-        }
-        // Each swap adds one to the version, as does each run that adds columns. So this finds a
-        // mix of versions, and a change that was made twice.
+        let widener = self.history.accepted().find(
+            |(run, _)| matches!(run.work, Work::Function(it) if it.widens && it.table == table),
+        );
+        let narrowers = self.history.accepted().filter(|(run, last)| {
+            run.work.is_undo()
+                && self.history.table_of(run.id) == table
+                && run.submitted_at() < until
+                && widener.is_some_and(|(_, its)| its.seq < last.seq)
+        });
+        most += narrowers.count() as u64;
+        // Each swap adds one to the version, as does an undo that takes columns back. So this finds
+        // a mix of versions, and a change that was made twice.
         match version.filter(|version| !(fewest..=most).contains(version)) {
             Some(version) => {
                 let why = format!("version {version} shows {fewest} to {most} changes");

@@ -85,11 +85,10 @@ fn crosses_only_undoing<'a>(history: &History<'a>, commits: &Commits<'a>, found:
 }
 
 impl<'a> History<'a> {
-    /// The run at the end of a chain of rollbacks, and whether the chain undoes it.
-    fn subject(&self, run: &Run<'a>) -> (&'a RunId, bool) {
-        let Work::Rollback(earlier) = run.work else { return (run.id, false) };
-        let (function, is_undone) = self.subject(&self.runs[earlier]);
-        (function, !is_undone)
+    /// The run at the end of a chain of rollbacks.
+    fn subject(&self, run: &Run<'a>) -> &'a RunId {
+        let Work::Rollback(earlier) = run.work else { return run.id };
+        self.subject(&self.runs[earlier])
     }
 
     pub(super) fn seq(&self, run: &RunId) -> RunSeq {
@@ -112,25 +111,22 @@ impl<'a> History<'a> {
         runs.rfind(|run| !self.runs[run].work.is_undo() && self.stands(run, is_known))
     }
 
-    /// The last word on a function run counts. A restore speaks of every run before it.
-    fn stands(&self, function: &RunId, is_known: Known<'_>) -> bool {
-        let own = self.seq(function);
-        let speaks = |run: &Run<'a>| match self.subject(run).0 {
-            subject if subject == function => true,
-            subject => {
-                matches!(self.runs[subject].work, Work::Restore { table, .. } if table == self.table_of(function))
-                    && self.seq(subject) > own
-            }
-        };
-        let words = self.runs.values().filter(|run| run.work.is_undo() && speaks(run));
-        let words = words.filter_map(|run| Some((run, run.last()?.seq)));
-        let last = words.filter(|(run, seq)| is_known(run, *seq)).max_by_key(|(_, seq)| *seq);
-        let Some((subject, is_reversed)) = last.map(|(run, _)| self.subject(run)) else {
-            return true;
-        };
-        let Work::Restore { to, .. } = self.runs[subject].work else { return !is_reversed };
-        let until = if is_reversed { RunSeq(self.seq(subject).0 - 1) } else { self.seq(to) };
-        own <= until && self.stands(function, &|_, seq| seq <= until)
+    /// A run stays undone while any undo that covers it stands. One that has settled nothing is void.
+    fn stands(&self, id: &RunId, is_known: Known<'_>) -> bool {
+        let own = self.seq(id);
+        !self.accepted().any(|(undo, last)| {
+            let covers = match undo.work {
+                Work::Rollback(subject) => subject == id,
+                Work::Restore { table, to } => {
+                    table == self.table_of(id) && self.seq(to) < own && own < last.seq
+                }
+                _ => false,
+            };
+            covers
+                && last.counts.committed + last.counts.superseded > 0
+                && is_known(undo, last.seq)
+                && self.stands(undo.id, is_known)
+        })
     }
 
     /// Whether a run said that this bundle could not be given the right rows, on a table where a
@@ -147,10 +143,10 @@ impl<'a> History<'a> {
 
     /// Whether a repeated submit has said that its run is undone, and something may have undone it.
     pub(super) fn says_undone(&self, call: &Call, run: &RunId) -> bool {
-        let function = self.subject(&self.runs[run]).0;
+        let function = self.subject(&self.runs[run]);
         let may_undo = |request: &Request| match request {
             Request::Submit { run: other, work: Work::Rollback(_), .. } => {
-                other != run && self.subject(&self.runs[other]).0 == function
+                other != run && self.subject(&self.runs[other]) == function
             }
             Request::Submit { work: Work::Restore { table, .. }, .. } | Request::Drop(table) => {
                 table == self.table_of(run)

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::collections::btree_map::Entry;
 
-use rebundle_model::api::runs::{BlockBounds, FunctionRun, RunStatus, Submit};
+use rebundle_model::api::runs::{BlockBounds, FunctionRun, Redo, RunStatus, Submit};
 use rebundle_model::slot_link::Checked;
 use rebundle_model::{BundleId, BundleSet, Problem, ProblemKind, RunId, TableId, UserName};
 use rebundle_scheduler_core::{
@@ -113,9 +113,13 @@ impl Server {
         let is_unknown = status.as_ref().is_err_and(|it| it.kind == ProblemKind::NotFound);
         match call {
             Call::Attach(attempt) if is_unknown => match &attempt.body {
-                Body::Function(Request { from, into, .. }) => {
-                    let (sources, target) = (vec![from.clone()], into.clone());
-                    self.call(env, Command::Describe { sources, target }, Call::Describe(attempt));
+                Body::Function(request) => {
+                    let FunctionRun { from: sources, into: target, redo, .. } = as_sent(request);
+                    self.call(
+                        env,
+                        Command::Describe { sources, target, redo },
+                        Call::Describe(attempt),
+                    );
                 }
                 Body::Rollback(undone) => {
                     let work = Submitted::Rollback(undone.clone());
@@ -231,5 +235,6 @@ fn as_sent(request: &Request) -> FunctionRun {
         block_column: None,
         priority: request.priority,
         task_timeout: None,
+        redo: request.redo.clone().map(Redo::of),
     }
 }

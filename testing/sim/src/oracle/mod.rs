@@ -6,6 +6,7 @@
 
 mod answers;
 mod files;
+mod history;
 mod messages;
 mod order;
 mod shrink;
@@ -65,8 +66,10 @@ pub enum Promise {
     Shrink,
     #[display("each bundle holds the newest run that is not rolled back")]
     Rollbacks,
-    #[display("no update is lost")]
+    #[display("no update is lost, or applied twice")]
     Updates,
+    #[display("half-rewritten blocks are marked, until a run rewrites them")]
+    Marks,
     #[display("progress once the faults end")]
     Progress,
     #[display("collection of all garbage")]
@@ -103,6 +106,8 @@ pub struct Oracle {
     // What the catalog has made durable.
     runs: BTreeMap<RunId, Run>,
     jobs: BTreeMap<JobId, Job>,
+    /// The rollbacks and restores that count. One that has settled no job has done nothing.
+    in_force: BTreeSet<RunId>,
     tables: BTreeMap<TableId, Table>,
     purged: BTreeSet<TableId>,
     imports: BTreeMap<(TableId, TableVersion), Listing>,
@@ -143,6 +148,8 @@ struct Run {
     opened: Opened,
     /// None for a rollback.
     function: Option<Behaviour>,
+    /// The updates whose change it must not make a second time.
+    repeats: BTreeSet<RunId>,
     is_closed: bool,
 }
 
@@ -176,6 +183,11 @@ impl Run {
             OpenKind::Function { sources, .. } => sources,
             OpenKind::Rollback(_) | OpenKind::Restore(_) => &[],
         }
+    }
+
+    fn redoes(&self) -> Option<&RunId> {
+        let OpenKind::Function { redo, .. } = &self.open.kind else { return None };
+        redo.as_ref().map(|it| &it.run)
     }
 
     /// The run that a rollback or a restore names.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_catalog_core::read;
-use rebundle_catalog_core::records::{self, Held, Job, Jobs, Progress, Table, TableKind};
+use rebundle_catalog_core::records::{self, Content, Held, Job, Jobs, Progress, Table, TableKind};
 use rebundle_model::catalog_link::OpenKind;
 use rebundle_model::job::{MAX_GENERATIONS, Manifest, Outcome};
 use rebundle_model::state::Change;
@@ -44,6 +44,7 @@ impl Oracle {
     pub fn catalog_wrote(&mut self, changes: &[Change], all: &Records, bucket: &Bucket) -> Verdict {
         let mut write = self.take_apart(changes)?;
         let before = self.tables.iter().map(|(id, table)| (*id, table.version)).collect();
+        let tables = write.tables.iter().map(|table| table.id).collect_vec();
         write.tables.into_iter().for_each(|table| self.note_table(table, all));
         write.runs.sort_by_key(|(_, run)| run.submit);
         write.runs.into_iter().try_for_each(|(id, run)| self.note_open(id, run))?;
@@ -52,17 +53,50 @@ impl Oracle {
         // Within one write, the only order of swaps that could be right is that of their runs.
         write.jobs.sort_by_key(|(id, _)| self.runs.get(&id.run).map(|run| run.opened.seq));
         let mut touched: BTreeSet<_> = write.partitions.keys().copied().collect();
+        let settled = write.jobs.iter().filter(|(_, job)| {
+            job.manifest == Manifest::Restore
+                && matches!(job.outcome, Outcome::Committed { .. } | Outcome::Superseded { .. })
+        });
+        let newly: BTreeSet<_> = settled.map(|(id, _)| id.run.clone()).collect();
+        let newly = &newly - &self.in_force;
+        self.in_force.extend(newly.iter().cloned());
+        // An undo that failed may have been decided before any other job of this write.
+        let mut explained = BTreeSet::new();
         for (id, job) in &write.jobs {
+            for (failed, its) in write.jobs.iter().filter(|(it, its)| {
+                it.bundle == id.bundle
+                    && its.manifest == Manifest::Restore
+                    && matches!(its.outcome, Outcome::Failed { .. } | Outcome::Conflicted { .. })
+            }) {
+                let verdict = self.check_refusal_in_any_view(failed, its, &newly, bucket);
+                explained.extend(verdict.ok().map(|()| failed));
+            }
             self.note_outcome(id, job)?;
             self.check_order_of_sending(id, &job.outcome)?;
             if let Outcome::Committed { rows } = job.outcome {
                 self.note_kept(id, &job.manifest)?;
                 self.note_rows_replaced(id, rows)?;
-                touched.insert(self.note_swap(id, rows, &before, bucket)?);
+                let table = self.runs[&id.run].opened.table;
+                let stored = write.partitions.get(&(table, id.bundle)).filter(|it| it.job == *id);
+                let fits = |oracle: &mut Self| {
+                    let due = oracle.due(table, id.bundle);
+                    oracle.can_be_had(table, id.bundle)
+                        && due.iter().flat_map(|it| oracle.files(it)).eq(&job.restored)
+                        && stored.is_none_or(|it| {
+                            it.content.as_ref().map(Content::made_by) == due.as_ref()
+                        })
+                };
+                let mut views = self.views(&id.run, &newly);
+                let is_undo = job.manifest == Manifest::Restore;
+                let fit = views.iter().position(|it| !is_undo || self.in_view(it.clone(), fits));
+                let view = views.swap_remove(fit.unwrap_or(0));
+                touched.insert(self.in_view(view, |it| it.note_swap(id, rows, &before, bucket))?);
             }
         }
         self.note_rows_at_stake();
-        write.jobs.iter().try_for_each(|(id, job)| self.check_refusal(id, job, bucket))?;
+        for (id, job) in write.jobs.iter().filter(|(id, _)| !explained.contains(id)) {
+            self.check_refusal_in_any_view(id, job, &newly, bucket)?;
+        }
         for (table, bundle) in touched {
             let stored = write.partitions.get(&(table, bundle));
             let stored = stored.map(|held| {
@@ -72,7 +106,22 @@ impl Oracle {
                 .map(|swap| (&swap.by, swap.content.as_ref().map(|it| (it, self.stager(it)))));
             ensure!(stored == due, Promise::P3, "bundle {bundle} has {stored:?}, not {due:?}");
         }
-        write.closed.iter().try_for_each(|run| self.note_close(run))
+        write.closed.iter().try_for_each(|run| self.note_close(run))?;
+        // It reads the whole table, which is too slow for a crowd's.
+        let tables = tables.into_iter().filter(|it| self.tables[it].totals.bundles <= 40);
+        tables.collect_vec().into_iter().try_for_each(|table| self.check_marks(table, all))
+    }
+
+    fn check_refusal_in_any_view(
+        &mut self,
+        id: &JobId,
+        job: &Job,
+        newly: &BTreeSet<RunId>,
+        bucket: &Bucket,
+    ) -> Verdict {
+        let views = self.views(&id.run, newly).into_iter();
+        let verdicts = views.map(|view| self.in_view(view, |it| it.check_refusal(id, job, bucket)));
+        verdicts.find_or_last(Result::is_ok).expect("there is a view")
     }
 
     fn take_apart(&mut self, changes: &[Change]) -> Verdict<Write> {
@@ -143,11 +192,14 @@ impl Oracle {
                 "{id} was recorded before {other}, but opened after it"
             );
         }
-        let mut run = Run { open, opened: record.opened, function: None, is_closed: false };
+        let (function, repeats) = Default::default();
+        let mut run = Run { open, opened: record.opened, function, repeats, is_closed: false };
         if run.undoes().is_some() {
             run.open.bundles = record.bundles;
         }
         run.function = run.undoes().is_none().then(|| Behaviour::parse(&run.open.digest));
+        run.repeats = self.repeated_by(&run);
+        self.coverage.hit_if(run.redoes().is_some(), Seen::Redone);
         ensure!(
             run.function.is_none_or(|function| function.columns != Shape::NoBlockColumn),
             Promise::P5,
@@ -168,6 +220,8 @@ impl Oracle {
         let recorded = of_run(&self.jobs, id).count() as u64;
         let run = self.runs.get_mut(id).expect("a closed run was opened");
         self.coverage.hit_if(recorded < run.open.bundles.len(), Seen::Abandoned);
+        let is_given_up = run.undoes().is_some() && !self.in_force.contains(id);
+        self.coverage.hit_if(is_given_up, Seen::UndoGivenUp);
         run.is_closed = true;
         Ok(())
     }

@@ -4,61 +4,48 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use rebundle_model::catalog_link::OpenKind;
 use rebundle_model::job::Outcome;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleId, JobId, RunId, RunSeq, TableId};
+use rebundle_model::{BundleId, JobId, RunId, TableId};
 
 use super::{Oracle, Promise, Run, Verdict, ensure, of_run};
 use crate::coverage::Seen;
 
 impl Run {
     /// The version of its own target that it reads, if it does.
-    fn updates(&self) -> Option<TableVersion> {
+    pub(super) fn updates(&self) -> Option<TableVersion> {
         self.sources().iter().find(|pin| pin.id == self.opened.table).map(|pin| pin.version)
     }
 }
 
 impl Oracle {
     /// Oldest first.
-    fn writers(&self, table: TableId) -> Vec<(&RunId, &Run)> {
+    pub(super) fn writers(&self, table: TableId) -> Vec<(&RunId, &Run)> {
         let writers = self.runs.iter().filter(|(_, run)| run.opened.table == table);
         writers.sorted_by_key(|(_, run)| run.opened.seq).collect()
     }
 
-    /// The function runs that stand just after the run at `moment`, by playing the history again.
-    fn standing(&self, table: TableId, moment: RunSeq) -> BTreeSet<&RunId> {
-        let mut standing = BTreeSet::new();
-        for (id, run) in self.writers(table).into_iter().filter(|it| it.1.opened.seq <= moment) {
-            for (function, stands) in self.changes(id, run) {
-                if stands {
-                    standing.insert(function);
-                } else {
-                    standing.remove(function);
-                }
-            }
-        }
-        standing
+    /// The sets of undos that may have been in force when `own`'s job was decided. It counts itself,
+    /// and the write does not say which of the `newly` settled came before it.
+    pub(super) fn views(&self, own: &RunId, newly: &BTreeSet<RunId>) -> Vec<BTreeSet<RunId>> {
+        let own = self.runs[own].undoes().map(|_| own);
+        let known = || self.in_force.difference(newly).chain(own);
+        newly.iter().powerset().map(|some| known().chain(some).cloned().collect()).collect()
     }
 
-    fn changes<'a>(&'a self, id: &'a RunId, run: &Run) -> Vec<(&'a RunId, bool)> {
-        let table = run.opened.table;
-        match &run.open.kind {
-            OpenKind::Function { .. } => vec![(id, true)],
-            OpenKind::Rollback(undone) => {
-                let (undone, run) = self.runs.get_key_value(undone).expect("it was opened");
-                self.changes(undone, run).into_iter().map(|(it, stands)| (it, !stands)).collect()
-            }
-            OpenKind::Restore(to) => {
-                let then = self.standing(table, self.runs[to].opened.seq);
-                let now = self.standing(table, RunSeq(run.opened.seq.0 - 1));
-                then.symmetric_difference(&now).map(|it| (*it, then.contains(it))).collect()
-            }
-        }
+    pub(super) fn in_view<T>(
+        &mut self,
+        view: BTreeSet<RunId>,
+        look: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let in_force = std::mem::replace(&mut self.in_force, view);
+        let seen = look(self);
+        self.in_force = in_force;
+        seen
     }
 
     /// The job by which a run is committed or superseded in a bundle.
-    fn settled<'a>(&'a self, run: &'a RunId, bundle: BundleId) -> Option<&'a JobId> {
+    pub(super) fn settled<'a>(&'a self, run: &'a RunId, bundle: BundleId) -> Option<&'a JobId> {
         let mut jobs = of_run(&self.jobs, run).filter(|(id, _)| id.bundle == bundle);
         let is_settled =
             |it: &Outcome| matches!(it, Outcome::Committed { .. } | Outcome::Superseded { .. });
@@ -66,9 +53,9 @@ impl Oracle {
     }
 
     /// The jobs of the standing runs that have reached a bundle, newest first.
-    fn claims(&self, table: TableId, bundle: BundleId) -> Vec<&JobId> {
-        let standing = self.standing(table, RunSeq(u64::MAX));
-        let writers = self.writers(table).into_iter().rev().filter(|(id, _)| standing.contains(id));
+    pub(super) fn claims(&self, table: TableId, bundle: BundleId) -> Vec<&JobId> {
+        let writers = self.writers(table).into_iter().rev();
+        let writers = writers.filter(|(id, run)| run.function.is_some() && self.stands(id));
         writers.filter_map(|(id, _)| self.settled(id, bundle)).collect()
     }
 
@@ -78,10 +65,10 @@ impl Oracle {
     }
 
     /// Whether the rows that are due were made, and from the rows that would now lie beneath them.
-    fn can_be_had(&self, table: TableId, bundle: BundleId) -> bool {
+    pub(super) fn can_be_had(&self, table: TableId, bundle: BundleId) -> bool {
         let claims = self.claims(table, bundle);
         for (place, job) in claims.iter().enumerate() {
-            if !self.has_committed(job) {
+            if !self.has_committed(job) || self.redoes_undone_run(job) {
                 return false;
             }
             let Some(read) = self.runs[&job.run].updates() else { break };
@@ -92,6 +79,16 @@ impl Oracle {
         true
     }
 
+    /// Whether the job made rows of a run again, which has been undone since.
+    fn redoes_undone_run(&self, job: &JobId) -> bool {
+        let own = self.runs[&job.run].opened.seq;
+        self.origins(&job.run).skip(1).any(|origin| {
+            let since = self.in_force.iter().filter(|it| self.runs[*it].opened.seq > own);
+            self.runs[origin].open.bundles.contains(job.bundle)
+                && since.clone().any(|undo| self.covers(undo, origin) && self.stands(undo))
+        })
+    }
+
     /// Call it before the swap is noted.
     pub(super) fn check_swap_loses_nothing(&self, id: &JobId) -> Verdict {
         let run = &self.runs[&id.run];
@@ -99,6 +96,7 @@ impl Oracle {
         if let Some((read, last)) = run.updates().zip(self.holder(table, bundle)) {
             ensure!(last.version <= read, Promise::Updates, "{id} has not seen {}", last.by);
         }
+        self.check_applied_once(id)?;
         ensure!(
             run.function.is_some() || self.can_be_had(table, bundle),
             Promise::Rollbacks,
@@ -115,7 +113,12 @@ impl Oracle {
         let is_overtaken = holder.is_some_and(|it| it.seq > run.opened.seq);
         if run.function.is_none() {
             let is_right = holder.and_then(|it| it.content.clone()) == self.due(table, bundle);
-            ensure!(is_overtaken || is_right, Promise::Rollbacks, "{id} left the wrong rows");
+            // A newer run that wrote the bundle whole owes nothing to the one that is undone.
+            let is_replaced = holder.is_some_and(|it| {
+                let its = &self.runs[&it.by.run];
+                is_overtaken && its.function.is_some() && its.updates().is_none()
+            });
+            ensure!(is_replaced || is_right, Promise::Rollbacks, "{id} left the wrong rows");
             self.coverage.hit_if(!is_overtaken, Seen::NothingToRestore);
             return Ok(());
         }
@@ -172,7 +175,7 @@ impl Oracle {
             let last = history.last().expect("a history begins with a swap");
             let due = self.due(table, bundle);
             let stopped_short = self.writers(table).into_iter().any(|(id, run)| {
-                run.function.is_none()
+                self.in_force.contains(id)
                     && (run.opened.seq > last.seq || self.runs[&last.by.run].function.is_none())
                     && run.open.bundles.contains(bundle)
                     && self.settled(id, bundle).is_none()

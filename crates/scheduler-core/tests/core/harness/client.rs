@@ -161,7 +161,11 @@ impl World {
     }
 
     pub fn describe(&mut self, ask: &Ask) -> CallId {
-        self.call(Command::Describe { sources: vec![id(&ask.from)], target: id(&ask.into) })
+        self.call(Command::Describe {
+            sources: vec![id(&ask.from)],
+            target: id(&ask.into),
+            redo: None,
+        })
     }
 
     /// Describes the run's tables, and gives the submit that a passed check would.
@@ -188,6 +192,7 @@ impl World {
             allow_shrink: ask.allow_shrink,
             evolve_schema: false,
             null_if_missing: Vec::new(),
+            redo: None,
             block_column: None,
             priority: ask.priority,
             task_timeout: None,

@@ -1,0 +1,256 @@
+//! Which of a table's runs stand, and which of them lie behind a bundle's rows.
+//!
+//! Neither is stored. Undoing, the marks of stale and half-rewritten blocks, `publish` and `redo`
+//! all ask here.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use rangemap::RangeMap;
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BlockRange, BundleId, BundleSet, RunId, RunSeq, TableId};
+
+use crate::lineage::{self, MarkMap};
+use crate::records::{Content, Held, Table};
+use crate::store::Typed;
+use crate::writers::{Act, Recipe, Writer};
+use crate::{Records, Result, keys, read, runs, undo};
+
+#[derive(Clone)]
+pub struct History {
+    pub table: TableId,
+    writers: Arc<BTreeMap<RunSeq, Writer>>,
+    /// For each update, the runs whose rows it read.
+    beneath: Arc<BTreeMap<RunSeq, MarkMap>>,
+    /// Undos that have settled no job. They have told nobody anything, and may never go on, so they
+    /// count only for their own jobs.
+    idle: BTreeSet<RunSeq>,
+    /// For each run that does not stand, the newest undo that covers it.
+    undoers: BTreeMap<RunSeq, RunSeq>,
+}
+
+/// From blocks to the runs behind their rows: the maker, then the run beneath each update, down to
+/// one that wrote them whole.
+pub(crate) struct Bases(RangeMap<u64, Vec<RunSeq>>);
+
+impl History {
+    pub fn load(records: &dyn Records, table: TableId) -> Result<Self> {
+        let writers = records.all(keys::writers_after(table, RunSeq(0)))?;
+        let undos = || writers.iter().filter(|it| it.recipe().is_none());
+        let progress = records.find_many(undos().map(|it| keys::progress(&it.run)))?;
+        let idle = undos().zip(progress).filter(|(_, its)| its.is_none_or(|it| it.settled == 0));
+        let idle = idle.map(|(undo, _)| undo.seq).collect();
+        let writers: BTreeMap<_, _> = writers.into_iter().map(|it| (it.seq, it)).collect();
+        let mut beneath = BTreeMap::new();
+        for writer in writers.values() {
+            let Some(recipe) = writer.recipe().filter(|it| it.is_update) else { continue };
+            let marks = match recipe.inputs.iter().find(|input| input.id == table) {
+                Some(own_rows) => own_rows.marks.map(),
+                None => beneath_in_format_1(records, &writers, &idle, writer)?,
+            };
+            beneath.insert(writer.seq, marks);
+        }
+        let undoers = undoers(writers.values(), &idle);
+        Ok(Self { table, writers: writers.into(), beneath: beneath.into(), idle, undoers })
+    }
+
+    /// As it would be with an undo that is yet to open.
+    pub(crate) fn with(mut self, undo: Writer) -> Self {
+        Arc::make_mut(&mut self.writers).insert(undo.seq, undo);
+        self.undoers = undoers(self.writers.values(), &self.idle);
+        self
+    }
+
+    /// Notes that a run has settled a job.
+    pub(crate) fn take_effect(&mut self, run: RunSeq) {
+        if self.idle.remove(&run) {
+            self.undoers = undoers(self.writers.values(), &self.idle);
+        }
+    }
+
+    /// As the jobs of this run see it.
+    pub(crate) fn seen_by(&self, run: RunSeq) -> Cow<'_, Self> {
+        let mut seen = Cow::Borrowed(self);
+        if self.idle.contains(&run) {
+            seen.to_mut().take_effect(run);
+        }
+        seen
+    }
+
+    pub fn get(&self, run: RunSeq) -> &Writer {
+        &self.writers[&run]
+    }
+
+    /// None while the table is being purged.
+    pub fn find(&self, run: RunSeq) -> Option<&Writer> {
+        self.writers.get(&run)
+    }
+
+    pub(crate) fn recipe(&self, run: RunSeq) -> &Recipe {
+        self.get(run).recipe().expect("only a function makes rows")
+    }
+
+    /// The rollback or restore by which a run, of any kind, is now undone.
+    pub fn undoer(&self, run: RunSeq) -> Option<&Writer> {
+        self.undoers.get(&run).map(|by| self.get(*by))
+    }
+
+    /// The function runs that are not undone, newest first.
+    pub fn standing(&self) -> impl Iterator<Item = (&Writer, &Recipe)> {
+        let standing = self.writers.values().rev().filter(|it| self.undoer(it.seq).is_none());
+        standing.filter_map(|writer| Some((writer, writer.recipe()?)))
+    }
+
+    pub fn standing_in(&self, bundle: BundleId) -> impl Iterator<Item = (&Writer, &Recipe)> {
+        self.standing().filter(move |(writer, _)| writer.bundles.contains(bundle))
+    }
+
+    /// The run whose rows an update read in a bundle.
+    pub(crate) fn beneath(&self, update: RunSeq, bundle: BundleId) -> Option<RunSeq> {
+        self.beneath.get(&update)?.get(&bundle.first_block()).copied().map(RunSeq)
+    }
+
+    /// A function run, then the one that it redoes, and so on.
+    pub(crate) fn origins(&self, run: RunSeq) -> impl Iterator<Item = RunSeq> {
+        std::iter::successors(Some(run), |it| self.recipe(*it).redo_of)
+    }
+
+    /// Whether two function runs are one run, or redos of one.
+    pub(crate) fn have_one_origin(&self, a: RunSeq, b: RunSeq) -> bool {
+        self.origins(a).last() == self.origins(b).last()
+    }
+
+    /// The runs that a redo stands in for, and that have been undone since it was sent. A redo of a
+    /// run that was undone already is meant to bring its rows back.
+    pub(crate) fn undone_origins(&self, redo: RunSeq) -> impl Iterator<Item = &Writer> {
+        let is_undone = move |it: &RunSeq| self.undoer(*it).is_some_and(|by| by.seq > redo);
+        self.origins(redo).skip(1).filter(is_undone).map(|it| self.get(it))
+    }
+
+    /// How new a function run's rows are. A repair's are as old as those that it made again.
+    pub(crate) fn age(&self, run: RunSeq) -> RunSeq {
+        self.origins(run).find(|it| !self.recipe(*it).is_repair).unwrap_or(run)
+    }
+
+    /// Whether rows with this basis owe nothing more to a function run: they have its change, or a
+    /// newer run's that takes its place. Only another update takes the place of an update.
+    pub(crate) fn accounts_for(&self, basis: &[RunSeq], run: RunSeq) -> bool {
+        let is_update = self.recipe(run).is_update;
+        let successors = if is_update { basis } else { &basis[basis.len() - 1..] };
+        basis.contains(&run) || successors.iter().any(|it| self.age(*it) >= self.age(run))
+    }
+
+    /// Marks each bundle with the place in the order of one of the runs in its content.
+    pub(crate) fn marks(&self, held: &[Held], run: fn(&Content) -> &RunId) -> MarkMap {
+        let places: BTreeMap<_, _> = self.writers.values().map(|it| (&it.run, it.seq)).collect();
+        let contents = held.iter().filter_map(|held| held.content.as_ref());
+        lineage::joined(contents.map(|it| (it.staged_by.bundle, places[run(it)].0)))
+    }
+
+    pub(crate) fn bases(&self, held: &[Held]) -> Bases {
+        let makers = self.marks(held, |content| &content.made_by().run);
+        let tops = makers.into_iter().map(|(blocks, maker)| (blocks, vec![RunSeq(maker)]));
+        let (mut bases, mut pending) = (RangeMap::new(), tops.collect::<Vec<_>>());
+        while let Some((blocks, basis)) = pending.pop() {
+            let lowest = basis[basis.len() - 1];
+            let read = self.beneath.get(&lowest).into_iter().flat_map(|it| it.overlapping(&blocks));
+            for (part, older) in read {
+                pending.push((overlap(part, &blocks), [&basis[..], &[RunSeq(*older)]].concat()));
+            }
+            // The longer ones come later, and take their parts of this.
+            bases.insert(blocks, basis);
+        }
+        Bases(bases)
+    }
+
+    /// Of those of `bundles` that the table had at `version`.
+    pub(crate) fn bases_at(
+        &self,
+        records: &dyn Records,
+        table: &Table,
+        version: TableVersion,
+        bundles: &BundleSet,
+    ) -> Result<Bases> {
+        Ok(self.bases(&read::partitions_in(records, table, version, bundles)?))
+    }
+}
+
+impl Bases {
+    /// In block order. No basis is empty.
+    pub fn iter(&self) -> impl Iterator<Item = (BlockRange, &[RunSeq])> {
+        self.0.iter().map(|(&Range { start, end }, basis)| (BlockRange { start, end }, &basis[..]))
+    }
+
+    pub fn of(&self, bundle: BundleId) -> &[RunSeq] {
+        self.0.get(&bundle.first_block()).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those of `among` that have rows, with a basis that `counts`.
+    pub fn bundles(&self, among: &BundleSet, counts: impl Fn(&[RunSeq]) -> bool) -> BundleSet {
+        let mut found = Vec::new();
+        for blocks in among.ranges().iter().map(|it| it.start..it.end) {
+            let parts = self.0.overlapping(&blocks).filter(|(_, basis)| counts(basis));
+            let parts = parts.map(|(part, _)| overlap(part, &blocks));
+            found.extend(parts.map(|Range { start, end }| BlockRange { start, end }));
+        }
+        BundleSet::covering(found)
+    }
+
+    /// Each run that is in a basis, and where.
+    pub fn by_run(&self) -> BTreeMap<RunSeq, BundleSet> {
+        let mut ranges = BTreeMap::<_, Vec<_>>::new();
+        for (blocks, basis) in self.iter() {
+            basis.iter().for_each(|run| ranges.entry(*run).or_default().push(blocks));
+        }
+        ranges.into_iter().map(|(run, ranges)| (run, BundleSet::covering(ranges))).collect()
+    }
+}
+
+pub(crate) fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
+    a.start.max(b.start)..a.end.min(b.end)
+}
+
+/// A run stands unless a standing undo covers it. A rollback covers its subject, and a restore all
+/// that came after its subject. `writers` are oldest first.
+fn undoers<'a>(
+    writers: impl DoubleEndedIterator<Item = &'a Writer>,
+    idle: &BTreeSet<RunSeq>,
+) -> BTreeMap<RunSeq, RunSeq> {
+    let (mut undoers, mut restore) = (BTreeMap::new(), None::<(RunSeq, RunSeq)>);
+    for &Writer { seq, ref act, .. } in writers.rev() {
+        if let Some((_, by)) = restore.filter(|(to, _)| *to < seq) {
+            let undoer = undoers.entry(seq).or_insert(by);
+            *undoer = by.max(*undoer);
+        }
+        match *act {
+            _ if undoers.contains_key(&seq) || idle.contains(&seq) => {}
+            Act::Function(_) => {}
+            Act::Rollback(undone) => _ = undoers.entry(undone).or_insert(seq),
+            Act::Restore(to) => restore = Some((to, seq)),
+        }
+    }
+    undoers
+}
+
+/// Format 1 did not record what an update read. It was the newest run that stood, and had got there.
+fn beneath_in_format_1(
+    records: &dyn Records,
+    writers: &BTreeMap<RunSeq, Writer>,
+    idle: &BTreeSet<RunSeq>,
+    update: &Writer,
+) -> Result<MarkMap> {
+    let older = || writers.range(..update.seq).map(|(_, writer)| writer);
+    let undone = undoers(older(), idle);
+    let standing = older().filter(|it| it.recipe().is_some() && !undone.contains_key(&it.seq));
+    let standing = standing.filter(|it| it.bundles.intersects(&update.bundles));
+    let loaded = runs::load_many(records, standing.clone().map(|it| &it.run))?;
+    let mut marks = MarkMap::new();
+    for Writer { run: id, seq, .. } in standing {
+        let (run, progress) = &loaded[id];
+        let reached = undo::reach(records, id, run, progress)?;
+        marks.extend(reached.ranges().iter().map(|it| (it.start..it.end, seq.0)));
+    }
+    Ok(marks)
+}

@@ -1,0 +1,101 @@
+//! Half-rewritten blocks: those that a run or an undo set out to replace, and did not.
+
+use itertools::Itertools;
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
+
+use crate::history::{Bases, History};
+use crate::records::Table;
+use crate::{Records, Result, read, runs};
+
+pub(crate) struct Leftover {
+    pub bundles: BundleSet,
+    /// The run whose rows should be there or, if it is undone, should not.
+    pub run: RunSeq,
+}
+
+impl Leftover {
+    pub fn reason(&self, history: &History) -> String {
+        let run = &history.get(self.run).run;
+        match history.undoer(self.run) {
+            Some(by) => format!("run `{}` has not undone the rows of `{run}` there", by.run),
+            None => format!("run `{run}` has not replaced the older rows there"),
+        }
+    }
+
+    /// Another update of just these blocks is how a stopped one is finished with a mended function.
+    pub fn is_of_an_update(&self, history: &History) -> bool {
+        history.undoer(self.run).is_none() && history.recipe(self.run).is_update
+    }
+
+    pub fn refusal(&self, history: &History, name: &TableName) -> Problem {
+        let (blocks, run) = (list_ranges(self.bundles.ranges()), &history.get(self.run).run);
+        let hint = match history.undoer(self.run) {
+            Some(_) => format!("roll `{run}` back again, or run a function over those `--blocks`"),
+            None => format!(
+                "finish it with `rebundle resume {run}` or a new run over those `--blocks`, or undo \
+                 it with `rebundle rollback {run}`"
+            ),
+        };
+        let reason = self.reason(history);
+        Problem::conflict(format!("`{name}` is half rewritten in blocks {blocks}: {reason}"))
+            .hint(hint)
+    }
+}
+
+/// Among `bases`, which the table had at `version`.
+pub(crate) fn leftovers(
+    records: &dyn Records,
+    history: &History,
+    bases: &Bases,
+    version: TableVersion,
+) -> Result<Vec<Leftover>> {
+    let mut found = Vec::new();
+    for (run, bundles) in bases.by_run() {
+        found.extend(history.undone_origins(run).map(|origin| Leftover {
+            run: origin.seq,
+            bundles: bundles.intersection(&origin.bundles),
+        }));
+        found.extend(history.undoer(run).map(|_| Leftover { run, bundles }));
+    }
+
+    let missed = history.standing().map(|(writer, _)| {
+        (writer, bases.bundles(&writer.bundles, |basis| !history.accounts_for(basis, writer.seq)))
+    });
+    let missed = missed.filter(|(_, bundles)| !bundles.is_empty()).collect_vec();
+    let older =
+        bases.by_run().into_iter().filter(|(_, its)| missed.iter().any(|it| it.1.intersects(its)));
+    let involved = older.map(|(run, _)| history.get(run)).chain(missed.iter().map(|it| it.0));
+    let loaded = runs::load_many(records, involved.map(|it| &it.run))?;
+    for (writer, bundles) in missed {
+        let (run, progress) = &loaded[&writer.run];
+        // A run that has committed nothing has mixed nothing.
+        if progress.first_swap.is_none_or(|first| first > version) {
+            continue;
+        }
+        // Nor has one that would have made the rows beneath it in the same way, from the same tables.
+        let is_alike = |older: &RunSeq| {
+            let (older, _) = &loaded[&history.get(*older).run];
+            !run.builds_on_target()
+                && (&older.digest, &older.sources) == (&run.digest, &run.sources)
+        };
+        let is_mixed = |basis: &[RunSeq]| {
+            !basis.iter().filter(|it| history.age(**it) < writer.seq).all(is_alike)
+        };
+        found.push(Leftover { run: writer.seq, bundles: bases.bundles(&bundles, is_mixed) });
+    }
+    found.retain(|it| !it.bundles.is_empty());
+    Ok(found)
+}
+
+/// A table whose rows come partly from a function that was meant to be replaced is no fit successor.
+pub(crate) fn refuse_to_publish(records: &dyn Records, table: &Table) -> Result<()> {
+    let history = History::load(records, table.id)?;
+    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
+    let found = leftovers(records, &history, &history.bases(&held), table.version)?;
+    found.first().map_or(Ok(()), |it| {
+        Err(it.refusal(&history, &table.name).hint(
+            "run a function over those `--blocks`, or pass `--allow-shrink` to publish it as it is",
+        ))
+    })
+}

@@ -1,0 +1,253 @@
+//! Runs that repeat an earlier one: redos, repairs, and updates that were begun before.
+//!
+//! None may change rows twice, or put an older function's rows in the place of a newer one's unasked.
+
+use itertools::Itertools;
+use rebundle_model::api::runs::Redo;
+use rebundle_model::catalog_link::Open;
+use rebundle_model::table::TablePin;
+use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
+
+use crate::history::{Bases, History};
+use crate::records::{Run, Table};
+use crate::store::Typed;
+use crate::writers::{Recipe, Writer};
+use crate::{Records, Result, keys, mixtures, read, runs};
+
+const ANOTHER_RUN: &str = "give `rebundle run` a function that makes the rows which you want";
+
+/// The name that a run's target has now.
+pub fn target(records: &dyn Records, id: &RunId) -> Result<TableName> {
+    let table = read::table_with_id(records, read::run(records, id)?.opened.table)?;
+    table.filter(|it| it.retired.is_none()).map(|it| it.name).ok_or_else(|| {
+        Problem::conflict(format!("the table that run `{id}` wrote has been dropped or replaced"))
+            .hint("name the table to write with `--into`")
+    })
+}
+
+/// The table that a redo's function means by `name`, pinned under that name.
+pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Result<TablePin> {
+    let (id, origin) = (&redo.run, read::run(records, &redo.run)?);
+    let writer = records.find(&keys::writer(origin.opened.table, origin.opened.seq))?;
+    let inputs = writer.as_ref().and_then(Writer::recipe).map_or(&[][..], |it| &it.inputs);
+    let mut table = None;
+    if let Some(input) = inputs.iter().find(|it| it.name == *name) {
+        let read = read::table_with_id(records, input.id)?.filter(|it| it.retired.is_none());
+        table = match (read, input.table_now(records)?) {
+            (Some(read), Some(now)) if read.id != now.id && redo.repair.is_none() => {
+                return Err(Problem::conflict(format!(
+                    "the `{name}` that run `{id}` read is `{}` now, and another table has its name",
+                    read.name
+                ))
+                .hint("give `rebundle run` the function, with the source that you mean"));
+            }
+            (read, now) => read.or(now),
+        };
+    }
+    let table = table.map_or_else(|| read::table(records, name), Ok)?;
+    if table.id == origin.opened.table && !origin.builds_on_target() {
+        return Err(Problem::conflict(format!(
+            "the table that run `{id}` made has replaced its source `{name}`, so a redo would apply \
+             its function twice"
+        ))
+        .hint(ANOTHER_RUN));
+    }
+    Ok(TablePin { name: name.clone(), ..table.pin() })
+}
+
+/// Refuses a redo that would write the wrong table. Otherwise it gives the run that is redone, if
+/// that wrote this one.
+pub(crate) fn origin(
+    records: &dyn Records,
+    redo: &Redo,
+    request: &Open,
+    target: Option<&Table>,
+    is_update: bool,
+) -> Result<Option<RunSeq>> {
+    let (id, name, origin) = (&redo.run, &request.target, read::run(records, &redo.run)?);
+    let is_own = target.is_some_and(|it| it.id == origin.opened.table);
+    if origin.rolls_back.is_some() {
+        Err(Problem::invalid(format!("run `{id}` has no function to redo")).hint(ANOTHER_RUN))
+    } else if !is_own && (redo.same_table || redo.repair.is_some()) {
+        Err(Problem::conflict(format!("`{name}` is no longer the table that run `{id}` wrote"))
+            .hint(format!("nothing was started; `rebundle table {name}` shows what it is now")))
+    } else if is_update && !(is_own && origin.builds_on_target()) {
+        Err(Problem::conflict(format!(
+            "this redo would update `{name}` in place, which run `{id}` did not, and the rows may \
+             have its change already"
+        ))
+        .hint("use `rebundle run` if that is meant"))
+    } else {
+        Ok(is_own.then_some(origin.opened.seq))
+    }
+}
+
+/// A function run that is about to open on a table.
+pub(crate) struct Newcomer<'a> {
+    pub records: &'a dyn Records,
+    pub table: &'a Table,
+    pub request: &'a Open,
+    pub recipe: &'a Recipe,
+    pub redo: Option<&'a Redo>,
+}
+
+impl Newcomer<'_> {
+    /// Reads nothing for a run that is neither an update nor a redo.
+    pub fn check(&self) -> Result<()> {
+        let Self { records, table, request, recipe, .. } = *self;
+        if !recipe.is_update && recipe.redo_of.is_none() {
+            return Ok(());
+        }
+        let history = &History::load(records, table.id)?;
+        let bases = &history.bases_at(records, table, table.version, &request.bundles)?;
+        if let Some((redo, origin)) = self.redo.zip(recipe.redo_of) {
+            if let Some(holder) = &redo.repair {
+                self.check_repair(history, bases, origin, holder)?;
+            }
+            // An update keeps the rows of other runs, and fails where it crosses one.
+            if !recipe.is_update {
+                self.spare_unfinished(history, bases, origin)?;
+                if redo.spare_newer {
+                    self.spare_newer(history, bases, origin)?;
+                }
+            }
+        }
+        if recipe.is_update { self.check_update(history, bases) } else { Ok(()) }
+    }
+
+    fn check_repair(
+        &self,
+        history: &History,
+        bases: &Bases,
+        origin: RunSeq,
+        holder: &RunId,
+    ) -> Result<()> {
+        let (name, wanted) = (&self.table.name, &self.request.bundles);
+        let again = format!("nothing was started; `rebundle verify {name}` says what to do now");
+        if let Some(by) = history.undoer(origin) {
+            let run = &history.get(origin).run;
+            return Err(Problem::conflict(format!("run `{}` has undone `{run}`", by.run)).hint(
+                format!("roll `{run}` back again, or run a function over those `--blocks`"),
+            ));
+        }
+        let held_by = read::run(self.records, holder)?.opened;
+        let fit = bases.bundles(wanted, |basis| {
+            let age = |run: RunSeq| history.age(run);
+            held_by.table == self.table.id
+                && history
+                    .origins(basis[0])
+                    .take_while(|it| *it >= age(basis[0]))
+                    .contains(&held_by.seq)
+                && (self.recipe.is_update || age(basis[basis.len() - 1]) == age(origin))
+        });
+        let others = wanted.difference(&fit);
+        if others.is_empty() {
+            return Ok(());
+        }
+        let blocks = list_ranges(others.ranges());
+        let message = format!("blocks {blocks} of `{name}` are not as run `{holder}` left them");
+        Err(Problem::conflict(message).hint(again))
+    }
+
+    /// The redo would supersede a fix that is on its way, or hide that one has stopped.
+    fn spare_unfinished(&self, history: &History, bases: &Bases, origin: RunSeq) -> Result<()> {
+        let own = self.request.seq.unwrap_or(RunSeq(u64::MAX));
+        let newer = history.standing().take_while(|(it, _)| it.seq > history.age(origin));
+        for (writer, recipe) in newer.filter(|(it, _)| it.seq < own) {
+            // An update cannot go on until the rows that it reads are repaired.
+            if is_alike(history, writer.seq, origin) || (recipe.is_update && self.recipe.is_repair)
+            {
+                continue;
+            }
+            let shared = writer.bundles.intersection(&self.request.bundles);
+            let written = bases.bundles(&shared, |basis| history.accounts_for(basis, writer.seq));
+            let (run, left) = (&writer.run, shared.difference(&written));
+            if left.is_empty() {
+                continue;
+            }
+            let (_, progress) = runs::load(self.records, run)?;
+            let redo = format!("`rebundle redo {run} {}`", left.as_options());
+            let hint = match (progress.closed, progress.first_swap) {
+                (true, None) => continue,
+                (true, Some(_)) => format!("finish it with {redo}, or roll it back"),
+                (false, _) => "wait for it, or if it has stopped, resume or close it".into(),
+            };
+            let (name, blocks) = (&self.table.name, list_ranges(left.ranges()));
+            return Err(Problem::conflict(format!(
+                "the newer run `{run}` has yet to write blocks {blocks} of `{name}`, and this redo \
+                 would take its place"
+            ))
+            .hint(hint));
+        }
+        Ok(())
+    }
+
+    fn spare_newer(&self, history: &History, bases: &Bases, origin: RunSeq) -> Result<()> {
+        let is_newer = |run: &RunSeq| {
+            history.age(*run) > history.age(origin)
+                && history.undoer(*run).is_none()
+                && !is_alike(history, *run, origin)
+        };
+        let Some(newest) = bases.by_run().into_keys().rfind(is_newer) else { return Ok(()) };
+        let taken = bases.bundles(&self.request.bundles, |basis| basis.iter().any(is_newer));
+        let (name, blocks) = (&self.table.name, list_ranges(taken.ranges()));
+        Err(Problem::conflict(format!(
+            "this redo would replace the rows of newer runs, such as `{}`, in blocks {blocks} of \
+             `{name}`",
+            history.get(newest).run
+        ))
+        .hint("leave those `--blocks` out, or to replace them, name them without `--spare-newer`"))
+    }
+
+    fn check_update(&self, history: &History, bases: &Bases) -> Result<()> {
+        let Self { records, table, recipe, .. } = *self;
+        let mut updates = bases.by_run();
+        updates.retain(|run, _| history.recipe(*run).is_update);
+        let loaded = runs::load_many(records, updates.keys().map(|it| &history.get(*it).run))?;
+        for (seq, bundles) in updates.iter().rev() {
+            let id = &history.get(*seq).run;
+            let (run, progress) = &loaded[id];
+            let has_stopped = progress.settled < run.bundles.len();
+            let is_redone = recipe.redo_of.is_some_and(|it| history.have_one_origin(it, *seq));
+            let is_repeated = run.digest == recipe.digest
+                && !recipe.is_repair
+                && (has_stopped || recipe.redo_of.is_some());
+            if is_redone || is_repeated {
+                let hint = match recipe.redo_of {
+                    Some(_) => {
+                        "leave those `--blocks` out, or use `rebundle run` if twice is meant"
+                    }
+                    None => {
+                        "run it on just the `--blocks` that it left. If twice is meant, finish it \
+                         first, and then change the function's text, if only by a comment"
+                    }
+                };
+                let (name, blocks) = (&table.name, list_ranges(bundles.ranges()));
+                return Err(Problem::conflict(format!(
+                    "run `{id}` has updated `{name}` in the same way, so this would change blocks \
+                     {blocks} twice"
+                ))
+                .hint(hint));
+            }
+            if has_stopped {
+                self.refuse_while_unfinished(history, run)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A mended function has another digest, so nothing may build on a part of an update.
+    fn refuse_while_unfinished(&self, history: &History, update: &Run) -> Result<()> {
+        let Self { records, table, .. } = *self;
+        let bases = history.bases_at(records, table, table.version, &update.bundles)?;
+        let leftovers = mixtures::leftovers(records, history, &bases, table.version)?;
+        let own = leftovers.iter().find(|it| it.run == update.opened.seq);
+        own.map_or(Ok(()), |it| Err(it.refusal(history, &table.name)))
+    }
+}
+
+fn is_alike(history: &History, a: RunSeq, b: RunSeq) -> bool {
+    let sources = |run| history.recipe(run).inputs.iter().map(|it| &it.name).collect_vec();
+    history.have_one_origin(a, b)
+        || (history.recipe(a).digest == history.recipe(b).digest && sources(a) == sources(b))
+}

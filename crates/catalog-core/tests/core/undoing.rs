@@ -1,0 +1,144 @@
+//! Which undos count, who may ask for them, and what their refusals say.
+
+use rebundle_catalog_core::{Answer, Command, Edit, restore};
+use rebundle_model::ProblemKind;
+use rebundle_model::catalog_link::{Open, OpenKind};
+
+use crate::harness::{DATA_BUCKET, Harness, columns, committed, id};
+use crate::lineage::NONE;
+use crate::rollback::assert_conflict;
+
+/// Each run's rows are its place in `runs`, from 1.
+fn written_by(runs: &[&str]) -> Harness {
+    let mut catalog = Harness::new();
+    (1..).zip(runs).for_each(|(rows, run)| catalog.write(run, "swaps", 0..1, rows));
+    catalog
+}
+
+#[test]
+fn an_undo_that_has_settled_nothing_counts_for_nothing_closed_or_not() {
+    for kind in [OpenKind::Rollback(id("kept")), OpenKind::Restore(id("first"))] {
+        for is_closed in [true, false] {
+            let mut catalog = written_by(&["first", "kept"]);
+            let open = catalog.submit("mistake", "swaps", 0..0, vec![], &[]);
+            catalog.try_open(&Open { kind: kind.clone(), ..open }).unwrap();
+            if is_closed {
+                catalog.close("mistake");
+            }
+            assert_eq!(catalog.stale("swaps"), NONE);
+            catalog.write("trial", "swaps", 0..1, 9);
+            assert_eq!(catalog.roll_back("trial"), [committed(2)]);
+            if !is_closed {
+                assert_conflict(&catalog.restore("mistake.0.0"), "got there first");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_rollback_that_an_update_is_in_the_way_of_does_not_lie_in_wait() {
+    let mut catalog = written_by(&["bug", "fix"]);
+    catalog.derive("update", "swaps", "swaps", 0..1);
+    let _refused = catalog.undo("undo", OpenKind::Rollback(id("fix")));
+    assert_eq!(catalog.roll_back("update"), [committed(2)]);
+}
+
+#[test]
+fn a_run_stays_undone_while_any_undo_of_it_stands() {
+    let (rollback, restore) = (|run| OpenKind::Rollback(id(run)), OpenKind::Restore(id("good")));
+    for (first, second, rows) in [
+        (restore.clone(), rollback("bad"), 2),
+        (rollback("bad"), restore, 1),
+        (rollback("bad"), rollback("bad"), 2),
+    ] {
+        let mut catalog = written_by(&["good", "better", "bad"]);
+        catalog.undo("first", first).unwrap();
+        catalog.undo("second", second).unwrap();
+        catalog.roll_back("first");
+        assert_eq!(catalog.rows("swaps"), [(0, rows)]);
+        catalog.roll_back("second");
+        assert_eq!(catalog.rows("swaps"), [(0, 3)]);
+    }
+}
+
+#[test]
+fn a_late_rollback_is_not_done_where_its_runs_rows_stay() {
+    let mut catalog = written_by(&["good", "a", "b", "c"]);
+    let reserve = Command::Reserve { run: id("late"), user: id("ada"), on_arrival: false };
+    let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
+    catalog.roll_back("c");
+    catalog.roll_back("a");
+    let open = catalog.submit("late", "swaps", 0..0, vec![], &[]);
+    catalog.try_open(&Open { kind: OpenKind::Rollback(id("b")), seq: Some(seq), ..open }).unwrap();
+    assert_conflict(&catalog.restore("late.0.0"), "repeat the command");
+    assert_eq!(catalog.roll_back("b"), [committed(1)]);
+}
+
+#[test]
+fn only_the_operator_restores_over_the_runs_of_others() {
+    let mut catalog = written_by(&["good", "adas"]);
+    let mut restore = |user| {
+        let open = catalog.submit("back", "swaps", 0..0, vec![], &[]);
+        catalog.try_open(&Open { kind: OpenKind::Restore(id("good")), user: id(user), ..open })
+    };
+    assert_eq!(restore("bob").unwrap_err().kind, ProblemKind::Forbidden);
+    restore("operator").unwrap();
+}
+
+#[test]
+fn a_refused_rollback_names_only_a_restore_that_brings_its_table_back() {
+    let mut catalog = written_by(&["abandoned"]);
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
+    catalog.write("bad", "swaps", 0..1, 2);
+    catalog.publish("swaps", "live").unwrap();
+    let hint = |catalog: &mut Harness, run| catalog.open_rollback("undo", run).unwrap_err().hint;
+    assert!(hint(&mut catalog, "bad").unwrap().starts_with("`rebundle restore live`"));
+    assert!(hint(&mut catalog, "abandoned").unwrap().starts_with("`rebundle restore swaps`"));
+    catalog.write("other", "swaps", 0..1, 3);
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
+    assert!(!hint(&mut catalog, "abandoned").unwrap().contains("restore"));
+}
+
+#[test]
+fn a_publish_whose_table_has_moved_on_hides_no_earlier_drop() {
+    let mut catalog = written_by(&["precious"]);
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
+    catalog.write("trial", "draft", 0..1, 2);
+    catalog.publish("draft", "swaps").unwrap();
+    catalog.publish("swaps", "aside").unwrap();
+    let other = restore::other_name(&catalog.state, &id("swaps")).unwrap();
+    catalog
+        .edit(Edit::Restore { name: id("swaps"), other, data_bucket: DATA_BUCKET.into() })
+        .unwrap();
+    assert_eq!([catalog.rows("swaps"), catalog.rows("aside")], [[(0, 1)], [(0, 2)]]);
+}
+
+#[test]
+fn a_submit_with_no_number_does_not_make_a_dropped_table_again() {
+    let mut catalog = written_by(&["first"]);
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
+    for (on_arrival, is_accepted) in [(true, false), (false, true)] {
+        let reserve = Command::Reserve { run: id("late"), user: id("ada"), on_arrival };
+        let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
+        let open = catalog.submit("late", "swaps", 0..1, columns(), &[]);
+        assert_eq!(catalog.try_open(&Open { seq: Some(seq), ..open }).is_ok(), is_accepted);
+    }
+}
+
+#[test]
+fn an_update_of_format_1_rests_on_the_run_that_had_got_there() {
+    let mut catalog = Harness::new();
+    catalog.write("good", "swaps", 0..2, 1);
+    catalog.write("bad", "swaps", 0..1, 2);
+    catalog.derive("update", "swaps", "swaps", 0..2);
+    for (_, record) in catalog.state.records.iter_mut().filter(|it| it.0.contains("/writer/")) {
+        let mut writer: serde_json::Value = serde_json::from_slice(record).unwrap();
+        writer["act"]["function"]["inputs"] = serde_json::json!([]);
+        *record = serde_json::to_vec(&writer).unwrap();
+    }
+    for (run, blocks) in [("bad", "blocks 0:1000:"), ("good", "blocks 1000:2000:")] {
+        let problem = catalog.open_rollback("undo", run).unwrap_err();
+        assert!(problem.message.contains(blocks), "{problem}");
+    }
+    assert_eq!(catalog.roll_back("update"), [committed(2), committed(1)]);
+}

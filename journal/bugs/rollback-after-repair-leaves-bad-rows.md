@@ -1,0 +1,14 @@
+# A rollback left the bad rows that a repair had made
+
+**Found by:** An independent test of tables and undo.
+
+**How it showed:** A bad run was repaired as `verify` said. Its rollback exited 0, and the repaired bundle kept the bad
+rows.
+
+**Cause:** Nothing recorded that the repair stood in for that run.
+
+**Fix:** A redo records its origin, and is in the way of that run's undo, as an update is.
+
+**Test:** `a_run_is_not_rolled_back_from_under_its_repair`.
+
+**Cost:** The redo must be rolled back first. Redos that 0.2.0 made name no origin.

@@ -1,0 +1,15 @@
+# An update took the half-rewritten mark away
+
+**Found by:** An independent test of tables and undo.
+
+**How it showed:** A fix stopped half way, and an update changed the blocks that it had finished. The mark on the rest
+went.
+
+**Cause:** A stopped run counted only while it held a bundle itself.
+
+**Fix:** A standing run that has committed anything marks each of its bundles whose basis has neither it nor a newer
+whole write.
+
+**Test:** `what_a_fix_has_left_stays_marked_whatever_becomes_of_the_rest`.
+
+**Cost:** Some stored tables newly show as half rewritten. A run over those blocks clears that.

@@ -1,0 +1,52 @@
+//! One table with a tangled past: updates and fixes that stop, repeats, redos and cancelled undos.
+
+use rebundle_model::{RunId, TableName, UserName};
+
+use crate::dice::Dice;
+use crate::function::{Behaviour, Effect, Flaw, Shape};
+use crate::scenario::{Body, Deed, FIRST_SUBMIT_MS, Request, SOURCE, Scenario, name};
+
+const STEPS: u64 = 12;
+
+impl Scenario {
+    pub(crate) fn add_history(&mut self, dice: &mut Dice) {
+        let (table, all) = (name::<TableName>("tangled"), self.bundles.min(4));
+        let mut earlier: Vec<(RunId, Body)> = Vec::new();
+        for step in 0..STEPS {
+            let at = FIRST_SUBMIT_MS + step * self.storm_ms / (STEPS + 1);
+            let first = dice.within(0..=all - 1);
+            let part = first..dice.within(first + 1..=all);
+            let bundles = if step == 0 || dice.chance(0.5) { 0..all } else { part };
+            let stops = step > 0 && dice.chance(0.35);
+            let function = Behaviour {
+                flaw: stops.then_some(Flaw { every: 3, effect: Effect::Raises }),
+                columns: Shape::Usual,
+                row_every: Some(1),
+                ..Behaviour::choose(dice, all, 20)
+            };
+            let from = if step > 0 && dice.chance(0.5) { table.clone() } else { name(SOURCE) };
+            let new =
+                Request { function, from, into: table.clone(), bundles, priority: 0, redo: None };
+            let past = (step > 0).then(|| dice.pick(&earlier[earlier.len().saturating_sub(4)..]));
+            let body = match (past, dice.within(0..=9)) {
+                (Some((run, Body::Function(old))), kind @ 0..=2) => {
+                    let redo = (kind > 0).then_some(run);
+                    Body::Function(Request { bundles: new.bundles, redo, ..old })
+                }
+                (Some((run, _)), 0..=4) => Body::Rollback(run),
+                (Some((to, _)), 5) => Body::Restore { table: table.clone(), to },
+                _ => Body::Function(new),
+            };
+            let run: RunId = name(&format!("step-{step}"));
+            let user = name(UserName::OPERATOR);
+            self.deeds.push((at, Deed::Submit { run: run.clone(), user, body: body.clone() }));
+            if !matches!(body, Body::Function(_)) && dice.chance(0.4) {
+                self.deeds.push((at + dice.spread(5..=1000), Deed::Cancel(run.clone())));
+                if dice.chance(0.5) {
+                    self.deeds.push((dice.within(at..=self.storm_ms), Deed::Resume(run.clone())));
+                }
+            }
+            earlier.push((run, body));
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! The runs behind each bundle's rows are those that stand, each once, or `table` marks the bundle.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use rebundle_catalog_core::read;
+use rebundle_catalog_core::records::{Table, TableKind};
+use rebundle_model::catalog_link::OpenKind;
+use rebundle_model::{BundleId, JobId, RunId, TableId};
+
+use super::{Oracle, Promise, Run, Verdict, ensure, of_run};
+use crate::coverage::Seen;
+use crate::env::state::Records;
+
+impl Oracle {
+    pub(super) fn covers(&self, undo: &RunId, id: &RunId) -> bool {
+        let (undo, run) = (&self.runs[undo], &self.runs[id].opened);
+        match &undo.open.kind {
+            OpenKind::Function { .. } => false,
+            OpenKind::Rollback(subject) => subject == id,
+            OpenKind::Restore(to) => {
+                undo.opened.table == run.table
+                    && self.runs[to].opened.seq < run.seq
+                    && run.seq < undo.opened.seq
+            }
+        }
+    }
+
+    /// A run stays undone while any rollback or restore that covers it stands.
+    pub(super) fn stands(&self, id: &RunId) -> bool {
+        !self.in_force.iter().any(|undo| self.covers(undo, id) && self.stands(undo))
+    }
+
+    /// A run, then the run that it redoes, and so on.
+    pub(super) fn origins<'a>(&'a self, id: &'a RunId) -> impl Iterator<Item = &'a RunId> {
+        let table = self.runs[id].opened.table;
+        std::iter::successors(Some(id), move |it| {
+            self.runs[*it].redoes().filter(|origin| self.runs[*origin].opened.table == table)
+        })
+    }
+
+    /// The jobs whose rows lie behind those of `job`, from itself down.
+    fn behind<'a>(&'a self, job: &'a JobId) -> impl Iterator<Item = &'a JobId> {
+        std::iter::successors(Some(job), |it| {
+            let run = &self.runs[&it.run];
+            self.content_at(run.opened.table, it.bundle, run.updates()?)
+        })
+    }
+
+    /// The updates that a run which opens now would be repeating: those of its function, if it is a
+    /// redo or they have stopped.
+    pub(super) fn repeated_by(&self, run: &Run) -> BTreeSet<RunId> {
+        let has_stopped =
+            |id, its: &Run| its.open.bundles.iter().any(|it| self.settled(id, it).is_none());
+        let repeated = self.runs.iter().filter(|(id, its)| {
+            its.function == run.function
+                && its.updates().is_some()
+                && (run.redoes().is_some() || has_stopped(id, its))
+        });
+        repeated.map(|(id, _)| id.clone()).collect()
+    }
+
+    pub(super) fn check_applied_once(&self, id: &JobId) -> Verdict {
+        let repeats = &self.runs[&id.run].repeats;
+        let twice = self.behind(id).skip(1).find(|it| repeats.contains(&it.run));
+        ensure!(twice.is_none(), Promise::Updates, "{id} repeats the change of {twice:?}");
+        Ok(())
+    }
+
+    /// Why a bundle's rows are not what its standing runs set out to make, if they are not.
+    fn flaw(&self, table: TableId, content: &JobId) -> Option<String> {
+        let (bundle, behind) = (content.bundle, self.behind(content).collect_vec());
+        let claims = self.claims(table, bundle).into_iter();
+        let replay = claims.take_while_inclusive(|it| self.runs[&it.run].updates().is_some());
+        if !replay.clone().eq(behind.iter().copied()) {
+            return Some(format!(
+                "it has {behind:?}, and a replay gives {:?}",
+                replay.collect_vec()
+            ));
+        }
+        let stopped_short = self.writers(table).into_iter().find(|(id, run)| {
+            let behind = || behind.iter().map(|it| &self.runs[&it.run]);
+            let takes_its_place = |other: &Run| {
+                other.opened.seq >= run.opened.seq
+                    && (other.updates().is_none() || run.updates().is_some())
+            };
+            let is_alike = |other: &Run| {
+                run.updates().is_none()
+                    && other.function == run.function
+                    && other.sources()[0].id == run.sources()[0].id
+            };
+            run.function.is_some()
+                && run.open.bundles.contains(bundle)
+                && of_run(&self.jobs, id).any(|(job, _)| self.has_committed(job))
+                && self.stands(id)
+                && !behind().any(takes_its_place)
+                && !behind().filter(|it| it.opened.seq < run.opened.seq).all(is_alike)
+        });
+        stopped_short.map(|(id, _)| format!("{id} has committed elsewhere, and not there"))
+    }
+
+    /// Whether the newest run to concern a bundle has written it whole.
+    fn is_fresh(&self, table: TableId, bundle: BundleId, content: &JobId) -> bool {
+        let mut writers = self.writers(table).into_iter();
+        let newest =
+            writers.rfind(|(_, it)| it.function.is_none() || it.open.bundles.contains(bundle));
+        newest.is_some_and(|(id, run)| *id == content.run && run.updates().is_none())
+    }
+
+    /// Holds what `table` would now say against the oracle's own account.
+    pub(super) fn check_marks(&mut self, table: TableId, all: &Records) -> Verdict {
+        let Table { name, kind: TableKind::Target(_), retired: None, .. } = &self.tables[&table]
+        else {
+            return Ok(());
+        };
+        let mut marks = read::detail(all, name).expect("it has that name").stale;
+        marks.retain(|it| !it.reason.starts_with("the source"));
+        for (&(_, bundle), swaps) in
+            self.swaps.range((table, BundleId(0))..=(table, BundleId(u64::MAX)))
+        {
+            let Some(content) = swaps.last().and_then(|it| it.content.as_ref()) else { continue };
+            if marks.iter().any(|it| it.blocks.overlaps(bundle.blocks())) {
+                let is_fresh = self.is_fresh(table, bundle, content);
+                ensure!(!is_fresh, Promise::Marks, "{content} has not cleared {marks:?}");
+            } else {
+                let flaw = self.flaw(table, content);
+                ensure!(flaw.is_none(), Promise::Marks, "bundle {bundle} is unmarked: {flaw:?}");
+            }
+        }
+        self.coverage.hit_if(!marks.is_empty(), Seen::HalfRewritten);
+        Ok(())
+    }
+}
