@@ -32,6 +32,7 @@ since a link's requests are handed over in order. It has not been timed on 42,00
 |---|---|
 | A rollback also undoes its subject's redos | A redo may be another user's, or cover other blocks |
 | **A redo is in the way of its origin's undo** | Unless the origin was undone before the redo was sent, which is how a run is brought back |
+| The same for a repair | Tried first. The repair could not be rolled back, as the file beneath it is lost, so nor could its origin. A repair now goes with its origin |
 | No redo ever replaces a newer run's rows | `redo THAT_RUN --blocks` is the documented way out of a stuck rollback |
 | **Only with `--blocks`** | The commands that `verify` and the web page print have those, and so carry `--repair` or `--spare-newer` |
 
@@ -47,3 +48,6 @@ the ID. Where the two give different tables, a repair takes the ID and any other
 Its oracle inverted undos just as the catalog did, and excused tables that had been published over. It now works out
 which runs stand from the promise alone, keeps the runs behind each bundle, and holds `table`'s marks against them after
 every write. Three scenarios in ten have a table with stopped updates, repeats, redos and cancelled undos.
+
+On the earlier logic, 70 of the first 1,500 seeds break it: 55 by a missing mark, 5 by an update applied twice, and 10
+by an undo's outcome. It has no repairs, inherited inputs or changes of columns that it checks; the catalog's own tests hold those.

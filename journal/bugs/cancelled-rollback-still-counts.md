@@ -10,6 +10,6 @@ run that it had named.
 **Fix:** An undo counts once it has settled a job, and before that only for its own jobs. That also covers one that is
 cancelled and not closed.
 
-**Test:** `an_undo_that_has_settled_nothing_counts_for_nothing_closed_or_not`.
+**Test:** `an_undo_that_has_settled_nothing_counts_for_nothing_closed_or_not`. It failed on the earlier logic.
 
 **Cost:** Loading a table's history reads one more record for each undo.

@@ -9,6 +9,6 @@
 
 **Fix:** It is refused for a free name that a table has had.
 
-**Test:** `a_submit_with_no_number_does_not_make_a_dropped_table_again`.
+**Test:** `a_submit_with_no_number_does_not_make_a_dropped_table_again`. It failed on the earlier logic.
 
 **Cost:** A program that drops a table and makes it again must reserve a `seq`.

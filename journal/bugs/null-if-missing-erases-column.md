@@ -10,6 +10,6 @@ that had it.
 **Fix:** The catalog refuses the open if the maker of any of its bundles wrote that column. A repair is instead held to
 the very rows that `verify` saw.
 
-**Test:** `a_column_is_left_null_only_where_the_rows_lack_it`.
+**Test:** `a_column_is_left_null_only_where_the_rows_lack_it`. It failed on the earlier logic.
 
 **Cost:** The open scans the run's bundles.

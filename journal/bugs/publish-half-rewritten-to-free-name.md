@@ -8,6 +8,6 @@
 
 **Fix:** It always runs.
 
-**Test:** `a_half_rewritten_table_takes_no_free_name_either`.
+**Test:** `a_half_rewritten_table_takes_no_free_name_either`. It failed on the earlier logic.
 
 **Cost:** None.

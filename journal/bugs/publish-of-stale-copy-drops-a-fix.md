@@ -9,6 +9,6 @@ were gone.
 
 **Fix:** `publish` refuses a table that lacks a change to the one that it replaces, also through tables between the two.
 
-**Test:** `a_copy_is_not_published_over_a_fix_that_it_lacks`.
+**Test:** `a_copy_is_not_published_over_a_fix_that_it_lacks`. It failed on the earlier logic.
 
 **Cost:** A publish scans the bundles of each target that the new table was made from, and of theirs.

@@ -9,6 +9,6 @@
 **Fix:** `publish` stores that table's inputs and last marks with the copy. For a copy that 0.2.0 published they are
 read from the old table while it is retained. After that nothing records them.
 
-**Test:** `a_source_is_followed_through_updates_and_published_copies`.
+**Test:** `a_source_is_followed_through_updates_and_published_copies`. It failed on the earlier logic.
 
 **Cost:** One record for each such publish, with a few ranges for each run.

@@ -9,6 +9,6 @@ function.
 
 **Fix:** It asks for the name that the table has now, and the catalog checks the table's ID at the open.
 
-**Test:** `a_redo_finds_its_tables_under_the_names_that_they_have_now`.
+**Test:** `a_redo_finds_its_tables_under_the_names_that_they_have_now`. It failed on the earlier logic.
 
 **Cost:** One more request. A redo into a dropped table needs `--into`.

@@ -9,6 +9,6 @@ was refused.
 
 **Fix:** An open only reserves field IDs. Columns and number types change in the swap of the rows that call for it.
 
-**Test:** `a_run_that_commits_nothing_changes_no_column`.
+**Test:** `a_run_that_commits_nothing_changes_no_column`. It failed on the earlier logic.
 
 **Cost:** Of two runs that add one name with different types, the second fails at its commit, and not at its submit.

@@ -8,6 +8,6 @@
 
 **Fix:** An open only reserves field IDs. Columns and number types change in the swap of the rows that call for it.
 
-**Test:** `a_run_that_commits_nothing_changes_no_column`.
+**Test:** `a_run_that_commits_nothing_changes_no_column`. It failed on the earlier logic.
 
 **Cost:** Each swap compares its run's columns with the table's.

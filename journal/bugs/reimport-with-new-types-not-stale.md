@@ -9,6 +9,6 @@ marked.
 
 **Fix:** If a column changes its type or goes, every bundle gets a new mark.
 
-**Test:** `the_same_files_under_other_types_are_other_rows`.
+**Test:** `the_same_files_under_other_types_are_other_rows`. It failed on the earlier logic.
 
-**Cost:** An append that widens a column's type also marks the older blocks.
+**Cost:** An append that widens a type other than an integer also marks the older blocks.

@@ -10,6 +10,6 @@ converted rows.
 **Fix:** A redo is refused if one of its sources is now the table that its run made. Such a bundle needs a function that
 makes its rows anew.
 
-**Test:** `an_update_is_redone_only_where_its_change_is_not_in_the_rows`.
+**Test:** `an_update_is_redone_only_where_its_change_is_not_in_the_rows`. It failed on the earlier logic.
 
 **Cost:** None.

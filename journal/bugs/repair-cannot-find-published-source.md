@@ -9,6 +9,6 @@ refused.
 
 **Fix:** A redo's sources are found by the IDs that its run recorded, and pinned under the names in its text.
 
-**Test:** `a_redo_finds_its_tables_under_the_names_that_they_have_now`.
+**Test:** `a_redo_finds_its_tables_under_the_names_that_they_have_now`. It failed on the earlier logic.
 
 **Cost:** None.

@@ -10,6 +10,6 @@ bug left in.
 **Fix:** A redo is refused where a newer standing run has yet to write. `verify` adds `--repair RUN`, which is refused
 once another run has written there. With no `--blocks`, a redo replaces no newer run's rows.
 
-**Test:** `a_redo_takes_no_newer_runs_place_unasked`.
+**Test:** `a_redo_takes_no_newer_runs_place_unasked`. It failed on the earlier logic.
 
 **Cost:** A stopped newer run must be finished, rolled back or closed before an older one is redone on its blocks.

@@ -9,6 +9,6 @@ undo.
 
 **Fix:** A restore of a free name passes over publishes that replaced nothing.
 
-**Test:** `a_publish_whose_table_has_moved_on_hides_no_earlier_drop`.
+**Test:** `a_publish_whose_table_has_moved_on_hides_no_earlier_drop`. It failed on the earlier logic.
 
 **Cost:** None.

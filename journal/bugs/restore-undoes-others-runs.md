@@ -8,6 +8,6 @@
 
 **Fix:** The catalog checks the owner of each later run that stands or could go on, when the restore opens.
 
-**Test:** `only_the_operator_restores_over_the_runs_of_others`.
+**Test:** `only_the_operator_restores_over_the_runs_of_others`. It failed on the earlier logic.
 
 **Cost:** On a shared table, a restore over the runs of others needs the operator.

@@ -7,8 +7,9 @@ rows.
 
 **Cause:** Nothing recorded that the repair stood in for that run.
 
-**Fix:** A redo records its origin, and is in the way of that run's undo, as an update is.
+**Fix:** A redo records its origin. A repair is undone with it, and any other redo is in the way of its undo, as an
+update is. `a_repair_is_rolled_back_with_its_run_and_comes_back_with_it` holds the first.
 
-**Test:** `a_run_is_not_rolled_back_from_under_its_repair`.
+**Test:** `a_run_is_not_rolled_back_from_under_its_redo`.
 
-**Cost:** The redo must be rolled back first. Redos that 0.2.0 made name no origin.
+**Cost:** A plain redo must be rolled back first. Redos that 0.2.0 made name no origin.

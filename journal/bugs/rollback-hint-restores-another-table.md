@@ -9,6 +9,6 @@ dropped table.
 
 **Fix:** The hint names a restore only if that would give this very table its name back.
 
-**Test:** `a_refused_rollback_names_only_a_restore_that_brings_its_table_back`.
+**Test:** `a_refused_rollback_names_only_a_restore_that_brings_its_table_back`. It failed on the earlier logic.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** When an undo finishes, or a run that gives a lost type, each column gets the type that all its rows have.
 
-**Test:** `a_column_has_a_number_type_just_while_all_its_rows_do`.
+**Test:** `a_column_has_a_number_type_just_while_all_its_rows_do`. It failed on the earlier logic.
 
 **Cost:** Such a run scans the table's bundles when it finishes.

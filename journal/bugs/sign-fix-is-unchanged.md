@@ -10,6 +10,6 @@ wrong numbers was not stale.
 **Fix:** A swap compares the two makers' number types, and counts a difference as a change of rows. The files are still
 kept, and the run's status counts them as `unchanged`.
 
-**Test:** `the_same_bytes_as_other_numbers_are_changed_rows`.
+**Test:** `the_same_bytes_as_other_numbers_are_changed_rows`. It failed on the earlier logic.
 
 **Cost:** One more record read for each earlier maker in a request.

@@ -8,6 +8,6 @@
 
 **Fix:** The sources' IDs must be equal too.
 
-**Test:** `a_stopped_rerun_mixes_rows_if_it_reads_another_source`.
+**Test:** `a_stopped_rerun_mixes_rows_if_it_reads_another_source`. It failed on the earlier logic.
 
 **Cost:** None.

@@ -9,6 +9,6 @@
 **Fix:** An update is refused where the basis holds a stopped update with its digest, or any update that is still
 unfinished elsewhere.
 
-**Test:** `a_stopped_update_is_applied_to_no_block_twice`.
+**Test:** `a_stopped_update_is_applied_to_no_block_twice`. It failed on the earlier logic.
 
 **Cost:** To apply a function twice on purpose after it once stopped, its text must differ.

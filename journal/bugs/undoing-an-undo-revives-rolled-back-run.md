@@ -8,6 +8,6 @@
 
 **Fix:** A run stands unless a standing undo covers it.
 
-**Test:** `a_run_stays_undone_while_any_undo_of_it_stands`.
+**Test:** `a_run_stays_undone_while_any_undo_of_it_stands`. It failed on the earlier logic.
 
 **Cost:** A stored table whose run was revived in that way now shows as half rewritten.

@@ -10,6 +10,6 @@ went.
 **Fix:** A standing run that has committed anything marks each of its bundles whose basis has neither it nor a newer
 whole write.
 
-**Test:** `what_a_fix_has_left_stays_marked_whatever_becomes_of_the_rest`.
+**Test:** `what_a_fix_has_left_stays_marked_whatever_becomes_of_the_rest`. It failed on the earlier logic.
 
 **Cost:** Some stored tables newly show as half rewritten. A run over those blocks clears that.

@@ -8,6 +8,6 @@
 
 **Fix:** Those of every run in the basis are.
 
-**Test:** `a_source_is_followed_through_updates_and_published_copies`.
+**Test:** `a_source_is_followed_through_updates_and_published_copies`. It failed on the earlier logic.
 
 **Cost:** None.

@@ -9,6 +9,6 @@ them.
 
 **Fix:** An update may read only what a stopped update left, and takes the place of no whole write.
 
-**Test:** `no_update_reads_what_a_fix_has_left`.
+**Test:** `no_update_reads_what_a_fix_has_left`. It failed on the earlier logic.
 
 **Cost:** None.

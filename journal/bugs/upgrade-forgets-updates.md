@@ -9,6 +9,6 @@ stayed.
 
 **Fix:** Such an update rests on the newest older run that stood and had got to the bundle.
 
-**Test:** `an_update_of_format_1_rests_on_the_run_that_had_got_there`.
+**Test:** `an_update_of_format_1_rests_on_the_run_that_had_got_there`. It failed on the earlier logic.
 
 **Cost:** Loading the history of such a table reads the older runs' records, and the jobs of those that stopped.

@@ -90,7 +90,9 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             newer.extend(held.filter(|held| held.seq > run.opened.seq).map(|held| held.job.run));
         }
         for (run, _) in runs::load_many(self.txn, newer.iter())?.values() {
-            entangled.extend(run.builds_on_target().then_some(run.opened.table));
+            let writer = self.txn.find(&keys::writer(run.opened.table, run.opened.seq))?;
+            let is_repair = writer.is_some_and(|it| it.recipe().is_some_and(|it| it.is_repair));
+            entangled.extend((run.builds_on_target() || is_repair).then_some(run.opened.table));
         }
         for table in entangled {
             self.histories.insert(table, History::load(self.txn, table)?);

@@ -213,13 +213,13 @@ pub(crate) fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
 }
 
 /// A run stands unless a standing undo covers it. A rollback covers its subject, and a restore all
-/// that came after its subject. `writers` are oldest first.
+/// that came after its subject. A repair goes with its origin. `writers` are oldest first.
 fn undoers<'a>(
-    writers: impl DoubleEndedIterator<Item = &'a Writer>,
+    writers: impl DoubleEndedIterator<Item = &'a Writer> + Clone,
     idle: &BTreeSet<RunSeq>,
 ) -> BTreeMap<RunSeq, RunSeq> {
     let (mut undoers, mut restore) = (BTreeMap::new(), None::<(RunSeq, RunSeq)>);
-    for &Writer { seq, ref act, .. } in writers.rev() {
+    for &Writer { seq, ref act, .. } in writers.clone().rev() {
         if let Some((_, by)) = restore.filter(|(to, _)| *to < seq) {
             let undoer = undoers.entry(seq).or_insert(by);
             *undoer = by.max(*undoer);
@@ -229,6 +229,12 @@ fn undoers<'a>(
             Act::Function(_) => {}
             Act::Rollback(undone) => _ = undoers.entry(undone).or_insert(seq),
             Act::Restore(to) => restore = Some((to, seq)),
+        }
+    }
+    for writer in writers {
+        let origin = writer.recipe().filter(|it| it.is_repair).and_then(|it| it.redo_of);
+        if let Some(&by) = origin.and_then(|it| undoers.get(&it)) {
+            undoers.entry(writer.seq).or_insert(by);
         }
     }
     undoers

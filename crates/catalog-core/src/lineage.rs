@@ -122,13 +122,24 @@ fn import_marks(records: &dyn Records, id: TableId, version: TableVersion) -> Re
     Ok(covered.ranges().iter().map(|it| (it.start..it.end, version.0)).collect())
 }
 
-/// Whether a file gives the same values in both versions of a source. A column that is new, or had
-/// no type for want of values, comes from other files.
+/// Whether a file gives the same values in both versions of a source. Other files may have brought a
+/// new column, a wider integer, or the first values of a column that had no type.
 fn reads_alike(old: &Table, new: &Table) -> bool {
     let (TableKind::Imported(before), TableKind::Imported(after)) = (&old.kind, &new.kind) else {
         panic!("a target was imported")
     };
-    let is_kept = |column: &SourceColumn| column.ty == "Null" || after.contains(column);
+    let is_integer = |it: &SourceColumn| {
+        it.ty
+            .trim_start_matches('U')
+            .strip_prefix("Int")
+            .is_some_and(|bits| bits.parse::<u8>().is_ok())
+    };
+    let is_kept = |column: &SourceColumn| {
+        after
+            .iter()
+            .filter(|it| it.name == column.name)
+            .any(|it| it == column || column.ty == "Null" || (is_integer(it) && is_integer(column)))
+    };
     old.block_column == new.block_column && before.iter().all(is_kept)
 }
 

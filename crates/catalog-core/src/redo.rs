@@ -131,7 +131,8 @@ impl Newcomer<'_> {
             ));
         }
         let held_by = read::run(self.records, holder)?.opened;
-        let fit = bases.bundles(wanted, |basis| {
+        let made = wanted.intersection(&history.get(origin).bundles);
+        let fit = bases.bundles(&made, |basis| {
             let age = |run: RunSeq| history.age(run);
             held_by.table == self.table.id
                 && history

@@ -279,8 +279,11 @@ pub fn finish(
     if table.retired.is_none() {
         revisions::raise(txn, keys::name_revision(&table.name))?;
     }
-    if progress.first_swap.is_some() {
+    let version = table.version;
+    if progress.settled > 0 {
         evolution::settle(txn, table, run)?;
+    }
+    if progress.first_swap.is_some() || table.version > version {
         let finished = FinishedRun { run: id.clone(), version: table.version, at: txn.now };
         txn.put(keys::finished_run(table.id, table.version, id), &finished);
         txn.note(Note::Finished(id.clone(), table.id));

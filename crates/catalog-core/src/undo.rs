@@ -62,9 +62,10 @@ impl Obstacle {
                 ),
                 too(run),
             ),
-            Self::Redo(run) => {
-                (format!("run `{run}` has made the rows to undo again here"), too(run))
-            }
+            Self::Redo(run) => (
+                format!("run `{run}` has made the rows to undo again here"),
+                format!("{}, or {RERUN}", too(run)),
+            ),
             Self::Superseded(run) => (
                 due(run, "it was superseded before it made them"),
                 format!("{}, or roll that run back too", redo(run)),

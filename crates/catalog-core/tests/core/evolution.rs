@@ -145,3 +145,14 @@ fn the_same_bytes_as_other_numbers_are_changed_rows() {
         assert_eq!(catalog.stale("volume").len(), stale);
     }
 }
+
+#[test]
+fn an_undo_takes_columns_back_though_a_newer_run_has_replaced_all_their_rows() {
+    let mut catalog = Harness::new();
+    catalog.write("first", "swaps", 0..1, 1);
+    catalog.open_with("wide", 0..1, &[column("fee", ColumnType::Int)]);
+    catalog.open("narrow", "swaps", 0..1);
+    assert_eq!(["wide", "narrow"].map(|run| catalog.land(run, 0)), [committed(7), committed(7)]);
+    catalog.roll_back("wide");
+    assert_eq!(catalog.more(), []);
+}

@@ -121,11 +121,12 @@ fn the_same_files_under_other_types_are_other_rows() {
     let mut catalog = decoded();
     catalog.import_again(|it| {
         let mut new = it.columns[0].clone();
-        new.name = "value".into();
+        (new.name, new.ty) = ("value".into(), "Binary".into());
+        it.columns[0].ty = "Int64".into();
         it.columns.push(new);
     });
     assert_eq!(catalog.stale("swaps"), NONE);
-    catalog.import_again(|it| it.columns[0].ty = "Int32".into());
+    catalog.import_again(|it| it.columns[1].ty = "LittleEndian".into());
     assert_eq!(catalog.stale("swaps"), ["0:3000 the source `logs` has changed"]);
 }
 

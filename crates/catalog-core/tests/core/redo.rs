@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use rebundle_catalog_core::{Result, read, redo};
+use rebundle_catalog_core::{Answer, Command, Result, read, redo};
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
 use rebundle_model::schema::ColumnType;
@@ -93,13 +93,36 @@ fn a_redo_takes_no_newer_runs_place_unasked() {
 }
 
 #[test]
-fn a_run_is_not_rolled_back_from_under_its_repair() {
+fn a_repair_is_rolled_back_with_its_run_and_comes_back_with_it() {
+    let mut catalog = decoded();
+    catalog.write("bad", "swaps", 0..3, 2);
+    catalog.bucket.retain(|key, _| !key.contains("/bad.2000."));
+    catalog.redo("mend", repair("bad", "bad"), "logs", 2..3).unwrap();
+    catalog.roll_back("bad");
+    let written = read::detail(&catalog.state, &id("swaps")).unwrap().written;
+    assert!(written.iter().all(|it| it.run == id("bug")));
+    assert_eq!(catalog.roll_back("undo-bad"), [committed(2), committed(2), committed(7)]);
+}
+
+#[test]
+fn a_run_that_arrives_after_a_repair_of_older_rows_is_not_done_there() {
+    let mut catalog = decoded();
+    let reserve = Command::Reserve { run: id("fix"), user: id("ada"), on_arrival: false };
+    let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
+    catalog.redo("mend", repair("bug", "bug"), "logs", 0..1).unwrap();
+    let fix = catalog.submit("fix", "swaps", 0..1, columns(), &["logs"]);
+    catalog.try_open(&Open { seq: Some(seq), ..fix }).unwrap();
+    assert_conflict(&catalog.land("fix", 0), "lack this run's change");
+}
+
+#[test]
+fn a_run_is_not_rolled_back_from_under_its_redo() {
     let mut catalog = decoded();
     catalog.derive("bad", "logs", "swaps", 0..3);
-    catalog.redo("mend", repair("bad", "bad"), "logs", 2..3).unwrap();
+    catalog.redo("again", of("bad"), "logs", 2..3).unwrap();
     let problem = catalog.open_rollback("undo", "bad").unwrap_err();
-    assert!(problem.hint.unwrap().ends_with("`rebundle rollback mend`"));
-    catalog.roll_back("mend");
+    assert!(problem.hint.unwrap().contains("`rebundle rollback again`"));
+    catalog.roll_back("again");
     catalog.roll_back("bad");
     catalog.redo("meant", of("bad"), "logs", 0..3).unwrap();
     assert_eq!(catalog.stale("swaps"), NONE);
