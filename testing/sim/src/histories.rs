@@ -7,8 +7,33 @@ use crate::function::{Behaviour, Effect, Flaw, Shape};
 use crate::scenario::{Body, Deed, FIRST_SUBMIT_MS, Request, SOURCE, Scenario, name};
 
 const STEPS: u64 = 12;
+/// This run's submit is always slow to arrive.
+pub const HELD_UP: &str = "held-up";
 
 impl Scenario {
+    /// A rollback arrives after a later one has put its run's rows back. Chance seldom brings that.
+    pub(crate) fn add_late_rollback(&mut self, dice: &mut Dice) {
+        let (bundles, into) = (0..self.bundles.min(4), name::<TableName>("overtaken"));
+        let mut run = || {
+            let function = Behaviour::choose(dice, bundles.end, 20);
+            let function =
+                Behaviour { flaw: None, columns: Shape::Usual, row_every: Some(1), ..function };
+            let (from, into, bundles) = (name(SOURCE), into.clone(), bundles.clone());
+            Body::Function(Request { function, from, into, bundles, priority: 0, redo: None })
+        };
+        let undo = |run| Body::Rollback(name(run));
+        let (gap, user) = (self.storm_ms / 5, name::<UserName>(UserName::OPERATOR));
+        for (at, run, body) in [
+            (0, "under", run()),
+            (gap, "over", run()),
+            (2 * gap, HELD_UP, undo("under")),
+            (2 * gap + 500, "undo-over", undo("over")),
+        ] {
+            let deed = Deed::Submit { run: name(run), user: user.clone(), body };
+            self.deeds.push((FIRST_SUBMIT_MS + at, deed));
+        }
+    }
+
     pub(crate) fn add_history(&mut self, dice: &mut Dice) {
         let (table, all) = (name::<TableName>("tangled"), self.bundles.min(4));
         let mut earlier: Vec<(RunId, Body)> = Vec::new();

@@ -173,6 +173,8 @@ impl Scenario {
             let dice = &mut Dice::new(seed, HISTORY_STREAM);
             if dice.chance(0.3) {
                 scenario.add_history(dice);
+            } else if dice.chance(0.15) {
+                scenario.add_late_rollback(dice);
             }
         }
         scenario

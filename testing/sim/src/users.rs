@@ -12,6 +12,7 @@ use crate::coverage::Seen;
 use crate::dice::Dice;
 use crate::env::{Env, Event, Role};
 use crate::function::BLOCK_COLUMN;
+use crate::histories::HELD_UP;
 use crate::nodes::{catalog, scheduler};
 use crate::scenario::{Deed, SOURCE, Scenario, name};
 
@@ -128,7 +129,9 @@ impl Env<'_> {
 
     fn send_submit(&mut self, index: usize, deed: Deed) {
         self.oracle.submit_sent(index);
-        let ms = self.submit_travels();
+        let is_held_up = matches!(&deed, Deed::Submit { run, .. } if run.as_str() == HELD_UP);
+        let until = if is_held_up { self.scenario.storm_ms * 3 / 4 } else { 0 };
+        let ms = self.submit_travels().max(until.saturating_sub(self.now));
         self.tell_scheduler(ms, index, deed);
     }
 

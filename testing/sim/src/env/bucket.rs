@@ -119,9 +119,13 @@ impl Env<'_> {
                 Sighting::Found { bytes, etag: ETAG.into() }
             }
             Some(Object::Damaged | Object::Listing(_)) => {
+                self.oracle.found_bad(key);
                 Sighting::Found { bytes: BYTES_PER_ROW, etag: "other".into() }
             }
-            None => Sighting::NotFound,
+            None => {
+                self.oracle.denied(key);
+                Sighting::NotFound
+            }
         }
     }
 

@@ -132,7 +132,15 @@ impl Oracle {
     }
 
     pub fn denied(&mut self, key: &str) {
-        *self.false_404s.entry(key.into()).or_default() += 1;
+        let denials = self.denials.entry(key.into()).or_default();
+        *denials += 1;
+        if *denials >= DENIALS_THAT_CONVINCE {
+            self.found_bad(key);
+        }
+    }
+
+    pub fn found_bad(&mut self, key: &str) {
+        self.convictions.insert(key.into(), self.commits.len());
     }
 
     pub fn has_committed(&self, job: &JobId) -> bool {
@@ -148,9 +156,11 @@ impl Oracle {
         self.sightings.get(key).is_some_and(|sent| *sent > self.sent_after[job])
     }
 
-    pub(super) fn seemed_bad(&self, key: &str, bucket: &Bucket) -> bool {
-        !matches!(bucket.objects.get(key), Some(Object::Rows(_)))
-            || self.false_404s.get(key).is_some_and(|times| *times >= DENIALS_THAT_CONVINCE)
+    /// Whether a lookup has shown one of them to be bad since the job's commit was first sent. What
+    /// the bucket holds now is no evidence, since a late copy may have made a lost file again.
+    pub(super) fn seemed_bad(&self, files: &[DataFile], job: &JobId) -> bool {
+        let mut convictions = files.iter().filter_map(|file| self.convictions.get(&file.key));
+        convictions.any(|sent| *sent > self.sent_after[job])
     }
 
     pub fn deleted(&mut self, now: UnixMillis, key: &str) -> Verdict {

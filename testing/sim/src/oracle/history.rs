@@ -72,7 +72,12 @@ impl Oracle {
         let (bundle, behind) = (content.bundle, self.behind(content).collect_vec());
         let claims = self.claims(table, bundle).into_iter();
         let replay = claims.take_while_inclusive(|it| self.runs[&it.run].updates().is_some());
-        if !replay.clone().eq(behind.iter().copied()) {
+        // One function over one table writes rows of one kind, whichever run it was.
+        let kind = |job: &JobId| {
+            let run = &self.runs[&job.run];
+            (run.function, run.sources()[0].id, run.updates().map(|_| job.clone()))
+        };
+        if !replay.clone().map(kind).eq(behind.iter().copied().map(kind)) {
             return Some(format!(
                 "it has {behind:?}, and a replay gives {:?}",
                 replay.collect_vec()

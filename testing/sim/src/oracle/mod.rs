@@ -132,7 +132,10 @@ pub struct Oracle {
     /// Results whose rows were only digested. They are dropped if the bundle has changed.
     fileless: BTreeSet<(TaskId, JobId, Span)>,
     uploads: BTreeSet<String>,
-    false_404s: BTreeMap<String, u32>,
+    /// How many lookups were told that each file is missing, truly or not.
+    denials: BTreeMap<String, u32>,
+    /// How many jobs had been sent when a lookup last gave cause to call each file bad.
+    convictions: BTreeMap<String, usize>,
     /// How many jobs had been sent when a lookup last found each file sound.
     sightings: BTreeMap<String, usize>,
 

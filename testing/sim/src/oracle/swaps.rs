@@ -68,7 +68,7 @@ impl Oracle {
                     && its.manifest == Manifest::Restore
                     && matches!(its.outcome, Outcome::Failed { .. } | Outcome::Conflicted { .. })
             }) {
-                let verdict = self.check_refusal_in_any_view(failed, its, &newly, bucket);
+                let verdict = self.check_refusal_in_any_view(failed, its, &newly);
                 explained.extend(verdict.ok().map(|()| failed));
             }
             self.note_outcome(id, job)?;
@@ -95,7 +95,7 @@ impl Oracle {
         }
         self.note_rows_at_stake();
         for (id, job) in write.jobs.iter().filter(|(id, _)| !explained.contains(id)) {
-            self.check_refusal_in_any_view(id, job, &newly, bucket)?;
+            self.check_refusal_in_any_view(id, job, &newly)?;
         }
         for (table, bundle) in touched {
             let stored = write.partitions.get(&(table, bundle));
@@ -117,10 +117,9 @@ impl Oracle {
         id: &JobId,
         job: &Job,
         newly: &BTreeSet<RunId>,
-        bucket: &Bucket,
     ) -> Verdict {
         let views = self.views(&id.run, newly).into_iter();
-        let verdicts = views.map(|view| self.in_view(view, |it| it.check_refusal(id, job, bucket)));
+        let verdicts = views.map(|view| self.in_view(view, |it| it.check_refusal(id, job)));
         verdicts.find_or_last(Result::is_ok).expect("there is a view")
     }
 
@@ -296,7 +295,7 @@ impl Oracle {
     }
 
     /// A job is superseded or failed only for a reason that is true.
-    fn check_refusal(&mut self, id: &JobId, job: &Job, bucket: &Bucket) -> Verdict {
+    fn check_refusal(&mut self, id: &JobId, job: &Job) -> Verdict {
         let run = &self.runs[&id.run];
         match (&job.outcome, &job.manifest) {
             (Outcome::Committed { .. }, _) => {}
@@ -305,17 +304,16 @@ impl Oracle {
             (Outcome::Conflicted { .. }, _) => self.check_conflicted(id)?,
             (Outcome::Failed { .. }, Manifest::Files(files) | Manifest::Digested { files, .. }) => {
                 ensure!(
-                    files.iter().any(|file| self.seemed_bad(&file.key, bucket)),
+                    self.seemed_bad(files, id),
                     Promise::Rule4,
                     "{id} failed, though its files are sound"
                 )
             }
-            (Outcome::Failed { .. }, Manifest::Unchanged(_)) => self.check_not_kept(id, bucket)?,
+            (Outcome::Failed { .. }, Manifest::Unchanged(_)) => self.check_not_kept(id)?,
             (Outcome::Failed { .. }, Manifest::Restore) => {
                 let due = self.due(run.opened.table, id.bundle);
-                let mut files = due.iter().flat_map(|job| self.files(job));
                 ensure!(
-                    files.any(|file| self.seemed_bad(&file.key, bucket)),
+                    due.is_some_and(|due| self.seemed_bad(self.files(&due), id)),
                     Promise::Rule4,
                     "{id} failed, though the files to put back are sound"
                 );

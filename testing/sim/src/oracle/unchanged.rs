@@ -7,7 +7,6 @@ use rebundle_model::job::Manifest;
 
 use super::{Oracle, Promise, Verdict, Violation, ensure};
 use crate::coverage::Seen;
-use crate::env::bucket::Bucket;
 
 impl Oracle {
     /// The job under whose prefix this one's rows are.
@@ -54,14 +53,13 @@ impl Oracle {
     }
 
     /// Call it once the write's swaps are noted. The job was decided before or after any of them.
-    pub(super) fn check_not_kept(&mut self, id: &JobId, bucket: &Bucket) -> Verdict {
+    pub(super) fn check_not_kept(&mut self, id: &JobId) -> Verdict {
         let table = &self.tables[&self.runs[&id.run].opened.table];
         let history = self.history(table.id, id.bundle);
         let earlier = history.iter().rposition(|swap| swap.version < table.version);
         let mut held = history[earlier.unwrap_or(0)..].iter().map(|swap| swap.content.as_ref());
         let could_keep = |held: &JobId| {
-            self.have_same_rows([id, held])
-                && !self.files(held).iter().any(|file| self.seemed_bad(&file.key, bucket))
+            self.have_same_rows([id, held]) && !self.seemed_bad(self.files(held), id)
         };
         ensure!(
             history.is_empty() || !held.all(|held| held.is_some_and(could_keep)),
