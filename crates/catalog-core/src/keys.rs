@@ -93,6 +93,10 @@ pub fn last_revision() -> Key<u64> {
     key("last-revision".into())
 }
 
+pub fn restored_at() -> Key<UnixMillis> {
+    key("restored-at".into())
+}
+
 pub fn faults_revision() -> Key<u64> {
     key("faults-revision".into())
 }

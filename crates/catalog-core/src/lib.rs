@@ -26,6 +26,7 @@ pub mod records;
 pub mod redo;
 mod reservations;
 pub mod restore;
+pub mod restored;
 mod revisions;
 mod runs;
 mod shrink;
@@ -47,7 +48,7 @@ pub use messages::{Action, Answer, CheckId, Command, Edit, Event, Note, Peer};
 #[cfg(feature = "sabotage")]
 pub use probes::Sabotage;
 pub use probes::{Rare, Sabotaged};
-pub use staged::Sighting;
+pub use staged::{Lookup, Sighting};
 pub use store::Records;
 
 /// A refusal, or with [`ProblemKind::Unavailable`] a failure to read the records.

@@ -13,7 +13,7 @@ use rebundle_model::catalog_link::{
     RequestBody, RequestId,
 };
 use rebundle_model::digest::DigestKey;
-use rebundle_model::job::DataFile;
+use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
 use rebundle_model::{JobId, Problem, Tick};
@@ -21,7 +21,7 @@ use rebundle_model::{JobId, Problem, Tick};
 use crate::commit::CommitTxn;
 use crate::faults::{self, Fate, FaultPlayer};
 use crate::probes::Sabotage;
-use crate::staged::{Checked, Suspects};
+use crate::staged::{Checked, Lookup, Suspects};
 use crate::txn::{Batch, Txn};
 use crate::{
     Action, Answer, CheckId, Command, Edit, Event, Note, Peer, Rare, Records, Result, Sabotaged,
@@ -203,14 +203,20 @@ impl Catalog {
     }
 
     fn check(&mut self, at: Moment, request: JobsRequest) {
-        let files = request.admitted.iter().flat_map(|(_, files)| files);
-        let keys: Vec<String> = files.map(|file| file.key.clone()).collect();
-        if keys.is_empty() {
+        let mut lookups = Vec::new();
+        for (index, files) in &request.admitted {
+            let Commit { job, manifest, .. } = &request.commits[*index];
+            let kept_by = matches!(manifest, Manifest::Unchanged(_)).then_some(job);
+            lookups.extend(
+                files.iter().map(|it| Lookup { file: it.clone(), kept_by: kept_by.cloned() }),
+            );
+        }
+        if lookups.is_empty() {
             return self.decide(at, request, Vec::new(), 0);
         }
         self.serial += 1;
         self.checking.insert(CheckId(self.serial), (at.now.tick, request));
-        self.actions.push(Action::CheckFiles(CheckId(self.serial), keys));
+        self.actions.push(Action::CheckFiles(CheckId(self.serial), lookups));
     }
 
     fn decide(

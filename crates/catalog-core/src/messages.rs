@@ -11,7 +11,7 @@ use rebundle_model::state::{Change, Ticket};
 use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
 
 use crate::records::{Offer, Sweep};
-use crate::{Rare, Result, Sighting};
+use crate::{Lookup, Rare, Result, Sighting};
 
 /// Where a reply or an answer goes. The driver chooses the numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,7 +26,7 @@ pub enum Event {
     Request(Peer, Request),
     /// From a user or the collector.
     Command(Peer, Command),
-    /// One sighting for each key of [`Action::CheckFiles`], in order.
+    /// One sighting for each file of [`Action::CheckFiles`], in order.
     FilesChecked(CheckId, Vec<Sighting>),
     /// This batch and all earlier ones are durable, and the records show them.
     Durable(Ticket),
@@ -99,8 +99,8 @@ pub enum Answer {
 pub enum Action {
     /// Write these atomically, after all earlier batches, then report [`Event::Durable`].
     Persist(Ticket, Vec<Change>),
-    /// Look these keys up in the data bucket, then report [`Event::FilesChecked`].
-    CheckFiles(CheckId, Vec<String>),
+    /// Look these files up in the data bucket, then report [`Event::FilesChecked`].
+    CheckFiles(CheckId, Vec<Lookup>),
     /// Before sending a `Described`, store [`crate::read::listing`] of each of its sources.
     Reply(Peer, Reply),
     Answer(Peer, Result<Answer>),

@@ -22,7 +22,9 @@ pub fn raise(txn: &mut Txn, subject: Key<u64>) -> Result<()> {
 /// that goes on to be refused or to change nothing: its answer must settle an earlier try too.
 pub fn claim(txn: &mut Txn, subjects: &[Key<u64>], seen: u64) -> Result<bool> {
     let changed = txn.find_many(subjects.iter().cloned())?.into_iter().flatten().max();
-    let is_current = (changed.unwrap_or_default()..=read::revision(txn)?).contains(&seen);
+    let now = read::revision(txn)?;
+    let is_current =
+        (changed.unwrap_or_default().max(crate::restored::era_of(now))..=now).contains(&seen);
     if is_current {
         subjects.iter().try_for_each(|subject| raise(txn, subject.clone()))?;
     }

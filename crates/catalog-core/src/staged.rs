@@ -10,10 +10,24 @@ use rebundle_model::{JobId, TableId, Tick, layout};
 /// A suspect that nobody has looked at for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
 
-/// What one `HEAD` of a key found.
+/// A file that a commit would swap in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lookup {
+    pub file: DataFile,
+    /// The job that made its rows again and would keep it. It is then read, since damage on the
+    /// store's disk changes neither size nor ETag.
+    pub kept_by: Option<JobId>,
+}
+
+/// What one [`Lookup`] found.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Sighting {
-    Found { bytes: u64, etag: String },
+    Found {
+        bytes: u64,
+        etag: String,
+    },
+    /// It was read, and its bytes are not the recorded ones.
+    Damaged,
     NotFound,
     StoreError,
 }
@@ -69,6 +83,9 @@ impl Suspects {
         let key = &file.key;
         match sighting {
             Sighting::StoreError => Verdict::Unchecked,
+            Sighting::Damaged => {
+                Verdict::Bad(format!("file {key} has changed since it was uploaded"))
+            }
             Sighting::Found { bytes, etag } => {
                 self.0.remove(key);
                 if bytes != file.bytes {

@@ -7,7 +7,9 @@ use axum::Router;
 use axum::extract::State;
 use axum::routing::{get, post, put};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, Sighting, coverage, read};
+use rebundle_catalog_core::{
+    Answer, Command, Edit, Lookup, Records, Result, Sighting, coverage, read,
+};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::tables::{
@@ -261,8 +263,8 @@ async fn refuse_if_damaged(shared: &Shared, table: TableName) -> Result<()> {
     };
     let files: Vec<_> = partitions.into_iter().flat_map(|partition| partition.files).collect();
     for files in files.chunks(PUBLISH_LOOKUPS_AT_ONCE) {
-        let keys = files.iter().map(|file| file.key.clone()).collect();
-        for (file, sighting) in files.iter().zip(shared.bucket.clone().look_up(keys).await) {
+        let lookups = files.iter().map(|it| Lookup { file: it.clone(), kept_by: None }).collect();
+        for (file, sighting) in files.iter().zip(shared.bucket.clone().look_up(lookups).await) {
             let flaw = match sighting {
                 Sighting::Found { bytes, etag }
                     if (bytes, etag.trim_matches('"'))
@@ -270,7 +272,7 @@ async fn refuse_if_damaged(shared: &Shared, table: TableName) -> Result<()> {
                 {
                     continue;
                 }
-                Sighting::Found { .. } => "has changed",
+                Sighting::Found { .. } | Sighting::Damaged => "has changed",
                 Sighting::NotFound => "is missing",
                 Sighting::StoreError => {
                     return Err(bucket::failed(format_args!("no answer about {}", file.key)));

@@ -13,12 +13,14 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
-use rebundle_catalog_core::{Result, Sighting};
+use rebundle_catalog_core::{Lookup, Result, Sighting};
 use rebundle_model::Problem;
 use rebundle_model::api::tables::Upload;
 use rebundle_node::Node;
 use rebundle_s3::ErrorKind;
 use tokio::sync::Semaphore;
+
+use crate::contents::Contents;
 
 /// At 25 ms each, this allows 20,000 a second.
 const LOOKUPS_AT_ONCE: usize = 512;
@@ -31,6 +33,7 @@ pub struct Bucket {
     pub name: String,
     pub store: AmazonS3,
     lookups: Semaphore,
+    contents: Contents,
 }
 
 impl Bucket {
@@ -39,16 +42,31 @@ impl Bucket {
             name: node.settings().store.bucket.clone(),
             store: node.store().clone(),
             lookups: Semaphore::new(LOOKUPS_AT_ONCE),
+            contents: Contents::new(node.store().clone()),
         }
     }
 
-    /// One sighting for each key, in order.
-    pub async fn look_up(self: Arc<Self>, keys: Vec<String>) -> Vec<Sighting> {
-        let tasks = keys.into_iter().map(|key| tokio::spawn(self.clone().sight(key)));
+    /// One sighting for each file, in order.
+    pub async fn look_up(self: Arc<Self>, lookups: Vec<Lookup>) -> Vec<Sighting> {
+        let tasks = lookups.into_iter().map(|it| tokio::spawn(self.clone().examine(it)));
         join_all(tasks).await.into_iter().map(|it| it.unwrap_or(Sighting::StoreError)).collect()
     }
 
-    async fn sight(self: Arc<Self>, key: String) -> Sighting {
+    async fn examine(self: Arc<Self>, lookup: Lookup) -> Sighting {
+        let is_recorded = |etag: &str| etag.trim_matches('"') == lookup.file.etag.trim_matches('"');
+        match self.sight(lookup.file.key.clone()).await {
+            Sighting::Found { bytes, etag }
+                if bytes == lookup.file.bytes
+                    && (lookup.kept_by.is_some() || !is_recorded(&etag)) =>
+            {
+                let read = tokio::time::timeout(LOOKUP_DEADLINE, self.contents.check(lookup, etag));
+                read.await.unwrap_or(Sighting::StoreError)
+            }
+            sighting => sighting,
+        }
+    }
+
+    async fn sight(&self, key: String) -> Sighting {
         let _turn = self.lookups.acquire().await;
         match tokio::time::timeout(LOOKUP_DEADLINE, self.store.head(&Path::from(&*key))).await {
             Ok(Ok(found)) => {

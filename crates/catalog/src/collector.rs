@@ -9,9 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
-use rebundle_catalog_core::{Answer, Command, Result, Sabotaged, collect};
+use rebundle_catalog_core::{Answer, Command, Result, Sabotaged, collect, restored};
 use rebundle_model::api::tables::Collected;
-use rebundle_model::layout;
+use rebundle_model::{UnixMillis, layout};
 use rebundle_node::Settings;
 use tokio::sync::Mutex;
 
@@ -29,6 +29,15 @@ pub enum Reach {
     /// The areas whose turn has come, so that the cost does not grow with history.
     Due,
     Everything,
+}
+
+/// The files of work that a restored state does not know.
+#[derive(Clone, Copy)]
+enum Forgotten {
+    None,
+    Kept,
+    /// With the time of the restore.
+    Due(UnixMillis),
 }
 
 pub struct Collector {
@@ -67,17 +76,32 @@ impl Collector {
         self.shared.warehouse.tidy().await?;
         let now = rebundle_node::now().wall;
         let sweeps = self.shared.read(move |records| collect::due_sweeps(records, now)).await?;
-        if matches!(reach, Reach::Everything) {
-            self.sweep(vec![layout::TABLES.into(), layout::UPLOADS.into()], collected).await?;
+        let restored_at = self.shared.read(restored::pending).await?;
+        let forgotten = match restored_at {
+            None => Forgotten::None,
+            Some(at) if now < at + self.retention => Forgotten::Kept,
+            Some(at) => Forgotten::Due(at),
+        };
+        if matches!(reach, Reach::Everything) || matches!(forgotten, Forgotten::Due(_)) {
+            self.sweep(vec![layout::TABLES.into(), layout::UPLOADS.into()], forgotten, collected)
+                .await?;
         }
         for sweeps in sweeps.chunks(RECORDS_AT_ONCE) {
             if matches!(reach, Reach::Due) {
-                self.sweep(sweeps.iter().flat_map(|it| it.area.prefixes()).collect(), collected)
-                    .await?;
+                self.sweep(
+                    sweeps.iter().flat_map(|it| it.area.prefixes()).collect(),
+                    forgotten,
+                    collected,
+                )
+                .await?;
             }
             self.shared.inbox.command(Command::Swept(sweeps.to_vec())).await?;
         }
-        self.abort_uploads(collected).await
+        self.abort_uploads(forgotten, collected).await?;
+        if matches!(forgotten, Forgotten::Due(_)) {
+            self.shared.state.commit(vec![restored::note(None)]).await?;
+        }
+        Ok(())
     }
 
     async fn expire(&self, collected: &mut Collected) -> Result<()> {
@@ -106,11 +130,16 @@ impl Collector {
         Ok(())
     }
 
-    async fn sweep(&self, prefixes: Vec<String>, collected: &mut Collected) -> Result<()> {
+    async fn sweep(
+        &self,
+        prefixes: Vec<String>,
+        forgotten: Forgotten,
+        collected: &mut Collected,
+    ) -> Result<()> {
         let bucket = &self.shared.bucket;
         let delete_garbage = |objects: Vec<Result<ObjectMeta>>| async move {
             let objects = objects.into_iter().collect::<Result<_>>()?;
-            let garbage = self.garbage(objects, |it| it.location.as_ref()).await?;
+            let garbage = self.garbage(objects, forgotten, |it| it.location.as_ref()).await?;
             bucket.delete(garbage.iter().map(|object| object.location.clone()).collect()).await?;
             Result::Ok(garbage)
         };
@@ -127,13 +156,13 @@ impl Collector {
         Ok(())
     }
 
-    async fn abort_uploads(&self, collected: &mut Collected) -> Result<()> {
+    async fn abort_uploads(&self, forgotten: Forgotten, collected: &mut Collected) -> Result<()> {
         let store = &self.shared.bucket.store;
         let mut after = None;
         loop {
             let page = multipart::list(&self.http, store, after).await?;
             after = page.next();
-            for upload in self.garbage(page.uploads, |upload| &upload.key).await? {
+            for upload in self.garbage(page.uploads, forgotten, |upload| &upload.key).await? {
                 let path = Path::from(upload.key);
                 unless_gone(store.abort_multipart(&path, &upload.upload_id).await)?;
                 collected.unfinished_uploads += 1;
@@ -148,11 +177,26 @@ impl Collector {
     async fn garbage<T: Send + 'static>(
         &self,
         found: Vec<T>,
+        forgotten: Forgotten,
         key: fn(&T) -> &str,
     ) -> Result<Vec<T>> {
+        if let Forgotten::Due(at) = forgotten {
+            // Only the holder of the cluster's newest state can make a change.
+            self.shared.state.commit(vec![restored::note(Some(at))]).await?;
+        }
         stored::read(&self.shared.state, move |records| {
             let keys: Vec<&str> = found.iter().map(key).collect();
-            let verdicts = collect::garbage(records, Sabotaged::default(), &keys)?;
+            let mut verdicts = collect::garbage(records, Sabotaged::default(), &keys)?;
+            match forgotten {
+                Forgotten::None => {}
+                // A forgotten upload looks like one that was given up.
+                Forgotten::Kept => (verdicts.iter_mut().zip(&keys))
+                    .for_each(|(goes, key)| *goes &= !key.starts_with(layout::UPLOADS)),
+                Forgotten::Due(_) => {
+                    (verdicts.iter_mut().zip(restored::forgotten(records, &keys)?))
+                        .for_each(|(goes, is_forgotten)| *goes |= is_forgotten)
+                }
+            }
             Ok(found
                 .into_iter()
                 .zip(verdicts)

@@ -154,9 +154,9 @@ impl Driver {
     fn perform(&mut self, action: Action) {
         match action {
             Action::Persist(ticket, changes) => self.records.submit(ticket, changes),
-            Action::CheckFiles(check, keys) => {
+            Action::CheckFiles(check, lookups) => {
                 let bucket = self.bucket.clone();
-                self.checks.spawn(async move { (check, bucket.look_up(keys).await) });
+                self.checks.spawn(async move { (check, bucket.look_up(lookups).await) });
             }
             Action::Reply(peer, reply) => {
                 if let Some(replies) = self.links.get(&peer) {

@@ -6,6 +6,7 @@
 mod api;
 mod bucket;
 mod collector;
+mod contents;
 mod driver;
 mod import;
 mod link;

@@ -36,11 +36,19 @@ impl DataFile {
             key: self.key.clone(),
             bytes: self.bytes,
             rows: self.rows,
-            etag: self.etag.clone(),
+            etag: format!("{}{CHECKSUM_MARK}{}", self.etag, self.checksum),
             footer_crc: self.footer_crc,
             blocks: self.blocks,
         }
     }
+}
+
+/// No ETag has a space.
+const CHECKSUM_MARK: &str = " xxh3=";
+
+/// The ETag in a [`SourceFile::etag`], and the [`DataFile::checksum`] that a target's file adds.
+pub fn split_version(version: &str) -> (&str, Option<&str>) {
+    version.split_once(CHECKSUM_MARK).map_or((version, None), |(etag, sum)| (etag, Some(sum)))
 }
 
 /// What a sealed job puts in its bundle. It never changes.

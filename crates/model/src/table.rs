@@ -42,6 +42,7 @@ pub struct SourceFile {
     pub bytes: u64,
     pub rows: u64,
     /// Sent as `If-Match` with every read, so that a file changed after import fails loudly.
+    /// For a target's file, its checksum follows.
     pub etag: String,
     /// CRC-32 of the footer, which readers check. Releases before 0.3.0 recorded none.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -14,6 +14,7 @@ mod read;
 mod stall;
 mod throttle;
 mod transport;
+mod versions;
 
 use std::time::Duration;
 

@@ -7,17 +7,31 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, Result};
 
-use crate::ErrorKind;
+use crate::{ErrorKind, versions};
 
 /// An extension of a read whose caller asks for the rest if it fails part way.
 #[derive(Clone, Copy)]
 pub(crate) struct Resumed;
 
-/// A range of the version that has this ETag, and the size of all of it.
-///
+/// A range of the version that a `SourceFile::etag` names, and the size of all of it.
+pub async fn read_range(
+    store: &dyn ObjectStore,
+    path: &Path,
+    version: &str,
+    range: Range<u64>,
+) -> Result<(Bytes, u64)> {
+    match read_resuming(store, path, &versions::etag(path, version), range.clone()).await {
+        Err(error) if ErrorKind::of(&error) == ErrorKind::Changed => {
+            let etag = versions::find(store, path, version).await?.ok_or(error)?;
+            read_resuming(store, path, &etag, range).await
+        }
+        outcome => outcome,
+    }
+}
+
 /// The client itself resumes a read only within its time for retries. Here every request that
 /// brought some bytes earns another.
-pub async fn read_range(
+async fn read_resuming(
     store: &dyn ObjectStore,
     path: &Path,
     etag: &str,

@@ -27,6 +27,7 @@ pub struct Damage {
     /// The run whose function made the file. After a rollback that is not the job's run, and
     /// where a rerun kept the file it is that rerun.
     pub made_by: RunId,
+    pub file: String,
     pub cause: String,
 }
 
@@ -48,6 +49,7 @@ pub async fn verify(
                 first_block: job.bundle.first_block(),
                 made_by: job.run.clone(),
                 job,
+                file: file.key,
                 cause,
             }))
         }
@@ -63,7 +65,8 @@ pub async fn verify(
         let current = partitions(client, table).await?;
         verified.damaged.retain(|damage| {
             let place = current.binary_search_by_key(&damage.job.bundle, |held| held.job.bundle);
-            place.is_ok_and(|place| current[place].job == damage.job)
+            // A rerun or a rollback can keep the file under a new job.
+            place.is_ok_and(|place| current[place].files.iter().any(|it| it.key == damage.file))
         });
     }
     Ok(verified)
@@ -87,15 +90,8 @@ async fn fault(store: &Arc<dyn ObjectStore>, file: &DataFile) -> anyhow::Result<
         if let Some(difference) = content.difference(file) {
             return Ok(Some(difference));
         }
-        if content.etag.as_ref() != Some(&file.etag) {
-            let consequence =
-                "runs and `query` refuse it, while `export` and Iceberg readers do not";
-            return Ok(Some(format!(
-                "{} has the right bytes but a new ETag: {consequence}",
-                file.key
-            )));
-        }
-        let footer = Footer::read(store, &file.key, file.bytes, &file.etag).await;
+        let etag = content.etag.as_ref().unwrap_or(&file.etag);
+        let footer = Footer::read(store, &file.key, file.bytes, etag).await;
         let rows = footer.map_err(read_problem)?.rows();
         Ok((rows != file.rows).then(|| format!("{} has {rows} rows, not {}", file.key, file.rows)))
     };

@@ -145,7 +145,10 @@ impl Harness {
             for action in self.core.step(self.now, &self.state, event) {
                 match action {
                     Action::Persist(ticket, changes) => self.writes.push_back((ticket, changes)),
-                    Action::CheckFiles(check, keys) => self.checks.push_back((check, keys)),
+                    Action::CheckFiles(check, lookups) => {
+                        let keys: Vec<_> = lookups.into_iter().map(|it| it.file.key).collect();
+                        self.checks.push_back((check, keys));
+                    }
                     Action::Reply(_, reply) => self.replies.push(reply.body),
                     Action::Answer(_, answer) => self.answers.push(answer),
                     Action::Note(_) => {}

@@ -125,18 +125,25 @@ fn verify_names_damaged_bundles_and_its_command_redoes_only_those() {
 }
 
 #[test]
-fn a_file_that_was_restored_under_another_etag_is_exported_and_not_called_changed() {
+fn files_that_were_restored_under_other_etags_are_sound() {
     let cluster = with_table();
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
-    let file = file_of(&cluster, "first.1000.0");
-    cluster.block_on(async {
-        let bytes = store.get(&file).await.unwrap().bytes().await.unwrap();
-        let mut upload = store.put_multipart(&file).await.unwrap();
-        upload.put_part(bytes.into()).await.unwrap();
-        upload.complete().await.unwrap();
-    });
-    let verified = cluster.run("verify t").exits(1);
-    assert!(verified.stdout.contains("has the right bytes but a new ETag"), "{verified}");
+    let uploaded = cluster.objects("uploads/default/numbers").remove(0).into();
+    for file in [file_of(&cluster, "first.1000.0"), uploaded] {
+        cluster.block_on(async {
+            let bytes = store.get(&file).await.unwrap().bytes().await.unwrap();
+            let mut upload = store.put_multipart(&file).await.unwrap();
+            upload.put_part(bytes.into()).await.unwrap();
+            upload.complete().await.unwrap();
+        });
+    }
+    cluster.ok("verify t");
+    cluster.ok("query 'select sum(n) from t'");
+    cluster.write("copy.sql", "select block_number, n from t");
+    cluster.ok("run copy.sql --into copy");
+    assert_eq!(cluster.numbers("copy"), numbers(0..5, |n| n * 2));
+    cluster.ok("run double.sql --into t --id second --rewrite");
+    cluster.ok("rollback second");
     assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * 2));
 }
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use object_store::ObjectStoreExt;
 use rebundle_model::api::runs::RunStatus;
 use rebundle_model::api::tables::TableDetail;
 use rebundle_testkit::{Cluster, Shell, numbers};
@@ -99,30 +100,49 @@ fn find(folder: &Path, text: &[u8]) -> Option<PathBuf> {
     })
 }
 
+/// Flips a bit of a job's file on the store's disk, which changes neither its size nor its ETag.
+fn rot(cluster: &Cluster, job: &str) {
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let file = file_of(cluster, job);
+    let bytes = cluster.block_on(async { store.get(&file).await?.bytes().await }).unwrap();
+    let on_disk = find(&cluster.path(""), &bytes).unwrap();
+    let mut stored = fs::read(&on_disk).unwrap();
+    let at = stored.windows(bytes.len()).position(|it| it == bytes).unwrap();
+    stored[at + 50] ^= 1;
+    fs::write(on_disk, stored).unwrap();
+}
+
+#[test]
+fn verify_reports_a_damaged_file_that_gets_another_job_meanwhile() {
+    struct RollsBack<'a>(&'a Shell);
+    impl rebundle_tables::Progress for RollsBack<'_> {
+        fn begin(&self, _: &'static str, _: usize) {
+            self.0.ok("rollback again");
+        }
+        fn file_done(&self) {}
+    }
+
+    let cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into t --id first");
+    assert_eq!(cluster.json::<RunStatus>("run double.sql --into t --id again").unchanged, 1);
+    rot(&cluster, "first.0.0");
+    let (table, meanwhile) = ("t".parse().unwrap(), RollsBack(&cluster));
+    let verified = cluster.block_on(rebundle_tables::verify(cluster.client(), &table, &meanwhile));
+    assert_eq!(verified.unwrap().damaged.len(), 1);
+}
+
 #[test]
 fn damaged_files_are_rewritten_even_if_the_store_does_not_show_the_damage() {
     let cluster = comparing("digest_first", 3);
     cluster.ok("run double.sql --into t --id first");
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
     let (lost, changed) = (file_of(&cluster, "first.0.0"), file_of(&cluster, "first.1000.0"));
-    let rotten = file_of(&cluster, "first.2000.0");
-    let bytes = cluster.block_on(async {
-        use object_store::ObjectStoreExt;
-        store.delete(&lost).await.unwrap();
-        store.put(&changed, "other".into()).await.unwrap();
-        store.get(&rotten).await.unwrap().bytes().await.unwrap()
-    });
-    let on_disk = find(&cluster.path(""), &bytes).unwrap();
-    let mut stored = fs::read(&on_disk).unwrap();
-    let at = stored.windows(bytes.len()).position(|it| it == bytes).unwrap();
-    stored[at + 50] ^= 1;
-    fs::write(on_disk, stored).unwrap();
+    cluster.block_on(store.delete(&lost)).unwrap();
+    cluster.block_on(store.put(&changed, "other".into())).unwrap();
+    rot(&cluster, "first.2000.0");
 
-    assert_eq!(cluster.json::<RunStatus>("run double.sql --into t --id again").unchanged, 1);
-    let verified = cluster.run("verify t").exits(1).says("1 damaged bundle");
-    let command = verified.stderr.lines().last().unwrap().trim().strip_prefix("rebundle ").unwrap();
-    assert_eq!(command, "redo again --into t --blocks 2000:3000 --repair again");
-    assert_eq!(cluster.json::<RunStatus>(command).unchanged, 0);
+    cluster.run("verify t").exits(1).says("3 damaged bundles");
+    assert_eq!(cluster.json::<RunStatus>("run double.sql --into t --id again").unchanged, 0);
     cluster.ok("verify t");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2));
 }

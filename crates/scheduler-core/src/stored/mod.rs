@@ -52,7 +52,8 @@ pub struct Corrupt {
 }
 
 /// The steps that bring older records up to date, oldest first.
-pub const MIGRATIONS: &[Migration] = &[];
+pub const MIGRATIONS: &[Migration] =
+    &[Migration { name: "unplaced", prefix: LIVE_RUNS, rewrite: run::void_if_unplaced }];
 
 stored_records![Header, Spec, JobRecord, LogRecord, HotBundlesRecord, WorkerId, u64];
 

@@ -181,3 +181,22 @@ fn a_cancelled_run_that_was_rolled_back_cannot_be_resumed() {
     world.finish("undo");
     assert_eq!(world.resume("bad").unwrap_err().kind, ProblemKind::Conflict);
 }
+
+#[test]
+fn a_submit_that_format_1_left_unopened_is_refused_and_so_overtakes_no_later_run() {
+    let mut world = world();
+    let submit = world.prepare(&Ask::new("old"));
+    world.lose_request = Box::new(|_| true);
+    world.call(submit);
+    world.until(|world| !world.records("live/run/").is_empty());
+    for migration in stored::MIGRATIONS {
+        for record in world.records(migration.prefix) {
+            let changes = (migration.rewrite)(&record).unwrap();
+            world.store.extend(changes.into_iter().map(|it| (it.key, it.value.unwrap())));
+        }
+    }
+    world.lose_request = Box::new(|_| false);
+    world.take_over(0);
+    world.pass(60_000);
+    assert!(world.find("old").is_none());
+}

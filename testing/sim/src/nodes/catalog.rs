@@ -157,7 +157,8 @@ impl Server {
         }
         match action {
             Action::Persist(ticket, changes) => env.write(self.pid, ticket, changes),
-            Action::CheckFiles(check, keys) => {
+            Action::CheckFiles(check, lookups) => {
+                let keys: Vec<_> = lookups.into_iter().map(|it| it.file.key).collect();
                 let wait = env.dice.spread(1..=100);
                 env.post(wait, self.pid, Input::Look(check, keys));
             }

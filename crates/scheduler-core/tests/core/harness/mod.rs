@@ -368,7 +368,8 @@ impl World {
                 catalog::Action::Persist(ticket, changes) => {
                     self.after(WRITE_MS, Due::CatalogWrite(ticket, changes));
                 }
-                catalog::Action::CheckFiles(check, keys) => {
+                catalog::Action::CheckFiles(check, lookups) => {
+                    let keys: Vec<_> = lookups.into_iter().map(|it| it.file.key).collect();
                     let found = Sighting::Found { bytes: 1, etag: "etag".into() };
                     let sight = |key: &String| {
                         if self.lookups_fail {
