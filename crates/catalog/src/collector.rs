@@ -49,7 +49,10 @@ pub struct Collector {
 
 impl Collector {
     pub fn new(shared: Shared, settings: &Settings) -> Result<Self> {
-        let http = rebundle_client::http_client(&settings.store.endpoint, None)?;
+        let http = rebundle_client::http_client(
+            &settings.store.endpoint,
+            rebundle_s3::trusted().as_deref(),
+        )?;
         Ok(Self { shared, retention: settings.catalog.retention, http, one_pass: Mutex::new(()) })
     }
 

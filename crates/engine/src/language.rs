@@ -64,6 +64,14 @@ impl Languages {
         let RunPlan { function, sources, submitted_at, .. } = plan;
         match function.language {
             Language::Sql => {
+                if plan.meaning != plan::MEANING {
+                    let schemas =
+                        sources.iter().map(|it| rebundle_columnar::scan_schema(&it.columns));
+                    crate::sql::meaning::require_unchanged(
+                        function,
+                        &schemas.collect::<Result<Vec<_>, _>>()?,
+                    )?;
+                }
                 // The check has decided. Only a run with a lock has something left to prove.
                 let per_bundle = plan.lock.is_none();
                 let sql = SqlFunction::plan(

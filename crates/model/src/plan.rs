@@ -17,6 +17,9 @@ pub enum Language {
     Python,
 }
 
+/// Rises with each release in which the same SQL can give other rows. It was 0 before 0.3.0.
+pub const MEANING: u32 = 1;
+
 /// A function as the analyst wrote it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Function {
@@ -64,6 +67,8 @@ impl Splitting {
 pub struct RunPlan {
     pub run: RunId,
     pub function: Function,
+    /// The [`MEANING`] of the release that accepted the run.
+    pub meaning: u32,
     /// What the check fixed for a Python function: its dependencies and the columns that it reads.
     pub lock: Option<String>,
     pub splitting: Splitting,

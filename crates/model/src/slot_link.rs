@@ -21,6 +21,8 @@ use crate::{AttemptId, BundleId, Problem, RunId, TableName, TaskId, UnixMillis};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SlotSetup {
     pub store: StoreAccess,
+    /// A PEM certificate to trust for the store, beside the system's.
+    pub authority: Option<String>,
     /// Resident bytes for the slot and its children together.
     pub memory: u64,
     /// This slot's own folder for spills. Its parent process removes it.

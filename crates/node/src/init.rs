@@ -223,22 +223,30 @@ pub async fn run(args: Args) -> anyhow::Result<Created> {
         (Role::Scheduler, listen_address("--scheduler", &schedulers)?),
         (Role::Worker, None),
     ];
-    let authority = ca_certificate.as_ref().map(std::fs::read_to_string).transpose();
-    let authority = authority.context("cannot read `--ca-certificate`")?;
+    let ca_certificate = ca_certificate.as_ref().map(std::path::absolute).transpose()?;
+    let tls = Tls { allow_plaintext, ca_certificate, ..Tls::default() };
+    let authority = crate::tls::authority(&tls)?;
+    crate::tls::trust_for_store(&tls)?;
+    // One that has stalled shares the cluster's ID, and would reset the state when it woke.
+    let held = std::fs::create_dir_all(&dir).and_then(|()| std::fs::File::open(&dir));
+    let held = held.with_context(|| format!("cannot write to {}", dir.display()))?;
+    if matches!(held.try_lock(), Err(std::fs::TryLockError::WouldBlock)) {
+        let message = format!("another `init` is at work in {}", dir.display());
+        return Err(Halt::new(message, "wait for it, or end it and run this again").into());
+    }
     let connection_file = dir.join("cluster.json");
     if connection_file.exists() {
         let message = format!("{} already has a cluster's files", dir.display());
         return Err(Halt::new(message, "choose another `--dir`").into());
     }
     let unfinished = dir.join("unfinished-init.json");
-    let secrets = (std::fs::create_dir_all(&dir).map_err(Into::into))
-        .and_then(|()| Secrets::load_or_save(&unfinished))
+    let secrets = Secrets::load_or_save(&unfinished)
         .with_context(|| format!("cannot write to {}", dir.display()))?;
 
     let cluster = Cluster::new(new, secrets);
     let settings_of = |role, schedulers, catalogs| Settings {
         allow_shared_state,
-        tls: Tls { allow_plaintext, ..Tls::default() },
+        tls: tls.clone(),
         ..cluster.settings(role, schedulers, catalogs)
     };
     // Without the URLs: a node judges those when it starts, once its `[tls]` has been filled in.
@@ -248,8 +256,6 @@ pub async fn run(args: Args) -> anyhow::Result<Created> {
     for (role, listen) in listeners {
         let mut settings = settings_of(role, &schedulers, &catalogs);
         settings.listen = listen.unwrap_or(settings.listen);
-        settings.tls.ca_certificate =
-            ca_certificate.as_ref().map(std::path::absolute).transpose()?;
         let path = dir.join(format!("{role}.toml"));
         settings.save(&path)?;
         settings_files.push((role, path));

@@ -30,4 +30,5 @@ pub use link::Link;
 pub use node::Node;
 pub use settings::{NodeArgs, Settings};
 pub use state::{Ended, Snapshot, State};
+pub use tls::authority;
 pub use users::Caller;

@@ -66,7 +66,6 @@ impl Node {
     /// Starts serving as a standby, and returns once the stores have passed their checks.
     pub async fn start(role: Role, settings: Settings) -> anyhow::Result<Self> {
         settings.validate()?;
-        crate::tls::authority(&settings.tls)?;
         let store = rebundle_s3::connect(&settings.store).map_err(Halt)?;
         // A client of its own, so that state never shares a connection pool with table data.
         let state_store = Arc::new(rebundle_s3::connect(settings.state_access()).map_err(Halt)?);

@@ -4,10 +4,14 @@ use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use rustls::CertificateError::{Expired, ExpiredContext};
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, ServerConfig};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::ParsedCertificate;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use rustls_platform_verifier::Verifier;
 
 use crate::Halt;
@@ -21,6 +25,10 @@ pub(crate) fn server(tls: &Tls) -> Result<Option<Arc<ServerConfig>>, Halt> {
         return Ok(None);
     };
     let chain = certificates("tls.certificate", certificate)?;
+    if has_expired(&chain[0]) {
+        let message = format!("`tls.certificate` ({}) has expired", certificate.display());
+        return Err(Halt::new(message, "renew it, or set this machine's clock"));
+    }
     let key = PrivateKeyDer::from_pem_file(key_file)
         .map_err(|error| unusable("tls.key", key_file, error))?;
     let config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
@@ -53,12 +61,30 @@ pub(crate) fn client(tls: &Tls) -> Result<Arc<ClientConfig>, Halt> {
     Ok(Arc::new(builder.with_custom_certificate_verifier(Arc::new(verifier)).with_no_client_auth()))
 }
 
-/// The PEM text of `tls.ca_certificate`.
-pub(crate) fn authority(tls: &Tls) -> Result<Option<String>, Halt> {
-    const SETTING: &str = "tls.ca_certificate";
+/// The certificates in `tls.ca_certificate`, as PEM. The file may hold a key too, which stays there.
+pub fn authority(tls: &Tls) -> Result<Option<String>, Halt> {
     let Some(path) = &tls.ca_certificate else { return Ok(None) };
-    certificates(SETTING, path)?;
-    std::fs::read_to_string(path).map(Some).map_err(|error| unusable(SETTING, path, error))
+    let section = |certificate: CertificateDer| {
+        let text = BASE64_STANDARD.encode(certificate);
+        let lines: Vec<_> = text.as_bytes().chunks(64).map(String::from_utf8_lossy).collect();
+        format!("-----BEGIN CERTIFICATE-----\n{}\n-----END CERTIFICATE-----\n", lines.join("\n"))
+    };
+    Ok(Some(certificates("tls.ca_certificate", path)?.into_iter().map(section).collect()))
+}
+
+/// Has this process's clients of the store trust `tls.ca_certificate`.
+pub(crate) fn trust_for_store(tls: &Tls) -> Result<(), Halt> {
+    authority(tls)?.map_or(Ok(()), |pem| Ok(rebundle_s3::trust(&pem)?))
+}
+
+/// Nobody could reach a node with such a certificate, and it would still hold its role.
+fn has_expired(certificate: &CertificateDer) -> bool {
+    // The dates are checked before the issuer is looked for.
+    let verdict = ParsedCertificate::try_from(certificate).and_then(|parsed| {
+        let no_roots = RootCertStore::empty();
+        verify_server_cert_signed_by_trust_anchor(&parsed, &no_roots, &[], UnixTime::now(), &[])
+    });
+    matches!(verdict, Err(rustls::Error::InvalidCertificate(Expired | ExpiredContext { .. })))
 }
 
 fn certificates(setting: &str, path: &Path) -> Result<Vec<CertificateDer<'static>>, Halt> {

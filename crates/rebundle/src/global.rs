@@ -76,7 +76,9 @@ impl Global {
             }
             std::thread::sleep(Duration::from_millis(20));
         }
-        Client::new(self.connection()?)
+        let connection = self.connection()?;
+        connection.ca_certificate.as_deref().map(rebundle_s3::trust).transpose()?;
+        Client::new(connection)
     }
 
     /// Prints a result: as JSON if asked, otherwise for a person.

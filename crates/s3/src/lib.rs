@@ -19,7 +19,8 @@ mod versions;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum, S3ConditionalPut};
-use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use object_store::{BackoffConfig, Certificate, ClientOptions, RetryConfig};
+use parking_lot::Mutex;
 use rebundle_model::Problem;
 use rebundle_model::connection::{StoreAccess, is_loopback};
 use url::Url;
@@ -43,6 +44,25 @@ const RETRY: RetryConfig = RetryConfig {
     max_retries: 60,
     retry_timeout: Duration::from_secs(30),
 };
+
+static AUTHORITY: Mutex<Option<String>> = Mutex::new(None);
+
+/// From now on, this process's clients trust these PEM certificates beside the system's.
+pub fn trust(authority: &str) -> Result<(), Problem> {
+    parse_authority(authority)?;
+    *AUTHORITY.lock() = Some(authority.to_owned());
+    Ok(())
+}
+
+/// What [`trust`] was given, for other clients of the store.
+pub fn trusted() -> Option<String> {
+    AUTHORITY.lock().clone()
+}
+
+fn parse_authority(pem: &str) -> Result<Vec<Certificate>, Problem> {
+    Certificate::from_pem_bundle(pem.as_bytes())
+        .map_err(|error| Problem::invalid(format!("`ca_certificate` is not valid: {error}")))
+}
 
 /// A client for the bucket that `access` names. Nothing is sent yet.
 pub fn connect(access: &StoreAccess) -> Result<AmazonS3, Problem> {
@@ -75,6 +95,11 @@ pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Pr
     if is_loopback(&endpoint) {
         // The only way to ignore HTTP_PROXY is to name another proxy, and exclude ourselves from it.
         options = options.with_proxy_url(endpoint.as_str()).with_proxy_excludes(LOOPBACK);
+    }
+    if let Some(authority) = trusted().filter(|_| endpoint.scheme() == "https") {
+        options = parse_authority(&authority)?
+            .into_iter()
+            .fold(options, ClientOptions::with_root_certificate);
     }
     AmazonS3Builder::new()
         .with_client_options(options)

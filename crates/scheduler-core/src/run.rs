@@ -175,6 +175,7 @@ impl Run {
             Arc::new(RunPlan {
                 run: self.header.run.clone(),
                 function: spec.function.clone(),
+                meaning: spec.meaning,
                 lock: spec.lock.clone(),
                 splitting: spec.splitting,
                 sources: spec.sources.clone(),

@@ -43,6 +43,7 @@ fn is_inherited(name: &OsStr) -> bool {
 #[derive(Clone, Debug)]
 pub struct Launcher {
     store: StoreAccess,
+    authority: Option<String>,
     memory: u64,
     scratch: PathBuf,
     scratch_limit: u64,
@@ -75,7 +76,15 @@ impl Launcher {
         };
         let memory = settings.worker.slot_memory.as_u64();
         let scratch_limit = settings.worker.slot_scratch.as_u64();
-        Ok(Self { store: settings.store.clone(), memory, scratch, scratch_limit, python })
+        let authority = rebundle_node::authority(&settings.tls)?;
+        Ok(Self {
+            store: settings.store.clone(),
+            authority,
+            memory,
+            scratch,
+            scratch_limit,
+            python,
+        })
     }
 
     pub fn start(&self) -> io::Result<Slot> {
@@ -104,6 +113,7 @@ impl Launcher {
             .spawn()?;
         let setup = SlotSetup {
             store: self.store.clone(),
+            authority: self.authority.clone(),
             memory: self.memory,
             scratch: scratch.path().to_owned(),
             python: self.python.clone(),

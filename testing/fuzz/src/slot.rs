@@ -66,8 +66,13 @@ impl Slot {
             rebundle_engine::serve(BufReader::new(slot_input), slot_output, CHECKPOINT_INTERVAL)
         })?;
         let bucket = store.bucket.clone();
-        let setup =
-            SlotSetup { store, memory: MEMORY_BYTES, scratch, python: PythonSetup::default() };
+        let setup = SlotSetup {
+            store,
+            authority: None,
+            memory: MEMORY_BYTES,
+            scratch,
+            python: PythonSetup::default(),
+        };
         writeln!(input, "{}", serde_json::to_string(&setup)?)?;
         Ok(Self { input, output: BufReader::new(output).lines(), bucket, serial: 0 })
     }
@@ -112,6 +117,7 @@ impl Slot {
         };
         (1..).zip(&mut checked.columns).for_each(|(id, column)| column.id = id);
         let plan = Arc::new(RunPlan {
+            meaning: rebundle_model::plan::MEANING,
             run: Uuid::new_v4().to_string().parse()?,
             function,
             lock: checked.lock,

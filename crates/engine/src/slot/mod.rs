@@ -45,6 +45,7 @@ pub fn serve(
     let mut line = String::new();
     input.read_line(&mut line)?;
     let setup: SlotSetup = serde_json::from_str(&line).context("cannot read the slot's setup")?;
+    setup.authority.as_deref().map(rebundle_s3::trust).transpose()?;
     std::fs::create_dir_all(&setup.scratch)
         .with_context(|| format!("cannot create {}", setup.scratch.display()))?;
 

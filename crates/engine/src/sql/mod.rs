@@ -9,6 +9,7 @@ mod class;
 mod cross_bundle;
 mod direct;
 mod function;
+pub mod meaning;
 mod operators;
 mod pipeline;
 mod prune;

@@ -28,6 +28,7 @@ impl Function for Scripted {
 
 fn consumer(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
     let plan = Arc::new(RunPlan {
+        meaning: rebundle_model::plan::MEANING,
         run: format!("run-{at}").parse().unwrap(),
         function: plan::Function { language: Language::Sql, text: "".into(), abis: [].into() },
         lock: None,
@@ -69,8 +70,13 @@ async fn a_consumer_that_panics_or_never_answers_leaves_the_others_to_finish() {
         region: "unused".into(),
         bucket: "unused".into(),
     };
-    let setup =
-        SlotSetup { store, memory: 512 << 20, scratch: PathBuf::new(), python: Default::default() };
+    let setup = SlotSetup {
+        store,
+        authority: None,
+        memory: 512 << 20,
+        scratch: PathBuf::new(),
+        python: Default::default(),
+    };
     let (said, pipe) = std::io::pipe().unwrap();
     let runner = Runner::new(setup, Duration::MAX, Io::default());
     let lease = Arc::new(LeasedTask::new(task, Outbox::new(pipe)));

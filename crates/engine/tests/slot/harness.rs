@@ -133,7 +133,7 @@ impl World {
         let scratch = self.dir.path().join(Uuid::new_v4().to_string());
         let interpreter = std::env::var_os("REBUNDLE_TEST_PYTHON").map(Into::into);
         let python = PythonSetup { interpreter, ..PythonSetup::default() };
-        let setup = SlotSetup { store, memory, scratch, python };
+        let setup = SlotSetup { store, authority: None, memory, scratch, python };
         writeln!(input, "{}", serde_json::to_string(&setup).unwrap()).unwrap();
         let (sender, messages) = mpsc::channel();
         thread::spawn(move || {
@@ -272,6 +272,7 @@ impl Slot {
     fn run_of(function: Function, mut checked: Checked, used: Vec<Table>) -> Run {
         (1..).zip(&mut checked.columns).for_each(|(id, column)| column.id = id);
         let plan = RunPlan {
+            meaning: rebundle_model::plan::MEANING,
             run: Uuid::new_v4().to_string().parse().unwrap(),
             function,
             lock: checked.lock,

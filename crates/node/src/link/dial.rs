@@ -65,7 +65,6 @@ impl Dialer {
         witness: Arc<Witness>,
     ) -> Result<Self, Halt> {
         settings.validate()?;
-        crate::tls::authority(&settings.tls)?;
         let (key, urls, path) = match peer {
             Role::Catalog => ("catalogs", &settings.catalogs, CATALOG_PATH),
             Role::Scheduler => ("schedulers", &settings.schedulers, WORKER_PATH),

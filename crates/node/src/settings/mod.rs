@@ -305,6 +305,8 @@ impl NodeArgs {
             .flag("worker.slots", self.slots)
             .flag("worker.slot_memory", self.slot_memory.map(|size| size.as_u64()))
             .flag("log.format", self.log_format);
-        Settings::from_layers(&layers)
+        let settings = Settings::from_layers(&layers)?;
+        crate::tls::trust_for_store(&settings.tls)?;
+        Ok(settings)
     }
 }

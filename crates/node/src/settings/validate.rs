@@ -13,7 +13,7 @@ use crate::Halt;
 const MIN_LEASE: Duration = Duration::from_millis(100);
 const MAX_SLOTS: u32 = 4096;
 const MIN_SLOT_SCRATCH: ByteSize = ByteSize::mib(16);
-const MIN_SLOT_MEMORY: ByteSize = ByteSize::mib(64);
+const MIN_SLOT_MEMORY: ByteSize = ByteSize::mib(128);
 
 fn require(holds: bool, key: &str, must: &str, hint: &str) -> Result<(), Halt> {
     if holds { Ok(()) } else { Err(Halt::new(format!("the setting `{key}` must {must}"), hint)) }

@@ -36,7 +36,14 @@ pub async fn issue(settings: &Settings, holder: Holder) -> anyhow::Result<Secret
 
 /// Revokes all but the holder's newest token, and returns how many that was.
 pub async fn revoke_old(settings: &Settings, holder: Holder) -> anyhow::Result<usize> {
-    Ok(directory(settings).await?.revoke_old(&holder.into()).await?)
+    match directory(settings).await?.revoke_old(&holder.into()).await? {
+        0 => Err(Problem::conflict(
+            "nothing was revoked: there is no older token, and the newest stays",
+        )
+        .hint("to replace it, run `rebundle token new` first")
+        .into()),
+        revoked => Ok(revoked),
+    }
 }
 
 async fn directory(settings: &Settings) -> anyhow::Result<Directory> {

@@ -65,9 +65,7 @@ async fn add(
         Problem::unavailable(format!("cannot try analysts' keys on the state store: {error}"))
     })?;
     breach.map_or(Ok(()), Err)?;
-    let ca_certificate = (settings.tls.ca_certificate.as_ref().map(std::fs::read_to_string))
-        .transpose()
-        .map_err(|error| Problem::conflict(format!("cannot read `tls.ca_certificate`: {error}")))?;
+    let ca_certificate = crate::authority(&settings.tls).map_err(|halt| halt.0)?;
     let own_url = [node.url().to_owned()];
     let catalogs = if settings.catalogs.is_empty() { &own_url[..] } else { &settings.catalogs };
 

@@ -99,3 +99,21 @@ async fn requests_and_links_work_over_tls_for_those_who_trust_the_certificate() 
         () = soon(exchange) => {}
     }
 }
+
+#[tokio::test]
+async fn an_expired_certificate_halts_and_an_authoritys_key_stays_in_its_file() {
+    let fixture = Fixture::new().await;
+    let key = rcgen::KeyPair::generate().unwrap();
+    let mut expired = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+    expired.not_after = rcgen::date_time_ymd(2001, 1, 1);
+    let (certificate, file) =
+        (expired.self_signed(&key).unwrap().pem(), fixture.dir.path().join("pem"));
+    std::fs::write(&file, format!("{certificate}{}", key.serialize_pem())).unwrap();
+    let mut settings = fixture.settings(Role::Catalog);
+    let tls = &mut settings.tls;
+    [tls.certificate, tls.key, tls.ca_certificate] = [(); 3].map(|()| Some(file.clone()));
+
+    assert_eq!(rebundle_node::authority(tls).unwrap().unwrap(), certificate);
+    let halt = Node::start(Role::Catalog, settings).await.err().unwrap();
+    assert!(halt.downcast::<rebundle_node::Halt>().unwrap().to_string().ends_with("has expired"));
+}

@@ -26,6 +26,7 @@ fn a_mistake_is_named_with_a_hint_and_no_secret() {
         ("scheduler.max_active = 0", "`scheduler.max_active`", "leave it out"),
         ("worker.slots = -1", "`worker.slots`", "values look like"),
         ("worker.slot_memory = 512", "`worker.slot_memory`", "give it a unit"),
+        ("worker.slot_memory = '64MiB'", "`worker.slot_memory`", "give it a unit"),
         ("worker.slot_scratch = 64", "`worker.slot_scratch`", "give it a unit"),
         ("listen = '192.0.2.1:7410'", "`listen` must be a loopback", "tls.allow_plaintext"),
         ("catalogs = ['http://catalog.invalid']", "`catalogs` must use https", "`https://`"),

@@ -74,7 +74,7 @@ async fn revoking_a_nodes_old_token_closes_its_links_and_no_others() {
     assert!(dial(&old).await.is_err());
     new_link.tx.send("still here".into());
     assert_eq!(soon(new_link.rx.recv()).await.unwrap(), "still here");
-    assert_eq!(rotation::revoke_old(&keys, Holder::Worker).await.unwrap(), 0);
+    rotation::revoke_old(&keys, Holder::Worker).await.unwrap_err();
 }
 
 #[tokio::test]

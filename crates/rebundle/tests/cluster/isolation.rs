@@ -131,3 +131,21 @@ fn under_up_a_workers_key_is_refused_the_state_even_in_a_folder_that_had_one_key
     cluster.ok("wait r");
     assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n * 2));
 }
+
+#[test]
+fn a_second_init_is_refused_while_the_first_waits_for_its_store() {
+    let shell = Shell::default();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = Config { listen: silent.local_addr().unwrap(), ..Config::generate("unused") };
+    describe(&shell, config.access(), config.private_access(), config.read_only_access());
+    let _first = shell.spawn(INIT);
+    let _request = silent.accept().unwrap();
+    shell.run(INIT).exits(2).says("another `init` is at work");
+}
+
+#[test]
+fn revoking_no_token_is_refused() {
+    let cluster = Cluster::start("");
+    let revoke = "token revoke-old operator --config cluster/nodes/catalog-1.toml";
+    cluster.run(revoke).exits(2).says("`rebundle token new` first");
+}

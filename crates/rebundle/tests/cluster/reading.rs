@@ -142,7 +142,7 @@ fn files_that_were_restored_under_other_etags_are_sound() {
     cluster.write("copy.sql", "select block_number, n from t");
     cluster.ok("run copy.sql --into copy");
     assert_eq!(cluster.numbers("copy"), numbers(0..5, |n| n * 2));
-    cluster.ok("run double.sql --into t --id second --rewrite");
+    cluster.ok("run copy.sql --into t --id second --rewrite");
     cluster.ok("rollback second");
     assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n * 2));
 }

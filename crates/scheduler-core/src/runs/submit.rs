@@ -129,6 +129,7 @@ impl Scheduler {
         };
         let function = FunctionSpec {
             function: request.function,
+            meaning: rebundle_model::plan::MEANING,
             lock: checked.lock,
             splitting: checked.splitting,
             sources: described.sources,

@@ -144,6 +144,8 @@ pub(crate) enum Purpose {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub(crate) struct FunctionSpec {
     pub function: Function,
+    #[serde(default)]
+    pub meaning: u32,
     pub lock: Option<String>,
     pub splitting: Splitting,
     pub sources: Vec<TablePin>,

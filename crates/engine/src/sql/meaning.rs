@@ -1,0 +1,374 @@
+//! Lets a run that an earlier release accepted go on only if its SQL still means the same.
+//!
+//! Some of its bundles may have been made already, and a run never mixes two meanings. So this lists
+//! the forms whose rows are the same in every release, and takes any other for changed. A release
+//! that changes some rows raises [`rebundle_model::plan::MEANING`], and takes their forms off.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator as Op, CastKind, Distinct, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Ident, JoinConstraint, JoinOperator, Query, Select, SelectFlavor,
+    SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, Value, Visit, Visitor,
+    WindowType,
+};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use rebundle_model::{Problem, plan};
+
+const OF_ANYTHING: [&str; 17] = [
+    "count",
+    "decode_event",
+    "decode_call",
+    "event_status",
+    "call_status",
+    "event_topic",
+    "call_selector",
+    "hex",
+    "keccak256",
+    "lower",
+    "upper",
+    "length",
+    "octet_length",
+    "concat",
+    "row_number",
+    "rank",
+    "dense_rank",
+];
+const OF_INTEGERS: [&str; 7] = ["sum", "min", "max", "avg", "abs", "lag", "lead"];
+const COUNTS: [&str; 6] = ["count", "length", "octet_length", "row_number", "rank", "dense_rank"];
+
+pub fn require_unchanged(function: &plan::Function, sources: &[SchemaRef]) -> Result<(), Problem> {
+    let Break(form) = find_changed(function, sources) else { return Ok(()) };
+    let message = format!(
+        "an earlier release accepted this run, and `{form:.80}` may give other rows in this one"
+    );
+    Err(Problem::invalid(message).hint("run the function again on all of this run's blocks"))
+}
+
+fn find_changed(function: &plan::Function, sources: &[SchemaRef]) -> ControlFlow<String> {
+    let text = function.text.trim_start_matches('\u{feff}');
+    let Ok(statements) = Parser::parse_sql(&GenericDialect, text) else {
+        return Break(text.into());
+    };
+    let fields = || sources.iter().flat_map(|schema| schema.fields().iter());
+    let named = |wanted: fn(&DataType) -> bool| -> BTreeSet<_> {
+        fields().filter(|it| wanted(it.data_type())).map(|it| it.name().to_lowercase()).collect()
+    };
+    let mut forms = Forms {
+        integers: &named(DataType::is_integer) - &named(|it| !it.is_integer()),
+        binaries: &named(DataType::is_binary) - &named(|it| !it.is_binary()),
+        others: named(|it| !it.is_integer()),
+        has_doubles: !named(DataType::is_floating).is_empty(),
+        has_abis: !function.abis.is_empty(),
+    };
+    let mut aliases = Aliases(Vec::new());
+    let _never_breaks = statements.visit(&mut aliases);
+    forms.learn(&aliases.0);
+    statements.visit(&mut forms)
+}
+
+struct Aliases(Vec<(String, Expr)>);
+
+impl Visitor for Aliases {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        for item in &select.projection {
+            if let SelectItem::ExprWithAlias { expr, alias } = item {
+                self.0.push((alias.value.to_lowercase(), expr.clone()));
+            }
+        }
+        Continue(())
+    }
+}
+
+/// A name counts as of one type only if it has that type wherever it is defined.
+struct Forms {
+    integers: BTreeSet<String>,
+    binaries: BTreeSet<String>,
+    others: BTreeSet<String>,
+    has_doubles: bool,
+    has_abis: bool,
+}
+
+impl Forms {
+    fn learn(&mut self, aliases: &[(String, Expr)]) {
+        for (name, _) in aliases.iter().filter(|(name, expr)| column(expr).as_ref() != Some(name)) {
+            self.binaries.remove(name);
+            if !self.others.contains(name) {
+                self.integers.insert(name.clone());
+            }
+        }
+        while let Some((name, _)) = aliases
+            .iter()
+            .find(|(name, expr)| self.integers.contains(name) && !self.is_integer(expr))
+        {
+            self.integers.remove(name);
+        }
+    }
+
+    fn is_integer(&self, expr: &Expr) -> bool {
+        match expr {
+            Expr::Value(it) => {
+                matches!(&it.value, Value::Number(digits, _) if digits.parse::<u64>().is_ok())
+            }
+            Expr::Nested(expr) | Expr::UnaryOp { expr, .. } => self.is_integer(expr),
+            Expr::BinaryOp { left, op, right } => {
+                matches!(op, Op::Plus | Op::Minus | Op::Multiply | Op::Divide | Op::Modulo)
+                    && self.is_integer(left)
+                    && self.is_integer(right)
+            }
+            Expr::Cast { expr, data_type, .. } => {
+                is_integer_type(data_type) && self.is_integer(expr)
+            }
+            Expr::Case { conditions, else_result, .. } => {
+                let mut results =
+                    conditions.iter().map(|it| &it.result).chain(else_result.as_deref());
+                results.all(|it| self.is_integer(it))
+            }
+            Expr::Function(call) => {
+                let name = call.name.to_string().to_lowercase();
+                COUNTS.contains(&&*name) || name != "avg" && self.is_of_integers(&name, call)
+            }
+            _ => column(expr).is_some_and(|name| self.integers.contains(&name)),
+        }
+    }
+
+    fn is_of_integers(&self, name: &str, call: &Function) -> bool {
+        OF_INTEGERS.contains(&name) && arguments(call).all(|it| self.is_integer(it))
+    }
+
+    /// Integers, a binary column with its namesake, or one with a constant that needs no fitting.
+    fn compare_alike(&self, left: &Expr, right: &Expr) -> bool {
+        let is_whole = |name: &str, other: &Expr| {
+            let digits = if name == "address" { 40 } else { 64 };
+            let is_word = name.starts_with("topic") || name.ends_with("hash");
+            match other {
+                Expr::Value(it) => match &it.value {
+                    Value::HexStringLiteral(hex) => {
+                        hex.len() == digits && (is_word || digits == 40)
+                    }
+                    Value::SingleQuotedString(text) => text
+                        .strip_prefix("0x")
+                        .is_some_and(|hex| hex.len() == digits && (is_word || digits == 40)),
+                    _ => false,
+                },
+                Expr::Function(call) => {
+                    is_word && call.name.to_string().eq_ignore_ascii_case("event_topic")
+                }
+                _ => column(other).is_some_and(|other| other == name),
+            }
+        };
+        let is_binary = |one, other| {
+            column(one).is_some_and(|name| self.binaries.contains(&name) && is_whole(&name, other))
+        };
+        self.is_integer(left) && self.is_integer(right)
+            || is_binary(left, right)
+            || is_binary(right, left)
+    }
+
+    fn is_listed(&self, expr: &Expr) -> bool {
+        match expr {
+            Expr::Identifier(_)
+            | Expr::CompoundIdentifier(_)
+            | Expr::Nested(_)
+            | Expr::UnaryOp { .. }
+            | Expr::IsNull(_)
+            | Expr::IsNotNull(_) => true,
+            Expr::CompoundFieldAccess { root, .. } => {
+                // A field of what was decoded, and not a key of a source's map.
+                column(root).is_none_or(|name| !self.others.contains(&name))
+            }
+            Expr::Value(it) => match &it.value {
+                Value::Number(..) => self.is_integer(expr),
+                // `contract.Event` once named the first contract's event of that name.
+                Value::SingleQuotedString(text) => !(self.has_abis && text.contains('.')),
+                _ => true,
+            },
+            Expr::BinaryOp { left, op, right } => match op {
+                Op::And | Op::Or | Op::StringConcat => true,
+                Op::Eq | Op::NotEq => self.compare_alike(left, right),
+                _ => self.is_integer(left) && self.is_integer(right),
+            },
+            Expr::Between { expr, low, high, .. } => {
+                [expr, low, high].iter().all(|it| self.is_integer(it))
+            }
+            Expr::InList { expr, list, .. } => list.iter().all(|it| self.compare_alike(expr, it)),
+            Expr::Case { operand, .. } => operand.is_none() && self.is_integer(expr),
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, ..
+            } => {
+                let is_text = matches!(data_type, ast::DataType::Text | ast::DataType::Varchar(_));
+                self.is_integer(expr) && (is_text || is_integer_type(data_type))
+            }
+            Expr::Function(call) => {
+                let name = call.name.to_string().to_lowercase();
+                let is_ordered_alike = match &call.over {
+                    Some(WindowType::WindowSpec(window)) => {
+                        window.order_by.iter().all(|it| self.is_integer(&it.expr))
+                    }
+                    Some(WindowType::NamedWindow(_)) => false,
+                    None => true,
+                };
+                is_ordered_alike
+                    && (OF_ANYTHING.contains(&&*name) || self.is_of_integers(&name, call))
+            }
+            _ => false,
+        }
+    }
+
+    fn is_plain(&self, body: &SetExpr) -> bool {
+        match body {
+            SetExpr::Select(_) | SetExpr::Query(_) => true,
+            SetExpr::SetOperation {
+                op: SetOperator::Union,
+                set_quantifier: SetQuantifier::All,
+                left,
+                right,
+            } => !self.has_doubles && self.is_plain(left) && self.is_plain(right),
+            _ => false,
+        }
+    }
+
+    fn is_plain_join(&self, join: &JoinOperator) -> bool {
+        use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+        let (Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on)
+        | FullOuter(on)) = join
+        else {
+            return false;
+        };
+        match on {
+            JoinConstraint::On(_) => true,
+            JoinConstraint::Using(names) => names
+                .iter()
+                .map(|it| it.to_string().to_lowercase())
+                .all(|name| self.integers.contains(&name) || self.binaries.contains(&name)),
+            JoinConstraint::Natural | JoinConstraint::None => false,
+        }
+    }
+}
+
+impl Visitor for Forms {
+    type Break = String;
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<String> {
+        let renames =
+            query.with.iter().flat_map(|it| &it.cte_tables).any(|it| !it.alias.columns.is_empty());
+        let is_whole = query.limit_clause.is_none() && query.fetch.is_none();
+        require(
+            is_whole && !renames && query.pipe_operators.is_empty() && self.is_plain(&query.body),
+            query,
+        )
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<String> {
+        for item in &select.projection {
+            let is_plain = match item {
+                SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) => {
+                    options.opt_replace.is_none()
+                }
+                // `1_000` was once 1, with the name `_000`.
+                SelectItem::ExprWithAlias { alias, .. } => !alias.value.starts_with('_'),
+                _ => true,
+            };
+            require(is_plain, item)?;
+        }
+        for join in select.from.iter().flat_map(|table| &table.joins) {
+            require(self.is_plain_join(&join.join_operator), join)?;
+        }
+        let picks_rows = matches!(select.distinct, Some(Distinct::On(_)));
+        require(!picks_rows && select.flavor == SelectFlavor::Standard, select)
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<String> {
+        let is_plain = match table {
+            TableFactor::Table { alias, args: None, .. }
+            | TableFactor::Derived { alias, lateral: false, .. } => {
+                alias.as_ref().is_none_or(|alias| alias.columns.is_empty())
+            }
+            _ => false,
+        };
+        require(is_plain, table)
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<String> {
+        require(self.is_listed(expr), expr)
+    }
+}
+
+fn require(is_listed: bool, form: &impl Display) -> ControlFlow<String> {
+    if is_listed { Continue(()) } else { Break(form.to_string()) }
+}
+
+fn column(expr: &Expr) -> Option<String> {
+    let name: &Ident = match expr {
+        Expr::Identifier(name) => name,
+        Expr::CompoundIdentifier(parts) => parts.last()?,
+        _ => return None,
+    };
+    Some(name.value.to_lowercase())
+}
+
+fn arguments(call: &Function) -> impl Iterator<Item = &Expr> {
+    let listed = match &call.args {
+        FunctionArguments::List(list) => &list.args[..],
+        FunctionArguments::None | FunctionArguments::Subquery(_) => &[],
+    };
+    listed.iter().filter_map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    })
+}
+
+fn is_integer_type(ty: &ast::DataType) -> bool {
+    use ast::DataType::{BigInt, BigIntUnsigned, Int, Integer, SmallInt};
+    matches!(ty, BigInt(_) | BigIntUnsigned(_) | Int(_) | Integer(_) | SmallInt(_))
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::arrow::datatypes::{Field, Schema};
+
+    use super::*;
+
+    #[test]
+    fn only_listed_forms_go_on() {
+        let columns =
+            [("b", DataType::Int64), ("topic1", DataType::Binary), ("text", DataType::Utf8)];
+        let source =
+            [Schema::new(columns.map(|(name, ty)| Field::new(name, ty, true)).to_vec()).into()];
+        let (word, address) = ("ab".repeat(32), "ab".repeat(20));
+        for (rest, goes_on) in [
+            ("b * 2 as b, 'fixed' as v from t where b % 2 = 0", true),
+            (
+                "b, sum(n) as n from (select b, b + 1 as n from t) group by 1 having count(*) > 1",
+                true,
+            ),
+            (&format!("b, hex(topic1) from t where topic1 = 0x{word}"), true),
+            (
+                "b, e['to'] from (select b, decode_call('f(address to)', topic1) as e from t) where e is not null",
+                true,
+            ),
+            ("b, case when b > 1 then b else 0 end from t join t u using (b)", true),
+            (&format!("b from t where topic1 = 0x{address}"), false),
+            ("b, substr(text, -2) from t", false),
+            ("b, ifnull(b, 0) from t", false),
+            ("b, 1_000 from t", false),
+            ("b from t where text = '0xAB'", false),
+            ("b, max(n) from (select b, topic1 as n from t) group by 1", false),
+            ("b from (select text as b from t) where b = 1", false),
+            ("b, (select max(b) from t) from t", false),
+            ("b, cast(text as bigint) from t", false),
+            ("distinct on (1) b from t", false),
+        ] {
+            let (language, text) = (plan::Language::Sql, format!("select {rest}"));
+            let function = plan::Function { language, text, abis: Default::default() };
+            let verdict = require_unchanged(&function, &source);
+            assert_eq!(verdict.is_ok(), goes_on, "{rest}: {verdict:?}");
+        }
+    }
+}
