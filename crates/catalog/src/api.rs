@@ -42,6 +42,7 @@ const PUBLISH_LOOKUPS_AT_ONCE: usize = 256;
     table,
     files,
     table_coverage,
+    mend_metadata,
     job,
     replaced,
     import,
@@ -68,6 +69,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}", get(table).delete(drop_table))
         .route("/api/v1/tables/{table}/files", get(files))
         .route("/api/v1/tables/{table}/coverage", get(table_coverage))
+        .route("/api/v1/tables/{table}/mend-metadata", post(mend_metadata))
         .route("/api/v1/tables/{table}/import", import)
         .route("/api/v1/tables/{table}/publish", post(publish))
         .route("/api/v1/tables/{table}/restore", post(crate::undo::restore_table))
@@ -356,6 +358,23 @@ async fn set_faults(
     shared.inbox.command(Command::Edit(Edit::SetFaults(faults), seen)).await?;
     tracing::info!(?faults, "set the faults");
     Ok(Json(faults))
+}
+
+/// Read a target's Iceberg metadata, and write it anew if some is lost or damaged
+///
+/// The answer says whether it was. The table itself does not change.
+#[utoipa::path(post, path = "/api/v1/tables/{table}/mend-metadata",
+    params(("table" = String, Path)),
+    responses((status = OK, body = bool), (status = "default", body = Problem)))]
+async fn mend_metadata(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<TableName>,
+) -> ApiResult<bool> {
+    caller.require_user()?;
+    let _credit = listings::credit(&shared, &caller.name(), &name).await?;
+    let table = shared.read(move |records| read::table(records, &name)).await?;
+    Ok(Json(shared.warehouse.mend(table.id).await?))
 }
 
 /// Collect now the files that nothing refers to

@@ -20,7 +20,7 @@ mod undo;
 
 use std::sync::Arc;
 
-use rebundle_catalog_core::{Answer, Command, Records, Result, records};
+use rebundle_catalog_core::{Answer, Command, Records, Result, records, restored};
 use rebundle_iceberg::Warehouse;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::{Problem, ProblemKind};
@@ -64,6 +64,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     node.stand_by(rebundle_iceberg::standby_routes(Catalogs::new(&peers)?));
     let state = node.take_over().await?;
     state.migrate(records::MIGRATIONS).await.map_err(|error| state.explain(error))?;
+    begin_era(&state).await.map_err(|error| state.explain(error))?;
     let bucket = Arc::new(Bucket::new(&node));
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);
@@ -101,6 +102,12 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
             Err(state.explain(anyhow::anyhow!("a part of the catalog stopped: {stopped:?}")))
         }
     }
+}
+
+async fn begin_era(state: &State) -> Result<()> {
+    let (restores, now) = (state.restores(), rebundle_node::now().wall);
+    let changes = stored::read(state, move |records| restored::begin_era(records, restores, now));
+    Ok(state.commit(changes.await?).await?)
 }
 
 /// What every handler needs of the active catalog.

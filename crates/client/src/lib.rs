@@ -24,7 +24,7 @@ use rebundle_model::api::tables::{
     Upload, UploadRequest,
 };
 use rebundle_model::api::undo::{Restored, Undone};
-use rebundle_model::api::users::{NewUser, User, WebSession};
+use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
 use rebundle_model::connection::Connection;
 use rebundle_model::schema::Column;
 use rebundle_model::{BundleId, JobId, ProblemKind, RunId, RunSeq, TableName, UserName};
@@ -68,6 +68,17 @@ impl Client {
     #[must_use]
     pub fn with_patience(self, patience: Patience) -> Self {
         Self { patience, ..self }
+    }
+
+    /// For reading files. An analyst's store is any catalog, so this takes the active one.
+    pub async fn with_live_store(mut self) -> Result<Self> {
+        if self.catalogs.nodes.iter().any(|catalog| catalog.url == self.connection.store.endpoint) {
+            self.catalog::<NodeStatus>(Request::get("node")).await?;
+            if let Some(catalog) = self.catalogs.last_answered() {
+                Arc::make_mut(&mut self.connection).store.endpoint.clone_from(&catalog.url);
+            }
+        }
+        Ok(self)
     }
 
     pub fn connection(&self) -> &Connection {
@@ -244,6 +255,12 @@ impl Client {
         self.catalog(Request::get(format!("jobs/{job}"))).await
     }
 
+    /// Has the catalog read a target's Iceberg metadata. True if it was damaged, and written anew.
+    pub async fn mend_metadata(&self, table: &TableName) -> Result<bool> {
+        let path = format!("tables/{table}/mend-metadata");
+        self.catalog(Request::new(Method::POST, path, Effect::Reads).taking(SLOW)).await
+    }
+
     pub async fn gc(&self) -> Result<Collected> {
         self.catalog(Request::new(Method::POST, "gc", Effect::Idempotent).taking(SLOW)).await
     }
@@ -268,8 +285,9 @@ impl Client {
     }
 
     /// Answers with the analyst's connection file, which holds the only copy of their token.
-    pub async fn add_user(&self, user: &NewUser) -> Result<Connection> {
+    pub async fn add_user(&self, user: &NewUser, flags: NewUserFlags) -> Result<Connection> {
         let path = self.as_of_now(Collection::Users, "users").await?;
+        let path = format!("{path}&direct={}", flags.direct);
         self.catalog(Request::new(Method::POST, path, Effect::Once).json(user)).await
     }
 

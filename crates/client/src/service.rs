@@ -183,6 +183,10 @@ impl Service {
         Ok(Self { role, nodes, active: Mutex::new(None) })
     }
 
+    pub fn last_answered(&self) -> Option<&Node> {
+        self.active.lock().map(|process| &self.nodes[process.index])
+    }
+
     pub async fn call<T: DeserializeOwned>(
         &self,
         request: Request,

@@ -24,7 +24,7 @@ const STATE: &str = "rebundle.state";
 pub struct Document {
     format_version: u8,
     table_uuid: TableId,
-    location: String,
+    pub location: String,
     /// The table's version.
     pub last_sequence_number: TableVersion,
     last_updated_ms: u64,

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::ManifestFile;
+use iceberg::spec::{Manifest, ManifestFile};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, PutMode, UpdateVersion};
 use rebundle_catalog_core::Result;
@@ -146,6 +146,27 @@ impl Folder {
     pub async fn manifests(&self, snapshot: &Snapshot) -> Result<Option<Vec<ManifestFile>>> {
         let list = self.get(name_in(&snapshot.manifest_list)).await?;
         Ok(list.and_then(|bytes| manifests::parse_list(&bytes).ok()))
+    }
+
+    /// Whether every list and manifest of `document` is there, and can be read.
+    pub async fn is_whole(&self, document: &Document) -> Result<bool> {
+        let mut read = BTreeSet::new();
+        for snapshot in &document.snapshots {
+            let Some(mut manifests) = self.manifests(snapshot).await? else { return Ok(false) };
+            manifests.retain(|it| read.insert(it.manifest_path.clone()));
+            let is_sound = |listed: ManifestFile| async move {
+                let bytes = self.get(name_in(&listed.manifest_path)).await?;
+                let bytes = bytes.filter(|it| it.len() as i64 == listed.manifest_length);
+                let parse = move || bytes.is_some_and(|it| Manifest::parse_avro(&it).is_ok());
+                tokio::task::spawn_blocking(parse).await.map_err(failed)
+            };
+            let verdicts =
+                stream::iter(manifests).map(is_sound).buffer_unordered(LISTS_READ_AT_ONCE);
+            if verdicts.try_collect::<Vec<_>>().await?.contains(&false) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Deletes what only those generations need that were replaced more than `grace` ago.

@@ -13,9 +13,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use rebundle_catalog_core::read;
+use rebundle_model::connection::StoreAccess;
 use rebundle_model::{Problem, ProblemKind, TableName};
 use rebundle_node::http::{Answers, Path, Query};
-use rebundle_node::{ApiError, Node, Settings};
+use rebundle_node::users::ReadAccess;
+use rebundle_node::{ApiError, Node};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -40,11 +42,11 @@ type Parsed<T> = Result<T, ApiError>;
 struct App {
     warehouse: Warehouse,
     answers: Arc<Answers>,
-    store_config: BTreeMap<&'static str, String>,
+    store: StoreAccess,
 }
 
 pub fn routes(warehouse: Warehouse, node: &Node) -> Router {
-    let (answers, store_config) = (node.answers().clone(), store_config(node.settings()));
+    let (answers, store) = (node.answers().clone(), node.settings().store.clone());
     let api = Router::new()
         .route("/v1/config", get(config))
         .route("/v1/namespaces", get(list_namespaces))
@@ -53,20 +55,20 @@ pub fn routes(warehouse: Warehouse, node: &Node) -> Router {
         .route("/v1/namespaces/{namespace}/tables/{table}", get(load_table).head(table_exists))
         .method_not_allowed_fallback(unsupported)
         .fallback(unsupported)
-        .with_state(Arc::new(App { warehouse, answers, store_config }));
+        .with_state(Arc::new(App { warehouse, answers, store }));
     Router::new().nest("/iceberg", api)
 }
 
 /// What a reader needs to reach the store. The catalog's own keys can write, so they never go out.
-fn store_config(settings: &Settings) -> BTreeMap<&'static str, String> {
-    let store = &settings.store;
+fn store_config(own: &StoreAccess, ReadAccess(reader): ReadAccess) -> BTreeMap<&str, String> {
+    let store = reader.as_ref().unwrap_or(own);
     let mut config = BTreeMap::from([
         ("s3.endpoint", store.endpoint.clone()),
         ("s3.path-style-access", "true".into()),
         ("s3.region", store.region.clone()),
         ("client.region", store.region.clone()),
     ]);
-    if let Some(keys) = &settings.read_only_store {
+    if let Some(keys) = &reader {
         config.insert("s3.access-key-id", keys.access_key.clone());
         config.insert("s3.secret-access-key", keys.secret_key.expose().into());
         config
@@ -129,6 +131,7 @@ async fn list_tables(_: Reader, State(app): State<Arc<App>>, path: Parsed<Path<S
 
 async fn load_table(
     Reader(user): Reader,
+    access: Parsed<ReadAccess>,
     State(app): State<Arc<App>>,
     path: Parsed<Path<(String, String)>>,
 ) -> Answer<Response> {
@@ -138,7 +141,7 @@ async fn load_table(
     let body = json!({
         "metadata-location": stored.url,
         "metadata": stored.document,
-        "config": app.store_config,
+        "config": store_config(&app.store, access?),
     });
     // It holds keys, and a copy would miss later commits.
     Ok(([(CACHE_CONTROL, "no-store")], credit.encode(body)).into_response())

@@ -29,6 +29,13 @@ const FILES_AT_ONCE: u32 = 500_000;
 const GRACE: Duration = Duration::from_secs(3600);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
+/// What a new generation takes from the last.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reuse {
+    Manifests,
+    Nothing,
+}
+
 #[derive(Clone)]
 pub struct Warehouse(Arc<Inner>);
 
@@ -128,6 +135,19 @@ impl Warehouse {
         })
     }
 
+    /// Reads all of a target's metadata. If some is lost or damaged, writes it anew and says so.
+    pub async fn mend(&self, table: TableId) -> Result<bool> {
+        let Some(history) = history_of(&self.moment().await?, table).await? else {
+            return Ok(false);
+        };
+        let folder = self.folder(table);
+        let Some(Stored { document, .. }) = folder.newest().await?.stored else { return Ok(false) };
+        if folder.is_whole(&document).await? {
+            return Ok(false);
+        }
+        self.write(history, Need::EveryCommit, Reuse::Nothing).await.map(|_| true)
+    }
+
     pub(crate) async fn moment(&self) -> Result<Moment> {
         self.0.source.moment().await
     }
@@ -152,10 +172,12 @@ impl Warehouse {
         }
         // A reader who gives up must not throw away the work that the next one needs.
         let this = self.clone();
-        tokio::spawn(async move { this.write(wanted, need).await }).await.map_err(failed)?
+        tokio::spawn(async move { this.write(wanted, need, Reuse::Manifests).await })
+            .await
+            .map_err(failed)?
     }
 
-    async fn write(&self, wanted: History, need: Need) -> Result<Option<Stored>> {
+    async fn write(&self, wanted: History, need: Need, reuse: Reuse) -> Result<Option<Stored>> {
         let table = wanted.table.id;
         let folder = self.folder(table);
         let totals = wanted.table.totals;
@@ -168,8 +190,12 @@ impl Warehouse {
         // Only a deposed catalog's last write can come between, so this goes round at most twice.
         for _ in 0..3 {
             let Newest { generation, stored: newest, is_published } = folder.newest().await?;
+            let newest = newest.filter(|_| reuse == Reuse::Manifests);
             // Loads that waited together share one write.
-            if is_published && self.tells(newest.as_ref(), &wanted, need).await? {
+            if is_published
+                && reuse == Reuse::Manifests
+                && self.tells(newest.as_ref(), &wanted, need).await?
+            {
                 return Ok(newest);
             }
             // Taken after the document was read, so that no generation is older than the last.
@@ -195,7 +221,9 @@ impl Warehouse {
 
     async fn is_forgotten(&self, stored: Option<&Stored>) -> Result<bool> {
         let Some(Stored { document, .. }) = stored else { return Ok(false) };
-        Ok(!document.is_remembered_by(self.0.source.state()).await?)
+        // The bucket may have been restored under another name.
+        let is_elsewhere = !document.location.starts_with(&format!("s3://{}/", self.0.bucket));
+        Ok(is_elsewhere || !document.is_remembered_by(self.0.source.state()).await?)
     }
 
     fn folder(&self, table: TableId) -> Folder {

@@ -61,7 +61,7 @@ pub struct Connection {
     pub token: Secret,
     pub iceberg_uri: String,
     pub iceberg_token: Secret,
-    /// An analyst's keys can only read.
+    /// An analyst's keys can only read, and their endpoint is usually a catalog.
     pub store: StoreAccess,
     /// A PEM certificate to trust, beside the system's.
     #[serde(default, skip_serializing_if = "Option::is_none")]

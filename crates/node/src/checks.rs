@@ -82,6 +82,10 @@ impl<'a> Bucket<'a> {
         }
     }
 
+    pub(crate) async fn has_this_format(&self) -> Result<bool, Halt> {
+        Ok(self.identity().await?.is_some_and(|found| found.format == FORMAT_VERSION))
+    }
+
     pub(crate) async fn is_free_for(&self, cluster: Uuid) -> Result<(), Halt> {
         let is_taken = self.identity().await?.is_some_and(|found| found.cluster != Some(cluster));
         if is_taken { Err(self.occupied()) } else { Ok(()) }

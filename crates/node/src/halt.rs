@@ -19,7 +19,8 @@ impl Halt {
         Self::new(
             format!("the store has gone back in time: {evidence}"),
             "it lost writes that it had acknowledged, as after a restore from a backup. Bring back \
-             its latest contents; or, to accept the loss, stop every node and then start them again",
+             its latest contents; or, to accept the loss, stop every node and then start them again, \
+             with the `accept_older_state` that they may ask for",
         )
     }
 }

@@ -74,7 +74,7 @@ impl Secrets {
 /// Safe to repeat.
 async fn set_up(cluster: &Cluster) -> Result<(), Halt> {
     let settings = cluster.settings(Role::Catalog, &[], &[]);
-    let data_store = rebundle_s3::connect(&settings.store)?;
+    let data_store = Arc::new(rebundle_s3::connect(&settings.store)?);
     let state_store = Arc::new(rebundle_s3::connect(settings.state_access())?);
     let data = Bucket::new(&data_store, &settings.store);
     let state = Bucket::new(&state_store, settings.state_access());
@@ -84,7 +84,7 @@ async fn set_up(cluster: &Cluster) -> Result<(), Halt> {
 
     let home = |role| Home::new(state_store.clone(), cluster.id, role);
     let (catalog, scheduler) = (home(Role::Catalog), home(Role::Scheduler));
-    let directory = Directory::new(state_store.clone(), cluster.id);
+    let directory = Directory::new(state_store.clone(), data_store.clone(), cluster.id);
     let tokens = [
         (Caller::Operator, &cluster.operator_token),
         (Caller::Scheduler, &cluster.scheduler_token),

@@ -30,8 +30,9 @@ use crate::http::listener::Listener;
 use crate::http::{Answers, BodyCredit, Json, body, release};
 use crate::isolation::Isolation;
 use crate::link::Dialer;
-use crate::state::Home;
-use crate::users::Directory;
+use crate::settings::KeyPair;
+use crate::state::{Anchor, Home};
+use crate::users::{Directory, Gateway};
 use crate::witness::Witness;
 use crate::{ApiError, ApiResult, Caller, Ended, FairSemaphore, Halt, Settings, State};
 
@@ -60,6 +61,8 @@ struct Inner {
     server: Handle<SocketAddr>,
     bodies: FairSemaphore,
     answers: Arc<Answers>,
+    /// Set once `read_only_store` is known to be fit to hand out.
+    gateway: OnceLock<Gateway>,
 }
 
 impl Node {
@@ -76,10 +79,14 @@ impl Node {
         let node = Self(Arc::new(Inner {
             role,
             url: listener.url.clone(),
-            store,
+            store: store.clone(),
             state_store: state_store.clone(),
             home: Home::new(state_store.clone(), settings.cluster, role),
-            directory: Directory::new(state_store.clone(), settings.cluster),
+            directory: Directory::new(
+                state_store.clone(),
+                Arc::new(store.clone()),
+                settings.cluster,
+            ),
             settings,
             witness: Arc::default(),
             routes: OnceLock::new(),
@@ -90,6 +97,7 @@ impl Node {
             server: Handle::new(),
             bodies: body::budget(),
             answers: Arc::default(),
+            gateway: OnceLock::new(),
         }));
         let serving = listener.serve(node.router(), node.0.server.clone());
         let served = node.clone();
@@ -107,9 +115,20 @@ impl Node {
             data_bucket.belongs_to(settings.cluster).await?;
             state_bucket.belongs_to(settings.cluster).await?;
             tokio::try_join!(state_bucket.is_fit(), data_bucket.is_fit())?;
+            node.directory().require_whole(&state_bucket).await?;
             let isolation = Isolation::of(settings)?;
             if let Some(breach) = state_bucket.patiently(|| isolation.breach()).await? {
+                // One bucket reaches this format only with the operator's consent. If that has been
+                // withdrawn, the cluster gives out no more keys, and runs until the state is moved.
+                if settings.state_store.is_some() || !state_bucket.has_this_format().await? {
+                    return Err(breach.into());
+                }
                 tracing::warn!(hint = breach.hint, "{}", breach.message);
+            } else if let Some(keys) =
+                settings.read_only_store.as_ref().filter(|_| role == Role::Catalog)
+            {
+                let gateway = Gateway::new(&node, keys)?;
+                node.0.gateway.get_or_init(|| gateway);
             }
             Ok::<_, Halt>(())
         };
@@ -120,7 +139,10 @@ impl Node {
 
     /// Waits until no other process is active, and takes its place. A node does this once.
     pub async fn take_over(&self) -> anyhow::Result<State> {
-        let state = self.0.home.take_over(self.url()).await?;
+        let mut state = self.0.home.take_over(self.url()).await?;
+        let store = Arc::new(self.store().clone());
+        let anchor = Anchor { store, settings: self.settings(), role: self.0.role };
+        anchor.claim(&mut state).await.map_err(Ended::into_error)?;
         self.0.witness.answer_for(self.0.role, state.clone()).await.map_err(Ended::into_error)?;
         let settings = self.settings();
         // The data bucket keeps its format, so that a backup of the state is a way back.
@@ -199,6 +221,15 @@ impl Node {
         &self.0.directory
     }
 
+    /// `read_only_store`, unless it reaches the state.
+    pub(crate) fn analysts_keys(&self) -> Option<&KeyPair> {
+        self.gateway().and(self.settings().read_only_store.as_ref())
+    }
+
+    pub(crate) fn gateway(&self) -> Option<&Gateway> {
+        self.0.gateway.get()
+    }
+
     fn active_routes(&self) -> Result<&Router, ApiError> {
         let in_term = self.0.witness.state().is_some_and(|state| !state.term().is_over());
         self.0.routes.get().filter(|_| in_term).ok_or_else(|| self.not_active().into())
@@ -218,6 +249,7 @@ impl Node {
             .route("/api/v1/node", get(status))
             .fallback(role_routes)
             .layer(axum::middleware::from_fn(release::refuse_others))
+            .layer(axum::middleware::from_fn(Gateway::intercept))
             .layer(Extension(self.clone()))
     }
 }

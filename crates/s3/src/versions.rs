@@ -31,7 +31,9 @@ pub(crate) async fn find(
     version: &str,
 ) -> Result<Option<String>> {
     let checksum = split_version(version).1;
-    let digest = UploadKey::parse(path.as_ref()).map(|upload| upload.digest.0);
+    let digest = UploadKey::parse(path.as_ref())
+        .map(|upload| upload.digest.0)
+        .filter(|_| checksum.is_none());
     if checksum.is_none() && digest.is_none() {
         return Ok(None);
     }

@@ -18,6 +18,8 @@ pub struct Verified {
     pub bundles: usize,
     pub files: usize,
     pub damaged: Vec<Damage>,
+    /// The Iceberg metadata was damaged, and the catalog has written it anew.
+    pub metadata_mended: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -41,7 +43,13 @@ pub async fn verify(
     let files: Vec<_> = (checked.iter())
         .flat_map(|partition| partition.files.iter().map(|file| (&partition.job, file.clone())))
         .collect();
-    let mut verified = Verified { bundles: checked.len(), files: files.len(), damaged: Vec::new() };
+    let metadata_mended = client.mend_metadata(table).await?;
+    let mut verified = Verified {
+        bundles: checked.len(),
+        files: files.len(),
+        damaged: Vec::new(),
+        metadata_mended,
+    };
     let damaged = for_each_file("verifying", files, progress, |(job, file)| {
         let (store, job) = (store.clone(), job.clone());
         async move {

@@ -165,6 +165,15 @@ impl Deployment {
         self.active(Role::Catalog);
     }
 
+    /// Lets the catalogs and schedulers start once on a state that was restored.
+    pub fn accept_older_state(&self) {
+        for node in self.of(Role::Catalog).chain(self.of(Role::Scheduler)) {
+            let mut settings = Settings::read(&node.config).unwrap();
+            settings.accept_older_state += 1;
+            settings.save(&node.config).unwrap();
+        }
+    }
+
     pub fn of(&self, role: Role) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(move |node| node.role == role)
     }

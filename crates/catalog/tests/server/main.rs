@@ -428,7 +428,11 @@ async fn restore_without_the_last_run(store: StoreAccess) -> (init::Cluster, Set
     assert_eq!(cluster.iceberg_runs("swaps").await, ["kept", "lost"]);
 
     cluster.node.stop();
-    let restored = Settings { state_store: Some(backup), ..cluster.node.settings().clone() };
+    let restored = Settings {
+        state_store: Some(backup),
+        accept_older_state: 1,
+        ..cluster.node.settings().clone()
+    };
     (cluster.identity, restored)
 }
 

@@ -13,7 +13,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::connection::Secret;
 use crate::{Problem, TableName, UnixMillis, UserName};
@@ -26,12 +26,24 @@ pub struct NewUser {
     pub writable: Vec<TablePattern>,
 }
 
+#[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct NewUserFlags {
+    /// Gives them the store's shared read key, so that their reads do not pass through a catalog and
+    /// go on while the cluster is down. It is off because revoking them does not end that key. Turn
+    /// it on for an engine that reads more than a catalog can pass on. See `journal/access.md`.
+    #[serde(default)]
+    pub direct: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct User {
     pub name: UserName,
     #[schema(value_type = Vec<String>)]
     pub writable: Vec<TablePattern>,
     pub created: UnixMillis,
+    /// They hold the store's shared read key, which outlasts their token.
+    pub direct: bool,
 }
 
 /// The answer to the scheduler's `POST /api/v1/sessions`: what a browser sends in place of a token.

@@ -5,7 +5,7 @@ pub(crate) mod body;
 mod catalogs;
 mod extract;
 pub(crate) mod listener;
-mod peer;
+pub(crate) mod peer;
 mod probes;
 pub(crate) mod release;
 

@@ -47,6 +47,10 @@ pub struct Settings {
     /// as the operator is. See `journal/integrity.md`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub allow_shared_state: bool,
+    /// Accepts one state that is older than the data bucket has seen, as after a restore. Each
+    /// number works once, so it is safe to leave in a file. See `journal/restores.md`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub accept_older_state: u16,
     /// The keys to `store` that analysts receive.
     pub read_only_store: Option<KeyPair>,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -237,6 +241,7 @@ impl Settings {
             store,
             state_store: None,
             allow_shared_state: false,
+            accept_older_state: 0,
             read_only_store: None,
             tls: Tls::default(),
             log: Log::default(),

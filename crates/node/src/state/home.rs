@@ -195,6 +195,7 @@ impl Home {
         Ok(State {
             db,
             epoch,
+            restores: 0,
             term: term.clone(),
             reader: Reader::new(guard),
             inherited,

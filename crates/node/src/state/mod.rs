@@ -6,6 +6,7 @@
 //!   process was paused. That rests on conditional PUT alone. The lease only picks the successor.
 //! - A store that is down delays every call, and does not end the term. A damaged state halts.
 
+mod anchor;
 mod audit;
 mod cache;
 mod checksum;
@@ -31,6 +32,7 @@ use slatedb::Db;
 use tokio::sync::{mpsc, oneshot, watch};
 use uuid::Uuid;
 
+pub(crate) use self::anchor::Anchor;
 pub use self::home::Home;
 use self::read::Reader;
 pub use self::read::Snapshot;
@@ -63,6 +65,7 @@ pub struct Mark {
 pub struct State {
     db: Arc<Db>,
     epoch: Epoch,
+    restores: u16,
     term: Term,
     reader: Reader,
     /// The version that earlier terms left.
@@ -75,6 +78,11 @@ pub struct State {
 impl State {
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Rises each time that the operator accepts an older state.
+    pub fn restores(&self) -> u16 {
+        self.restores
     }
 
     /// Queues one atomic batch. [`State::durable`] reaches `ticket` once it is on the store.

@@ -2,7 +2,7 @@
 //!
 //! There is no timer. A lone batch waits for one PUT, and an idle writer sends nothing.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -11,6 +11,7 @@ use slatedb::config::{CloseOptions, FlushOptions, FlushType};
 use slatedb::{Db, WriteBatch};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use super::anchor::Marks;
 use super::doubts::Doubts;
 use super::migrate::Stamp;
 use super::{Ended, Term, VERSION_KEY, stored_key, term_key};
@@ -31,6 +32,8 @@ pub(super) struct Progress {
     pub ticket: watch::Sender<Ticket>,
     pub version: watch::Sender<StateVersion>,
     pub write_seconds: Histogram,
+    /// Once set, changes count as durable only when the data bucket has their mark.
+    pub marks: OnceLock<Arc<Marks>>,
 }
 
 impl Progress {
@@ -39,6 +42,7 @@ impl Progress {
             ticket: watch::Sender::default(),
             version: watch::Sender::new(version),
             write_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
+            marks: OnceLock::new(),
         }
     }
 }
@@ -108,10 +112,17 @@ async fn write_groups(
             next = if bytes < GROUP_BYTES { queue.try_recv().ok() } else { None };
         }
 
+        let marks = progress.marks.get().filter(|_| bytes > 0);
+        if let Some(Change { key, value: Some(count) }) = marks.map(|marks| marks.count()) {
+            group.put(stored_key(&key), count);
+        }
         let written = db.write(group).await?;
         db.flush().await?;
         written.await_durable().await?;
         doubts.settle(db).await?;
+        if let Some(marks) = marks {
+            marks.make(term).await;
+        }
 
         // The version goes first, so that no answer leaves with a version older than its write.
         progress.version.send_replace(version);

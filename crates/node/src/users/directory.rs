@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
 use rebundle_model::api::revisions::Collection;
@@ -20,8 +21,11 @@ use tokio::sync::watch;
 use uuid::Uuid;
 
 use super::Caller;
-use crate::checks::json;
+use super::revocations::Revocations;
+use crate::Halt;
+use crate::checks::{Bucket, json};
 use crate::register::{self, Register};
+use crate::settings::KeyPair;
 
 /// How long an analyst's revoked token can go on working.
 const FRESH_FOR: Duration = Duration::from_secs(1);
@@ -29,6 +33,8 @@ const FRESH_FOR: Duration = Duration::from_secs(1);
 const READ_EVERY: Duration = Duration::from_secs(5);
 /// How long a request waits for the store before it is told to try again.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+/// This much of a token's hash is public, and names it. The other 128 bits are not.
+const ID_DIGITS: usize = 32;
 const MAX_ANALYSTS: usize = 10_000;
 const MAX_TOKENS_PER_ROLE: usize = 100;
 const MAX_PATTERNS: usize = 100;
@@ -39,15 +45,26 @@ const WRITES_REMEMBERED: u64 = 1000;
 type Accounts = BTreeMap<String, Account>;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Account {
-    caller: Caller,
+pub(super) struct Account {
+    pub caller: Caller,
     created: UnixMillis,
+    /// False if the holder has the store's own keys, as every analyst from before 0.3.0 has.
+    #[serde(default)]
+    reads_through_catalog: bool,
 }
 
 impl Account {
+    fn of_role(caller: Caller, created: UnixMillis) -> Self {
+        Self { caller, created, reads_through_catalog: false }
+    }
+
+    pub fn own_keys(&self, token: &str) -> Option<KeyPair> {
+        self.reads_through_catalog.then(|| keys_from(&hash(token)))
+    }
+
     fn user(&self) -> Option<User> {
         let Caller::Analyst { name, writable } = self.caller.clone() else { return None };
-        Some(User { name, writable, created: self.created })
+        Some(User { name, writable, created: self.created, direct: !self.reads_through_catalog })
     }
 }
 
@@ -91,8 +108,20 @@ fn hash(token: &str) -> String {
     const_hex::encode(Sha256::digest(token))
 }
 
+fn id(hash: &str) -> &str {
+    hash.get(..ID_DIGITS).unwrap_or(hash)
+}
+
+/// A signature cannot be checked without its secret, so that follows from what is stored. Whoever
+/// can read the state could read the tables anyway.
+fn keys_from(token_hash: &str) -> KeyPair {
+    let secret_key = hash(&format!("store key {token_hash}")).into();
+    KeyPair { access_key: id(token_hash).into(), secret_key, session_token: None }
+}
+
 pub(crate) struct Directory {
     store: Arc<dyn ObjectStore>,
+    revocations: Revocations,
     /// The cluster's part of the state.
     folder: Path,
     latest: watch::Sender<Option<Arc<Reading>>>,
@@ -101,9 +130,15 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    pub fn new(store: Arc<dyn ObjectStore>, cluster: Uuid) -> Self {
+    pub fn new(store: Arc<dyn ObjectStore>, data: Arc<dyn ObjectStore>, cluster: Uuid) -> Self {
         let folder = format!("state/{cluster}").into();
-        Self { store, folder, latest: watch::Sender::default(), turn: Default::default() }
+        Self {
+            store,
+            revocations: Revocations(data),
+            folder,
+            latest: watch::Sender::default(),
+            turn: Default::default(),
+        }
     }
 
     fn register(&self) -> Register<'_> {
@@ -113,23 +148,45 @@ impl Directory {
     pub async fn create(&self, tokens: &[(Caller, &Secret)]) -> object_store::Result<()> {
         let created = crate::now().wall;
         let accounts: Accounts = (tokens.iter().cloned())
-            .map(|(caller, token)| (hash(token.expose()), Account { caller, created }))
+            .map(|(caller, token)| (hash(token.expose()), Account::of_role(caller, created)))
             .collect();
         let body = json(&Stored { accounts, ..Stored::default() });
         // Only if absent, or a repeat would bring these tokens back and drop all others.
         self.register().update(|old| old.is_none().then(|| body.clone())).await
     }
 
-    pub async fn identify(&self, token: &str) -> Result<Option<Caller>, Problem> {
+    pub(super) async fn account(&self, token: &str) -> Result<Option<Account>, Problem> {
         let hash = hash(token);
+        let found = self.find(|accounts| accounts.get_key_value(&hash)).await?;
+        Ok(found.map(|(_, account)| account))
+    }
+
+    /// The analyst whose own store keys these are.
+    pub async fn holder_of_keys(
+        &self,
+        access_key: &str,
+    ) -> Result<Option<(UserName, KeyPair)>, Problem> {
+        let found = self.find(|accounts| {
+            let first = accounts.range(access_key.to_owned()..).next();
+            first.filter(|(hash, account)| id(hash) == access_key && account.reads_through_catalog)
+        });
+        Ok(found.await?.map(|(hash, account)| (account.caller.name(), keys_from(&hash))))
+    }
+
+    async fn find(
+        &self,
+        pick: impl Fn(&Accounts) -> Option<(&String, &Account)>,
+    ) -> Result<Option<(String, Account)>, Problem> {
+        let owned = |(hash, account): (&String, &Account)| (hash.clone(), account.clone());
         let latest = self.latest.borrow().clone();
         if let Some(reading) = latest
-            && let Some(Account { caller, .. }) = reading.stored.accounts.get(&hash)
-            && (!matches!(caller, Caller::Analyst { .. }) || reading.began.elapsed() < FRESH_FOR)
+            && let Some(found) = pick(&reading.stored.accounts)
+            && (!matches!(found.1.caller, Caller::Analyst { .. })
+                || reading.began.elapsed() < FRESH_FOR)
         {
-            return Ok(Some(caller.clone()));
+            return Ok(Some(owned(found)));
         }
-        Ok(self.read().await?.stored.accounts.get(&hash).map(|account| account.caller.clone()))
+        Ok(pick(&self.read().await?.stored.accounts).map(owned))
     }
 
     /// Resolves once a token that this node has accepted is revoked.
@@ -162,7 +219,7 @@ impl Directory {
             // The newest must be known as such, whatever this machine's clock says.
             let after_others = others.into_iter().map(|it| it + Duration::from_millis(1));
             let created = after_others.fold(crate::now().wall, Ord::max);
-            accounts.entry(hash.clone()).or_insert(Account { caller: caller.clone(), created });
+            accounts.entry(hash.clone()).or_insert(Account::of_role(caller.clone(), created));
             Ok(())
         })
         .await?;
@@ -192,11 +249,13 @@ impl Directory {
         Ok(self.read().await?.stored.serial)
     }
 
+    /// Returns the analyst's token, and their own store keys if they get any.
     pub async fn add(
         &self,
         NewUser { name, writable }: NewUser,
+        direct: bool,
         seen: u64,
-    ) -> Result<Secret, Problem> {
+    ) -> Result<(Secret, Option<KeyPair>), Problem> {
         if writable.len() > MAX_PATTERNS {
             return Err(Problem::invalid(format!("a user has at most {MAX_PATTERNS} patterns"))
                 .hint("one pattern can cover many tables, as `team.*` does"));
@@ -204,7 +263,8 @@ impl Directory {
         let token = new_token();
         let hash = hash(token.expose());
         let caller = Caller::Analyst { name: name.clone(), writable };
-        let account = Account { caller, created: crate::now().wall };
+        let account =
+            Account { caller, created: crate::now().wall, reads_through_catalog: !direct };
         self.update(|stored| {
             if stored.accounts.contains_key(&hash) {
                 return Ok(());
@@ -230,7 +290,8 @@ impl Directory {
             Ok(())
         })
         .await?;
-        Ok(token)
+        let keys = account.own_keys(token.expose());
+        Ok((token, keys))
     }
 
     pub async fn revoke(&self, name: &UserName, seen: u64) -> Result<User, Problem> {
@@ -267,6 +328,11 @@ impl Directory {
             } else if !has_tried {
                 return Ok(());
             }
+            // First, so that no revocation is acknowledged that a restore would undo.
+            let before = reading.stored.accounts.keys();
+            for gone in before.filter(|hash| !stored.accounts.contains_key(*hash)) {
+                self.revocations.add(id(gone)).await.map_err(|it| unavailable(it.into()))?;
+            }
             match self.register().write(&reading.seen, json(&stored)).await {
                 // This brings the node's own copy up to date.
                 Ok(Some(_)) => return self.read().await.map(drop),
@@ -276,27 +342,65 @@ impl Directory {
         }
     }
 
+    /// Halts if the tokens are missing or make no sense, which no retry would cure.
+    pub async fn require_whole(&self, bucket: &Bucket<'_>) -> Result<(), Halt> {
+        let read = || async {
+            match self.stored_bytes().await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                outcome => outcome.map(|(_, bytes)| Some(bytes)),
+            }
+        };
+        let flaw = match bucket.patiently(read).await? {
+            None => "missing from the store",
+            Some(bytes) if serde_json::from_slice::<Stored>(&bytes).is_err() => "damaged",
+            Some(_) => return Ok(()),
+        };
+        let hint = format!("restore `tokens/` and `tokens.json` under `{}/`", self.folder);
+        Err(Halt::new(format!("the tokens' part of the state is {flaw}"), hint))
+    }
+
+    async fn stored_bytes(&self) -> object_store::Result<(register::Reading, Bytes)> {
+        let seen = self.register().read().await?;
+        let bytes = match &seen.value {
+            Some(value) => value.clone(),
+            // Formats 1 and 2 kept them in one object, which stands until the first change.
+            None => {
+                let path = self.folder.clone().join("tokens.json");
+                rebundle_s3::get(&*self.store, &path, GetOptions::new()).await?.bytes().await?
+            }
+        };
+        Ok((seen, bytes))
+    }
+
+    /// Tokens that differ from the `known` ones may come from a backup, and are rid of revoked ones.
+    async fn fetch(&self, known: Option<&Reading>) -> anyhow::Result<Reading> {
+        loop {
+            let began = Instant::now();
+            let (seen, bytes) = self.stored_bytes().await?;
+            let mut stored: Stored = serde_json::from_slice(&bytes)?;
+            let tokens = stored.accounts.len();
+            if known.is_none_or(|known| known.stored.accounts != stored.accounts) {
+                let revoked = self.revocations.token_ids().await?;
+                stored.accounts.retain(|hash, _| !revoked.contains(id(hash)));
+            }
+            if stored.accounts.len() == tokens {
+                return Ok(Reading { began, stored, seen });
+            }
+            stored.serial += 1;
+            self.register().write(&seen, json(&stored)).await?;
+        }
+    }
+
     /// A reading that began after this call did.
     async fn read(&self) -> Result<Arc<Reading>, Problem> {
         let asked = Instant::now();
         let read = async {
             let _turn = self.turn.lock().await;
             let latest = self.latest.borrow().clone();
-            if let Some(shared) = latest.filter(|it| it.began > asked) {
+            if let Some(shared) = latest.clone().filter(|it| it.began > asked) {
                 return Ok(shared);
             }
-            let began = Instant::now();
-            let seen = self.register().read().await?;
-            let stored = match &seen.value {
-                Some(value) => value.clone(),
-                // Formats 1 and 2 kept them in one object, which stands until the first change.
-                None => {
-                    let path = self.folder.clone().join("tokens.json");
-                    rebundle_s3::get(&*self.store, &path, GetOptions::new()).await?.bytes().await?
-                }
-            };
-            let stored = serde_json::from_slice(&stored)?;
-            let reading = Arc::new(Reading { began, stored, seen });
+            let reading = Arc::new(self.fetch(latest.as_deref()).await?);
             // Every link is listening, so they are woken only for a change.
             self.latest.send_if_modified(|latest| {
                 latest
@@ -326,30 +430,37 @@ mod tests {
 
     #[tokio::test]
     async fn a_late_copy_of_inits_write_does_not_bring_back_the_first_tokens() {
-        let directory = Directory::new(Arc::new(InMemory::new()), Uuid::nil());
+        let directory =
+            Directory::new(Arc::new(InMemory::new()), Arc::new(InMemory::new()), Uuid::nil());
         let first = new_token();
         directory.create(&[(Caller::Operator, &first)]).await.unwrap();
         directory.issue(&Caller::Operator).await.unwrap();
         directory.revoke_old(&Caller::Operator).await.unwrap();
         directory.create(&[(Caller::Operator, &first)]).await.unwrap();
-        assert_eq!(directory.identify(first.expose()).await, Ok(None));
+        assert_eq!(directory.account(first.expose()).await.unwrap().map(|it| it.caller), None);
     }
 
     #[tokio::test]
     async fn tokens_of_an_older_format_are_carried_over_and_never_overwritten() {
         let (store, first) = (Arc::new(InMemory::new()), new_token());
-        let account = Account { caller: Caller::Operator, created: UnixMillis(1) };
+        let account = Account::of_role(Caller::Operator, UnixMillis(1));
         let old = json(&Stored {
             accounts: [(hash(first.expose()), account)].into(),
             ..Stored::default()
         });
         let path = format!("state/{}/tokens.json", Uuid::nil()).into();
         store.put(&path, old.clone().into()).await.unwrap();
-        let directory = || Directory::new(store.clone(), Uuid::nil());
+        let directory = || Directory::new(store.clone(), store.clone(), Uuid::nil());
         let second = directory().issue(&Caller::Worker).await.unwrap();
         assert_eq!(store.get(&path).await.unwrap().bytes().await.unwrap(), old);
-        assert_eq!(directory().identify(first.expose()).await, Ok(Some(Caller::Operator)));
-        assert_eq!(directory().identify(second.expose()).await, Ok(Some(Caller::Worker)));
+        assert_eq!(
+            directory().account(first.expose()).await.unwrap().map(|it| it.caller),
+            Some(Caller::Operator)
+        );
+        assert_eq!(
+            directory().account(second.expose()).await.unwrap().map(|it| it.caller),
+            Some(Caller::Worker)
+        );
     }
 
     #[test]

@@ -1,6 +1,8 @@
 //! Who is calling, and what they may do.
 
 mod directory;
+mod gateway;
+mod revocations;
 pub mod rotation;
 mod routes;
 
@@ -8,11 +10,14 @@ use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use rebundle_model::api::users::TablePattern;
+use rebundle_model::connection::StoreAccess;
 use rebundle_model::{Problem, ProblemKind, TableName, UserName};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::directory::{Directory, new_token};
+pub(crate) use self::gateway::Gateway;
 pub use self::routes::{Description, routes};
+use crate::settings::KeyPair;
 use crate::{ApiError, Node};
 
 /// The owner of a request's bearer token. As an extractor, it answers 401 to anyone else.
@@ -94,9 +99,41 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let caller = Node::of(parts).directory().identify(token(parts)?).await?;
-        Ok(caller.ok_or_else(|| refusal("the token is unknown, or has been revoked"))?)
+        let account = Node::of(parts).directory().account(token(parts)?).await?;
+        Ok(account.ok_or_else(unknown_token)?.caller)
     }
+}
+
+/// How the caller may read the store. None if the node has no keys that only read.
+pub struct ReadAccess(pub Option<StoreAccess>);
+
+impl ReadAccess {
+    /// With keys of their own, which only a catalog knows, or else with the store's.
+    fn new(node: &Node, catalog: &str, own_keys: Option<KeyPair>) -> Self {
+        let settings = node.settings();
+        Self(node.analysts_keys().map(|shared| match own_keys {
+            Some(keys) => StoreAccess {
+                endpoint: catalog.trim_end_matches('/').into(),
+                ..keys.to(&settings.store)
+            },
+            None => shared.to(&settings.store),
+        }))
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for ReadAccess {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        let (node, token) = (Node::of(parts), token(parts)?);
+        let account = node.directory().account(token).await?.ok_or_else(unknown_token)?;
+        account.caller.require_user()?;
+        Ok(Self::new(node, node.url(), account.own_keys(token)))
+    }
+}
+
+fn unknown_token() -> Problem {
+    refusal("the token is unknown, or has been revoked")
 }
 
 pub(crate) fn token(request: &Parts) -> Result<&str, Problem> {

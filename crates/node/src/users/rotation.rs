@@ -1,6 +1,6 @@
 //! Replaces the operator's, the schedulers' or the workers' token, while the cluster runs.
 //!
-//! It takes the keys to the state store, and no token. So a lost token can be replaced, and whoever
+//! It takes the keys to the stores, and no token. So a lost token can be replaced, and whoever
 //! has stolen one cannot make another.
 
 use std::sync::Arc;
@@ -49,7 +49,8 @@ pub async fn revoke_old(settings: &Settings, holder: Holder) -> anyhow::Result<u
 async fn directory(settings: &Settings) -> anyhow::Result<Directory> {
     let store = Arc::new(rebundle_s3::connect(settings.state_access())?);
     Bucket::new(&store, settings.state_access()).belongs_to(settings.cluster).await?;
-    let directory = Directory::new(store, settings.cluster);
+    let data = Arc::new(rebundle_s3::connect(&settings.store)?);
+    let directory = Directory::new(store, data, settings.cluster);
     let hint = "give `--config` a catalog's or a scheduler's settings, which name the state store";
     directory.analysts().await.map_err(|_| {
         Problem::invalid("cannot read the cluster's tokens with these settings").hint(hint)

@@ -4,11 +4,12 @@ use axum::Router;
 use axum::extract::State;
 use axum::routing::{delete, get};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
-use rebundle_model::api::users::{NewUser, User};
+use rebundle_model::api::users::{NewUser, NewUserFlags, User};
 use rebundle_model::connection::Connection;
 use rebundle_model::{Problem, UserName};
 
-use crate::http::{Json, Path, Revision};
+use super::ReadAccess;
+use crate::http::{Json, Path, Query, Revision};
 use crate::isolation::Isolation;
 use crate::{ApiResult, Caller, Node};
 
@@ -45,22 +46,22 @@ async fn revision(caller: Caller, State(node): State<Node>) -> ApiResult<u64> {
 
 /// Add an analyst, and get their connection file
 #[utoipa::path(post, path = "/api/v1/users", operation_id = "add_users", request_body = NewUser,
-    params(RevisionQuery),
+    params(RevisionQuery, NewUserFlags),
     responses((status = OK, body = Connection), (status = "default", body = Problem)))]
 async fn add(
     caller: Caller,
     State(node): State<Node>,
     revision: Revision,
+    Query(NewUserFlags { direct }): Query<NewUserFlags>,
     Json(user): Json<NewUser>,
 ) -> ApiResult<Connection> {
     caller.require_operator()?;
     let seen = revision.require(&Collection::Users.source())?;
     let settings = node.settings();
-    let keys = settings.read_only_store.clone().ok_or_else(|| {
+    let no_keys = || {
         Problem::conflict("the catalog has no read-only store keys to give to analysts")
             .hint("put a pair under `[read_only_store]` in its settings, and restart it")
-    })?;
-    let store = keys.to(&settings.store);
+    };
     let breach = Isolation::of(settings)?.breach_by_analysts().await.map_err(|error| {
         Problem::unavailable(format!("cannot try analysts' keys on the state store: {error}"))
     })?;
@@ -70,7 +71,9 @@ async fn add(
     let catalogs = if settings.catalogs.is_empty() { &own_url[..] } else { &settings.catalogs };
 
     let name = user.name.clone();
-    let token = node.directory().add(user, seen).await?;
+    node.analysts_keys().ok_or_else(no_keys)?;
+    let (token, own_keys) = node.directory().add(user, direct, seen).await?;
+    let store = ReadAccess::new(&node, &catalogs[0], own_keys).0.ok_or_else(no_keys)?;
     tracing::info!(user = %name, "added an analyst");
     let connection = crate::init::connection(&settings.schedulers, catalogs, token, store);
     Ok(Json(Connection { ca_certificate, ..connection }))

@@ -1,5 +1,6 @@
 //! The shared node against the S3 stand-in, and against an in-memory store that misbehaves.
 
+mod anchors;
 mod checks;
 mod cluster;
 mod cut_off;

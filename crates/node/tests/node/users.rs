@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use object_store::ObjectStoreExt;
+use rebundle_client::Client;
 use rebundle_model::api::nodes::Role;
-use rebundle_model::api::users::User;
+use rebundle_model::api::users::{NewUser, NewUserFlags, User};
 use rebundle_model::connection::{Connection, Secret};
 use rebundle_node::link::Dialer;
 use rebundle_node::users::rotation::{self, Holder};
@@ -37,7 +39,7 @@ async fn a_token_works_everywhere_at_once_until_it_is_revoked() {
     let whoami = || call(&scheduler, &ada.token, Method::GET, "/whoami");
     assert_eq!(whoami().await.text().await.unwrap(), "ada");
 
-    assert_eq!(ada.store, fixture.store.read_only_access());
+    assert_eq!(ada.store.endpoint, catalog.url());
     let store = rebundle_s3::connect(&ada.store).unwrap();
     let tokens = format!("state/{}/tokens", fixture.cluster.id).into();
     let tokens = rebundle_node::register::Register::new(&store, tokens).read().await.unwrap();
@@ -128,4 +130,38 @@ fn an_analyst_writes_only_matching_tables_and_a_node_none() {
     assert!(!Caller::Worker.may_write(&ours) && !Caller::Scheduler.may_write(&ours));
     let refusal = ada.require_write(&theirs).unwrap_err();
     assert_eq!(refusal.hint.unwrap(), "you may write `team.*`; the operator can allow more");
+}
+
+#[tokio::test]
+async fn an_analyst_reads_through_a_catalog_whose_authority_is_private() {
+    let fixture = Fixture::new().await;
+    let signed = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let (certificate, key) = (fixture.dir.path().join("cert"), fixture.dir.path().join("key"));
+    std::fs::write(&certificate, signed.cert.pem()).unwrap();
+    std::fs::write(&key, signed.signing_key.serialize_pem()).unwrap();
+    let mut settings = fixture.settings(Role::Catalog);
+    settings.tls.ca_certificate = Some(certificate.clone());
+    (settings.tls.certificate, settings.tls.key) = (Some(certificate), Some(key));
+    let node = Node::start(Role::Catalog, settings).await.unwrap();
+    let _state = crate::cluster::activate(&node).await;
+
+    let urls = [node.url().to_owned()];
+    let ca_certificate = Some(signed.cert.pem());
+    let operator = Connection { ca_certificate, ..fixture.cluster.connection(&urls, &urls) };
+    let ada = NewUser { name: "ada".parse().unwrap(), writable: Vec::new() };
+    let ada = Client::new(operator).unwrap().add_user(&ada, NewUserFlags::default()).await.unwrap();
+    assert_eq!(ada.store.endpoint, node.url());
+    rebundle_s3::trust(&ada.ca_certificate.unwrap()).unwrap();
+    rebundle_s3::connect(&ada.store).unwrap().get(&"identity.json".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_direct_analyst_gets_just_the_read_only_keys() {
+    let fixture = Fixture::new().await;
+    let (node, _state) = fixture.active(Role::Catalog).await;
+    let urls = [node.url().to_owned()];
+    let operator = Client::new(fixture.cluster.connection(&urls, &urls)).unwrap();
+    let spark = NewUser { name: "spark".parse().unwrap(), writable: Vec::new() };
+    let spark = operator.add_user(&spark, NewUserFlags { direct: true }).await.unwrap();
+    assert_eq!(spark.store, fixture.store.read_only_access());
 }

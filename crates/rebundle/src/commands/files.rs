@@ -135,7 +135,13 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
     let flags = ImportFlags { append, replace, allow_duplicates, allow_missing_columns };
     let options =
         ImportOptions { location, block_column, only, blocks, flags, little_endian, raw_bytes };
-    let imported = rebundle_tables::import(&global.client()?, &name, &options, &Bar::new()).await?;
+    let imported = rebundle_tables::import(
+        &global.client()?.with_live_store().await?,
+        &name,
+        &options,
+        &Bar::new(),
+    )
+    .await?;
     if let Some(first) = imported.unplaced.first() {
         let files = counted(imported.unplaced.len() as u64, "file");
         let first = printable(first);
@@ -168,7 +174,7 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
 
 pub async fn export(global: &Global, args: ExportArgs) -> anyhow::Result<()> {
     let ExportArgs { table, dir } = args;
-    let (client, bar) = (global.client()?, Bar::new());
+    let (client, bar) = (global.client()?.with_live_store().await?, Bar::new());
     let exported = unless_interrupted(rebundle_tables::export(&client, &table, &dir, &bar)).await?;
     drop(bar);
     global.show(&exported, |exported| {
@@ -178,8 +184,13 @@ pub async fn export(global: &Global, args: ExportArgs) -> anyhow::Result<()> {
 }
 
 pub async fn verify(global: &Global, table: &TableName) -> anyhow::Result<()> {
-    let client = global.client()?;
+    let client = global.client()?.with_live_store().await?;
     let verified = rebundle_tables::verify(&client, table, &Bar::new()).await?;
+    if verified.metadata_mended {
+        note(format_args!(
+            "The Iceberg metadata of {table} was damaged, and has been written anew"
+        ));
+    }
     global.show(&verified, describe_verified)?;
     if verified.damaged.is_empty() {
         return Ok(());

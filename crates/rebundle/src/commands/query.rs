@@ -31,7 +31,8 @@ pub async fn query(global: &Global, args: QueryArgs) -> anyhow::Result<()> {
         return Err(Problem::invalid("`query` takes SQL, not a file's name").hint(hint).into());
     }
     let now = rebundle_node::now().wall;
-    let answer = rebundle_tables::query(&global.client()?, &args.sql, now).await?;
+    let answer =
+        rebundle_tables::query(&global.client()?.with_live_store().await?, &args.sql, now).await?;
     if args.csv {
         return output::quiet_on_closed_pipe(answer.write_csv(io::stdout()).await);
     }

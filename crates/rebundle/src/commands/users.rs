@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use rebundle_model::api::users::{NewUser, TablePattern, User};
+use rebundle_model::api::users::{NewUser, NewUserFlags, TablePattern, User};
 use rebundle_model::{Problem, UserName};
 use serde_json::json;
 
@@ -29,11 +29,14 @@ pub enum Command {
         /// Where to write the file, which holds their token [default: NAME.json]
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
+        /// Give them the store's shared read key, so that their reads bypass the catalogs. Revoking them does not end it
+        #[arg(long)]
+        direct: bool,
     },
     /// List analysts, and the tables that each may write
     #[command(after_help = "Example:\n  rebundle user list")]
     List,
-    /// Make an analyst's token useless
+    /// End an analyst's token and store keys
     #[command(after_help = "Example:\n  rebundle user revoke ada")]
     Revoke { name: UserName },
 }
@@ -42,11 +45,12 @@ pub async fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     let client = global.client()?;
     let unknown = |error| Exit::asking(error, "rebundle user list");
     match command {
-        Command::Add { name, write, out } => {
+        Command::Add { name, write, out, direct } => {
             let path = out.unwrap_or_else(|| format!("{name}.json").into());
             // The token is told only once, so there must be somewhere to put it before asking.
             claim(&path)?;
-            let added = client.add_user(&NewUser { name: name.clone(), writable: write }).await;
+            let user = NewUser { name: name.clone(), writable: write };
+            let added = client.add_user(&user, NewUserFlags { direct }).await;
             if added.is_err() {
                 std::fs::remove_file(&path)?;
             }
@@ -57,10 +61,16 @@ pub async fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             })
         }
         Command::List => global.show(&client.users().await?, |users| {
-            output::table(["USER", "ADDED", "MAY WRITE"], users.iter().map(row))
+            output::table(["USER", "ADDED", "READS", "MAY WRITE"], users.iter().map(row))
         }),
         Command::Revoke { name } => {
             let user = client.revoke_user(&name).await.map_err(unknown)?;
+            if user.direct {
+                output::note(format_args!(
+                    "warning: {name} can still read every table with the store's shared key. \
+                     Replace `read_only_store`, in the store and in the catalogs' settings"
+                ));
+            }
             global.show(&user, |_| format!("Revoked {name}"))
         }
     }
@@ -73,7 +83,8 @@ fn claim(path: &Path) -> Result<File, Problem> {
     })
 }
 
-fn row(user: &User) -> [String; 3] {
+fn row(user: &User) -> [String; 4] {
     let writable: Vec<_> = user.writable.iter().map(ToString::to_string).collect();
-    [user.name.to_string(), output::local_time(user.created), writable.join(" ")]
+    let reads = if user.direct { "directly" } else { "through a catalog" };
+    [user.name.to_string(), output::local_time(user.created), reads.into(), writable.join(" ")]
 }

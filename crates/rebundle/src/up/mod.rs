@@ -137,13 +137,10 @@ impl LocalCluster {
             while http.get(format!("{}/api/v1/node", store.endpoint)).send().await.is_err() {
                 sleep(READY_CHECK).await;
             }
-            let keys = read_only.into();
+            let read_only_store = Some(read_only.into());
             anyhow::Ok(match known {
-                Some(cluster) => Cluster { store, state_store, ..cluster },
-                None => {
-                    init::create(NewCluster { store, state_store, read_only_store: Some(keys) })
-                        .await?
-                }
+                Some(cluster) => Cluster { store, state_store, read_only_store, ..cluster },
+                None => init::create(NewCluster { store, state_store, read_only_store }).await?,
             })
         };
         let cluster = tokio::select! {

@@ -84,13 +84,18 @@ fn a_load_needs_a_token_and_gives_out_only_keys_that_cannot_write() {
     let ada: Connection =
         cluster.block_on(async { add.json(&ada).send().await?.json().await }).unwrap();
 
+    cluster.ok("user add spark --direct");
+    let spark = std::fs::read(cluster.path("spark.json")).unwrap();
+    let shared = serde_json::from_slice::<Connection>(&spark).unwrap().store;
+    let own = StoreAccess { endpoint: active, ..ada.store };
+
     for catalog in &operator.catalogs {
         let url = format!("{catalog}/iceberg/v1/{TABLE}");
         let (status, body) = request(&cluster, Method::GET, &url, "not-a-token");
         assert_eq!((status, &body["error"]["type"]), (401, &json!("NotAuthorizedException")));
         assert_eq!(request(&cluster, Method::DELETE, &url, operator.token.expose()).0, 403);
 
-        for token in [&operator.iceberg_token, &ada.iceberg_token] {
+        for (token, keys) in [(&operator.iceberg_token, &shared), (&ada.iceberg_token, &own)] {
             let (_, loaded) = request(&cluster, Method::GET, &url, token.expose());
             let setting = |name: &str| loaded["config"][name].as_str().unwrap().to_owned();
             let given = StoreAccess {
@@ -102,7 +107,7 @@ fn a_load_needs_a_token_and_gives_out_only_keys_that_cannot_write() {
                 region: setting("client.region"),
                 bucket: operator.store.bucket.clone(),
             };
-            assert_eq!(given, ada.store);
+            assert_eq!(given, *keys);
             assert!(!loaded.to_string().contains(operator.store.secret_key.expose()));
         }
     }

@@ -2,9 +2,11 @@
 
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
+use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::RunStatus;
 use rebundle_node::Settings;
 use rebundle_testkit::{Cluster, Deployment, Layout, Shell, numbers};
+use reqwest::Method;
 
 use crate::reading::file_of;
 
@@ -35,7 +37,9 @@ fn forget(cluster: &Deployment, meanwhile: impl FnOnce()) {
         NODES.iter().for_each(|name| cluster.node(name).kill());
         let objects: Vec<_> = cluster.block_on(store.list(None).try_collect()).unwrap();
         let keys = objects.into_iter().map(|object| object.location);
-        keys.filter(|key| !["tables/", "uploads/"].iter().any(|it| key.as_ref().starts_with(it)))
+        keys.filter(|key| {
+            !["tables/", "uploads/", "anchor/"].iter().any(|it| key.as_ref().starts_with(it))
+        })
     };
     let read = |key| {
         cluster.block_on(async { (store.get(&key).await?.bytes().await).map(|it| (key, it)) })
@@ -48,6 +52,7 @@ fn forget(cluster: &Deployment, meanwhile: impl FnOnce()) {
     for (key, bytes) in backup {
         cluster.block_on(store.put(&key, bytes.into())).unwrap();
     }
+    cluster.accept_older_state();
     NODES.iter().for_each(|name| cluster.node(name).start());
     cluster.until_whole();
 }
@@ -113,6 +118,41 @@ fn after_a_restore_a_run_whose_listing_was_collected_fails_with_the_cause() {
 }
 
 #[test]
+fn after_a_restore_a_late_drop_is_refused_and_forgotten_files_are_collected() {
+    let cluster = forgetful();
+    cluster.ok("run first.sql --into t");
+    let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
+    let data_files = || {
+        let objects: Vec<_> = cluster.block_on(store.list(None).try_collect()).unwrap();
+        let keys = objects.into_iter().map(|object| object.location);
+        keys.filter(|key| key.extension() == Some("parquet")).collect::<Vec<_>>()
+    };
+    let call = |method: Method, path: &str| {
+        let url = format!("{}/api/v1/{path}", cluster.active(Role::Catalog).url());
+        let request = rebundle_client::http_client(&url, None).unwrap().request(method, url);
+        let request = request.bearer_auth(cluster.client().connection().token.expose());
+        cluster.block_on(async {
+            let answer = request.send().await.unwrap();
+            (answer.status().as_u16(), answer.text().await.unwrap())
+        })
+    };
+    let needed = data_files();
+    let late_drop = format!("tables/t?revision={}", call(Method::GET, "revisions/tables").1);
+    forget(&cluster, || {
+        cluster.node("worker-1").start();
+        cluster.ok("run second.sql --into t");
+        cluster.import_numbers("later", 5..6);
+        cluster.ok("run second.sql --into other");
+    });
+
+    assert_eq!(call(Method::DELETE, &late_drop).0, 409);
+    cluster.ok("gc");
+    assert_eq!(data_files(), needed);
+    cluster.ok("verify t");
+    cluster.ok("drop t");
+}
+
+#[test]
 fn a_table_that_has_lost_a_file_is_not_published_over_a_sound_one() {
     let cluster = Cluster::start("");
     with_functions(&cluster);
@@ -151,4 +191,22 @@ fn importing_again_replaces_an_upload_that_has_other_bytes_of_the_same_length() 
     let registered = files.unwrap().content.source_files("").remove(0).key.into();
     assert!(read(&registered) == sound, "the damaged file was registered");
     assert_eq!(cluster.numbers("numbers"), numbers(0..1, |n| n));
+}
+
+#[test]
+fn verify_has_lost_or_damaged_iceberg_metadata_written_anew() {
+    let cluster = crate::with_numbers("", 2);
+    cluster.ok("run double.sql --into t");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let mends = || cluster.json::<serde_json::Value>("verify t")["metadata_mended"] == true;
+    for (kind, is_lost) in [("-m0-", true), ("-m0-", false), ("-list-", true)] {
+        cluster.ok("table t");
+        for key in cluster.objects("tables").into_iter().filter(|key| key.contains(kind)) {
+            match is_lost {
+                true => cluster.block_on(store.delete(&key.into())).unwrap(),
+                false => drop(cluster.block_on(store.put(&key.into(), "other".into())).unwrap()),
+            }
+        }
+        assert_eq!([mends(), mends()], [true, false], "{kind}");
+    }
 }

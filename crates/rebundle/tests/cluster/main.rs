@@ -34,6 +34,7 @@ mod reading;
 mod readme;
 mod real_data;
 mod refusals;
+mod revocation;
 mod runs;
 mod settings;
 mod shrinking;

@@ -96,7 +96,9 @@ fn temporary_keys_serve_nodes_slots_uploads_analysts_and_iceberg_readers() {
     let expected = numbers(0..2, |n| n * 2);
     assert_eq!(cluster.numbers("t"), expected);
 
-    cluster.ok("user add ada --out ada.json");
+    cluster.ok("user add bob");
+    cluster.ok("verify t --cluster bob.json");
+    cluster.ok("user add ada --direct --out ada.json");
     cluster.ok("verify t --cluster ada.json");
     // This reader has no keys but those that the catalog gives it.
     let script = "

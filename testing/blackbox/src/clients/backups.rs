@@ -40,7 +40,10 @@ impl Clients<'_> {
             self.import_churn("ddd".into());
             self.recorder.send(Request::Gc);
         });
-        self.while_stopped(restore(&store, backup));
+        self.while_stopped(async {
+            cluster.accept_older_state();
+            restore(&store, backup).await
+        });
 
         for key in keys {
             if cluster.block_on(store.head(&key.as_str().into())).is_err() {

@@ -41,7 +41,7 @@ fn a_listing_that_is_untrue_of_its_files_is_refused_even_with_replace() {
     type Lie = fn(&mut Import);
     let lies: [(&str, Lie); 12] = [
         ("is gone", |it| it.listing.files[1].key = "nowhere.parquet".into()),
-        ("has changed", |it| it.listing.files[1].etag = "\"other\"".into()),
+        ("has changed", |it| it.listing.files[1].etag = "\"other\" xxh3=0".into()),
         ("ETag", |it| it.listing.files[1].etag = "*".into()),
         ("size differs", |it| it.listing.files[1].bytes -= 1),
         ("not 11", |it| it.listing.files[1].rows += 1),

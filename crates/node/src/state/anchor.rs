@@ -1,0 +1,272 @@
+//! Ties a role's state to the data bucket, so that an older state or a copy is never served.
+//!
+//! Under `anchor/<role>/` the data bucket has a register that names the last term, and a folder for
+//! each term. The catalog counts its groups of changes in the state, and acknowledges the nth only
+//! once it has created an empty mark `n` in that folder. A successor must know that term, and have
+//! counted as far as its marks go. It then fills the next number with a fence. So of two copies of
+//! one state, only one can ever acknowledge a change.
+//!
+//! The scheduler makes no marks, since all that it does to a table is a change at the catalog.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use rebundle_model::Epoch;
+use rebundle_model::api::nodes::Role;
+use rebundle_model::state::Change;
+use rebundle_s3::{Creation, create_marked};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use uuid::Uuid;
+
+use super::{Ended, State, Term};
+use crate::checks::{Bucket, json};
+use crate::register::{Reading, Register};
+use crate::{Halt, Settings};
+
+const RESTORES_KEY: &str = "anchor/restores";
+/// Tasks and their files are named by epoch, so a restored state must not reach a lost one again.
+const EPOCHS_PER_RESTORE: u64 = 1_000_000;
+/// Marks are deleted this many at a time.
+const MARKS_KEPT: u64 = 100;
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// How long a process that changes nothing may go on reading after a copy has taken its place.
+const WATCH_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct Holder {
+    term: Uuid,
+    /// The highest `accept_older_state` that has been used.
+    restores: u16,
+}
+
+fn count_key(term: Uuid) -> String {
+    format!("anchor/marks/{term}")
+}
+
+pub(crate) struct Anchor<'a> {
+    pub store: Arc<dyn ObjectStore>,
+    pub settings: &'a Settings,
+    pub role: Role,
+}
+
+impl Anchor<'_> {
+    /// Makes `state` the one that the data bucket belongs to, or ends its term.
+    pub async fn claim(&self, state: &mut State) -> Result<(), Ended> {
+        let term = state.term.clone();
+        let claimed = tokio::select! {
+            claimed = self.take_from_holder(state) => claimed,
+            ended = term.over() => Err(ended),
+        };
+        let restores = claimed.inspect_err(|ended| term.end(ended.clone()))?;
+        state.restores = restores;
+        state.epoch = Epoch(state.epoch.0 + u64::from(restores) * EPOCHS_PER_RESTORE);
+        let marks = Arc::new(self.marks_of(term.id));
+        tokio::spawn(marks.clone().watch(term));
+        if self.role == Role::Catalog {
+            assert!(state.progress.marks.set(marks).is_ok(), "a term claims the data bucket once");
+        }
+        Ok(())
+    }
+
+    /// Returns how often the state has been restored.
+    async fn take_from_holder(&self, state: &State) -> Result<u16, Ended> {
+        let (own, accepted) = (state.term.id, self.settings.accept_older_state);
+        let recorded: u16 = record(state, RESTORES_KEY).await?.unwrap_or_default();
+        loop {
+            let (seen, holder) = self.holder(self.role).await?;
+            let used = holder.as_ref().map_or(0, |holder| holder.restores);
+            let restores = recorded.max(used).max(accepted);
+            let previous = holder.map(|it| it.term).filter(|term| *term != own);
+            if let Some(previous) = previous {
+                let counted = record(state, &count_key(previous)).await?;
+                let allowed = if accepted > used { Some(u64::MAX) } else { counted };
+                let marks = self.marks_of(previous);
+                if !self
+                    .bucket()
+                    .patiently(|| marks.fence(counted, allowed))
+                    .await
+                    .map_err(Ended::Halted)?
+                {
+                    // A process that has been deposed lacks its successor's changes too.
+                    state.confirm().await?;
+                    return Err(Ended::Halted(self.refusal(recorded).await?));
+                }
+            }
+            state
+                .commit(vec![
+                    Change::put(count_key(own), &0),
+                    Change::put(RESTORES_KEY.into(), &restores),
+                ])
+                .await?;
+            let (register, holder) =
+                (self.register(self.role), json(&Holder { term: own, restores }));
+            // After an error it may have counted, and then the next try finds its number taken.
+            let written = self.bucket().patiently(|| register.write(&seen, holder.clone())).await;
+            if written.map_err(Ended::Halted)?.is_some() {
+                if let Some(previous) = previous {
+                    tokio::spawn(self.marks_of(previous).delete_before(u64::MAX));
+                }
+                return Ok(restores);
+            }
+        }
+    }
+
+    async fn holder(&self, role: Role) -> Result<(Reading, Option<Holder>), Ended> {
+        let register = self.register(role);
+        let seen = self.bucket().patiently(|| register.read()).await.map_err(Ended::Halted)?;
+        let holder = seen.value.as_deref().map(serde_json::from_slice).transpose();
+        let holder = holder.map_err(|error| {
+            Ended::Halted(Halt::new(
+                format!("`anchor/{role}/holder/` in the data bucket is damaged: {error}"),
+                "make sure that `state_store` names the newest state, and delete that folder",
+            ))
+        })?;
+        Ok((seen, holder))
+    }
+
+    async fn refusal(&self, mut used: u16) -> Result<Halt, Ended> {
+        // One number serves both roles.
+        for role in [Role::Catalog, Role::Scheduler] {
+            used = self.holder(role).await?.1.map_or(used, |holder| used.max(holder.restores));
+        }
+        Ok(Halt::new(
+            format!(
+                "the store has gone back in time: the data bucket has been used with a newer state \
+                 than this {}'s, or with another copy of it",
+                self.role
+            ),
+            format!(
+                "check `state_store`, and bring back the state's latest contents. Or, to accept the \
+                 loss, as after restoring a backup, stop every node and start the catalogs and \
+                 schedulers with `accept_older_state = {0}`, or REBUNDLE_ACCEPT_OLDER_STATE={0}",
+                used.saturating_add(1)
+            ),
+        ))
+    }
+
+    fn bucket(&self) -> Bucket<'_> {
+        Bucket::new(&*self.store, &self.settings.store)
+    }
+
+    fn register(&self, role: Role) -> Register<'_> {
+        Register::new(&*self.store, format!("anchor/{role}/holder").into())
+    }
+
+    fn marks_of(&self, term: Uuid) -> Marks {
+        let folder = format!("anchor/{}/marks/{term}", self.role).into();
+        Marks { store: self.store.clone(), folder, term, made: Arc::default() }
+    }
+}
+
+async fn record<T: DeserializeOwned>(state: &State, key: &str) -> Result<Option<T>, Ended> {
+    let record = state.get(key).await?.as_deref().map(serde_json::from_slice).transpose();
+    record.map_err(|error| state.undecodable(format!("`{key}`: {error}")))
+}
+
+/// One term's folder.
+#[derive(Clone)]
+pub(super) struct Marks {
+    store: Arc<dyn ObjectStore>,
+    folder: Path,
+    term: Uuid,
+    made: Arc<AtomicU64>,
+}
+
+impl Marks {
+    /// Goes into the group that [`Self::make`] will follow.
+    pub fn count(&self) -> Change {
+        Change::put(count_key(self.term), &self.next())
+    }
+
+    /// Waits for as long as the data bucket is down. Never returns if the term has been fenced.
+    pub async fn make(&self, term: &Term) {
+        let (number, writer) = (self.next(), self.term.to_string());
+        loop {
+            match create_marked(&*self.store, &self.path(number), "".into(), writer.clone().into())
+                .await
+            {
+                // A listing shows even a mark that was cut off, and it has no content to lose.
+                Ok(Creation::Stored(_) | Creation::Unsure) => break,
+                Ok(Creation::Taken) => {
+                    term.end(fenced());
+                    return std::future::pending().await;
+                }
+                Err(error) => tracing::warn!(%error, "changes wait for the data bucket"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        self.made.store(number, Ordering::Relaxed);
+        if number.is_multiple_of(MARKS_KEPT) {
+            tokio::spawn(self.clone().delete_before(number - 1));
+        }
+    }
+
+    /// Keeps the term from making another mark. False if it has made more than are `allowed`, and
+    /// then it is left alone. `counted` is how far the caller's state has it.
+    async fn fence(
+        &self,
+        counted: Option<u64>,
+        allowed: Option<u64>,
+    ) -> object_store::Result<bool> {
+        let mut fenced_at = None;
+        loop {
+            let made = self.listed().await?.into_iter().max().unwrap_or(0);
+            if Some(made) > allowed {
+                return Ok(false);
+            }
+            let number = made.max(counted.unwrap_or(0)) + 1;
+            if fenced_at.replace(number) == Some(number) {
+                return Ok(true);
+            }
+            // If a mark got there first, the next listing shows it.
+            let _either =
+                rebundle_s3::create(&*self.store, &self.path(number), "fence".into()).await?;
+        }
+    }
+
+    async fn watch(self: Arc<Self>, term: Term) {
+        while tokio::time::timeout(WATCH_EVERY, term.over()).await.is_err() {
+            if self.store.head(&self.path(self.next())).await.is_ok_and(|found| found.size > 0) {
+                term.end(fenced());
+            }
+        }
+    }
+
+    /// A fence stays for good, since the process that it stops may only be paused.
+    async fn delete_before(self, end: u64) {
+        let old =
+            self.listed().await.unwrap_or_default().into_iter().filter(|number| *number < end);
+        let old: Vec<_> = old.map(|number| Ok(self.path(number))).collect();
+        let _litter_at_worst = self.store.delete_stream(stream::iter(old).boxed()).count().await;
+    }
+
+    async fn listed(&self) -> object_store::Result<Vec<u64>> {
+        let marks =
+            self.store.list(Some(&self.folder)).try_filter_map(async |object: ObjectMeta| {
+                Ok(object
+                    .location
+                    .filename()
+                    .and_then(|it| it.parse::<u64>().ok())
+                    .filter(|_| object.size == 0))
+            });
+        marks.try_collect().await
+    }
+
+    fn next(&self) -> u64 {
+        self.made.load(Ordering::Relaxed) + 1
+    }
+
+    fn path(&self, number: u64) -> Path {
+        self.folder.clone().join(format!("{number:020}"))
+    }
+}
+
+fn fenced() -> Ended {
+    Ended::Deposed("another process has claimed the data bucket".into())
+}

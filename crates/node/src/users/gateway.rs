@@ -1,0 +1,159 @@
+//! The store as analysts see it: an S3 endpoint on every catalog, which only reads.
+//!
+//! Each analyst signs with keys of their own, which end with their token. The catalog sends the
+//! request on with `read_only_store`. It needs no state for that, so a standby serves too.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header::{
+    AUTHORIZATION, CONNECTION, IF_MATCH, IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_RANGE,
+    IF_UNMODIFIED_SINCE, RANGE, TRANSFER_ENCODING,
+};
+use axum::http::request::Parts;
+use axum::http::{Extensions, HeaderMap, Method, StatusCode, Uri};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures::TryStreamExt;
+use object_store::aws::{AwsAuthorizer, AwsCredential};
+use object_store::client::{HttpRequest, HttpRequestBody};
+use rebundle_model::connection::StoreAccess;
+use rebundle_model::{Problem, UserName};
+use s3s::auth::{S3Auth, SecretKey};
+use s3s::route::S3Route;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+
+use crate::http::peer::only;
+use crate::settings::KeyPair;
+use crate::{FairSemaphore, Node};
+
+/// Answers that are on their way, and one analyst's share. Each buffers under 1 MiB.
+const READS_AT_ONCE: (u32, u32) = (1024, 256);
+/// For a turn, and then for the store to begin its answer.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub(crate) struct Gateway {
+    signatures: S3Service,
+    store: StoreAccess,
+    http: reqwest::Client,
+    reads: FairSemaphore,
+}
+
+impl Gateway {
+    pub fn new(node: &Node, keys: &KeyPair) -> Result<Self, Problem> {
+        let store = keys.to(&node.settings().store);
+        let mut signatures = S3ServiceBuilder::new(NoOperations);
+        signatures.set_auth(Analysts(node.clone()));
+        signatures.set_route(Analysts(node.clone()));
+        Ok(Self {
+            signatures: signatures.build(),
+            http: rebundle_client::http_client(&store.endpoint, rebundle_s3::trusted().as_deref())?,
+            store,
+            reads: FairSemaphore::new("the store", READS_AT_ONCE.0, READS_AT_ONCE.1),
+        })
+    }
+
+    /// An S3 client takes a host and no path, so its requests are known by their signature.
+    pub async fn intercept(node: Extension<Node>, request: Request, next: Next) -> Response {
+        let scheme = request.headers().get(AUTHORIZATION);
+        if !scheme.is_some_and(|it| it.as_bytes().starts_with(b"AWS4-HMAC-SHA256")) {
+            return next.run(request).await;
+        }
+        let answer = match node.gateway() {
+            Some(gateway) => gateway.serve(request.into_parts().0).await,
+            None => Err(s3_error!(ServiceUnavailable, "this node has no keys for analysts' reads")),
+        };
+        answer.unwrap_or_else(|error| {
+            let answer = error.to_http_response().map(|answer| answer.map(Body::new));
+            answer.unwrap_or_else(|_| StatusCode::INTERNAL_SERVER_ERROR.into_response())
+        })
+    }
+
+    async fn serve(&self, head: Parts) -> S3Result<Response> {
+        if !matches!(head.method, Method::GET | Method::HEAD) {
+            return Err(s3_error!(AccessDenied, "an analyst's keys can only read"));
+        }
+        let signed = Request::from_parts(head.clone(), s3s::Body::empty());
+        let verdict = self.signatures.call(signed).await.map_err(|_| s3_error!(InternalError))?;
+        let Some(analyst) = verdict.extensions().get::<UserName>() else {
+            return Ok(verdict.map(Body::new));
+        };
+        let turn = self.reads.acquire_within(analyst, 1, PATIENCE).await;
+        let turn = turn.map_err(|problem| s3_error!(SlowDown, "{problem}"))?;
+        let answer = self.ask_store(&head).await.map_err(|error| {
+            tracing::warn!(%error, "cannot pass an analyst's read on to the store");
+            s3_error!(ServiceUnavailable, "this catalog cannot reach the store")
+        })?;
+        let (status, mut headers) = (answer.status(), answer.headers().clone());
+        headers.remove(CONNECTION);
+        headers.remove(TRANSFER_ENCODING);
+        let body = answer.bytes_stream().inspect_ok(move |_| {
+            let _held_to_the_end = &turn;
+        });
+        Ok((status, headers, Body::from_stream(body)).into_response())
+    }
+
+    async fn ask_store(&self, head: &Parts) -> anyhow::Result<reqwest::Response> {
+        let StoreAccess { endpoint, region, access_key, secret_key, session_token, .. } =
+            &self.store;
+        let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
+        let url = format!("{}{path}", endpoint.trim_end_matches('/'));
+        let mut signed = HttpRequest::new(HttpRequestBody::empty());
+        (*signed.method_mut(), *signed.uri_mut()) = (head.method.clone(), url.parse()?);
+        let keys = AwsCredential {
+            key_id: access_key.clone(),
+            secret_key: secret_key.expose().into(),
+            token: session_token.as_ref().map(|token| token.expose().into()),
+        };
+        AwsAuthorizer::new(&keys, "s3", region).try_authorize(&mut signed, None)?;
+        let conditions =
+            [RANGE, IF_RANGE, IF_MATCH, IF_NONE_MATCH, IF_MODIFIED_SINCE, IF_UNMODIFIED_SINCE];
+        let request = (self.http.request(head.method.clone(), url))
+            .headers(signed.into_parts().0.headers)
+            .headers(only(&head.headers, &conditions));
+        Ok(tokio::time::timeout(PATIENCE, request.send()).await??)
+    }
+}
+
+/// `s3s` only checks signatures here. It answers a good one with the signer's name.
+struct NoOperations;
+
+impl S3 for NoOperations {}
+
+struct Analysts(Node);
+
+impl Analysts {
+    async fn holder(&self, access_key: &str) -> S3Result<(UserName, KeyPair)> {
+        let holder = self.0.directory().holder_of_keys(access_key).await;
+        let holder = holder.map_err(|problem| s3_error!(ServiceUnavailable, "{problem}"))?;
+        holder.ok_or_else(unknown_keys)
+    }
+}
+
+fn unknown_keys() -> S3Error {
+    s3_error!(InvalidAccessKeyId, "the keys are unknown, or their analyst has been revoked")
+}
+
+#[async_trait::async_trait]
+impl S3Auth for Analysts {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        Ok(self.holder(access_key).await?.1.secret_key.expose().into())
+    }
+}
+
+#[async_trait::async_trait]
+impl S3Route for Analysts {
+    fn is_match(&self, _: &Method, _: &Uri, _: &HeaderMap, _: &mut Extensions) -> bool {
+        true
+    }
+
+    async fn call(&self, request: S3Request<s3s::Body>) -> S3Result<S3Response<s3s::Body>> {
+        let signer = request.credentials.ok_or_else(unknown_keys)?;
+        let mut verdict = S3Response::new(s3s::Body::empty());
+        verdict.extensions.insert(self.holder(&signer.access_key).await?.0);
+        Ok(verdict)
+    }
+}

@@ -1,0 +1,114 @@
+//! The data bucket refuses a state that is older than one it has been used with, or a second copy.
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use rebundle_model::api::nodes::Role;
+use rebundle_model::connection::StoreAccess;
+use rebundle_model::state::Change;
+use rebundle_node::{Halt, Node, Settings, State};
+
+use crate::cluster::{Fixture, empty_store, soon};
+
+type Backup = Vec<(Path, Bytes)>;
+
+async fn back_up(access: &StoreAccess) -> Backup {
+    let store = rebundle_s3::connect(access).unwrap();
+    let mut backup = Vec::new();
+    for object in store.list(None).try_collect::<Vec<_>>().await.unwrap() {
+        // The lease's older objects go while a node runs.
+        if let Ok(found) = store.get(&object.location).await {
+            backup.push((object.location, found.bytes().await.unwrap()));
+        }
+    }
+    backup
+}
+
+/// Starts a catalog whose state is a copy of `backup`, and whose data bucket is the cluster's.
+async fn on_copy(
+    fixture: &Fixture,
+    backup: &Backup,
+    accept_older_state: u16,
+) -> anyhow::Result<(State, impl Sized + use<>)> {
+    let (server, dir) = empty_store().await;
+    let store = rebundle_s3::connect(&server.access()).unwrap();
+    for (key, bytes) in backup {
+        store.put(key, bytes.clone().into()).await.unwrap();
+    }
+    let state_store = Some(server.access());
+    let settings = Settings { state_store, accept_older_state, ..fixture.settings(Role::Catalog) };
+    let node = Node::start(Role::Catalog, settings).await?;
+    Ok((soon(node.take_over()).await?, (node, server, dir)))
+}
+
+fn refusal<T>(outcome: anyhow::Result<T>) -> String {
+    let Halt(problem) = outcome.err().expect("it took over").downcast().unwrap();
+    assert!(problem.message.starts_with("the store has gone back in time"), "{problem}");
+    problem.hint.unwrap()
+}
+
+fn change(key: &str) -> Vec<Change> {
+    vec![Change::put(key.into(), &1)]
+}
+
+#[tokio::test]
+async fn a_state_that_lacks_one_change_halts_until_it_is_accepted_and_that_works_once() {
+    let fixture = Fixture::new().await;
+    let (_node, real) = fixture.active(Role::Catalog).await;
+    // Enough that the first marks have been deleted.
+    for _ in 0..210 {
+        real.commit(change("kept")).await.unwrap();
+    }
+    let backup = back_up(&fixture.store.access()).await;
+    real.commit(change("lost")).await.unwrap();
+
+    assert!(refusal(on_copy(&fixture, &backup, 0).await).contains("`accept_older_state = 1`"));
+    real.commit(change("unharmed")).await.unwrap();
+
+    let (restored, _running) = on_copy(&fixture, &backup, 1).await.unwrap();
+    assert!(restored.epoch().0 > real.epoch().0 + 1000 && restored.restores() == 1);
+    assert!(real.commit(change("late")).await.is_err());
+    assert!(refusal(on_copy(&fixture, &backup, 1).await).contains("`accept_older_state = 2`"));
+}
+
+#[tokio::test]
+async fn of_two_equal_copies_only_one_goes_on() {
+    let fixture = Fixture::new().await;
+    let (_node, first) = fixture.active(Role::Catalog).await;
+    first.commit(change("shared")).await.unwrap();
+    let backup = back_up(&fixture.store.access()).await;
+    let (second, _running) = on_copy(&fixture, &backup, 0).await.unwrap();
+    second.commit(change("second")).await.unwrap();
+
+    // It notices even though it changes nothing.
+    soon(first.ended()).await;
+    refusal(soon(fixture.standby(Role::Catalog).await.take_over()).await);
+    second.commit(change("unharmed")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_state_halts_without_its_tokens_or_if_unasked_it_is_open_to_other_keys() {
+    let fixture = Fixture::new().await;
+    let halt = async |settings| {
+        let error = soon(Node::start(Role::Catalog, settings)).await.err().expect("it started");
+        error.downcast::<Halt>().unwrap().to_string()
+    };
+    let (store, shared) =
+        (rebundle_s3::connect(&fixture.store.access()).unwrap(), "can write the cluster's state");
+    let unasked = Settings { allow_shared_state: false, ..fixture.settings(Role::Catalog) };
+    let state_store = Some(fixture.store.access());
+    assert!(halt(Settings { state_store, ..unasked.clone() }).await.contains(shared));
+
+    // As 0.1.0 left a cluster of one bucket.
+    let identity = serde_json::json!({"format": 1, "cluster": fixture.cluster.id});
+    store.put(&"identity.json".into(), identity.to_string().into()).await.unwrap();
+    assert!(halt(unasked).await.contains(shared));
+
+    for (key, _) in back_up(&fixture.store.access()).await {
+        if key.as_ref().contains("/tokens/") {
+            store.delete(&key).await.unwrap();
+        }
+    }
+    assert!(halt(fixture.settings(Role::Catalog)).await.ends_with("missing from the store"));
+}

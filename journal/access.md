@@ -1,0 +1,40 @@
+# Access that ends with the token
+
+Every analyst held `read_only_store`, from their connection file and from each Iceberg load. Revoking one
+ended their runs, and left them every table. And the tokens live in the state bucket, so restoring a backup
+brought back all that had been revoked since. The manual admitted both.
+
+## Reads
+
+0.1.0's manual has analysts paste `store`'s endpoint and keys into Trino, DuckDB and Spark. So whatever
+replaced the key had to be an endpoint and a pair of keys that last.
+
+| Option | Verdict |
+|---|---|
+| Replace the shared key at each revocation | S3 has no call for it, and all other analysts' files would break |
+| Short-lived keys from STS | They last 15 minutes at least, not every store has it, and they cannot be pasted anywhere |
+| Iceberg's remote signing | Every engine must implement it, and plain S3 clients cannot |
+| An endpoint that redirects to signed addresses | Spares the catalog the bytes, but S3 clients need not follow such a redirect as it stands |
+| **An endpoint that passes reads on** | Chosen, and the only one built. Any S3 client works unchanged |
+
+Every catalog serves it, standbys too, on its usual port. `s3s` checks the signature, and the request goes on
+to the store signed with `read_only_store`, so that key still says what analysts may read. A signature cannot
+be checked against a hash, so an analyst's secret is derived from their token's hash, of which the access key
+shows only half.
+
+The cost is that analysts' bytes cross a catalog, and that they need one to be up. Its throughput has not been
+measured. Workers and the operator go straight to the store as before. `user add --direct` keeps the old way
+for an engine that reads too much, and 0.1.0's analysts count as such. Revoking one warns.
+
+## Backups
+
+| Option | Verdict |
+|---|---|
+| Tell the operator to keep `tokens.json` | A restore is for when the bucket is lost |
+| End every token when a restore is noticed | A copy has the same ETags, so nothing tells a restore from a move |
+| Keep the tokens in the data bucket | Workers could forge them |
+| **Keep only the revocations there** | Chosen. They can only take rights away |
+
+A revocation writes an empty object under `revoked/` before it changes `tokens.json`. A node lists those
+whenever it reads a version of `tokens.json` that it has not seen, and writes that back without them. So
+revoking now needs both stores. Nothing can help if both buckets go back together and `revoked/` is not kept.
