@@ -6,7 +6,7 @@ brought back all that had been revoked since. The manual admitted both.
 
 ## Reads
 
-0.1.0's manual has analysts paste `store`'s endpoint and keys into Trino, DuckDB and Spark. So whatever
+The manuals of 0.1.0 and 0.2.0 have analysts paste `store`'s endpoint and keys into Trino, DuckDB and Spark. So whatever
 replaced the key had to be an endpoint and a pair of keys that last.
 
 | Option | Verdict |
@@ -24,17 +24,17 @@ shows only half.
 
 The cost is that analysts' bytes cross a catalog, and that they need one to be up. Its throughput has not been
 measured. Workers and the operator go straight to the store as before. `user add --direct` keeps the old way
-for an engine that reads too much, and 0.1.0's analysts count as such. Revoking one warns.
+for an engine that reads too much, and analysts from before 0.3.0 count as such. Revoking one warns.
 
 ## Backups
 
 | Option | Verdict |
 |---|---|
-| Tell the operator to keep `tokens.json` | A restore is for when the bucket is lost |
-| End every token when a restore is noticed | A copy has the same ETags, so nothing tells a restore from a move |
+| Tell the operator to keep the tokens' objects | A restore is for when the bucket is lost |
+| End every token when a restore is accepted | Every node and analyst would need a new file, in the middle of an outage |
 | Keep the tokens in the data bucket | Workers could forge them |
 | **Keep only the revocations there** | Chosen. They can only take rights away |
 
-A revocation writes an empty object under `revoked/` before it changes `tokens.json`. A node lists those
-whenever it reads a version of `tokens.json` that it has not seen, and writes that back without them. So
+A revocation writes an empty object under `revoked/` before it changes the tokens. A node lists those
+whenever it reads tokens that it has not seen, and writes them back without the revoked ones. So
 revoking now needs both stores. Nothing can help if both buckets go back together and `revoked/` is not kept.

@@ -15,6 +15,7 @@ mod metrics;
 mod multipart;
 mod recent;
 mod reservations;
+mod spares;
 mod stored;
 mod undo;
 
@@ -63,9 +64,13 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     }
     node.stand_by(rebundle_iceberg::standby_routes(Catalogs::new(&peers)?));
     let state = node.take_over().await?;
+    let exposed = spares::exposed(&node, &state).await.map_err(|error| state.explain(error))?;
     state.migrate(records::MIGRATIONS).await.map_err(|error| state.explain(error))?;
     begin_era(&state).await.map_err(|error| state.explain(error))?;
     let bucket = Arc::new(Bucket::new(&node));
+    if let Some(exposed) = exposed {
+        tokio::spawn(spares::keep(exposed, state.clone(), bucket.clone()));
+    }
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);
     let recent = Arc::new(Recent::new(state.clone()));

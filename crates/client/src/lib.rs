@@ -46,6 +46,8 @@ pub struct Client {
     schedulers: Arc<Service>,
     catalogs: Arc<Service>,
     patience: Patience,
+    /// Why no request may be sent.
+    down: Option<String>,
 }
 
 /// Every process that answered, and the addresses that did not.
@@ -62,12 +64,23 @@ impl Client {
             catalogs: Service::new(Role::Catalog, &connection.catalogs, &connection)?.into(),
             connection: connection.into(),
             patience: Patience::default(),
+            down: None,
         })
     }
 
     #[must_use]
     pub fn with_patience(self, patience: Patience) -> Self {
         Self { patience, ..self }
+    }
+
+    /// For a cluster that is known to be down, and whose addresses may now be another's.
+    #[must_use]
+    pub fn known_down(self, cause: String) -> Self {
+        Self { down: Some(cause), ..self }
+    }
+
+    fn require_up(&self, role: Role) -> Result<()> {
+        self.down.clone().map_or(Ok(()), |cause| Err(Error::Unreachable { role, cause }))
     }
 
     /// For reading files. An analyst's store is any catalog, so this takes the active one.
@@ -299,6 +312,7 @@ impl Client {
     /// The stand-in store, catalogs, schedulers and workers, as they are now: this waits for no
     /// takeover. Without an active scheduler, the workers are not known.
     pub async fn nodes(&self) -> Result<Nodes> {
+        self.require_up(Role::Scheduler)?;
         let store = Node::new(&self.connection.store.endpoint, &self.connection)?;
         let servers = (self.catalogs.nodes.iter().map(|node| (Role::Catalog, node)))
             .chain(self.schedulers.nodes.iter().map(|node| (Role::Scheduler, node)))
@@ -326,10 +340,12 @@ impl Client {
     }
 
     async fn scheduler<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        self.require_up(Role::Scheduler)?;
         self.schedulers.call(request, self.patience).await
     }
 
     async fn catalog<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        self.require_up(Role::Catalog)?;
         self.catalogs.call(request, self.patience).await
     }
 }

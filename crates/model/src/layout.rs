@@ -105,6 +105,11 @@ pub fn uploads(table: &TableName) -> String {
     format!("{UPLOADS}{}/{}", table.namespace(), table.name())
 }
 
+/// Where an upload has a copy while an address that 0.1.0 signed could overwrite it.
+pub fn spare(upload: &str) -> String {
+    format!("spares/{upload}")
+}
+
 /// The XXH3-128 of a local file.
 #[derive(
     Clone,

@@ -191,6 +191,10 @@ impl Node {
         &self.0.store
     }
 
+    pub async fn has_had_analysts(&self) -> Result<bool, Problem> {
+        Ok(self.directory().revision().await? > 0)
+    }
+
     pub fn answers(&self) -> &Arc<Answers> {
         &self.0.answers
     }

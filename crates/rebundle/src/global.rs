@@ -4,9 +4,8 @@ use std::env;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use rebundle_client::{Client, Error, Patience};
+use rebundle_client::{Client, Patience};
 use rebundle_model::Problem;
-use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::Connection;
 use serde::Serialize;
 
@@ -72,7 +71,7 @@ impl Global {
             if began.elapsed() > patience {
                 let Some(folder) = stopped else { break };
                 let cause = format!("no `up` of this release is running in {}", folder.display());
-                return Err(Error::Unreachable { role: Role::Scheduler, cause });
+                return Ok(Client::new(self.connection()?)?.known_down(cause));
             }
             std::thread::sleep(Duration::from_millis(20));
         }

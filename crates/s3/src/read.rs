@@ -20,10 +20,12 @@ pub async fn read_range(
     version: &str,
     range: Range<u64>,
 ) -> Result<(Bytes, u64)> {
-    match read_resuming(store, path, &versions::etag(path, version), range.clone()).await {
-        Err(error) if ErrorKind::of(&error) == ErrorKind::Changed => {
-            let etag = versions::find(store, path, version).await?.ok_or(error)?;
-            read_resuming(store, path, &etag, range).await
+    let (known, etag) = versions::known(path, version);
+    match read_resuming(store, &known, &etag, range.clone()).await {
+        // A spare goes once its upload has been put back.
+        Err(error) if ErrorKind::of(&error) == ErrorKind::Changed || known != *path => {
+            let (found, etag) = versions::find(store, path, version).await?.ok_or(error)?;
+            read_resuming(store, &found, &etag, range).await
         }
         outcome => outcome,
     }

@@ -7,49 +7,67 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, Result};
+use object_store::{Error, GetOptions, ObjectStore, Result};
 use parking_lot::Mutex;
 use rebundle_model::job::split_version;
-use rebundle_model::layout::UploadKey;
+use rebundle_model::layout::{self, UploadKey};
 use xxhash_rust::xxh3::Xxh3;
 
 /// Past this, all are forgotten.
 const MAX_REMEMBERED: usize = 10_000;
 
-static RENAMED: Mutex<BTreeMap<(Path, String), String>> = Mutex::new(BTreeMap::new());
+/// A key and an ETag.
+type Place = (Path, String);
 
-/// As far as this process knows.
-pub(crate) fn etag(path: &Path, version: &str) -> String {
-    let renamed = RENAMED.lock().get(&(path.clone(), version.to_owned())).cloned();
-    renamed.unwrap_or_else(|| split_version(version).0.to_owned())
+static MOVED: Mutex<BTreeMap<Place, Place>> = Mutex::new(BTreeMap::new());
+
+/// Where a version is, as far as this process knows.
+pub(crate) fn known(path: &Path, version: &str) -> Place {
+    let moved = MOVED.lock().get(&(path.clone(), version.to_owned())).cloned();
+    moved.unwrap_or_else(|| (path.clone(), split_version(version).0.to_owned()))
 }
 
-/// The object's present ETag, if its bytes are known to be those of `version`.
+/// Looks for the bytes of `version` under another ETag, and for an upload's in its spare.
 pub(crate) async fn find(
     store: &dyn ObjectStore,
     path: &Path,
     version: &str,
-) -> Result<Option<String>> {
-    let checksum = split_version(version).1;
-    let digest = UploadKey::parse(path.as_ref())
-        .map(|upload| upload.digest.0)
-        .filter(|_| checksum.is_none());
-    if checksum.is_none() && digest.is_none() {
-        return Ok(None);
-    }
-    let found = store.get_opts(path, GetOptions::new()).await?;
+) -> Result<Option<Place>> {
+    let found = match (split_version(version).1, UploadKey::parse(path.as_ref())) {
+        (Some(checksum), _) => {
+            look(store, path.clone(), |hash| format!("{:016x}", hash.digest()) == checksum).await?
+        }
+        (None, Some(upload)) => {
+            let is_right = |hash: &Xxh3| hash.digest128() == upload.digest.0;
+            match look(store, path.clone(), is_right).await? {
+                None => look(store, layout::spare(path.as_ref()).into(), is_right).await?,
+                found => found,
+            }
+        }
+        (None, None) => None,
+    };
+    Ok(found.inspect(|found| {
+        let mut moved = MOVED.lock();
+        if moved.len() >= MAX_REMEMBERED {
+            moved.clear();
+        }
+        moved.insert((path.clone(), version.to_owned()), found.clone());
+    }))
+}
+
+async fn look(
+    store: &dyn ObjectStore,
+    path: Path,
+    is_right: impl Fn(&Xxh3) -> bool,
+) -> Result<Option<Place>> {
+    let found = match store.get_opts(&path, GetOptions::new()).await {
+        Err(Error::NotFound { .. }) => return Ok(None),
+        found => found?,
+    };
     let (etag, mut hash) = (found.meta.e_tag.clone(), Xxh3::new());
     let mut pieces = found.into_stream();
     while let Some(piece) = pieces.try_next().await? {
         hash.update(&piece);
     }
-    let is_same =
-        digest == Some(hash.digest128()) || checksum == Some(&format!("{:016x}", hash.digest()));
-    let Some(etag) = etag.filter(|_| is_same) else { return Ok(None) };
-    let mut renamed = RENAMED.lock();
-    if renamed.len() >= MAX_REMEMBERED {
-        renamed.clear();
-    }
-    renamed.insert((path.clone(), version.to_owned()), etag.clone());
-    Ok(Some(etag))
+    Ok(etag.filter(|_| is_right(&hash)).map(|etag| (path, etag)))
 }

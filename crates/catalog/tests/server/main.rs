@@ -1,6 +1,7 @@
 //! The catalog server, through its link and its API.
 
 mod cluster;
+mod spares;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -431,6 +432,7 @@ async fn restore_without_the_last_run(store: StoreAccess) -> (init::Cluster, Set
     let restored = Settings {
         state_store: Some(backup),
         accept_older_state: 1,
+        allow_shared_state: true,
         ..cluster.node.settings().clone()
     };
     (cluster.identity, restored)

@@ -1,0 +1,110 @@
+//! Outlasts the upload addresses that 0.1.0 signed, which could overwrite a file for a day.
+//!
+//! Nothing can withdraw one. So the first catalog after that release makes a spare of each upload
+//! that an analyst may hold an address for. Readers take the spare of a file that has changed. When
+//! the addresses have expired, such files are put back, and the spares deleted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use object_store::buffered::BufWriter;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use rebundle_catalog_core::{Result, collect};
+use rebundle_model::layout::{self, UploadKey};
+use rebundle_model::state::Change;
+use rebundle_model::{TableName, UnixMillis};
+use rebundle_node::{Node, State};
+use rebundle_sources::stores::Content;
+use serde::{Deserialize, Serialize};
+
+use crate::bucket::{Bucket, failed};
+
+const KEY: &str = "spares";
+/// A day, and an hour for clocks and for a PUT that is under way.
+const ADDRESS_LIFE: Duration = Duration::from_hours(25);
+const RETRY_PAUSE: Duration = Duration::from_secs(30);
+
+#[derive(Serialize, Deserialize)]
+pub struct Exposed {
+    sources: Vec<TableName>,
+    until: UnixMillis,
+}
+
+/// Call it before the migrations, whose absence shows that 0.1.0 wrote the state last.
+pub async fn exposed(node: &Node, state: &State) -> Result<Option<Exposed>> {
+    if let Some(stored) = state.get(KEY).await? {
+        return Ok(Some(
+            serde_json::from_slice(&stored)
+                .map_err(|it| state.undecodable(format!("`{KEY}`: {it}")))?,
+        ));
+    }
+    if !state.scan("migration/").await?.is_empty() || !node.has_had_analysts().await? {
+        return Ok(None);
+    }
+    let now = rebundle_node::now().wall;
+    let sources =
+        crate::stored::read(state, move |it| collect::lately_uploaded(it, now, ADDRESS_LIFE));
+    let exposed = Exposed { sources: sources.await?, until: now + ADDRESS_LIFE };
+    state.commit(vec![Change::put(KEY.into(), &exposed)]).await?;
+    Ok(Some(exposed))
+}
+
+pub async fn keep(exposed: Exposed, state: State, bucket: Arc<Bucket>) {
+    let work = async || {
+        if rebundle_node::now().wall < exposed.until {
+            for source in &exposed.sources {
+                let mut uploads = bucket.list(format!("{}/", layout::uploads(source)));
+                while let Some(upload) = uploads.try_next().await? {
+                    let spare = layout::spare(upload.location.as_ref()).into();
+                    make_sound(&bucket, &spare, &upload.location, &upload.location)
+                        .await
+                        .map_err(failed)?;
+                }
+            }
+            tokio::time::sleep(exposed.until - rebundle_node::now().wall).await;
+        }
+        let mut spares = bucket.list(layout::spare(layout::UPLOADS));
+        while let Some(spare) = spares.try_next().await? {
+            let upload = Path::from_iter(spare.location.parts().skip(1));
+            // One that is gone has been collected.
+            if bucket.has(upload.as_ref()).await? {
+                make_sound(&bucket, &upload, &spare.location, &upload).await.map_err(failed)?;
+            }
+            bucket.delete(vec![spare.location]).await?;
+        }
+        Result::Ok(state.commit(vec![Change { key: KEY.into(), value: None }]).await?)
+    };
+    while let Err(problem) = work().await {
+        tracing::warn!(%problem, "cannot guard the uploads against old addresses; trying again");
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Copies `from` to `to`, if only the first has the bytes that the `upload`'s key names.
+async fn make_sound(bucket: &Bucket, to: &Path, from: &Path, upload: &Path) -> anyhow::Result<()> {
+    let Some(UploadKey { digest, .. }) = UploadKey::parse(upload.as_ref()) else { return Ok(()) };
+    let is_sound = async |path: &Path| {
+        anyhow::Ok(
+            bucket.has(path.as_ref()).await?
+                && Content::read(&bucket.store, path.as_ref(), None, |_| Ok(()))
+                    .await?
+                    .hash
+                    .digest128()
+                    == digest.0,
+        )
+    };
+    if is_sound(to).await? || !is_sound(from).await? {
+        return Ok(());
+    }
+    let store: Arc<dyn ObjectStore> = Arc::new(bucket.store.clone());
+    let mut pieces = store.get(from).await?.into_stream();
+    let mut copy = BufWriter::new(store, to.clone());
+    while let Some(piece) = pieces.try_next().await? {
+        copy.put(piece).await?;
+    }
+    tokio::io::AsyncWriteExt::shutdown(&mut copy).await?;
+    anyhow::ensure!(is_sound(to).await?, "{from} changed while it was copied");
+    Ok(())
+}

@@ -1,0 +1,51 @@
+//! An upload outlasts an address of 0.1.0 that overwrites it.
+
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use rebundle_model::api::nodes::Role;
+use rebundle_model::layout;
+use rebundle_model::state::Change;
+use rebundle_node::Node;
+use serde_json::json;
+
+use crate::cluster::Cluster;
+
+/// Restarts the catalog as one that knows of addresses which last until then.
+async fn exposed_until(cluster: Cluster, until: u64) -> Cluster {
+    cluster.node.stop();
+    let node = Node::start(Role::Catalog, cluster.node.settings().clone()).await.unwrap();
+    let record = Change::put("spares".into(), &json!({"sources": ["logs"], "until": until}));
+    node.take_over().await.unwrap().commit(vec![record]).await.unwrap();
+    node.stop();
+    cluster.restart().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_overwritten_upload_is_read_from_its_spare_and_put_back_in_the_end() {
+    let (access, _running) = crate::stand_in().await;
+    let cluster = Cluster::start(access).await;
+    let (store, digest) = (cluster.bucket.clone(), xxhash_rust::xxh3::xxh3_128(b"sound"));
+    let key = Path::from(format!("uploads/default/logs/{digest:032x}.1.parquet"));
+    let etag = store.put(&key, "sound".into()).await.unwrap().e_tag.unwrap();
+    let spare = layout::spare(key.as_ref()).into();
+    let until_spare_is = async |there: bool| {
+        let wait = async {
+            while store.head(&spare).await.is_ok() != there {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_mins(2), wait).await.unwrap();
+    };
+    let read = async || rebundle_s3::read_range(&store, &key, &etag, 0..5).await.unwrap().0;
+
+    let cluster = exposed_until(cluster, rebundle_node::now().wall.0 + 86_400_000).await;
+    until_spare_is(true).await;
+    store.put(&key, "other".into()).await.unwrap();
+    assert_eq!(read().await, "sound");
+
+    let _cluster = exposed_until(cluster, 0).await;
+    until_spare_is(false).await;
+    assert_eq!(read().await, "sound");
+}
