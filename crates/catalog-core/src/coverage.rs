@@ -1,10 +1,10 @@
 //! Which blocks of its bundles a table has.
 //!
 //! A source's holes are gaps, which no run writes. So only a run's first and last bundles can be
-//! partial, and one record for the run says how. A bundle finds it by the job that made its
-//! rows, which a rollback keeps.
+//! partial, but any can have blocks that its sources were unsure of. One record for the run says
+//! which. A bundle finds it by the job that made its rows, which a rollback keeps.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{BlockSet, BundleId, BundleSet, Coverage, JobId, RunId, TableId, list_ranges};
@@ -14,29 +14,66 @@ use utoipa::ToSchema;
 use crate::records::{Content, Held, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
+use crate::writers::Writer;
 use crate::{Records, Result, keys, read};
 
 /// What the bundles of an import, or of a run, lack. Stored format 1 did not keep this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Holes {
     pub missing: BlockSet,
-    /// Covered, but known to be only where there are rows.
+    /// Covered, but with no rows, and nothing vouches that there are none.
     pub unsure: BlockSet,
+    /// Under stored format 2, a run recorded what was unsure only in its first and last bundles.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_of_every_bundle: bool,
 }
 
 fn ends(bundles: &BundleSet) -> BundleSet {
     bundles.iter().next().into_iter().chain(bundles.iter().next_back()).collect()
 }
 
+/// Format 1 recorded only bundles. Its blocks between files may be those of a file that was missing.
 pub(crate) fn of_import(
     records: &dyn Records,
     table: TableId,
     version: TableVersion,
 ) -> Result<(BundleSet, Holes)> {
     let covered = records.require(&keys::imported_bundles(table, version))?;
-    let unrecorded = || Holes { unsure: BlockSet::from(&covered), ..Holes::default() };
-    let holes = records.find(&keys::imported_holes(table, version))?.unwrap_or_else(unrecorded);
-    Ok((covered, holes))
+    if let Some(holes) = records.find(&keys::imported_holes(table, version))? {
+        return Ok((covered, holes));
+    }
+    let files = records.all(keys::imported_pages(table, version))?.into_iter().flatten();
+    let unsure = BlockSet::from(&covered).difference(&files.map(|file| file.blocks).collect());
+    Ok((covered, Holes { unsure, ..Holes::default() }))
+}
+
+pub(crate) fn is_of_format_1(
+    records: &dyn Records,
+    id: TableId,
+    version: TableVersion,
+) -> Result<bool> {
+    Ok(records.find(&keys::imported_bundles(id, version))?.is_some()
+        && records.find(&keys::imported_holes(id, version))?.is_none())
+}
+
+/// What the imports that a run of an older format read were unsure of, as far as that can be told.
+fn unsure_of_inputs(records: &dyn Records, id: &RunId) -> Result<BlockSet> {
+    let run = read::run(records, id)?;
+    let writer = records.find(&keys::writer(run.opened.table, run.opened.seq))?;
+    let inputs = writer.iter().filter_map(Writer::recipe).flat_map(|recipe| &recipe.inputs);
+    let mut unsure = BlockSet::default();
+    for source in run.sources {
+        // Format 1 did not record the version, so it is known only if there was no other.
+        let version = match inputs.clone().find(|input| input.id == source) {
+            Some(input) => input.version,
+            None if is_of_format_1(records, source, TableVersion(2))? => continue,
+            None => TableVersion(1),
+        };
+        if records.find(&keys::imported_bundles(source, version))?.is_some() {
+            unsure = unsure.union(&of_import(records, source, version)?.1.unsure);
+        }
+    }
+    Ok(unsure)
 }
 
 /// The blocks that these bundles of a target were made from.
@@ -45,29 +82,30 @@ pub(crate) fn of_bundles<'a>(
     held: impl IntoIterator<Item = &'a Held>,
 ) -> Result<Coverage> {
     let contents: Vec<&Content> = held.into_iter().filter_map(|it| it.content.as_ref()).collect();
-    let makers: BTreeSet<&RunId> = contents.iter().map(|it| &it.made_by().run).collect();
-    let recorded = records.find_many(makers.iter().map(|run| keys::run_holes(run)))?;
-    let mut by_run = BTreeMap::new();
-    for (run, holes) in makers.into_iter().zip(recorded) {
+    let spans = |contents: &[&Content]| -> BlockSet {
+        contents.iter().flat_map(|content| &content.files).map(|file| file.blocks).collect()
+    };
+    let mut by_run = BTreeMap::<&RunId, Vec<&Content>>::new();
+    contents.iter().for_each(|it| by_run.entry(&it.made_by().run).or_default().push(it));
+    let recorded = records.find_many(by_run.keys().map(|run| keys::run_holes(run)))?;
+    let (mut missing, mut unsure, mut rows) = (Vec::new(), Vec::new(), Vec::new());
+    for ((run, made), holes) in by_run.into_iter().zip(recorded) {
+        let blocks: BlockSet = made.iter().map(|it| it.made_by().bundle.blocks()).collect();
         let unrecorded = || {
             let unsure = BlockSet::from(&ends(&read::run(records, run)?.bundles));
-            Result::Ok(Holes { unsure, ..Holes::default() })
+            Result::Ok(Holes { unsure: unsure.difference(&spans(&made)), ..Holes::default() })
         };
-        by_run.insert(run, holes.map_or_else(unrecorded, Ok)?);
+        let holes = holes.map_or_else(unrecorded, Ok)?;
+        missing.extend(blocks.intersection(&holes.missing).ranges());
+        unsure.extend(blocks.intersection(&holes.unsure).ranges());
+        let quiet = match holes.is_of_every_bundle {
+            true => BlockSet::default(),
+            false => unsure_of_inputs(records, run)?,
+        };
+        rows.extend(spans(&made).difference(&quiet).ranges());
     }
-    let within = |blocks: fn(&Holes) -> &BlockSet| -> BlockSet {
-        let parts = contents.iter().map(|it| it.made_by()).filter_map(|job| {
-            let (blocks, bundle) = (blocks(&by_run[&job.run]), job.bundle.blocks());
-            blocks.overlaps(bundle).then(|| blocks.intersection(&bundle.into()).ranges().to_vec())
-        });
-        parts.flatten().collect()
-    };
-    Ok(Coverage::of(
-        &contents.iter().map(|content| content.staged_by.bundle).collect(),
-        &within(|holes| &holes.missing),
-        &within(|holes| &holes.unsure),
-        contents.iter().flat_map(|content| &content.files).map(|file| file.blocks),
-    ))
+    let bundles = contents.iter().map(|content| content.staged_by.bundle).collect();
+    Ok(Coverage::of(&bundles, &missing.into(), &unsure.into(), rows))
 }
 
 /// Of the table's current version.
@@ -83,23 +121,21 @@ pub fn of(records: &dyn Records, table: &Table) -> Result<Coverage> {
 
 /// What a run's bundles will lack: whatever any of its sources does.
 pub(crate) fn of_run(txn: &Txn, sources: &[TablePin], bundles: &BundleSet) -> Result<Holes> {
-    let (ends, mut holes) = (ends(bundles), Holes::default());
+    let (ends, blocks) = (BlockSet::from(&ends(bundles)), BlockSet::from(bundles));
+    let mut holes = Holes { is_of_every_bundle: true, ..Holes::default() };
     for pin in sources {
         let table = txn.require(&keys::table(pin.id))?;
         let source = match table.kind {
             TableKind::Imported(_) => of_import(txn, pin.id, pin.version)?.1,
             TableKind::Target(_) => {
-                let mut held = Vec::new();
-                for bundle in ends.iter() {
-                    let just = bundle..BundleId(bundle.0 + 1);
-                    held.extend(read::partitions(txn, &table, pin.version, just)?);
-                }
-                let coverage = of_bundles(txn, &held)?;
-                Holes { missing: coverage.missing(), unsure: coverage.unsure() }
+                let all = blocks.hull().expect("a run has bundles");
+                let span = BundleId::of_block(all.start)..BundleId::of_block(all.end);
+                let coverage = of_bundles(txn, &read::partitions(txn, &table, pin.version, span)?)?;
+                Holes { missing: coverage.missing(), unsure: coverage.unsure(), ..Holes::default() }
             }
         };
-        holes.missing = holes.missing.union(&source.missing.intersection(&(&ends).into()));
-        holes.unsure = holes.unsure.union(&source.unsure.intersection(&(&ends).into()));
+        holes.missing = holes.missing.union(&source.missing.intersection(&ends));
+        holes.unsure = holes.unsure.union(&source.unsure.intersection(&blocks));
     }
     Ok(holes)
 }
@@ -107,13 +143,15 @@ pub(crate) fn of_run(txn: &Txn, sources: &[TablePin], bundles: &BundleSet) -> Re
 /// Whether two jobs of one bundle are known to have had the same blocks of it as input.
 pub(crate) fn same_blocks(records: &dyn Records, jobs: [&JobId; 2]) -> Result<bool> {
     let [a, b] = jobs.map(|job| {
-        let holes = records.find(&keys::run_holes(&job.run))?;
-        Result::Ok(holes.map(|it| it.missing.intersection(&job.bundle.blocks().into())))
+        let (holes, blocks) =
+            (records.find(&keys::run_holes(&job.run))?, BlockSet::from(job.bundle.blocks()));
+        Result::Ok(holes.map(|it| [it.missing, it.unsure].map(|holes| blocks.intersection(&holes))))
     });
     Ok(a?.zip(b?).is_some_and(|(a, b)| a == b))
 }
 
-/// Why `job` may not replace what is held, if that was made from blocks which its input lacks.
+/// Why `job` may not replace what is held, if that was made from blocks which its input lacks, or
+/// may have rows in blocks which its input is unsure of.
 ///
 /// The check at submit cannot see a bundle that an earlier run has yet to commit.
 pub(crate) fn shortfall(
@@ -122,14 +160,21 @@ pub(crate) fn shortfall(
     job: &JobId,
     held: Option<&Held>,
 ) -> Result<Option<String>> {
-    if held.is_none() || !ends(bundles).contains(job.bundle) {
+    let has_rows =
+        held.and_then(|held| held.content.as_ref()).is_some_and(|it| !it.files.is_empty());
+    if !has_rows && (held.is_none() || !ends(bundles).contains(job.bundle)) {
         return Ok(None);
     }
-    let missing = txn.find(&keys::run_holes(&job.run))?.unwrap_or_default().missing;
-    if !missing.overlaps(job.bundle.blocks()) {
+    let Holes { missing, unsure, .. } = txn.find(&keys::run_holes(&job.run))?.unwrap_or_default();
+    if !missing.overlaps(job.bundle.blocks()) && !unsure.overlaps(job.bundle.blocks()) {
         return Ok(None);
     }
-    let lost = of_bundles(txn, held)?.known.intersection(&missing);
-    let shown = list_ranges(lost.ranges());
-    Ok((!lost.is_empty()).then(|| format!("the input lacks blocks {shown}, which the table has")))
+    let now = of_bundles(txn, held)?;
+    let lost = [
+        ("lacks", now.known.intersection(&missing)),
+        ("may lack", now.spanned.intersection(&unsure)),
+    ];
+    Ok(lost.into_iter().find(|(_, lost)| !lost.is_empty()).map(|(lacks, lost)| {
+        format!("the input {lacks} blocks {}, which the table has", list_ranges(lost.ranges()))
+    }))
 }

@@ -259,8 +259,8 @@ impl Catalog {
         let changed = |table| Answer::Table(read::summary(&table));
         let outcome = self.transact(at, |txn| {
             let answer = match command {
-                Command::OfferUploads(table, digests) => {
-                    uploads::offer(txn, &table, &digests).map(Answer::Uploads)
+                Command::OfferUploads(table, digests, seen) => {
+                    uploads::offer(txn, &table, &digests, seen).map(Answer::Uploads)
                 }
                 Command::Edit(Edit::Import { name, import, new_table, data_bucket }, seen) => {
                     restore::logging(txn, &name, None, |txn| {

@@ -37,7 +37,7 @@ pub enum Event {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Command {
     /// Asks where to upload local files to, for an import.
-    OfferUploads(TableName, Vec<Digest>),
+    OfferUploads(TableName, Vec<Digest>, Option<u64>),
     /// Takes a sequence number for a submit that is about to be sent, or has just arrived.
     Reserve { run: RunId, user: UserName, on_arrival: bool },
     /// Voids this owner's reservations under the ID, or with none everybody's.

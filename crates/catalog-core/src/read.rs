@@ -136,8 +136,11 @@ pub(crate) fn imported(
     id: TableId,
     version: TableVersion,
 ) -> Result<Listing> {
-    let (covered, Holes { missing, unsure }) = coverage::of_import(records, id, version)?;
-    let files = records.all(keys::imported_pages(id, version))?.into_iter().flatten().collect();
+    let (covered, Holes { missing, unsure, .. }) = coverage::of_import(records, id, version)?;
+    let mut files = records.all(keys::imported_pages(id, version))?.concat();
+    if coverage::is_of_format_1(records, id, version)? {
+        files.iter_mut().for_each(|file| file.origin.is_unchecked = true);
+    }
     Ok(Listing { covered, missing, unsure, files })
 }
 

@@ -2,12 +2,14 @@
 //!
 //! Each leaves an entry in the name's log. Nothing is copied: what they replace is retained anyway.
 
+use std::collections::BTreeSet;
+
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::Import;
 use rebundle_model::api::undo::{Restored, TableEdit};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::state::{Change, Record};
-use rebundle_model::table::TableVersion;
+use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{Problem, TableId, TableName, UnixMillis};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -170,6 +172,30 @@ pub(crate) fn restore(
     [name].into_iter().chain(other).try_for_each(|name| reservations::fence(txn, name))?;
     moot.iter().chain([&last]).for_each(|edit| txn.delete(keys::edit(name, edit)));
     Ok(Restored { undid, unpublished, table: read::summary(&table) })
+}
+
+/// The files that would take the place of a source's current ones, if its last import were undone.
+pub fn earlier_files(records: &dyn Records, name: &TableName) -> Result<Vec<SourceFile>> {
+    let (id, version) = match &records.all(keys::edits(name))?[..] {
+        [.., LoggedEdit { table, kind: EditKind::Imported { before, .. }, .. }] => {
+            (*table, Some(*before))
+        }
+        [.., dropped, LoggedEdit { kind: EditKind::FirstImport, .. }] => (dropped.table, None),
+        _ => return Ok(Vec::new()),
+    };
+    let files = |table: Option<Table>, version: Option<TableVersion>| match table {
+        Some(table @ Table { kind: TableKind::Imported(_), .. })
+            if table.retains(version.unwrap_or(table.version)) =>
+        {
+            Result::Ok(read::imported(records, table.id, version.unwrap_or(table.version))?.files)
+        }
+        Some(_) | None => Ok(Vec::new()),
+    };
+    let now = files(read::find_table(records, name)?, None)?;
+    let now: BTreeSet<_> = now.iter().map(|file| (&file.bucket, &file.key, &file.etag)).collect();
+    let mut earlier = files(read::table_with_id(records, id)?, version)?;
+    earlier.retain(|file| !now.contains(&(&file.bucket, &file.key, &file.etag)));
+    Ok(earlier)
 }
 
 /// A table that has lost its name, and none of its files yet.

@@ -85,7 +85,7 @@ pub fn import(
         }
     };
     txn.put(keys::imported_bundles(table.id, table.version), &listing.covered);
-    let holes = Holes { missing: listing.missing, unsure: listing.unsure };
+    let holes = Holes { missing: listing.missing, unsure: listing.unsure, ..Holes::default() };
     txn.put(keys::imported_holes(table.id, table.version), &holes);
     for (page, files) in listing.files.chunks(FILES_PER_RECORD).enumerate() {
         txn.put(keys::imported_page(table.id, table.version, page), &files.to_vec());
@@ -157,7 +157,9 @@ pub fn publish(
 
 /// A trial over a few blocks, or a function that matches nothing, must not replace a full table.
 fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
-    let lacking = coverage::of(txn, old)?.known.difference(&coverage::of(txn, new)?.blocks);
+    let (before, after) = (coverage::of(txn, old)?, coverage::of(txn, new)?);
+    let lacking =
+        before.known.difference(&after.blocks).union(&before.spanned.difference(&after.known));
     let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
     let message = if !lacking.is_empty() {
         format!("`{from}` lacks blocks {}, which `{name}` has", list_ranges(lacking.ranges()))

@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rebundle_model::api::revisions::Collection;
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, TableName, UnixMillis};
@@ -21,7 +22,19 @@ use crate::{Records, Result, collect, keys};
 pub const OFFER_LIFE: Duration = Duration::from_hours(7 * 24);
 
 /// Where each file belongs. One that is still held keeps its place, and need not be sent again.
-pub fn offer(txn: &mut Txn, table: &TableName, digests: &[Digest]) -> Result<Vec<UploadKey>> {
+///
+/// `seen` is the revision that the import will give.
+pub fn offer(
+    txn: &mut Txn,
+    table: &TableName,
+    digests: &[Digest],
+    seen: Option<u64>,
+) -> Result<Vec<UploadKey>> {
+    if let Some(seen) = seen
+        && txn.find(&keys::name_revision(table))?.is_some_and(|changed| changed > seen)
+    {
+        return held_places(txn, table, digests);
+    }
     txn.preload(digests.iter().map(|digest| keys::upload(table, *digest)))?;
     txn.preload(digests.iter().map(|digest| keys::offer(table, *digest)))?;
     let serial = txn.find(&keys::last_upload())?.unwrap_or_default() + 1;
@@ -38,6 +51,17 @@ pub fn offer(txn: &mut Txn, table: &TableName, digests: &[Digest]) -> Result<Vec
         places.push(UploadKey { table: table.clone(), digest, serial: upload.serial });
     }
     Ok(places)
+}
+
+/// For a request that has been overtaken, and may be a late copy. No import would end a hold that it
+/// took, so it takes none. Its import can still succeed, if another has registered the same files.
+fn held_places(txn: &Txn, table: &TableName, digests: &[Digest]) -> Result<Vec<UploadKey>> {
+    let uploads = txn.find_many(digests.iter().map(|digest| keys::upload(table, *digest)))?;
+    let places = digests.iter().zip(uploads).map(|(&digest, upload)| {
+        Some(UploadKey { table: table.clone(), digest, serial: upload?.serial })
+    });
+    let changed = || Collection::Tables.changed_meanwhile(format_args!("`{table}`"));
+    places.collect::<Option<_>>().ok_or_else(changed)
 }
 
 pub fn lapsed_offers(records: &dyn Records, now: UnixMillis) -> Result<Vec<Offer>> {

@@ -307,22 +307,22 @@ async fn drop_table(
 async fn uploads(
     State(shared): State<Shared>,
     caller: Caller,
-    Json(UploadRequest { table, digests, checksums }): Json<UploadRequest>,
+    Json(UploadRequest { table, digests, checksums, revision }): Json<UploadRequest>,
 ) -> EncodedResult {
     caller.require_write(&table)?;
-    if !checksums.is_empty() && checksums.len() != digests.len() {
+    if checksums.len() != digests.len() {
         return Err(Problem::invalid("give one checksum for each digest").into());
     }
     let cost = digests.len() as u64 * BYTES_PER_UPLOAD;
     let credit = shared.node.answers().credit(&caller.name(), cost).await?;
     let digests = digests.iter().map(|digest| digest.parse()).collect::<Result<_>>()?;
-    let places = match shared.command_of(&caller, Command::OfferUploads(table, digests)).await? {
-        Answer::Uploads(places) => places,
-        other => unreachable!("a request for places was answered with {other:?}"),
-    };
+    let places =
+        match shared.command_of(&caller, Command::OfferUploads(table, digests, revision)).await? {
+            Answer::Uploads(places) => places,
+            other => unreachable!("a request for places was answered with {other:?}"),
+        };
     let mut uploads = Vec::with_capacity(places.len());
-    for (index, place) in places.iter().enumerate() {
-        let checksum = checksums.get(index).map(String::as_str);
+    for (place, checksum) in places.iter().zip(&checksums) {
         uploads.push(shared.bucket.offer_upload(place.to_string(), checksum).await?);
         tokio::task::consume_budget().await;
     }

@@ -3,14 +3,16 @@
 //! The checks are against the version of one snapshot. If the source changes after that, the
 //! import's revision is out of date, and the core refuses it.
 
-use rebundle_catalog_core::{Result, read};
+use rebundle_catalog_core::{Result, read, restore};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::{Problem, ProblemKind, TableName, layout};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
+use rebundle_sources::steps::concurrently;
+use rebundle_sources::stores;
 
-use crate::Shared;
+use crate::{Shared, listings};
 
 /// The whole of the source's next version.
 pub async fn check(
@@ -42,10 +44,26 @@ pub async fn check(
     }
     let keys = keys_of(caller, shared.node.settings())?;
     let checked = rebundle_sources::check_listing(&keys, &import, previous.as_ref(), flags).await;
-    checked.map_err(|error| {
-        error.downcast().unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
-    })?;
-    Ok(import)
+    Ok(Import { listing: checked.map_err(problem_of)?, ..import })
+}
+
+/// Refuses to undo an import if the files that it replaced have been overwritten or deleted since.
+pub async fn check_earlier(shared: &Shared, caller: &Caller, name: &TableName) -> Result<()> {
+    let _listings = listings::credit(shared, &caller.name(), name).await?;
+    let subject = name.clone();
+    let files = shared.read(move |records| restore::earlier_files(records, &subject)).await?;
+    let look = |input| async move { Ok(stores::footer(&input).await.map(drop)?) };
+    let looked =
+        concurrently(stores::inputs(&shared.node.settings().store, files)?, || (), look).await;
+    looked.map(drop).map_err(|error| match problem_of(error) {
+        problem if problem.kind == ProblemKind::Unavailable => problem,
+        problem => Problem::conflict(format!("the earlier `{name}` cannot be read: {problem}"))
+            .hint("nothing was restored; put those files back in the store, and import them"),
+    })
+}
+
+fn problem_of(error: anyhow::Error) -> Problem {
+    error.downcast().unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
 }
 
 /// Workers will read the files for the caller, so the caller's own keys must be able to.

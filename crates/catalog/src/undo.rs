@@ -26,6 +26,7 @@ pub async fn restore_table(
     let subject = name.clone();
     let other = shared.read(move |records| restore::other_name(records, &subject)).await?;
     other.iter().try_for_each(|other| caller.require_write(other))?;
+    crate::import::check_earlier(&shared, &caller, &name).await?;
     let edit = Edit::Restore { name, other, data_bucket: shared.bucket.name.clone() };
     match shared.inbox.command(Command::Edit(edit, seen)).await? {
         Answer::Restored(restored) => Ok(Json(restored)),

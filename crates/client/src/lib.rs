@@ -207,6 +207,10 @@ impl Client {
         self.catalog(Request::get(format!("tables/{table}/files"))).await
     }
 
+    pub async fn coverage(&self, table: &TableName) -> Result<rebundle_model::Coverage> {
+        self.catalog(Request::get(format!("tables/{table}/coverage"))).await
+    }
+
     pub async fn revision(&self, of: Collection) -> Result<u64> {
         self.catalog(Request::get(format!("revisions/{of}"))).await
     }
@@ -224,10 +228,18 @@ impl Client {
         flags: ImportFlags,
         revision: u64,
     ) -> Result<TableSummary> {
-        let ImportFlags { append, replace, allow_duplicates, allow_missing_columns } = flags;
+        let ImportFlags {
+            append,
+            replace,
+            allow_duplicates,
+            allow_missing_columns,
+            allow_missing_shards,
+            vouch,
+        } = flags;
         let path = format!(
             "tables/{table}/import?revision={revision}&append={append}&replace={replace}\
-             &allow_duplicates={allow_duplicates}&allow_missing_columns={allow_missing_columns}"
+             &allow_duplicates={allow_duplicates}&allow_missing_columns={allow_missing_columns}\
+             &allow_missing_shards={allow_missing_shards}&vouch={vouch}"
         );
         // The catalog reads every new file's footer, and compares files that overlap.
         let request = Request::new(Method::PUT, path, Effect::Idempotent).json(import);

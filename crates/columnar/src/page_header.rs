@@ -116,6 +116,37 @@ impl PageHeader {
     }
 }
 
+/// How deeply a footer's schema is nested, which the `parquet` crate finds out by recursion.
+pub(crate) fn schema_depth(footer: &[u8]) -> Result<usize, Unreadable> {
+    const SCHEMA: i64 = 2;
+    const CHILDREN: usize = 5;
+    const ROW_GROUPS: i64 = 4;
+    let (mut deepest, mut is_done) = (None, false);
+    let read = Cursor(footer).fields(|input, id, ty| {
+        if id == ROW_GROUPS && deepest.is_some() {
+            is_done = true;
+            return Err(Unreadable::Short);
+        } else if id != SCHEMA {
+            return input.skip(ty, 0);
+        }
+        // The children that each open group has yet to get.
+        let (tag, mut open) = (input.take(1)?[0], Vec::new());
+        for _ in 0..if tag >> 4 == 15 { input.varint()? } else { (tag >> 4).into() } {
+            let mut element = Numbers::default();
+            input.fields(|input, id, ty| element.read(input, id, ty))?;
+            while open.pop_if(|left| *left <= 0).is_some() {}
+            open.last_mut().into_iter().for_each(|left| *left -= 1);
+            deepest = deepest.max(Some(open.len()));
+            open.push(element.0[CHILDREN].unwrap_or(0));
+        }
+        Ok(())
+    });
+    if !is_done {
+        read?;
+    }
+    deepest.ok_or(Unreadable::Invalid)
+}
+
 /// A struct's integers and booleans, by field ID.
 #[derive(Default)]
 struct Numbers([Option<i32>; 8]);

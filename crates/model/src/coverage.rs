@@ -111,11 +111,18 @@ pub struct Coverage {
     pub blocks: BlockSet,
     /// Those of `blocks` that a file's name or rows, or whoever imported it, vouch for.
     pub known: BlockSet,
+    /// Those of a target's `known` blocks in which it may have rows. No unsure block replaces them.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    pub spanned: BlockSet,
 }
 
 impl Coverage {
+    pub fn new(blocks: BlockSet, known: BlockSet) -> Self {
+        Self { blocks, known, spanned: BlockSet::default() }
+    }
+
     pub fn exactly(blocks: BlockSet) -> Self {
-        Self { known: blocks.clone(), blocks }
+        Self::new(blocks.clone(), blocks)
     }
 
     /// What its bundles lack.
@@ -134,10 +141,10 @@ impl Coverage {
 
     #[must_use]
     pub fn union(&self, other: &Self) -> Self {
-        Self { blocks: self.blocks.union(&other.blocks), known: self.known.union(&other.known) }
+        Self::new(self.blocks.union(&other.blocks), self.known.union(&other.known))
     }
 
-    /// Of `bundles`, less `missing`. The `unsure` blocks are known only where files have `rows`.
+    /// Of `bundles`, less `missing`. Each of a target's files spans one range of `rows`.
     pub fn of(
         bundles: &BundleSet,
         missing: &BlockSet,
@@ -145,8 +152,8 @@ impl Coverage {
         rows: impl IntoIterator<Item = BlockRange>,
     ) -> Self {
         let blocks = BlockSet::from(bundles).difference(missing);
-        let rows = rows.into_iter().filter(|rows| unsure.overlaps(*rows)).collect();
-        Self { known: blocks.difference(&unsure.difference(&rows)), blocks }
+        let known = blocks.difference(unsure);
+        Self { spanned: known.intersection(&rows.into_iter().collect()), known, blocks }
     }
 }
 

@@ -39,6 +39,7 @@ impl DataFile {
             etag: format!("{}{CHECKSUM_MARK}{}", self.etag, self.checksum),
             footer_crc: self.footer_crc,
             blocks: self.blocks,
+            origin: Default::default(),
         }
     }
 }

@@ -137,6 +137,9 @@ impl FromStr for Digest {
     }
 }
 
+/// How far above a file's digest the one in its key may be, if the first key cannot be used.
+pub const UPLOAD_PLACES: u128 = 1 << 32;
+
 /// Where a local file is uploaded to.
 #[derive(Clone, Debug, Display, PartialEq, Eq)]
 #[display("{}/{digest}.{serial}.parquet", uploads(table))]

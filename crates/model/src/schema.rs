@@ -80,11 +80,21 @@ pub enum Number {
 
 /// A column of an imported source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct SourceColumn {
     pub name: String,
     /// An Arrow data type, as `DataType` prints and parses it.
     #[serde(rename = "type")]
     pub ty: String,
+    /// Its bytes are meant as they are stored, though they may look like text or integers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub raw_bytes: bool,
+}
+
+impl SourceColumn {
+    pub fn new(name: impl Into<String>, ty: impl Into<String>) -> Self {
+        Self { name: name.into(), ty: ty.into(), raw_bytes: false }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

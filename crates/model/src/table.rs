@@ -35,6 +35,7 @@ pub struct TablePin {
 
 /// A Parquet file that a function may read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct SourceFile {
     /// A bucket of the cluster's data store.
     pub bucket: String,
@@ -49,10 +50,35 @@ pub struct SourceFile {
     pub footer_crc: Option<u32>,
     /// The blocks that the file stands for. Every row is inside.
     pub blocks: BlockRange,
+    #[serde(default, skip_serializing_if = "Origin::is_unknown")]
+    pub origin: Origin,
+}
+
+/// What an import recorded of a file, beside where it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Origin {
+    /// An uploaded file's folder and name, which its key does not show.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// The CRC-32 of each column chunk, row group by row group, which readers check. Empty for a
+    /// file that the import did not read whole.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub chunk_crcs: Vec<u32>,
+    /// Imported under stored format 1, when nobody was asked what ClickHouse's columns hold.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_unchecked: bool,
+}
+
+impl Origin {
+    fn is_unknown(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// The content of one table version, stored as JSON at [`crate::layout::listing`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Listing {
     /// Bundles outside this set are gaps. An emptied bundle of a target is inside, with no file.
     pub covered: BundleSet,
@@ -62,13 +88,14 @@ pub struct Listing {
     /// Blocks that may be missing, or may just have no rows.
     #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
     pub unsure: BlockSet,
-    /// Sorted by first block, then key. This order defines positions in a bundle's input.
+    /// Sorted by first block, and otherwise as they were named or written. This order defines
+    /// positions in a bundle's input.
     pub files: Vec<SourceFile>,
 }
 
 impl Listing {
     pub fn new(coverage: &Coverage, mut files: Vec<SourceFile>) -> Self {
-        files.sort_by(|a, b| (a.blocks.start, &a.key).cmp(&(b.blocks.start, &b.key)));
+        files.sort_by_key(|file| file.blocks.start);
         let (missing, unsure) = (coverage.missing(), coverage.unsure());
         Self { covered: coverage.blocks.bundles(), missing, unsure, files }
     }
@@ -79,7 +106,6 @@ impl Listing {
     }
 
     pub fn coverage(&self) -> Coverage {
-        let rows = self.files.iter().map(|file| file.blocks);
-        Coverage::of(&self.covered, &self.missing, &self.unsure, rows)
+        Coverage::of(&self.covered, &self.missing, &self.unsure, [])
     }
 }

@@ -39,9 +39,12 @@ pub async fn scan(
     within: Option<BlockRange>,
     mut visit: impl FnMut(&RecordBatch, &[i64]) -> Result<(), Problem>,
 ) -> Result<(), Problem> {
-    let schema = rebundle_columnar::scan_schema(&Columns::Imported(columns))?;
+    let columns = Columns::Imported(columns);
+    let schema = rebundle_columnar::scan_schema(&columns)?;
+    let little_endian = rebundle_columnar::little_endian_columns(&columns);
     let keep = within.map(|blocks| Keep { column: block_column.into(), blocks });
-    let mut scan = Scan::start(vec![input], ScanOptions { keep, ..ScanOptions::new(schema) });
+    let mut scan =
+        Scan::start(vec![input], ScanOptions { keep, little_endian, ..ScanOptions::new(schema) });
     while let Some(read) = scan.next().await.map_err(read_problem)? {
         visit(&read.batch, numbers(&read.batch[block_column])?.values())?;
     }

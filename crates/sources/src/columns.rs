@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use arrow::datatypes::{DataType, Fields, Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Fields, Schema, SchemaRef};
 use itertools::Itertools;
 use rebundle_model::Problem;
 use rebundle_model::api::tables::Import;
@@ -24,43 +24,71 @@ pub(crate) fn plain(name: &str) -> String {
     name.chars().filter(|char| char.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
+/// With its block, each of these names a log.
+pub(crate) const LOG_INDEX: [&str; 4] = ["logindex", "logidx", "evtindex", "eventindex"];
+
+/// The column that has the first of these [`plain`] names that any has.
+pub(crate) fn first_of(columns: &[SourceColumn], names: &[&str]) -> Option<SourceColumn> {
+    names.iter().find_map(|name| columns.iter().find(|it| plain(&it.name) == *name)).cloned()
+}
+
+pub fn find<'a>(columns: &'a [SourceColumn], name: &str) -> Option<&'a SourceColumn> {
+    columns.iter().find(|column| column.name == name)
+}
+
 /// The columns of a source once files with the `added` ones are appended.
 pub fn merge(
     earlier: &[SourceColumn],
     added: &[SourceColumn],
 ) -> Result<Vec<SourceColumn>, Problem> {
-    let schemas = [(EARLIER, &*schema(earlier)?), ("the new files", &*schema(added)?)];
+    // New values may be the first to show what a column holds.
+    let (before, after) = (schema(earlier)?, schema(added)?);
+    let shown = |(column, field): (&SourceColumn, &FieldRef)| match after
+        .column_with_name(&column.name)
+    {
+        Some((place, new)) if !column.raw_bytes && reads_as(field.data_type(), new.data_type()) => {
+            added[place].clone()
+        }
+        Some(_) | None => column.clone(),
+    };
+    let earlier = &earlier.iter().zip(before.fields()).map(shown).collect_vec();
+    let schemas = [(EARLIER, &*schema(earlier)?), ("the new files", &*after)];
     let mut merged = rebundle_columnar::unify(schemas)?;
     // A type that is not Arrow's says how the bytes are read, which all files must agree on.
     for marked in earlier.iter().chain(added).filter(|it| it.ty.parse::<DataType>().is_err()) {
-        let SourceColumn { name, ty } = marked;
-        if earlier.iter().chain(added).any(|it| it.name == *name && it != marked) {
+        let SourceColumn { name, ty, .. } = marked;
+        if earlier.iter().chain(added).any(|it| it.name == *name && it.ty != *ty) {
             return Err(Problem::invalid(format!("`{name}` is {ty} in only some of the files"))
                 .hint("append files with the options that the source was imported with"));
         }
         merged.iter_mut().filter(|it| it.name == *name).for_each(|it| it.ty.clone_from(ty));
     }
+    for column in &mut merged {
+        column.raw_bytes =
+            earlier.iter().chain(added).any(|it| it.name == column.name && it.raw_bytes);
+    }
     Ok(merged)
 }
 
-/// Whether `declared` has each column of `file`, with a type that holds its values. Text holds
-/// bytes, which a scan checks.
+/// Whether `declared` has each column of `file`, with a type that holds its values.
 pub(crate) fn hold(declared: &Schema, file: &Schema) -> bool {
     file.fields().iter().all(|field| {
         let Ok(known) = declared.field_with_name(field.name()) else { return false };
         let [known_alone, alone] = [known, field].map(|field| Schema::new([field.clone().into()]));
         let unified = |other| rebundle_columnar::unify([("", &known_alone), ("", other)]);
-        is_text_of(known.data_type(), field.data_type())
+        reads_as(field.data_type(), known.data_type())
             || unified(&alone).is_ok_and(|wider| Ok(wider) == unified(&known_alone))
     })
 }
 
-fn is_text_of(declared: &DataType, stored: &DataType) -> bool {
+/// Whether a column may mean something else than its type says: text for bytes, bytes for a decimal.
+pub(crate) fn reads_as(stored: &DataType, declared: &DataType) -> bool {
     let is_text = |text: &DataType, bytes: &DataType| text.is_string() && bytes.is_binary();
     match (declared, stored) {
         (DataType::List(text), DataType::List(bytes)) => {
             is_text(text.data_type(), bytes.data_type())
         }
+        (DataType::BinaryView, DataType::Decimal256(_, 0)) => true,
         _ => is_text(declared, stored),
     }
 }
@@ -110,20 +138,45 @@ pub(crate) fn refuse_renamed(files: &[File], previous: Option<&Import>) -> Resul
     ))
 }
 
+/// Refuses a file that lacks one of the source's columns, while its folder gives that column's value.
+pub(crate) fn refuse_partition_keys(
+    files: &[File],
+    columns: &[SourceColumn],
+) -> Result<(), Problem> {
+    for File { name, schema, .. } in files {
+        let Some(schema) = schema else { continue };
+        let keys = name.rsplit('/').skip(1).filter_map(|folder| Some(folder.split_once('=')?.0));
+        let mut shared = keys.filter(|key| find(columns, key).is_some());
+        if let Some(key) = shared.find(|key| schema.column_with_name(key).is_none()) {
+            let message = format!(
+                "{name} has `{key}` only in its folder's name, and other files have it as a \
+                 column. It would read as null there"
+            );
+            return Err(Problem::invalid(message)
+                .hint("export it with that column, or pass `--allow-missing-columns`"));
+        }
+    }
+    Ok(())
+}
+
 fn shape(schema: &Schema) -> Shape {
-    fn add(shape: &mut Shape, prefix: &str, fields: &Fields) {
+    fn add_fields(shape: &mut Shape, prefix: &str, fields: &Fields) {
         for field in fields {
-            let (path, mut ty) = (format!("{prefix}{}", field.name()), field.data_type());
-            shape.insert(path.clone(), ty.clone());
-            while let DataType::List(item) = ty {
-                ty = item.data_type();
+            let path = format!("{prefix}{}", field.name());
+            add_inner(shape, &path, field.data_type());
+            shape.insert(path, field.data_type().clone());
+        }
+    }
+    fn add_inner(shape: &mut Shape, path: &str, ty: &DataType) {
+        match ty {
+            DataType::List(inner) | DataType::Map(inner, _) => {
+                add_inner(shape, path, inner.data_type());
             }
-            if let DataType::Struct(fields) = ty {
-                add(shape, &format!("{path}."), fields);
-            }
+            DataType::Struct(fields) => add_fields(shape, &format!("{path}."), fields),
+            _ => {}
         }
     }
     let mut shape = Shape::new();
-    add(&mut shape, "", schema.fields());
+    add_fields(&mut shape, "", schema.fields());
     shape
 }

@@ -5,20 +5,33 @@
 
 pub mod blocks;
 pub mod columns;
-pub mod copies;
+mod copies;
+mod coverage;
 mod listed;
 mod losses;
+mod meanings;
+pub mod names;
+mod passes;
+mod shards;
 pub mod steps;
 pub mod stores;
 
-use arrow::datatypes::SchemaRef;
-use rebundle_columnar::Input;
-use rebundle_model::Coverage;
-use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::schema::SourceColumn;
+use std::collections::HashMap;
 
+use arrow::datatypes::{FieldRef, SchemaRef};
+use itertools::Itertools;
+use rebundle_columnar::{Content, Footer, Input};
+use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::connection::StoreAccess;
+use rebundle_model::layout::UploadKey;
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::{Coverage, Problem};
+
+pub use self::coverage::Survey;
 pub use self::listed::{check_listing, with_previous};
+pub use self::losses::likeness;
 use self::steps::Progress;
+use self::stores::read_problem;
 
 /// A file of the next version.
 #[derive(Clone)]
@@ -28,16 +41,61 @@ pub struct File {
     pub input: Input,
     /// None for a file that is kept from the previous version, and was checked then.
     pub schema: Option<SchemaRef>,
+    /// For each of those columns.
+    contents: Vec<Content>,
 }
 
 impl File {
     pub fn kept(input: Input) -> Self {
-        Self { name: format!("s3://{}/{}", input.file.bucket, input.file.key), input, schema: None }
+        let file = &input.file;
+        let local = file.origin.name.clone().filter(|_| UploadKey::parse(&file.key).is_some());
+        let name = local.unwrap_or_else(|| format!("s3://{}/{}", file.bucket, file.key));
+        Self { name, input, schema: None, contents: Vec::new() }
     }
+
+    /// Finds what its columns hold, and reads those of which the footer does not tell.
+    pub async fn examine(name: String, input: Input, footer: &Footer) -> Result<Self, Problem> {
+        let _turn = steps::SCANS.acquire().await;
+        let (schema, mut contents) = (footer.schema().clone(), Vec::new());
+        for field in schema.fields() {
+            contents.push(Content::of(&input, footer, field).await.map_err(read_problem)?);
+        }
+        Ok(Self { name, input, schema: Some(schema), contents })
+    }
+
+    /// Nothing, for a file that is kept.
+    pub fn contents(&self) -> impl Iterator<Item = (&FieldRef, Content)> {
+        self.schema.iter().flat_map(|schema| schema.fields()).zip(self.contents.iter().copied())
+    }
+
+    /// Whether this file, which has no rows, is of the same dataset as the `others`, which have
+    /// these `columns`. Only then does its name say that they have no rows in its blocks.
+    pub fn is_like(&self, others: &HashMap<&str, bool>, columns: &[SourceColumn]) -> bool {
+        let Some(named) = names::parse(&self.name) else { return false };
+        let has = |name: &str| self.contents().any(|(field, _)| field.name() == name);
+        let has_more =
+            self.contents().any(|(field, _)| columns::find(columns, field.name()).is_none());
+        let has_fewer = !columns.iter().all(|column| has(&column.name));
+        match others.get(named.dataset) {
+            Some(names_blocks) => *names_blocks && !(has_more && has_fewer),
+            None => others.is_empty() && !has_more && !has_fewer,
+        }
+    }
+}
+
+/// What the names of the files that have rows call their datasets, and whether the numbers in those
+/// names are blocks, as opposed to months or times.
+pub fn datasets<'a>(files: impl IntoIterator<Item = &'a File>) -> HashMap<&'a str, bool> {
+    let named = files.into_iter().filter(|file| file.input.file.rows > 0).filter_map(|file| {
+        let named = names::parse(&file.name)?;
+        Some((named.dataset, named.blocks.overlaps(file.input.file.blocks)))
+    });
+    named.into_grouping_map().max()
 }
 
 /// The whole of a source's next version.
 pub struct Version<'a> {
+    pub access: &'a StoreAccess,
     pub files: &'a [File],
     pub columns: &'a [SourceColumn],
     pub block_column: &'a str,
@@ -45,22 +103,30 @@ pub struct Version<'a> {
 }
 
 impl Version<'_> {
-    /// Refuses what would lose or double rows, unless `flags` say that it is meant.
+    /// Refuses what would lose, double or misread rows, unless `flags` say that it is meant.
     pub async fn check(
         &self,
         previous: Option<&Import>,
         flags: ImportFlags,
         progress: &dyn Progress,
     ) -> anyhow::Result<()> {
+        meanings::check(self, previous).await?;
+        if !flags.allow_duplicates {
+            copies::refuse_by_name(self.files).await?;
+        }
         if !flags.allow_missing_columns {
             columns::refuse_renamed(self.files, previous)?;
+            columns::refuse_partition_keys(self.files, self.columns)?;
         }
         if !flags.allow_duplicates {
             copies::refuse(self, progress).await?;
         }
-        match previous {
-            Some(previous) if !flags.replace => losses::refuse(&previous.listing, self).await,
-            Some(_) | None => Ok(()),
+        if let Some(previous) = previous.filter(|_| !flags.replace) {
+            losses::refuse(previous, self, progress).await?;
         }
+        if !flags.allow_missing_shards {
+            shards::refuse(self).await?;
+        }
+        Ok(())
     }
 }

@@ -1,20 +1,22 @@
 //! Compares what an import says of its files with the files themselves.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use arrow::datatypes::SchemaRef;
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use rebundle_columnar::{Footer, Input};
+use rebundle_columnar::{Input, LITTLE_ENDIAN, WORD};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::connection::StoreAccess;
+use rebundle_model::layout::{UPLOAD_PLACES, UploadKey};
+use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
-use rebundle_model::{BlockRange, BlockSet, Problem, ProblemKind};
+use rebundle_model::{BlockRange, BlockSet, Coverage, Problem, ProblemKind};
 
 use crate::steps::{concurrently, scanning};
-use crate::stores::{inputs, read_problem, store_problem};
-use crate::{File, Version, blocks, columns};
+use crate::stores::{footer, inputs, store_problem};
+use crate::{File, Survey, Version, blocks, columns, coverage, datasets, names};
 
 /// The version that appending makes. A file that is listed again is there once.
 pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Problem> {
@@ -24,17 +26,35 @@ pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Pr
     }
     import.columns = columns::merge(&previous.columns, &import.columns)?;
     let coverage = previous.listing.coverage().union(&import.listing.coverage());
-    let listed: HashSet<_> = import.listing.files.iter().map(place).collect();
-    let kept = previous.listing.files.iter().filter(|file| !listed.contains(&place(file)));
-    let files = kept.chain(&import.listing.files).cloned().collect();
+    // A file takes the place of the one with its key, or of a damaged upload of the same content.
+    let (mut files, mut added) = (previous.listing.files.clone(), Vec::new());
+    let places: HashMap<_, _> = previous.listing.files.iter().map(place).zip(0..).collect();
+    let uploads = files.iter().zip(0..).filter_map(|(file, at)| Some((digest(file)?, at)));
+    let uploads: BTreeMap<_, usize> = uploads.collect();
+    let mut taken = HashSet::new();
+    for file in import.listing.files {
+        let near =
+            |it: u128| it.saturating_sub(UPLOAD_PLACES - 1)..it.saturating_add(UPLOAD_PLACES);
+        let same = || Some(uploads.range(near(digest(&file)?)).next()?.1);
+        match places.get(&place(&file)).or_else(same).copied().filter(|at| taken.insert(*at)) {
+            Some(at) => files[at] = file,
+            None => added.push(file),
+        }
+    }
+    files.append(&mut added);
     Ok(Import { listing: Listing::new(&coverage, files), ..import })
+}
+
+fn digest(file: &SourceFile) -> Option<u128> {
+    Some(UploadKey::parse(&file.key)?.digest.0)
 }
 
 fn place(file: &SourceFile) -> (&str, &str) {
     (&file.bucket, &file.key)
 }
 
-/// Makes every check of a whole version, and reads with no more rights than `access` has.
+/// Makes every check of a whole version, and reads with no more rights than `access` has. Returns
+/// the listing, unsure of the blocks that nothing vouches for.
 ///
 /// Files that `previous` lists just so are not read again, but for one in each bucket.
 pub async fn check_listing(
@@ -42,7 +62,7 @@ pub async fn check_listing(
     import: &Import,
     previous: Option<&Import>,
     flags: ImportFlags,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Listing> {
     let Import { columns, block_column, listing } = import;
     if let Some((_, key)) = listing.files.iter().map(place).duplicates().next() {
         let problem = Problem::invalid(format!("the import lists {key} twice"));
@@ -54,7 +74,11 @@ pub async fn check_listing(
     let holds = |schema: &SchemaRef| columns::hold(&declared, schema);
     let checked = previous.filter(|previous| {
         let before = columns::schema(&previous.columns);
-        previous.block_column == *block_column && before.is_ok_and(|before| holds(&before))
+        previous.block_column == *block_column
+            && before.is_ok_and(|before| holds(&before))
+            && (flags.append || reversed(&previous.columns) == reversed(columns))
+            // Nothing that was known of a version holds for one that replaces it.
+            && (flags.vouch || !flags.replace)
     });
     let coverage = listing.coverage();
     let earlier = (checked.iter().flat_map(|previous| &previous.listing.files))
@@ -66,32 +90,20 @@ pub async fn check_listing(
     let buckets = new.iter().chain(&kept).unique_by(|input| &input.file.bucket).cloned().collect();
     concurrently(buckets, || (), may_read).await?;
     let read = concurrently(new, || (), |input| read_footer(input, block_column.clone())).await?;
-    let column = blocks::column(columns, block_column);
-    let bounded = scanning(
-        read,
-        || (),
-        |(file, mut bounds)| {
-            let (column, name) = (column.clone(), block_column.clone());
-            async move {
-                let has_statistics = bounds.is_some();
-                let widen = |_: &_, blocks: &[i64]| {
-                    for block in blocks.iter().map(|block| *block as u64) {
-                        let all = bounds.get_or_insert(BlockRange { start: block, end: block });
-                        *all =
-                            BlockRange { start: all.start.min(block), end: all.end.max(block + 1) };
-                    }
-                    Ok(())
-                };
-                if !has_statistics {
-                    blocks::scan(file.input.clone(), column, &name, None, widen).await?;
-                }
-                Ok((file, bounds))
+    let survey = Survey::default();
+    let bound = |(file, bounds): (File, Option<BlockRange>)| {
+        let (column, name) = (blocks::column(columns, block_column), block_column.clone());
+        let survey = survey.clone();
+        async move {
+            if flags.vouch && bounds.is_some() {
+                return Ok((file, bounds));
             }
-        },
-    );
-
+            let bounds = survey.add(&file.name, file.input.clone(), bounds, column, &name).await?;
+            Ok((file, bounds))
+        }
+    };
     let mut files = Vec::new();
-    for (file, bounds) in bounded.await? {
+    for (file, bounds) in scanning(read, || (), bound).await? {
         bounds.map_or(Ok(()), |bounds| check_bounds(&file, bounds, &coverage.blocks))?;
         files.push(file);
     }
@@ -112,8 +124,29 @@ pub async fn check_listing(
         return Err(Problem::invalid(format!("no file has the column `{name}`")).hint(HINT).into());
     }
     files.extend(kept.into_iter().map(File::kept));
-    let version = Version { files: &files, columns, block_column, coverage: &coverage };
-    version.check(previous, flags, &()).await
+    let version = Version { access, files: &files, columns, block_column, coverage: &coverage };
+    version.check(previous, flags, &()).await?;
+
+    let before =
+        previous.filter(|_| !flags.replace).map(|it| it.listing.coverage()).unwrap_or_default();
+    let mut known = coverage.known;
+    if !flags.vouch {
+        let datasets = datasets(&files);
+        let empty = files.iter().filter(|file| file.input.file.rows == 0);
+        let empty = empty.filter(|file| file.is_like(&datasets, columns));
+        empty
+            .filter_map(|file| names::parse(&file.name))
+            .for_each(|it| survey.add_exactly(it.blocks));
+        known = known
+            .intersection(&survey.coverage((&[], &before), columns, block_column).await?.known);
+    }
+    let coverage = coverage::carry(Coverage::new(coverage.blocks, known), &before);
+    Ok(Listing::new(&coverage, listing.files.clone()))
+}
+
+/// The columns whose bytes are not read as they are stored.
+fn reversed(columns: &[SourceColumn]) -> Vec<&SourceColumn> {
+    columns.iter().filter(|column| [LITTLE_ENDIAN, WORD].contains(&&*column.ty)).collect()
 }
 
 const HINT: &str =
@@ -143,25 +176,21 @@ async fn read_footer(
     input: Input,
     block_column: String,
 ) -> anyhow::Result<(File, Option<BlockRange>)> {
-    let mut file = File::kept(input);
-    let Input { store, file: SourceFile { key, bytes, rows, etag, .. } } = &file.input;
+    let file = File::kept(input);
+    let SourceFile { rows, etag, .. } = &file.input.file;
     if etag.is_empty() || etag.contains(['*', ',']) {
         return Err(untrue(&file, "is not listed with its ETag").into());
     }
-    let footer = Footer::read(store, key, *bytes, etag).await.map_err(|error| {
-        let problem = read_problem(error);
-        match problem.kind {
-            ProblemKind::Conflict => problem.hint(HINT),
-            _ => problem,
-        }
+    let footer = footer(&file.input).await.map_err(|problem| match problem.kind {
+        ProblemKind::Conflict => problem.hint(HINT),
+        _ => problem,
     })?;
     if footer.rows() != *rows {
         return Err(untrue(&file, &format!("has {} rows, not {rows}", footer.rows())).into());
     }
     blocks::check_column(footer.schema(), &block_column)
         .map_err(|problem| Problem { message: format!("{}: {problem}", file.name), ..problem })?;
-    file.schema = Some(footer.schema().clone());
-    Ok((file, footer.block_bounds(&block_column)))
+    Ok((File::examine(file.name, file.input, &footer).await?, footer.block_bounds(&block_column)))
 }
 
 fn uncovered_end(blocks: BlockRange, covered: &BlockSet) -> Option<u64> {

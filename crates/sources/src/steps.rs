@@ -6,7 +6,7 @@ use tokio::sync::Semaphore;
 const FILES_AT_ONCE: usize = 32;
 
 /// Each scan takes tens of megabytes and a core, and the catalog has commits to serve meanwhile.
-static SCANS: Semaphore = Semaphore::const_new(8);
+pub(crate) static SCANS: Semaphore = Semaphore::const_new(8);
 
 /// Hears how far a long command has come.
 pub trait Progress: Sync {

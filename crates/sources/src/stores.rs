@@ -9,7 +9,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStore};
-use rebundle_columnar::Input;
+use rebundle_columnar::{Footer, Input};
 use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::job::DataFile;
@@ -33,6 +33,10 @@ pub fn inputs(
         inputs.push(Input { store: buckets[&file.bucket].clone(), file });
     }
     Ok(inputs)
+}
+
+pub async fn footer(Input { store, file }: &Input) -> Result<Footer, Problem> {
+    Footer::read(store, &file.key, file.bytes, &file.etag).await.map_err(read_problem)
 }
 
 pub fn store_problem(error: impl Borrow<object_store::Error>) -> Problem {

@@ -10,7 +10,7 @@ use rebundle_columnar::Input;
 use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::job::DataFile;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BlockSet, Problem, ProblemKind, TableName};
+use rebundle_model::{BlockRange, BlockSet, Coverage, Problem, ProblemKind, TableName};
 use serde::Serialize;
 
 use crate::steps::{Progress, for_each_file};
@@ -99,12 +99,17 @@ async fn copy_version(
     .flat_map(|partition| partition.files.clone());
     let files = inputs.into_iter().map(|input| (input, records.next())).enumerate().collect();
 
-    let detail = client.table(&version.pin.name).await?;
-    let missing = BlockSet::from(&detail.covered).difference(&detail.blocks);
+    let coverage = match &version.content {
+        TableContent::Imported(listing) => listing.coverage(),
+        TableContent::Target(_) => client.coverage(&version.pin.name).await?,
+    };
     let staging = tempfile::Builder::new().prefix(".partial").tempdir_in(dir)?;
     let names = for_each_file("copying", files, progress, |(place, (input, record))| {
-        let BlockRange { start, end } = stands_for(input.file.blocks, &missing);
-        let name = format!("{start:010}_to_{:010}_part{place:06}.parquet", end - 1);
+        let blocks = match stands_for(input.file.blocks, &coverage) {
+            Some(BlockRange { start, end }) => format!("{start:010}_to_{:010}", end - 1),
+            None => format!("{:010}", input.file.blocks.start),
+        };
+        let name = format!("{blocks}_part{place:06}.parquet");
         let path = staging.path().join(&name);
         async move { copy(input, record, path).await.map(|()| name) }
     });
@@ -115,11 +120,13 @@ async fn copy_version(
 }
 
 /// All that the table has of a file's bundles around its `rows`, since an import takes the blocks
-/// that a name leaves out to be missing.
-fn stands_for(rows: BlockRange, missing: &BlockSet) -> BlockRange {
-    let rows_alone = BlockSet::from(rows);
-    let around = rows_alone.widened().difference(missing).union(&rows_alone);
-    around.ranges().iter().copied().find(|range| range.overlaps(rows)).unwrap_or(rows)
+/// that a name leaves out to be missing. None unless the table is known to have them all, since an
+/// import believes a name.
+fn stands_for(rows: BlockRange, coverage: &Coverage) -> Option<BlockRange> {
+    let around = BlockSet::from(rows).widened().intersection(&coverage.blocks);
+    let around = around.ranges().iter().copied().find(|range| range.overlaps(rows))?;
+    let is_known = BlockSet::from(vec![around, rows]).difference(&coverage.known).is_empty();
+    is_known.then_some(around)
 }
 
 async fn copy(input: Input, record: Option<DataFile>, path: PathBuf) -> anyhow::Result<()> {

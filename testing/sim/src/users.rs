@@ -175,6 +175,7 @@ fn source(scenario: &Scenario, edition: u64) -> Import {
                 bytes: rows * 1000,
                 rows,
                 footer_crc: None,
+                origin: Default::default(),
                 etag: "imported".into(),
                 blocks: BlockRange { start, end: end + dice.pick(&[0, 0, 0, 500]) },
             });
@@ -182,7 +183,7 @@ fn source(scenario: &Scenario, edition: u64) -> Import {
     }
     let covered: BundleSet = (0..scenario.bundles).map(BundleId).collect();
     Import {
-        columns: vec![SourceColumn { name: BLOCK_COLUMN.into(), ty: "UInt64".into() }],
+        columns: vec![SourceColumn::new(BLOCK_COLUMN, "UInt64")],
         block_column: BLOCK_COLUMN.into(),
         listing: Listing::whole(covered, files),
     }

@@ -322,6 +322,7 @@ impl Harness {
             bytes: 100,
             rows: 10,
             footer_crc: None,
+            origin: Default::default(),
             etag: "etag".into(),
             blocks: BundleId(*bundle).blocks(),
         };
@@ -330,7 +331,7 @@ impl Harness {
 
     pub fn import_files(&mut self, name: &str, files: Vec<SourceFile>) -> Result<Answer> {
         let import = Import {
-            columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
+            columns: vec![SourceColumn::new("block_number", "UInt32")],
             block_column: "block_number".into(),
             listing: Listing::whole(BundleSet::covering(files.iter().map(|it| it.blocks)), files),
         };

@@ -15,7 +15,7 @@ fn publish(table: &str, name: &str) -> Edit {
 
 fn import_of_nothing(name: &str) -> Edit {
     let import = Import {
-        columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
+        columns: vec![SourceColumn::new("block_number", "UInt32")],
         block_column: "block_number".into(),
         listing: Listing::whole([BundleId(0)].into_iter().collect(), Vec::new()),
     };

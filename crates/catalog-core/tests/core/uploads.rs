@@ -17,7 +17,8 @@ use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, id};
 /// The first half of an import. Each number stands for the content of one file.
 fn upload(catalog: &mut Harness, table: &str, contents: &[u64]) -> Vec<SourceFile> {
     let digests = contents.iter().map(|content| Digest((*content).into())).collect();
-    let Ok(Answer::Uploads(places)) = catalog.command(Command::OfferUploads(id(table), digests))
+    let Ok(Answer::Uploads(places)) =
+        catalog.command(Command::OfferUploads(id(table), digests, None))
     else {
         panic!("no places were offered")
     };
@@ -31,6 +32,7 @@ fn upload(catalog: &mut Harness, table: &str, contents: &[u64]) -> Vec<SourceFil
             bytes: 1,
             rows: 1,
             footer_crc: None,
+            origin: Default::default(),
             etag,
             blocks,
         }
@@ -208,4 +210,29 @@ fn no_snapshot_ever_condemns_a_file_that_is_listed_later_and_in_the_end_nothing_
         let left = catalog.state.records.keys().find(|key| key.starts_with("upload/"));
         assert_eq!(left, None, "seed {seed}");
     }
+}
+
+#[test]
+fn a_late_request_for_places_holds_no_file_of_a_dropped_source() {
+    let mut catalog = Harness::new();
+    let seen = Some(read::revision(&catalog.state).unwrap());
+    let late = || Command::OfferUploads(id("logs"), vec![Digest(0)], seen);
+    let files = import(&mut catalog, "logs", &[0]);
+    catalog.command(late()).unwrap();
+    catalog.edit(Edit::Drop(id("logs"))).unwrap();
+    catalog.command(late()).unwrap();
+    assert_eq!(kept_after(&mut catalog, RETENTION, &files), [false]);
+}
+
+#[test]
+fn what_format_1_imported_is_not_trusted() {
+    let mut catalog = Harness::new();
+    let mut files = upload(&mut catalog, "logs", &[0, 1]);
+    files[0].blocks.end = 250;
+    catalog.import_files("logs", files).unwrap();
+    catalog.state.records.retain(|key, _| !key.contains("/holes/"));
+    let table = catalog.table("logs");
+    let listing = read::listing(&catalog.state, table.id, table.version, DATA_BUCKET).unwrap();
+    assert_eq!(rebundle_model::list_ranges(listing.coverage().unsure().ranges()), "250:1000");
+    assert!(listing.files.iter().all(|file| file.origin.is_unchecked));
 }

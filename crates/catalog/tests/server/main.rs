@@ -137,12 +137,13 @@ fn import_of(bucket: &str, keys: impl IntoIterator<Item = String>) -> Import {
         bytes: 100,
         rows: 10,
         footer_crc: None,
+        origin: Default::default(),
         etag: "etag".into(),
         blocks: BundleId(bundle).blocks(),
     };
     let files: Vec<_> = keys.into_iter().zip(0..).map(file).collect();
     Import {
-        columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
+        columns: vec![SourceColumn::new("block_number", "UInt32")],
         block_column: "block_number".into(),
         listing: Listing::whole((0..files.len() as u64).map(BundleId).collect(), files),
     }
@@ -211,7 +212,7 @@ async fn describing_stores_the_listing_of_a_large_import_and_of_a_target() {
     let mut cluster = Cluster::start(store).await;
     let keys = (0..42_000).map(|n| format!("ethereum/logs/ethereum__logs__{n:08}.parquet"));
     let import = stored(&cluster, keys).await;
-    let flags = ImportFlags { allow_duplicates: true, ..ImportFlags::default() };
+    let flags = ImportFlags { allow_duplicates: true, vouch: true, ..ImportFlags::default() };
     for _ in 0..2 {
         let revision = cluster.client.revision(Collection::Tables).await.unwrap();
         let summary = cluster.client.import(&id("logs"), &import, flags, revision).await.unwrap();
@@ -277,15 +278,18 @@ async fn gc_does_not_wait_for_a_write_for_each_table() {
 async fn an_upload_needs_no_key_and_a_digest_cannot_choose_its_place() {
     let (store, _running) = stand_in().await;
     let cluster = Cluster::start(store).await;
+    let mut crc = rebundle_s3::Crc64::default();
+    crc.update(b"rows");
     let request = |digest: &str| UploadRequest {
         table: id("logs"),
         digests: vec![digest.into()],
-        checksums: vec![],
+        checksums: vec![crc.finish()],
+        revision: None,
     };
     let upload = cluster.client.uploads(&request(&"ab".repeat(16))).await.unwrap().remove(0);
     let put = reqwest::Client::new()
         .put(upload.url)
-        .headers(rebundle_s3::create_headers(None).unwrap())
+        .headers(rebundle_s3::create_headers(Some(&crc.finish())).unwrap())
         .body("rows")
         .send()
         .await
@@ -320,8 +324,13 @@ async fn an_analyst_reads_everything_and_changes_only_their_own_tables() {
                 .await,
         ),
         refusal(
-            ada.uploads(&UploadRequest { table: id("logs"), digests: vec![], checksums: vec![] })
-                .await,
+            ada.uploads(&UploadRequest {
+                table: id("logs"),
+                digests: vec![],
+                checksums: vec![],
+                revision: None,
+            })
+            .await,
         ),
         refusal(
             ada.publish(&id("ada.swaps"), &Publish { name: id("swaps"), allow_shrink: false })

@@ -15,6 +15,8 @@ use rebundle_model::BlockRange;
 
 use super::object::Object;
 use crate::Error;
+use crate::page_header::schema_depth;
+use crate::types::MAX_DEPTH;
 
 /// Enough for the footer of a file with some fifty row groups.
 pub(super) const TAIL_BYTES: u64 = 64 << 10;
@@ -83,8 +85,14 @@ impl Footer {
     pub fn parse(key: &str, tail: &[u8], file_bytes: u64) -> Result<Self, Error> {
         let start = tail.len().checked_sub(Self::length(key, tail, file_bytes)? as usize);
         let start = start.ok_or_else(|| Error::corrupt(key, "its footer is cut short"))?;
+        let encoded = &tail[start..tail.len() - TRAILER_BYTES as usize];
+        if schema_depth(encoded).map_err(|_| Error::corrupt(key, "its footer is damaged"))?
+            > MAX_DEPTH
+        {
+            let reason = format!("a column is nested more than {MAX_DEPTH} levels deep");
+            return Err(Error::corrupt(key, reason));
+        }
         let footer = guarded(key, || {
-            let encoded = &tail[start..tail.len() - TRAILER_BYTES as usize];
             let metadata = ParquetMetaDataReader::decode_metadata(encoded)?;
             let file = metadata.file_metadata();
             let schema = parquet_to_arrow_schema(file.schema_descr(), file.key_value_metadata())?;

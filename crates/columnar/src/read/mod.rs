@@ -7,6 +7,7 @@
 
 mod byte_array;
 mod byte_page;
+mod checksums;
 mod chunk;
 mod column;
 mod footer;
@@ -38,6 +39,7 @@ use rebundle_model::table::SourceFile;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::checksums::chunk_crcs;
 pub use self::footer::Footer;
 use self::group::GroupReader;
 use self::plan::{Planned, Planner};

@@ -16,12 +16,13 @@ use rebundle_model::{BlockRange, Span};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::checksums::{crc_of, damaged};
 use super::chunk::{ChunkBytes, WINDOWS, fetch};
 use super::footer::{Footer, TAIL_BYTES, chunk_range};
 use super::object::Object;
 use super::{ColumnPredicate, Input, ScanOptions};
-use crate::Error;
 use crate::io::{Borrower, Credit, Use};
+use crate::{Content, Error};
 
 const FILES_AHEAD: usize = 4;
 /// Fetching a gap this wide costs about as much as another request.
@@ -46,6 +47,8 @@ pub(super) struct OpenFile {
     blocks: BlockRange,
     first_row: u64,
     tail: Bytes,
+    /// Of each chunk, if its import recorded them.
+    crcs: Vec<u32>,
 }
 
 /// A row group that has rows to read.
@@ -63,6 +66,7 @@ pub(super) struct Selected {
     pub spills: bool,
     /// Where each of those leaves lies in the file.
     chunks: Vec<Range<u64>>,
+    crcs: Vec<Option<u32>>,
 }
 
 /// The predicates on one column, each with the routes whose rows must pass it.
@@ -129,7 +133,7 @@ impl Planner {
                 }) {
                     together.push(next);
                 }
-                self.request(&file, together, &credits).await;
+                self.request(&file, together, &credits).await?;
             }
         }
         Ok(())
@@ -144,7 +148,7 @@ impl Planner {
         Input { store, file }: Input,
         first_row: u64,
     ) -> impl Future<Output = Result<OpenFile, Error>> + use<> {
-        let SourceFile { key, bytes, rows, etag, footer_crc, blocks, .. } = file;
+        let SourceFile { key, bytes, rows, etag, footer_crc, blocks, origin, .. } = file;
         let small = self.share(8) / FILES_AHEAD as u64;
         // Footers grow with their files. A guess that is too small costs one more request.
         let tail_bytes =
@@ -171,9 +175,32 @@ impl Planner {
                 let reason = format!("it has {} rows, not {rows}", footer.rows());
                 return Err(Error::Changed { key: object.key.clone(), reason });
             }
+            let is_undecided = |name: &&String| {
+                footer.content(name).0 == Content::Ambiguous
+                    && !options.little_endian.contains(name)
+            };
+            let tested = options.routes.iter().flat_map(|route| &route.predicates);
+            let read = options.schema.fields().iter().map(|field| field.name());
+            if origin.is_unchecked
+                && let Some(name) = read.chain(tested.map(|it| &it.column)).find(is_undecided)
+            {
+                let reason = format!(
+                    "ClickHouse wrote it, and its import did not ask whether `{name}` holds backward \
+                     integers. Import it again, with `--little-endian` or `--raw-bytes`"
+                );
+                return Err(Error::corrupt(&object.key, reason));
+            }
             let leaves = options.schema.fields().iter().map(|field| footer.leaves(field.name()));
             let leaves = leaves.collect();
-            Ok(OpenFile { object, footer, leaves, blocks, first_row, tail })
+            Ok(OpenFile {
+                object,
+                footer,
+                leaves,
+                blocks,
+                first_row,
+                tail,
+                crcs: origin.chunk_crcs,
+            })
         }));
         async move { task.await.map_err(|error| Error::store(key, error))? }
     }
@@ -228,6 +255,8 @@ impl Planner {
                 |leaf| (group.column(leaf).uncompressed_size() as u64).min(OPEN_COLUMN_BYTES);
             let spills = columns.len() >= MIN_SPILLED_COLUMNS
                 && leaves.clone().map(open).sum::<u64>() > 2 * self.share(1);
+            let crc = |leaf| file.crcs.get(index * group.num_columns() + leaf).copied();
+            let crcs = leaves.clone().map(crc).collect();
             let chunks = leaves.map(|leaf| chunk_range(group.column(leaf))).collect();
             let (tests, open_routes) = (tests.into_values().collect(), open_routes.clone());
             selected.push(Selected {
@@ -239,12 +268,18 @@ impl Planner {
                 columns,
                 spills,
                 chunks,
+                crcs,
             });
         }
         Ok(selected)
     }
 
-    async fn request(&self, file: &Arc<OpenFile>, groups: Vec<Selected>, credits: &Arc<Semaphore>) {
+    async fn request(
+        &self,
+        file: &Arc<OpenFile>,
+        groups: Vec<Selected>,
+        credits: &Arc<Semaphore>,
+    ) -> Result<(), Error> {
         let tail_start = file.object.bytes - file.tail.len() as u64;
         let chunks = groups.iter().flat_map(|group| &group.chunks);
         let ranges = joined(chunks.filter(|chunk| chunk.start < tail_start).cloned().collect());
@@ -260,16 +295,30 @@ impl Planner {
             borrowed = self.borrower.borrow(credit) => (borrowed, None),
         });
 
+        // A decoder may stop before a chunk's last window, so such chunks are read twice.
+        for (chunk, crc) in groups.iter().filter(|_| in_windows).flat_map(Selected::checked_chunks)
+        {
+            let piece = self.share(4).max(MIN_WINDOW_BYTES);
+            if let Some(crc) = crc
+                && crc != crc_of(&file.object, chunk.clone(), piece).await?
+            {
+                return Err(damaged(&file.object.key));
+            }
+        }
+
         let whole = ranges.into_iter().filter(|_| !in_windows);
         let fetches: Vec<_> =
             whole.map(|range| (range.start, fetch(io, &file.object, range).shared())).collect();
-        let chunk_bytes = |chunk: &Range<u64>| {
+        let chunk_bytes = |(chunk, crc): (&Range<u64>, Option<u32>)| {
             let (object, size) = (file.object.clone(), length(chunk));
+            let named = object.clone();
             let part = move |bytes: Bytes, offset: u64| {
-                bytes.slice(offset as usize..(offset + size) as usize)
+                let bytes = bytes.slice(offset as usize..(offset + size) as usize);
+                let is_sound = crc.is_none_or(|crc| crc == crc32fast::hash(&bytes));
+                future::ready(if is_sound { Ok(bytes) } else { Err(damaged(&named.key)) })
             };
             if let Some(offset) = chunk.start.checked_sub(tail_start) {
-                ChunkBytes::whole(object, size, future::ok(part(file.tail.clone(), offset)).boxed())
+                ChunkBytes::whole(object, size, part(file.tail.clone(), offset).boxed())
             } else if in_windows {
                 // Each column's windows last for about the same number of rows.
                 let share = (self.share(4) as f64 * size as f64 / bytes as f64) as u64;
@@ -284,7 +333,7 @@ impl Planner {
                 ChunkBytes::whole(
                     object,
                     size,
-                    fetch.clone().map_ok(move |bytes| part(bytes, offset)).boxed(),
+                    fetch.clone().and_then(move |bytes| part(bytes, offset)).boxed(),
                 )
             }
         };
@@ -297,15 +346,20 @@ impl Planner {
             };
             let chunks = match group.spills {
                 true => group.chunks.iter().map(later).collect(),
-                false => group.chunks.iter().map(chunk_bytes).collect(),
+                false => group.checked_chunks().map(chunk_bytes).collect(),
             };
             let planned = Planned { file: file.clone(), group, chunks, credit: credit.clone() };
             let _ = self.groups.send(Ok(Some(planned)));
         }
+        Ok(())
     }
 }
 
 impl Selected {
+    fn checked_chunks(&self) -> impl Iterator<Item = (&Range<u64>, Option<u32>)> {
+        self.chunks.iter().zip(self.crcs.iter().copied())
+    }
+
     fn extent(&self) -> Range<u64> {
         self.chunks.iter().cloned().reduce(hull).unwrap_or(0..0)
     }

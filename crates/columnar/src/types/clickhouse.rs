@@ -1,79 +1,161 @@
 //! Binary columns that hold something else, as in files that ClickHouse wrote.
 //!
 //! It stores text of a fixed length as plain bytes. It stores integers of 128 and 256 bits as
-//! little-endian bytes, which nothing in the file tells from a hash.
+//! little-endian bytes, which nothing in the file tells from a hash. Substreams labels such integers
+//! as decimals, which have a sign and too few digits for them.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, FixedSizeBinaryArray, ListArray, StringViewArray};
 use arrow::compute::cast;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Decimal256Type, Field, Schema};
 use parquet::basic::{ConvertedType, Type};
+use parquet::file::metadata::ColumnChunkMetaData;
 use rebundle_model::schema::Columns;
 
 use super::cast::{Loss, used_values};
 use super::{cast_exact, scan_type};
-use crate::Footer;
+use crate::{Error, Footer, Input, Scan, ScanOptions};
 
 /// The type of a source's column whose files have little-endian integers. Functions get them as
 /// big-endian bytes, like the chain's own words.
 pub const LITTLE_ENDIAN: &str = "LittleEndian";
+/// The type of one whose files call integers of 256 bits decimals. Functions get such words too.
+pub const WORD: &str = "Word";
 /// Some writers cut a bound short after this many bytes, and raise the last.
 const TRUSTED_BYTES: usize = 15;
 
-/// What a file's footer shows of one binary column.
+/// What one column of one file holds. Of two findings, the greater is true of both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Content {
-    /// It has no values, or no bounds.
+    /// Nothing but what its type says, or no values.
     Unknown,
+    /// Hex text, but so short that bytes may look like it by chance.
+    ShortHex,
     HexText,
     Bytes,
-    /// Bytes or little-endian integers, at any depth.
+    /// Bytes or little-endian integers, at any depth. Or a decimal that may be a word.
     Ambiguous,
 }
 
+impl Content {
+    /// From the footer if that tells, and otherwise from the values, until one does.
+    pub async fn of(input: &Input, footer: &Footer, field: &Field) -> Result<Self, Error> {
+        let ty = scan_type(field.data_type());
+        let is_decimal = matches!(ty, DataType::Decimal256(_, 0));
+        let is_binary = ty.is_binary() || ty == DataType::new_list(DataType::BinaryView, true);
+        let (mut content, is_certain) = footer.content(field.name());
+        if !is_decimal && (is_certain || !is_binary) {
+            return Ok(if is_binary || content == Self::Ambiguous {
+                content
+            } else {
+                Self::Unknown
+            });
+        }
+        let schema = Arc::new(Schema::new(vec![Field::new(field.name(), ty, true)]));
+        let mut scan = Scan::start(vec![input.clone()], ScanOptions::new(schema));
+        while content < Self::Bytes
+            && let Some(read) = scan.next().await?
+        {
+            content = content.max(Self::of_values(read.batch.column(0), footer));
+        }
+        Ok(content)
+    }
+
+    fn of_values(values: &ArrayRef, footer: &Footer) -> Self {
+        if let Some(list) = values.as_list_opt::<i32>() {
+            return Self::of_values(&used_values(list.offsets(), list.values()).1, footer);
+        }
+        if let Some(decimals) = values.as_primitive_opt::<Decimal256Type>() {
+            let may_be_unsigned =
+                ["substreams", "parquet-go"].iter().any(|it| footer.writer().contains(it));
+            let is_word = decimals.validate_decimal_precision(decimals.precision()).is_err()
+                || may_be_unsigned
+                    && decimals.precision() == 76
+                    && decimals.iter().flatten().any(|it| it.is_negative());
+            return if is_word { Self::Ambiguous } else { Self::Unknown };
+        }
+        let (values, is_bare) =
+            (values.as_binary_view().iter().flatten(), footer.is_by_clickhouse());
+        values.map(|value| Self::of_value(value, is_bare)).max().unwrap_or(Self::Unknown)
+    }
+
+    fn of_value(value: &[u8], may_be_bare: bool) -> Self {
+        let text = unpadded(value);
+        match text.strip_prefix(b"0x").or(may_be_bare.then_some(text)) {
+            _ if text.is_empty() => Self::Unknown,
+            Some(digits) if digits.iter().all(u8::is_ascii_hexdigit) => match text.len() {
+                ..TRUSTED_BYTES => Self::ShortHex,
+                _ => Self::HexText,
+            },
+            _ => Self::Bytes,
+        }
+    }
+}
+
 impl Footer {
-    pub fn content(&self, column: &str) -> Content {
-        let file = self.metadata().file_metadata();
-        let by_clickhouse = file.created_by().is_some_and(|name| name.starts_with("ClickHouse"));
-        let of_leaf = |leaf: usize| {
-            let ty = file.schema_descr().column(leaf);
+    fn writer(&self) -> &str {
+        self.metadata().file_metadata().created_by().unwrap_or_default()
+    }
+
+    fn is_by_clickhouse(&self) -> bool {
+        self.writer().starts_with("ClickHouse")
+    }
+
+    /// What the types and bounds show, and whether the values could show nothing else.
+    pub(crate) fn content(&self, column: &str) -> (Content, bool) {
+        let (is_bare, mut found, mut is_certain) =
+            (self.is_by_clickhouse(), Content::Unknown, true);
+        for leaf in self.leaves(column) {
+            let ty = self.metadata().file_metadata().schema_descr().column(leaf);
             let is_fixed = ty.physical_type() == Type::FIXED_LEN_BYTE_ARRAY;
             let is_plain =
                 ty.logical_type_ref().is_none() && ty.converted_type() == ConvertedType::NONE;
             if !is_plain || !is_fixed && ty.physical_type() != Type::BYTE_ARRAY {
-                return Content::Unknown;
+                continue;
             }
-            let of_bound = |bound: &[u8]| {
-                let text = unpadded(&bound[..bound.len().min(TRUSTED_BYTES)]);
-                match text.strip_prefix(b"0x").or(by_clickhouse.then_some(text)) {
-                    Some(_) if text.is_empty() => Content::Unknown,
-                    Some(digits) if digits.iter().all(u8::is_ascii_hexdigit) => Content::HexText,
-                    _ => Content::Bytes,
-                }
+            if is_bare && is_fixed && matches!(ty.type_length(), 16 | 32) {
+                return (Content::Ambiguous, true);
+            }
+            let chunks = self.metadata().row_groups().iter().map(|group| group.column(leaf));
+            let has_values = |chunk: &&ColumnChunkMetaData| {
+                chunk.statistics().and_then(|it| it.null_count_opt())
+                    != Some(chunk.num_values() as u64)
             };
-            let groups = self.metadata().row_groups().iter();
-            let bounds = groups.filter_map(|group| group.column(leaf).statistics());
-            let bounds = bounds.flat_map(|it| [it.min_bytes_opt(), it.max_bytes_opt()]).flatten();
-            match by_clickhouse && is_fixed && matches!(ty.type_length(), 16 | 32) {
-                true => Content::Ambiguous,
-                false => bounds.map(of_bound).max().unwrap_or(Content::Unknown),
+            for statistics in chunks.filter(has_values).map(ColumnChunkMetaData::statistics) {
+                let bounds =
+                    statistics.map_or([None; 2], |it| [it.min_bytes_opt(), it.max_bytes_opt()]);
+                for bound in bounds.map(Option::unwrap_or_default) {
+                    let content =
+                        Content::of_value(&bound[..bound.len().min(TRUSTED_BYTES)], is_bare);
+                    (found, is_certain) =
+                        (found.max(content), is_certain && content != Content::Unknown);
+                }
             }
-        };
-        self.leaves(column).map(of_leaf).max().unwrap_or(Content::Unknown)
+        }
+        (found, is_certain || found == Content::Bytes)
     }
 }
 
 /// For [`crate::ScanOptions::little_endian`].
 pub fn little_endian_columns(columns: &Columns) -> Vec<String> {
     let Columns::Imported(columns) = columns else { return Vec::new() };
-    columns.iter().filter(|it| it.ty == LITTLE_ENDIAN).map(|it| it.name.clone()).collect()
+    columns
+        .iter()
+        .filter(|it| [LITTLE_ENDIAN, WORD].contains(&&*it.ty))
+        .map(|it| it.name.clone())
+        .collect()
 }
 
 /// Values of a fixed width, each with its bytes in the opposite order.
 pub(crate) fn reversed(array: ArrayRef) -> ArrayRef {
-    let Some(words) = array.as_fixed_size_binary_opt() else { return array };
-    let (width, mut bytes) = (words.value_length(), words.value_data().to_vec());
+    let (width, mut bytes) = if let Some(words) = array.as_fixed_size_binary_opt() {
+        (words.value_length(), words.value_data().to_vec())
+    } else if let Some(decimals) = array.as_primitive_opt::<Decimal256Type>() {
+        (32, decimals.values().iter().flat_map(|value| value.to_le_bytes()).collect())
+    } else {
+        return array;
+    };
     bytes.chunks_exact_mut(width.max(1) as usize).for_each(<[u8]>::reverse);
     Arc::new(FixedSizeBinaryArray::new(width, bytes.into(), array.nulls().cloned()))
 }

@@ -7,7 +7,7 @@ use rebundle_model::Problem;
 use rebundle_model::schema::{Columns, SourceColumn};
 
 use super::target::describe;
-use super::{LITTLE_ENDIAN, UTC, target_schema};
+use super::{LITTLE_ENDIAN, MAX_DEPTH, UTC, WORD, target_schema};
 
 /// The columns that a scan of a table yields. All may hold nulls.
 pub fn scan_schema(columns: &Columns) -> Result<SchemaRef, Problem> {
@@ -15,14 +15,38 @@ pub fn scan_schema(columns: &Columns) -> Result<SchemaRef, Problem> {
         Columns::Target(columns) => scan_fields(target_schema(columns).fields()),
         Columns::Imported(columns) => columns
             .iter()
-            .map(|SourceColumn { name, ty }| match ty.parse() {
-                Ok(ty) => Ok(Field::new(name, scan_type(&ty), true)),
-                Err(_) if ty == LITTLE_ENDIAN => Ok(Field::new(name, DataType::BinaryView, true)),
-                Err(_) => Err(Problem::invalid(format!("column `{name}` has unknown type {ty}"))),
+            .map(|SourceColumn { name, ty, .. }| match &**ty {
+                LITTLE_ENDIAN | WORD => Ok(Field::new(name, DataType::BinaryView, true)),
+                _ if depth(ty) > MAX_DEPTH => Err(Problem::invalid(format!(
+                    "column `{name}` is nested more than {MAX_DEPTH} levels deep"
+                ))),
+                _ => match ty.parse() {
+                    Ok(ty) => Ok(Field::new(name, scan_type(&ty), true)),
+                    Err(_) => {
+                        Err(Problem::invalid(format!("column `{name}` has unknown type {ty}")))
+                    }
+                },
             })
             .collect::<Result<_, _>>()?,
     };
     Ok(Arc::new(Schema::new(fields)))
+}
+
+/// How deeply a type's parentheses are nested, outside its quoted names. Arrow's parser recurses.
+fn depth(ty: &str) -> usize {
+    let (mut depth, mut deepest, mut quote, mut chars) = (0_usize, 0, None, ty.chars());
+    while let Some(char) = chars.next() {
+        match (quote, char) {
+            (Some(_), '\\') => drop(chars.next()),
+            (Some(open), _) => quote = Some(open).filter(|open| *open != char),
+            (None, '"' | '\'') => quote = Some(char),
+            (None, '(') => depth += 1,
+            (None, ')') => depth = depth.saturating_sub(1),
+            (None, _) => {}
+        }
+        deepest = deepest.max(depth);
+    }
+    deepest
 }
 
 /// One spelling for each kind of value, so that a function works on any extractor's files.
@@ -108,10 +132,7 @@ pub fn unify<'a>(
             }
         }
     }
-    Ok(columns
-        .into_iter()
-        .map(|(name, ty, _)| SourceColumn { name: name.to_owned(), ty: ty.to_string() })
-        .collect())
+    Ok(columns.into_iter().map(|(name, ty, _)| SourceColumn::new(name, ty.to_string())).collect())
 }
 
 fn common_type(a: &DataType, b: &DataType) -> Option<DataType> {
@@ -159,8 +180,8 @@ fn common_integer(a: &DataType, b: &DataType) -> Option<DataType> {
     Some(match signed_width(a)?.max(signed_width(b)?) {
         2 => DataType::Int16,
         4 => DataType::Int32,
-        // No integer holds both uint64 and int64, and a block column must stay an integer. A scan
-        // fails on a value of 2^63 or more.
+        // No integer holds both uint64 and int64, and a block column must stay an integer. An import
+        // refuses a value of 2^63 or more.
         _ => DataType::Int64,
     })
 }

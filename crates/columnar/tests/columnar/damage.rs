@@ -164,3 +164,49 @@ async fn a_damaged_footer_is_not_read_as_other_rows() {
         }
     }
 }
+
+#[tokio::test]
+async fn no_damaged_chunk_of_an_imported_file_is_read() {
+    let column: ArrayRef = Arc::new(Int64Array::from_iter_values((0..200_000).map(|n| n * n)));
+    let batch = RecordBatch::try_from_iter([("amount", column)]).unwrap();
+    let mut writer =
+        parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    let (mut file, store) = (writer.into_inner().unwrap(), Arc::new(Watched::default()));
+    let (mut input, options) = import(store.clone(), "file", file.clone().into()).await;
+    let footer = Footer::parse("file", &file, input.file.bytes).unwrap();
+    input.file.origin.chunk_crcs = rebundle_columnar::chunk_crcs(&input, &footer).await.unwrap();
+    for is_damaged in [false, true] {
+        file[1000] ^= u8::from(is_damaged);
+        input.file.etag =
+            store.put(&"file".into(), file.clone().into()).await.unwrap().e_tag.unwrap();
+        // With the footer, in one request, and in windows of which only the first is needed.
+        for memory in [256 << 20, 16 << 20, 1 << 20] {
+            let span = Some(rebundle_model::Span { start: 0, end: 1000 });
+            let options = rebundle_columnar::ScanOptions { memory, span, ..options.clone() };
+            assert_eq!(
+                read_all(vec![input.clone()], options).await.is_err(),
+                is_damaged,
+                "{memory}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_unchecked_file_gives_no_column_that_may_be_backwards() {
+    let words = arrow::array::FixedSizeBinaryArray::try_from_iter([[1; 32]].into_iter()).unwrap();
+    let batch = RecordBatch::try_from_iter([("value", Arc::new(words) as ArrayRef)]).unwrap();
+    let properties =
+        parquet::file::properties::WriterProperties::builder().set_created_by("ClickHouse".into());
+    let writer =
+        parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build()));
+    let mut writer = writer.unwrap();
+    writer.write(&batch).unwrap();
+    let (mut input, options) =
+        import(Arc::new(Watched::default()), "file", writer.into_inner().unwrap().into()).await;
+    for is_unchecked in [false, true] {
+        input.file.origin.is_unchecked = is_unchecked;
+        assert_eq!(read_all(vec![input.clone()], options.clone()).await.is_err(), is_unchecked);
+    }
+}

@@ -35,6 +35,7 @@ async fn small_and_multipart_files_go_through_s3_and_back() {
             bytes,
             rows,
             footer_crc: None,
+            origin: Default::default(),
             etag,
             blocks,
         };

@@ -156,7 +156,16 @@ pub async fn import(
     let footer = Footer::read(&store, key, bytes, &etag).await.unwrap();
     let columns = Columns::Imported(unify([(key, footer.schema().as_ref())]).unwrap());
     let (bucket, key, rows) = ("data".to_owned(), key.to_owned(), footer.rows());
-    let file = SourceFile { bucket, key, bytes, rows, footer_crc: None, etag, blocks: EVERY_BLOCK };
+    let file = SourceFile {
+        bucket,
+        key,
+        bytes,
+        rows,
+        footer_crc: None,
+        origin: Default::default(),
+        etag,
+        blocks: EVERY_BLOCK,
+    };
     (Input { store, file }, ScanOptions::new(scan_schema(&columns).unwrap()))
 }
 

@@ -81,6 +81,7 @@ impl World {
                 bytes: size,
                 rows: footer.rows(),
                 footer_crc: None,
+                origin: Default::default(),
                 etag: put.unwrap().e_tag.unwrap(),
                 blocks: footer.block_bounds("block_number").unwrap_or(BUNDLE.blocks()),
             }

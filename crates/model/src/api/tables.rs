@@ -119,6 +119,7 @@ pub struct Partition {
 
 /// The whole content of a source's next version. An unchanged one makes no new version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Import {
     pub columns: Vec<SourceColumn>,
     pub block_column: String,
@@ -154,6 +155,11 @@ pub struct ImportFlags {
     pub allow_duplicates: bool,
     /// Accept columns that look like one column under two names, and are null in each other's files.
     pub allow_missing_columns: bool,
+    /// Accept an export whose folder shows that one of its files is missing.
+    pub allow_missing_shards: bool,
+    /// The files hold every row of the blocks that the listing covers and is not unsure of. Without
+    /// this, it is unsure of all that their names and rows do not vouch for.
+    pub vouch: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -173,8 +179,10 @@ pub struct UploadRequest {
     /// Each file's XXH3-128, as 32 hex digits.
     pub digests: Vec<String>,
     /// Each file's CRC-64/NVME, in Base64. The store then refuses any other content.
-    #[serde(default)]
     pub checksums: Vec<String>,
+    /// The one that the import will give. A late copy of this request then holds no file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

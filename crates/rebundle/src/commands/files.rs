@@ -47,7 +47,7 @@ pub struct ImportArgs {
     /// Make these files the source, even if it then has fewer blocks or rows
     #[arg(long)]
     replace: bool,
-    /// Blocks that the files hold every row of, if their names do not say; repeat for several
+    /// All the blocks that the files hold every row of, whatever their names say; repeat for several
     #[arg(long, value_name = "A:B", value_parser = closed_range)]
     blocks: Vec<BlockRange>,
     /// Accept files that hold the same rows
@@ -56,10 +56,13 @@ pub struct ImportArgs {
     /// Accept columns that look like one column under two names, and are null in each other's files
     #[arg(long)]
     allow_missing_columns: bool,
+    /// Accept an export whose folder shows that one of its files is missing
+    #[arg(long)]
+    allow_missing_shards: bool,
     /// Columns of little-endian integers, as ClickHouse stores those of 128 and 256 bits
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     little_endian: Vec<String>,
-    /// Binary columns that are neither such integers nor hex text
+    /// Columns to read as the bytes that are stored: not as such integers, hex text or decimals
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     raw_bytes: Vec<String>,
 }
@@ -132,7 +135,14 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         let hint = "name the folder, and give a pattern in quotes as `--only`";
         return Err(Problem::invalid(message).hint(hint).into());
     }
-    let flags = ImportFlags { append, replace, allow_duplicates, allow_missing_columns };
+    let flags = ImportFlags {
+        append,
+        replace,
+        allow_duplicates,
+        allow_missing_columns,
+        allow_missing_shards: args.allow_missing_shards,
+        vouch: true,
+    };
     let options =
         ImportOptions { location, block_column, only, blocks, flags, little_endian, raw_bytes };
     let imported = rebundle_tables::import(
@@ -145,7 +155,9 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
     if let Some(first) = imported.unplaced.first() {
         let files = counted(imported.unplaced.len() as u64, "file");
         let first = printable(first);
-        note(format_args!("Left out {files} with no rows and no blocks in the name: {first}"));
+        note(format_args!(
+            "Left out {files} with no rows, naming no blocks of this dataset: {first}"
+        ));
     }
     if !imported.gaps.is_empty() {
         note(format_args!("No file covers blocks {}", list_ranges(imported.gaps.ranges())));

@@ -1,7 +1,13 @@
 //! Sources as users really have them.
 
+mod any_cut;
 mod coverage;
+mod doubles;
+mod erasures;
+mod lakes;
 mod listings;
+mod meanings;
+mod missing_shards;
 mod source_versions;
 
 use std::fs;
@@ -205,6 +211,10 @@ fn gc_takes_the_uploads_of_replaced_and_dropped_sources_but_none_imported_in_pla
     assert_eq!(uploads("numbers"), 0);
 
     cluster.ok("import numbers numbers");
+    cluster
+        .run("import numbers s3://rebundle/uploads/default/numbers")
+        .exits(2)
+        .says("another name");
     cluster.ok("import copy s3://rebundle/uploads/default/numbers");
     cluster.ok("drop numbers");
     assert_eq!(uploads("numbers"), 3);

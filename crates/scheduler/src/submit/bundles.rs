@@ -48,13 +48,14 @@ pub type Covered<'a> = (&'a TableName, &'a Coverage);
 pub fn needs_target(blocks: &[BlockBounds], sources: &[Covered]) -> bool {
     blocks.is_empty()
         || blocks.iter().any(|bounds| bounds.start.is_none() || bounds.end.is_none())
-        || sources.iter().any(|(_, source)| !source.missing().is_empty())
+        || sources.iter().any(|(_, source)| source.known != source.blocks.widened())
 }
 
 /// The request's `blocks` have passed [`check_bounds`].
 ///
 /// A bundle is a gap if a source lacks any of its blocks, unless the sources begin or end together
-/// there. It is one even then if the target has those blocks.
+/// there. It is one even then if the target has those blocks. So is one with blocks that a source is
+/// unsure of, if the target may have rows in them.
 pub fn choose(
     request: &FunctionRun,
     sources: &[Covered],
@@ -93,6 +94,10 @@ pub fn choose(
     }
     let lost = past_the_ends.intersection(&target.known);
     causes.push((fewer_blocks_refusal(&request.into, &lost), lost));
+    for (name, source) in sources {
+        let doubted = source.unsure().intersection(&target.spanned).intersection(&wanted);
+        causes.push((unsure_refusal(name, &request.into, &doubted), doubted));
+    }
     let left = BlockSet::from(beyond).intersection(&target.blocks).difference(&wanted);
     causes.push((left_behind_refusal(&request.into, &left, extent), left));
 
@@ -171,6 +176,17 @@ fn fewer_blocks_refusal(target: &TableName, lost: &BlockSet) -> Problem {
     .hint("import those blocks too, or pass `--skip-gaps` to leave those bundles alone")
 }
 
+fn unsure_refusal(source: &TableName, target: &TableName, blocks: &BlockSet) -> Problem {
+    let shown = list_ranges(blocks.ranges());
+    Problem::invalid(format!(
+        "source `{source}` may have a gap: it has no rows in blocks {shown}, where `{target}` may"
+    ))
+    .hint(
+        "import the missing files, or pass `--skip-gaps` to leave those bundles alone. If the files \
+         are complete, say so with `rebundle import --blocks`",
+    )
+}
+
 fn left_behind_refusal(target: &TableName, left: &BlockSet, extent: BlockRange) -> Problem {
     let shown = list_ranges(left.ranges());
     Problem::invalid(format!(
@@ -212,10 +228,8 @@ mod tests {
     fn coverage(text: &str) -> Coverage {
         let range = |it: BlockBounds| BlockRange { start: it.start.unwrap(), end: it.end.unwrap() };
         let set = |text: &str| bounds(text).into_iter().map(range).collect();
-        Coverage {
-            blocks: set(&text.replace('?', "")),
-            known: set(text.split('?').next().unwrap()),
-        }
+        let known: BlockSet = set(text.split('?').next().unwrap());
+        Coverage { blocks: set(&text.replace('?', "")), spanned: known.clone(), known }
     }
 
     fn request(sql: &str, blocks: &str, skip_gaps: bool) -> FunctionRun {
@@ -256,6 +270,9 @@ mod tests {
             (&["5:2000", "0:2000"], "", "0:1000"),
             (&["900:2100"], "0:3000", "0:1000, 2000:3000"),
             (&["0:2100"], "0:2101", "2000:3000"),
+            (&["0:1200 1700:3000 ? 1200:1700"], "0:3000", "1000:2000"),
+            (&["0:1200 1700:3000 ? 1200:1700"], "0:1200 1700:3000 ? 1200:1700", "none"),
+            (&["0:2020 ? 2020:3000"], "0:3000", "2000:3000"),
             (&["1000:2000"], "0:2500 7000:8000", "0:1000, 2000:3000, 7000:8000"),
         ] {
             let chosen = choose_among(&request("", "", true), sources, target).unwrap();

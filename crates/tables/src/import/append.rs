@@ -1,42 +1,63 @@
-//! Passes over the files that a source already has, so that appending a folder again costs little.
+//! Passes over the files that a source already has, unless its copy of one is lost or damaged.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rebundle_model::layout::{Digest, UploadKey};
-use rebundle_model::table::SourceFile;
+use rebundle_columnar::Input;
+use rebundle_model::layout::{UPLOAD_PLACES, UploadKey};
+use rebundle_model::{Problem, ProblemKind};
 
 use super::find::Found;
-use super::upload::PLACES;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::Content;
 
+/// The files to add, and those `listed` ones of which none of them takes the place.
 pub async fn only_new(
     mut found: Vec<Found>,
-    listed: &[SourceFile],
+    mut listed: Vec<Input>,
     progress: &dyn Progress,
-) -> anyhow::Result<Vec<Found>> {
-    let in_place: HashSet<_> =
-        listed.iter().map(|file| (Some(&*file.bucket), &*file.key, Some(&*file.etag))).collect();
+) -> anyhow::Result<(Vec<Found>, Vec<Input>)> {
+    let in_place = listed
+        .iter()
+        .map(|Input { file, .. }| (Some(&*file.bucket), &*file.key, Some(&*file.etag)));
+    let in_place: HashSet<_> = in_place.collect();
     found.retain(|Found { bucket, meta, .. }| {
         !in_place.contains(&(bucket.as_deref(), meta.location.as_ref(), meta.e_tag.as_deref()))
     });
-    let uploads =
-        listed.iter().filter_map(|it| Some((it.bytes, UploadKey::parse(&it.key)?.digest)));
-    let digests_by_size = Arc::new(uploads.into_group_map());
+    let uploads = listed.iter().filter_map(|input| {
+        Some((input.file.bytes, (UploadKey::parse(&input.file.key)?.digest, input.clone())))
+    });
+    let uploads_by_size = Arc::new(uploads.into_group_map());
     let new = for_each_file("hashing", found, progress, |file| {
-        let digests_by_size = digests_by_size.clone();
+        let uploads_by_size = uploads_by_size.clone();
         async move {
             let Found { bucket, store, meta, .. } = &file;
-            let Some(digests) = digests_by_size.get(&meta.size).filter(|_| bucket.is_none()) else {
-                return Ok(Some(file));
-            };
             let (key, etag) = (meta.location.as_ref(), meta.e_tag.as_deref());
-            let content = Content::read(store, key, etag, |_| Ok(())).await?;
-            let is_its_place = |it: &Digest| it.0.wrapping_sub(content.hash.digest128()) < PLACES;
-            Ok((!digests.iter().any(is_its_place)).then_some(file))
+            let Some(uploads) = uploads_by_size.get(&meta.size).filter(|_| bucket.is_none()) else {
+                let place = bucket.clone().map(|bucket| (bucket, key.to_owned()));
+                return Ok(Some((file, place)));
+            };
+            let digest = Content::read(store, key, etag, |_| Ok(())).await?.hash.digest128();
+            match uploads.iter().find(|(it, _)| it.0.wrapping_sub(digest) < UPLOAD_PLACES) {
+                Some((_, upload)) if is_intact(upload, digest).await? => Ok(None),
+                Some((_, it)) => {
+                    Ok(Some((file, Some((it.file.bucket.clone(), it.file.key.clone())))))
+                }
+                None => Ok(Some((file, None))),
+            }
         }
     });
-    Ok(new.await?.into_iter().flatten().collect())
+    let (new, replaced): (Vec<_>, HashSet<_>) = new.await?.into_iter().flatten().unzip();
+    listed.retain(|it| !replaced.contains(&Some((it.file.bucket.clone(), it.file.key.clone()))));
+    Ok((new, listed))
+}
+
+async fn is_intact(Input { store, file }: &Input, digest: u128) -> anyhow::Result<bool> {
+    let is_gone = |problem: &Problem| problem.kind == ProblemKind::Conflict;
+    match Content::read(store, &file.key, Some(&file.etag), |_| Ok(())).await {
+        Ok(content) => Ok(content.hash.digest128() == digest),
+        Err(error) if error.downcast_ref().is_some_and(is_gone) => Ok(false),
+        Err(error) => Err(error),
+    }
 }

@@ -8,14 +8,15 @@ use futures::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
+use rebundle_model::layout::UploadKey;
+use rebundle_model::{Problem, TableName};
 use rebundle_s3::{ErrorKind, Missing};
 use reqwest::Url;
 use walkdir::WalkDir;
 
 use super::ImportOptions;
-use super::wanted::{Naming, Wanted};
+use super::wanted::{Naming, Wanted, is_hidden};
 use crate::steps::concurrently;
 use crate::stores::store_problem;
 
@@ -34,7 +35,11 @@ pub struct Found {
     pub meta: ObjectMeta,
 }
 
-pub async fn find(access: &StoreAccess, options: &ImportOptions) -> anyhow::Result<Vec<Found>> {
+pub async fn find(
+    access: &StoreAccess,
+    table: &TableName,
+    options: &ImportOptions,
+) -> anyhow::Result<Vec<Found>> {
     let wanted = Wanted::new(options.only.as_deref())?;
     let location = &options.location;
     let (scheme, rest) = location.split_once("://").unwrap_or(("", location));
@@ -58,6 +63,16 @@ pub async fn find(access: &StoreAccess, options: &ImportOptions) -> anyhow::Resu
         };
         return Err(Problem::invalid(format!("no Parquet file in {location}")).hint(hint).into());
     }
+    super::lakes::refuse(&found, options.only.as_deref()).await?;
+    let is_own_upload = |file: &&Found| {
+        file.bucket.as_ref() == Some(&access.bucket)
+            && UploadKey::parse(file.meta.location.as_ref()).is_some_and(|it| it.table == *table)
+    };
+    if let Some(Found { name, .. }) = found.iter().find(is_own_upload) {
+        let message = format!("{name} was uploaded for `{table}`, and is collected with it");
+        let hint = "import the local files again, or import these in place under another name";
+        return Err(Problem::invalid(message).hint(hint).into());
+    }
     found.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(found)
 }
@@ -74,7 +89,7 @@ fn push_within_limit<T>(found: &mut Vec<T>, file: T) -> Result<(), Problem> {
 async fn in_folder(root: &std::path::Path, wanted: &Wanted) -> anyhow::Result<Vec<Found>> {
     let store: Arc<dyn ObjectStore> = Arc::new(LocalFileSystem::new());
     let is_skipped = |path: &std::path::Path| {
-        path != root && Wanted::skips(&path.file_name().unwrap_or_default().to_string_lossy())
+        path != root && is_hidden(&path.file_name().unwrap_or_default().to_string_lossy())
     };
     let entries = WalkDir::new(root).follow_links(true).into_iter();
     let mut found = Vec::new();
@@ -89,7 +104,7 @@ async fn in_folder(root: &std::path::Path, wanted: &Wanted) -> anyhow::Result<Ve
         };
         let name = entry.path().display().to_string();
         let unreadable = |error: String| Problem::invalid(format!("cannot read {name}: {error}"));
-        let counts = match wanted.judge(&entry.path().strip_prefix(root)?.to_string_lossy())? {
+        let counts = match wanted.judge(&entry.path().strip_prefix(root)?.to_string_lossy()) {
             Naming::Parquet => true,
             Naming::Unsure => has_magic(entry.path()).map_err(|it| unreadable(it.to_string()))?,
             Naming::PassedOver => false,
@@ -149,7 +164,7 @@ async fn in_store(access: &StoreAccess, url: &str, wanted: &Wanted) -> anyhow::R
     let mut listing = store.list(Some(&prefix));
     while let Some(meta) = listing.try_next().await.map_err(unlistable)? {
         let relative = meta.location.as_ref()[prefix.as_ref().len()..].trim_start_matches('/');
-        match wanted.judge(relative)? {
+        match wanted.judge(relative) {
             Naming::PassedOver => {}
             naming => push_within_limit(&mut listed, (file(meta), naming))?,
         }

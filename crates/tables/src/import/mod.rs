@@ -4,29 +4,25 @@
 //! So a bad file leaves the source as it was.
 
 mod append;
-mod census;
-mod clickhouse;
-mod copies;
-mod coverage;
 mod find;
 mod inspect;
-mod names;
+mod lakes;
+mod meanings;
 mod upload;
 mod wanted;
 
+use itertools::Itertools;
 use rebundle_client::Client;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
-use rebundle_model::schema::SourceColumn;
-use rebundle_model::table::Listing;
+use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{
     BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableName,
+    list_ranges,
 };
-use rebundle_sources::{File, Version, columns};
+use rebundle_sources::{File, Survey, Version, columns, datasets, names};
 use serde::Serialize;
 
-use self::coverage::Claim;
-use self::inspect::Inspected;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::inputs;
 
@@ -38,7 +34,7 @@ pub struct ImportOptions {
     pub block_column: Option<String>,
     /// Only files whose name or relative path matches this pattern.
     pub only: Option<String>,
-    /// Blocks that the files hold every row of, whatever their names and rows suggest.
+    /// All the blocks that the files hold every row of, whatever their names and rows suggest.
     pub blocks: Vec<BlockRange>,
     /// Columns of little-endian integers.
     pub little_endian: Vec<String>,
@@ -61,7 +57,7 @@ pub struct Imported {
     pub partial_columns: Vec<String>,
     /// Bundles of the previous version that this one has no file for.
     pub bundles_dropped: u64,
-    /// Files with no rows whose names give no blocks. They cover nothing.
+    /// Files with no rows whose names give no blocks of this dataset. They cover nothing.
     pub unplaced: Vec<String>,
 }
 
@@ -74,72 +70,105 @@ pub async fn import(
     let (access, flags) = (&client.connection().store, options.flags);
     let revision = client.revision(Collection::Tables).await?;
     let previous = previous(client, table).await?;
-    let kept = previous.as_ref().filter(|_| flags.append);
+    let appended = previous.as_ref().filter(|_| flags.append);
     let block_column = (options.block_column.clone())
         .or_else(|| previous.as_ref().map(|previous| previous.block_column.clone()))
         .unwrap_or_else(|| DEFAULT_BLOCK_COLUMN.into());
 
-    let mut found = find::find(access, options).await?;
-    if let Some(kept) = kept {
-        found = append::only_new(found, &kept.listing.files, progress).await?;
+    let listed = inputs(access, appended.iter().flat_map(|it| it.listing.files.clone()))?;
+    let (mut found, mut kept) = (find::find(access, table, options).await?, Vec::new());
+    if appended.is_some() {
+        (found, kept) = append::only_new(found, listed, progress).await?;
     }
-    let inspect = |found| inspect::inspect(found, block_column.clone());
-    let mut files = for_each_file("inspecting", found, progress, inspect).await?;
-    let unplaced = files.iter().filter(|file| file.claims.is_empty()).map(|file| file.name.clone());
-    let unplaced: Vec<_> = unplaced.collect();
-    let claims = files.iter().flat_map(|file| file.claims.iter().copied());
-    let claims: Vec<_> = claims.chain(options.blocks.iter().copied().map(Claim::exactly)).collect();
-    let coverage =
-        coverage::infer(&claims, &kept.map(|kept| kept.listing.coverage()).unwrap_or_default());
-    if let Some(first) = unplaced.first().filter(|_| coverage.blocks.is_empty()) {
-        let problem = Problem::invalid(format!("{first} has no rows and names no blocks"));
-        return Err(problem.hint("name an empty file like `logs__1000_to_1999.parquet`").into());
-    }
+    let (kept, survey) = (kept.into_iter().map(File::kept).collect_vec(), Survey::default());
+    let inspect = |found| inspect::inspect(found, block_column.clone(), survey.clone());
+    let files = for_each_file("inspecting", found, progress, inspect).await?;
+    let (files, empty): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| it.input.file.rows > 0);
 
     // An empty file's columns count only if there is no other, since it gives them no values.
-    if kept.is_some() || files.iter().any(|file| file.input.file.rows > 0) {
-        files.retain(|file| file.input.file.rows > 0);
+    let telling = if files.is_empty() && appended.is_none() { &empty } else { &files };
+    let columns =
+        meanings::columns((&telling.iter().collect_vec(), &kept), previous.as_ref(), options)
+            .await?;
+    let (datasets, mut unplaced) = (datasets(files.iter().chain(&kept)), Vec::new());
+    for file in &empty {
+        match names::parse(&file.name).filter(|_| file.is_like(&datasets, &columns)) {
+            Some(named) => survey.add_exactly(named.blocks),
+            None => unplaced.push(file.name.clone()),
+        }
     }
-    let columns = columns_of(&mut files, kept, options)?;
-    files.retain(|file| file.input.file.rows > 0);
+    let before = appended.map(|it| it.listing.coverage()).unwrap_or_default();
+    let coverage = match &options.blocks[..] {
+        [] => survey.coverage((&kept, &before), &columns, &block_column).await?,
+        blocks => before.union(&declared(blocks, &before, &files)?),
+    };
+    if let Some(first) = unplaced.first().filter(|_| coverage.blocks.is_empty()) {
+        let problem =
+            Problem::invalid(format!("{first} has no rows, and names no blocks of this dataset"));
+        return Err(problem.hint("name an empty file like `logs__1000_to_1999.parquet`, and choose one dataset with `--only`").into());
+    }
     let is_everywhere = |name: &String| {
-        kept.is_none_or(|kept| kept.columns.iter().any(|column| column.name == *name))
-            && files.iter().all(|file| file.schema.column_with_name(name).is_some())
+        appended.is_none_or(|it| columns::find(&it.columns, name).is_some())
+            && files.iter().all(|file| file.contents().any(|(field, _)| field.name() == name))
     };
     let names = columns.iter().map(|column| column.name.clone());
     let partial_columns = names.filter(|name| !is_everywhere(name)).collect();
-    if !flags.allow_duplicates {
-        copies::refuse_by_name(&files)?;
-    }
     // The catalog checks files that are in the store already just as well.
-    if files.iter().any(|file| file.is_local) {
-        let kept = inputs(access, kept.iter().flat_map(|kept| kept.listing.files.clone()))?;
-        let all = kept.into_iter().map(File::kept).chain(files.iter().map(Inspected::file));
-        let (files, block_column) = (&all.collect::<Vec<_>>(), &block_column);
-        let version = Version { files, columns: &columns, block_column, coverage: &coverage };
+    if files.iter().any(is_local) {
+        let (files, block_column) = (&[&kept[..], &files].concat(), &block_column);
+        let version =
+            Version { access, files, columns: &columns, block_column, coverage: &coverage };
         version.check(previous.as_ref(), flags, progress).await?;
     }
-    let files = upload::place_in_store(client, table, previous.is_none(), files, progress).await?;
+    let files =
+        upload::place_in_store(client, table, (previous.is_none(), revision), files, progress)
+            .await?;
 
     let bundles_dropped = previous.map_or(0, |previous| dropped(&previous.listing, &coverage));
-    let import = Import { columns, block_column, listing: Listing::new(&coverage, files) };
+    let import =
+        Import { columns, block_column, listing: Listing::new(&coverage, in_order(files)) };
     let table = client.import(table, &import, flags, revision).await?;
     let (gaps, holes, partial) = (coverage.blocks.gaps(), coverage.missing(), coverage.partial());
     Ok(Imported { table, gaps, holes, partial, partial_columns, bundles_dropped, unplaced })
 }
 
-fn columns_of(
-    files: &mut [Inspected],
-    kept: Option<&Import>,
-    options: &ImportOptions,
-) -> Result<Vec<SourceColumn>, Problem> {
-    let kept = kept.map_or(&[][..], |kept| &kept.columns);
-    clickhouse::find_text(files, kept, options);
-    let mut added = rebundle_columnar::unify(files.iter().map(|it| (&*it.name, &*it.schema)))?;
-    if !files.is_empty() {
-        clickhouse::mark_integers(&mut added, files, options)?;
+fn is_local(file: &File) -> bool {
+    file.input.file.bucket.is_empty()
+}
+
+/// What `--blocks` says. A run would pass over any rows beyond them.
+fn declared(blocks: &[BlockRange], before: &Coverage, files: &[File]) -> Result<Coverage, Problem> {
+    let blocks: BlockSet = blocks.iter().copied().collect();
+    let covered = blocks.union(&before.blocks);
+    for File { name, input, .. } in files {
+        let rows = input.file.blocks;
+        let ends = [rows.start, rows.end - 1].map(|start| BlockRange { start, end: start + 1 });
+        if !ends.into_iter().all(|end| covered.overlaps(end)) {
+            let shown = list_ranges(blocks.ranges());
+            let message = format!("{name} has rows of blocks {rows}, beyond `--blocks` {shown}");
+            return Err(Problem::invalid(message)
+                .hint("name all the blocks that the files hold, or choose files with `--only`"));
+        }
     }
-    columns::merge(kept, &added)
+    Ok(Coverage::exactly(blocks))
+}
+
+/// By name, with `part-9` before `part-10`. Of a local path, only the last two parts are kept.
+fn in_order(mut files: Vec<SourceFile>) -> Vec<SourceFile> {
+    files.sort_by_cached_key(|file| {
+        let name = file.origin.name.as_ref().unwrap_or(&file.key).as_bytes();
+        let runs = name.chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit());
+        let padded = runs.flat_map(|run| {
+            let width = if run[0].is_ascii_digit() { 20_usize } else { 0 };
+            std::iter::repeat_n(b'0', width.saturating_sub(run.len())).chain(run.iter().copied())
+        });
+        (padded.collect_vec(), name.to_vec(), file.key.clone())
+    });
+    for name in files.iter_mut().filter_map(|file| file.origin.name.as_mut()) {
+        let folder = name.rmatch_indices('/').nth(1).map_or(0, |(slash, _)| slash + 1);
+        name.drain(..folder);
+    }
+    files
 }
 
 async fn previous(client: &Client, table: &TableName) -> anyhow::Result<Option<Import>> {

@@ -4,7 +4,7 @@
 //! merely found may have been cut off, and be on too few of the store's drives. So if a file's key
 //! holds anything that the source does not list, the file goes under another digest a little above.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,13 +15,13 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_client::Client;
 use rebundle_columnar::Input;
 use rebundle_model::api::tables::{Upload, UploadRequest};
-use rebundle_model::layout::{Digest, UploadKey};
+use rebundle_model::layout::{Digest, UPLOAD_PLACES, UploadKey};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind, TableName};
 use rebundle_s3::{Crc64, ErrorKind};
+use rebundle_sources::File;
 use reqwest::header::{CONTENT_LENGTH, ETAG};
 
-use super::inspect::Inspected;
 use crate::steps::{Progress, concurrently};
 use crate::stores::{Content, pieces, store_problem};
 
@@ -33,8 +33,6 @@ const FILES_PER_REQUEST: usize = 500;
 /// little, since many share the line.
 const ANSWER_TIME: Duration = Duration::from_secs(60);
 const SLOWEST_UPLOAD: u64 = 4 << 10;
-/// How far above a file's digest the one in its key may be.
-pub const PLACES: u128 = 1 << 32;
 /// How many keys one import tries a file under.
 const TRIES: usize = 8;
 
@@ -45,11 +43,12 @@ struct Hashed {
     checksum: String,
     /// How far above its digest the one in its key is.
     place: u128,
+    /// How many files before it have the same bytes. Each needs keys of its own.
+    copy: u128,
 }
 
 impl Hashed {
-    /// It starts at the place where the source has it, if it does.
-    async fn read(local: Input, registered: Arc<BTreeSet<Digest>>) -> anyhow::Result<Self> {
+    async fn read(local: Input) -> anyhow::Result<Self> {
         let mut crc = Crc64::default();
         let content =
             Content::read(&local.store, &local.file.key, Some(&local.file.etag), |piece| {
@@ -57,13 +56,19 @@ impl Hashed {
                 Ok(())
             });
         let digest = Digest(content.await?.hash.digest128());
-        let file = Self { local, digest, checksum: crc.finish(), place: 0 };
-        let place = registered.range(digest..).next().map(|it| it.0 - digest.0);
-        Ok(Self { place: place.filter(|place| *place < PLACES).unwrap_or(0), ..file })
+        Ok(Self { local, digest, checksum: crc.finish(), place: 0, copy: 0 })
+    }
+
+    /// It starts at the place where the source has it, if it does.
+    fn start(&mut self, copies: &mut HashMap<u128, u128>, registered: &BTreeSet<Digest>) {
+        self.copy = *copies.entry(self.digest.0).and_modify(|count| *count += 1).or_default();
+        let first = self.digest_at(0);
+        let place = registered.range(first..).next().map(|it| it.0 - first.0);
+        self.place = place.filter(|place| *place < UPLOAD_PLACES).unwrap_or(0);
     }
 
     fn digest_at(&self, place: u128) -> Digest {
-        Digest(self.digest.0.wrapping_add(place))
+        Digest(self.digest.0.wrapping_add((self.copy << 64) + place))
     }
 }
 
@@ -71,11 +76,11 @@ impl Hashed {
 pub async fn place_in_store(
     client: &Client,
     table: &TableName,
-    is_new: bool,
-    files: Vec<Inspected>,
+    (is_new, revision): (bool, u64),
+    files: Vec<File>,
     progress: &dyn Progress,
 ) -> anyhow::Result<Vec<SourceFile>> {
-    let (local, stored): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| file.is_local);
+    let (local, stored): (Vec<_>, Vec<_>) = files.into_iter().partition(super::is_local);
     let mut placed: Vec<_> = stored.into_iter().map(|file| file.input.file).collect();
     if let Some(large) = local.iter().find(|file| file.input.file.bytes > MAX_UPLOAD_BYTES) {
         let problem = Problem::invalid(format!("{} is over the 5 GiB of an upload", large.name));
@@ -93,19 +98,19 @@ pub async fn place_in_store(
         client.table_files(table).await?.content.source_files(&access.bucket)
     };
     let known = registered.iter().filter_map(|file| Some(UploadKey::parse(&file.key)?.digest));
-    let known = Arc::new(known.collect::<BTreeSet<_>>());
+    let (known, mut copies) = (known.collect(), HashMap::new());
     let uploader = Arc::new(Uploader {
         http: rebundle_client::http_client(&access.endpoint, connection.ca_certificate.as_deref())?,
         store: Box::new(rebundle_s3::connect(access)?),
         bucket: access.bucket.clone(),
-        registered: registered.into_iter().map(|file| (file.key, file.etag)).collect(),
+        registered: registered.into_iter().map(|file| file.key).collect(),
     });
     progress.begin("uploading", local.len());
     let groups = local.into_iter().map(|file| file.input).chunks(FILES_PER_REQUEST);
     let groups: Vec<Vec<Input>> = groups.into_iter().map(Iterator::collect).collect();
     for group in groups {
-        let mut unplaced =
-            concurrently(group, || (), |input| Hashed::read(input, known.clone())).await?;
+        let mut unplaced = concurrently(group, || (), Hashed::read).await?;
+        unplaced.iter_mut().for_each(|file| file.start(&mut copies, &known));
         for tries in 0.. {
             let Some(first) = unplaced.first() else { break };
             if tries == TRIES {
@@ -119,6 +124,7 @@ pub async fn place_in_store(
                 table: table.clone(),
                 digests: unplaced.iter().map(|it| it.digest_at(it.place).to_string()).collect(),
                 checksums: unplaced.iter().map(|it| it.checksum.clone()).collect(),
+                revision: Some(revision),
             };
             let pairs = unplaced.drain(..).zip_eq(client.uploads(&request).await?).collect();
             let upload = |(file, to)| uploader.clone().upload(file, to);
@@ -143,8 +149,8 @@ struct Uploader {
     http: reqwest::Client,
     store: Box<dyn ObjectStore>,
     bucket: String,
-    /// The ETag of each key of the source's current version.
-    registered: HashMap<String, String>,
+    /// The keys of the source's current version.
+    registered: HashSet<String>,
 }
 
 impl Uploader {
@@ -171,17 +177,16 @@ impl Uploader {
         };
         Ok(match etag {
             Some(etag) => placed(etag),
-            None => Placing::Taken(Hashed { place: rand::random_range(1..PLACES), ..file }),
+            None => Placing::Taken(Hashed { place: rand::random_range(1..UPLOAD_PLACES), ..file }),
         })
     }
 
-    /// Whether the source lists the object, and it has stayed as it was or still has the right bytes.
+    /// Whether the source lists the object, and it still has the right bytes. Damage on a disk
+    /// changes no ETag.
     async fn holds(&self, stored: &ObjectMeta, digest: Digest) -> anyhow::Result<bool> {
         let (key, etag) = (stored.location.as_ref(), stored.e_tag.as_deref());
-        match self.registered.get(key) {
-            None => return Ok(false),
-            Some(known) if Some(&**known) == etag => return Ok(true),
-            Some(_) => {}
+        if !self.registered.contains(key) {
+            return Ok(false);
         }
         let content = Content::read(&*self.store, key, etag, |_| Ok(())).await?;
         Ok(Digest(content.hash.digest128()) == digest)
@@ -239,7 +244,7 @@ mod tests {
         let (url, blocks) = ("http://127.0.0.1".to_owned(), BundleId(0).blocks());
         let http = rebundle_client::http_client(&url, None).unwrap();
         let uploader =
-            Arc::new(Uploader { http, store, bucket: String::new(), registered: HashMap::new() });
+            Arc::new(Uploader { http, store, bucket: String::new(), registered: HashSet::new() });
         let (bucket, etag) = Default::default();
         let file = SourceFile {
             bucket,
@@ -247,13 +252,14 @@ mod tests {
             bytes: 1,
             rows: 1,
             footer_crc: None,
+            origin: Default::default(),
             etag,
             blocks,
         };
         let local = Input { store: Arc::new(InMemory::new()), file };
 
         let began = Instant::now();
-        let file = Hashed { local, digest: Digest(0), checksum: String::new(), place: 0 };
+        let file = Hashed { local, digest: Digest(0), checksum: String::new(), place: 0, copy: 0 };
         let to = Upload { url, key, headers: Default::default() };
         let error = uploader.upload(file, to).await.err().unwrap();
         assert_eq!(error.downcast::<Problem>().unwrap().kind, ProblemKind::Unavailable);
@@ -271,6 +277,7 @@ mod tests {
             bytes,
             rows: 1,
             footer_crc: None,
+            origin: Default::default(),
             etag,
             blocks,
         };
@@ -280,7 +287,7 @@ mod tests {
             http: rebundle_client::http_client(&url, None).unwrap(),
             store: Box::new(InMemory::new()),
             bucket: String::new(),
-            registered: HashMap::new(),
+            registered: HashSet::new(),
         };
         let local = Input { store: disk, file };
         let to = Upload { url, key: "a".into(), headers: Default::default() };

@@ -49,57 +49,33 @@ impl Wanted {
         Ok(Self { only })
     }
 
-    /// Whether nothing at or under this name can matter.
-    pub fn skips(name: &str) -> bool {
-        is_hidden(name) && table_format(name).is_none()
-    }
-
     /// An empty path is the location itself.
-    pub fn judge(&self, relative: &str) -> Result<Naming, Problem> {
+    pub fn judge(&self, relative: &str) -> Naming {
+        if relative.is_empty() {
+            return Naming::Parquet;
+        }
         let name = relative.rsplit('/').next().unwrap_or_default();
-        let is_chosen = match (&self.only, relative.split('/').find_map(table_format)) {
-            _ if relative.is_empty() => return Ok(Naming::Parquet),
-            (Some(only), _) => only.matches(relative) || only.matches(name),
-            (None, None) => true,
-            (None, Some(format)) => {
-                let message = format!(
-                    "{relative} belongs to {format} table, whose folder also holds rows that were \
-                     replaced or deleted"
-                );
-                return Err(Problem::invalid(message).hint(
-                    "export the table as plain Parquet; if it was only ever appended to, pass \
-                     `--only '*.parquet'`",
-                ));
-            }
-        };
+        let is_chosen =
+            self.only.as_ref().is_none_or(|it| it.matches(relative) || it.matches(name));
         if !is_chosen || relative.split('/').any(is_hidden) {
-            return Ok(Naming::PassedOver);
+            return Naming::PassedOver;
         }
         let name = name.to_ascii_lowercase();
         let extensions: Vec<_> = name.split('.').skip(1).collect();
-        Ok(match extensions[..] {
+        match extensions[..] {
             [.., last] if PARQUET.contains(&last) => Naming::Parquet,
             [.., format, codec] if PARQUET.contains(&format) && CODECS.contains(&codec) => {
                 Naming::Parquet
             }
             [.., last] if OTHER.contains(&last) => Naming::PassedOver,
             _ => Naming::Unsure,
-        })
+        }
     }
 }
 
 /// Writers keep unfinished work, reports and checksums under these names.
-fn is_hidden(name: &str) -> bool {
+pub fn is_hidden(name: &str) -> bool {
     name.starts_with(['.', '_']) && !name.contains('=')
-}
-
-/// The kind of table that keeps its list of current files under this name.
-fn table_format(name: &str) -> Option<&'static str> {
-    match name {
-        "_delta_log" => Some("a Delta"),
-        ".hoodie" => Some("a Hudi"),
-        _ => name.ends_with(".metadata.json").then_some("an Iceberg"),
-    }
 }
 
 #[cfg(test)]
@@ -114,16 +90,7 @@ mod tests {
             (Naming::Unsure, ["v1.2/part-0", "logs.000001", "part-0.c000", "_day=1/a.gz"]),
             (Naming::PassedOver, ["_SUCCESS", ".a/b.parquet", "a.parquet.tmp", "report.json"]),
         ] {
-            assert_eq!(paths.map(|path| wanted.judge(path)), paths.map(|_| Ok(naming)));
-        }
-    }
-
-    #[test]
-    fn a_table_formats_folder_is_refused_unless_files_are_chosen() {
-        for path in ["t/_delta_log/0.json", ".hoodie/x", "metadata/v1.metadata.json"] {
-            assert!(Wanted::new(None).unwrap().judge(path).is_err(), "{path}");
-            let chosen = Wanted::new(Some("*.parquet")).unwrap();
-            assert_eq!(chosen.judge(path), Ok(Naming::PassedOver));
+            assert_eq!(paths.map(|path| wanted.judge(path)), paths.map(|_| naming));
         }
     }
 }

@@ -52,7 +52,7 @@ fn a_listing_that_is_untrue_of_its_files_is_refused_even_with_replace() {
         ("not with its type", |it| it.columns[1].ty = "Int8".into()),
         ("no file has the column `N`", |it| {
             it.listing.files[..].iter_mut().for_each(|file| file.blocks.end += 1);
-            it.columns.push(SourceColumn { name: "N".into(), ty: "Int64".into() });
+            it.columns.push(SourceColumn::new("N", "Int64"));
         }),
         ("not covered", |it| it.listing.covered = [BundleId(0)].into_iter().collect()),
     ];

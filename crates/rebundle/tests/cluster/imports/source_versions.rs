@@ -1,9 +1,11 @@
 //! A source's next version loses nothing, doubles nothing and hides no column, unless that is meant.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StructArray};
+use object_store::ObjectStoreExt;
 use rebundle_model::api::tables::TableSummary;
 use rebundle_testkit::{Cluster, numbers, write_parquet};
 
@@ -11,12 +13,12 @@ use super::coverage::{rows, write};
 use super::upload_folder;
 
 /// A column's name, and its value for a row's block and its index in that block.
-type Column<'a> = (&'a str, fn(i64, i64) -> i64);
+pub type Column<'a> = (&'a str, fn(i64, i64) -> i64);
 
-const INDEX: Column = ("log_index", |_, index| index);
-const N: Column = ("n", |block, index| block * 1000 + index);
+pub const INDEX: Column = ("log_index", |_, index| index);
+pub const N: Column = ("n", |block, index| block * 1000 + index);
 
-fn logs(blocks: std::ops::Range<i64>, per_block: i64) -> Vec<(i64, i64)> {
+pub fn logs(blocks: std::ops::Range<i64>, per_block: i64) -> Vec<(i64, i64)> {
     blocks.flat_map(|block| (0..per_block).map(move |index| (block, index))).collect()
 }
 
@@ -29,16 +31,16 @@ fn batch(rows: &[(i64, i64)], columns: &[Column]) -> RecordBatch {
     RecordBatch::try_from_iter(columns).unwrap()
 }
 
-fn write_logs(cluster: &Cluster, file: &str, rows: &[(i64, i64)], columns: &[Column]) {
+pub fn write_logs(cluster: &Cluster, file: &str, rows: &[(i64, i64)], columns: &[Column]) {
     write_parquet(&cluster.path(format!("{file}.parquet")), &batch(rows, columns));
 }
 
-fn shard(rows: &[(i64, i64)], shard: usize, of: usize) -> Vec<(i64, i64)> {
+pub fn shard(rows: &[(i64, i64)], shard: usize, of: usize) -> Vec<(i64, i64)> {
     rows.iter().copied().skip(shard).step_by(of).collect()
 }
 
 /// The folder as a local one, which the command checks, and in the store, which the catalog does.
-fn both_ways(cluster: &Cluster, folder: &str) -> [String; 2] {
+pub fn both_ways(cluster: &Cluster, folder: &str) -> [String; 2] {
     upload_folder(cluster, folder);
     [folder.into(), format!("s3://rebundle/{folder}")]
 }
@@ -198,4 +200,74 @@ fn a_source_and_a_target_of_format_1_take_the_same_files_and_new_ones() {
     write(&cluster, "patch/part", 3000..3500);
     cluster.ok("import numbers patch --replace");
     cluster.run("run double.sql --into undone --blocks 3000:4000").exits(2).says("3500:4000");
+}
+
+#[test]
+fn files_that_begin_in_one_block_keep_the_order_of_their_names() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(5..6, 78);
+    for part in 1..=12 {
+        write_logs(
+            &cluster,
+            &format!("logs/part-{part}"),
+            &all[part * (part - 1) / 2..][..part],
+            &[INDEX],
+        );
+    }
+    for location in both_ways(&cluster, "logs") {
+        cluster.ok(&format!("import logs {location}"));
+        let files = cluster.block_on(cluster.client().table_files(&"logs".parse().unwrap()));
+        let files = files.unwrap().content.source_files("");
+        assert!(files.iter().map(|file| file.rows).eq(1..=12), "{files:?}");
+    }
+}
+
+#[test]
+fn an_import_is_not_undone_if_its_earlier_files_are_gone() {
+    let cluster = Cluster::start("--workers 0");
+    for blocks in [0..1000, 0..2000] {
+        write(&cluster, "logs/part", blocks);
+        upload_folder(&cluster, "logs");
+        cluster.ok("import logs s3://rebundle/logs");
+    }
+    cluster.run("restore logs").exits(2).says("logs/part.parquet has changed");
+    assert_eq!(cluster.numbers("logs"), rows(0..2000, 1));
+}
+
+#[test]
+fn two_equal_files_can_both_be_meant() {
+    let cluster = Cluster::start("--workers 0");
+    ["logs/a", "logs/b"].into_iter().for_each(|file| write(&cluster, file, 0..1000));
+    let first: TableSummary = cluster.json("import logs logs --allow-duplicates");
+    assert_eq!(first.rows, 2000);
+    assert_eq!(cluster.json::<TableSummary>("import logs logs --allow-duplicates"), first);
+}
+
+#[test]
+fn importing_again_mends_a_lost_or_damaged_upload() {
+    let cluster = Cluster::start("--workers 0");
+    cluster.import_numbers("numbers", 0..2);
+    for (option, is_lost) in [("", false), ("--append", false), ("--append", true)] {
+        let files = cluster.block_on(cluster.client().table_files(&"numbers".parse().unwrap()));
+        let key = &files.unwrap().content.source_files("")[0].key;
+        if is_lost {
+            let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+            cluster.block_on(store.delete(&key.as_str().into())).unwrap();
+        } else {
+            // On the store's disk, where neither the size nor the ETag changes.
+            let content = fs::read(cluster.path("numbers/0_to_999.parquet")).unwrap();
+            let stored = walkdir::WalkDir::new(cluster.path("cluster/store")).into_iter().flatten();
+            for path in stored.map(walkdir::DirEntry::into_path) {
+                let bytes = fs::read(&path).unwrap_or_default();
+                if let Some(at) = bytes.windows(content.len()).position(|it| it == content) {
+                    let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+                    file.write_all_at(&[!content[30]], at as u64 + 30).unwrap();
+                }
+            }
+        }
+        assert_ne!(cluster.run("query 'select * from numbers'").code, 0);
+        cluster.ok(&format!("import numbers numbers {option}"));
+        cluster.ok("query 'select * from numbers'");
+        assert_eq!(cluster.numbers("numbers"), numbers(0..2, |n| n));
+    }
 }

@@ -99,7 +99,7 @@ fn a_signed_address_takes_only_its_own_content_and_only_once() {
         crc.update(b"mine");
         let offer = |checksums| {
             let (table, digests) = ("logs".parse().unwrap(), vec!["ab".repeat(16)]);
-            let request = UploadRequest { table, digests, checksums };
+            let request = UploadRequest { table, digests, checksums, revision: None };
             cluster.block_on(cluster.client().uploads(&request)).map(|mut all| all.remove(0))
         };
         let put = |url: &str, headers: &[(&String, &String)], body: &'static str| {
@@ -107,20 +107,23 @@ fn a_signed_address_takes_only_its_own_content_and_only_once() {
             let request = headers.iter().fold(request, |it, &(name, value)| it.header(name, value));
             cluster.block_on(async { request.send().await }).unwrap().status().as_u16()
         };
-        let (bound, unbound) = (offer(vec![crc.finish()]).unwrap(), offer(vec![]).unwrap());
+        let mut other = rebundle_s3::Crc64::default();
+        other.update(b"other");
+        let [bound, rival] = [crc.finish(), other.finish()].map(|it| offer(vec![it]).unwrap());
         let headers: Vec<_> = bound.headers.iter().collect();
         assert_eq!(put(&bound.url, &headers, "mind"), 400);
         assert_eq!(put(&bound.url, &headers, "mine"), 200);
         assert_eq!(put(&bound.url, &headers, "mine"), 412);
-        assert_eq!(put(&unbound.url, &Vec::from_iter(&unbound.headers), "other"), 412);
+        assert_eq!(put(&rival.url, &Vec::from_iter(&rival.headers), "other"), 412);
         for kept in [&headers[..1], &headers[1..], &[]] {
             assert!(matches!(put(&bound.url, kept, "mine"), 400 | 403), "with only {kept:?}");
         }
-        assert!(matches!(put(&unbound.url, &[], "other"), 400 | 403));
+        assert!(matches!(put(&rival.url, &[], "other"), 400 | 403));
 
         let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
         let stored = cluster.block_on(async { store.get(&bound.key.into()).await?.bytes().await });
         assert_eq!(stored.unwrap(), "mine");
+        assert!(offer(vec![]).is_err());
         assert!(offer(vec!["not a checksum".into()]).is_err());
         assert!(offer(vec![crc.finish(); 2]).is_err());
     }
@@ -135,7 +138,8 @@ fn an_import_passes_over_a_key_that_someone_else_filled_and_then_changes_nothing
     let request = UploadRequest {
         table: "second".parse().unwrap(),
         digests: vec![digest],
-        checksums: vec![],
+        checksums: vec![rebundle_s3::Crc64::default().finish()],
+        revision: None,
     };
     let offer = cluster.block_on(cluster.client().uploads(&request)).unwrap().remove(0);
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();

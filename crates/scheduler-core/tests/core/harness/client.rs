@@ -76,6 +76,7 @@ impl World {
             bytes: rows * ROW_BYTES,
             rows: *rows,
             footer_crc: None,
+            origin: Default::default(),
             etag: if self.rewritten.contains(&bundle) { "new" } else { "etag" }.into(),
             blocks: BundleId(bundle).blocks(),
         };
@@ -88,7 +89,7 @@ impl World {
 
     pub(super) fn import(&mut self) {
         let import = Import {
-            columns: vec![SourceColumn { name: "block_number".into(), ty: "UInt32".into() }],
+            columns: vec![SourceColumn::new("block_number", "UInt32")],
             block_column: "block_number".into(),
             listing: self.listing(),
         };

@@ -12,10 +12,12 @@ use regex::Regex;
 pub const MAX_BLOCKS: u64 = 100_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Named {
+pub struct Named<'a> {
     pub blocks: BlockRange,
-    /// Nothing follows the range, such as a part number: the file claims all rows of those blocks.
-    pub sole: bool,
+    /// A part number follows the range, so other files may hold rows of the same blocks.
+    pub is_part: bool,
+    /// What the name says the rows are, such as `ethereum__logs__`.
+    pub dataset: &'a str,
 }
 
 fn pattern(text: &str) -> Regex {
@@ -23,13 +25,15 @@ fn pattern(text: &str) -> Regex {
 }
 
 /// cryo: `ethereum__logs__17000000_to_17000999.parquet`.
-static TO: LazyLock<Regex> = LazyLock::new(|| pattern(r"([0-9]+)_to_([0-9]+)([^/.]*)[^/]*$"));
-/// Substreams: `0010000000-0010010000.parquet`, also after a word: `logs_1000_1999.parquet`.
+static TO: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(r"(?:^|/)(|[^/]*[^/[:alnum:]])([0-9]+)_to_([0-9]+)(|[^/[:alnum:]][^/]*)$")
+});
+/// Substreams: `0010000000-0010010000.parquet`.
 static PAIR: LazyLock<Regex> =
-    LazyLock::new(|| pattern(r"(?:^|/)([A-Za-z][A-Za-z_-]*[_-])?([0-9]+)[_-]([0-9]+)\.[^/]*$"));
+    LazyLock::new(|| pattern(r"(?:^|/)(0[0-9]{9})-(0[0-9]{9})(|[^/[:alnum:]][^/]*)$"));
 /// SQD: `0017881390-0017882786-32ee9457/logs.parquet`.
 static FOLDER: LazyLock<Regex> =
-    LazyLock::new(|| pattern(r"(?:^|/)([0-9]{10})-([0-9]{10})(?:-[0-9a-f]+)?/[^/]*$"));
+    LazyLock::new(|| pattern(r"(?:^|/)(0[0-9]{9})-(0[0-9]{9})(?:-[0-9a-f]+)?/([^/]*)$"));
 /// Xatu: `1000/50000.parquet`, the blocks in each file and then the first one. A folder with a
 /// larger number is named for a block or a time.
 static SIZED: LazyLock<Regex> =
@@ -38,26 +42,41 @@ static SIZED: LazyLock<Regex> =
 static DATE: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^20[0-9]{2}(0[1-9]|1[0-2])(0[1-9]|[12][0-9]|3[01])$"));
 
-pub fn parse(path: &str) -> Option<Named> {
-    if let Some((_, [first, last, suffix])) = TO.captures(path).map(|found| found.extract()) {
-        return Some(Named { blocks: between(first, last)?, sole: suffix.is_empty() });
-    }
-    let blocks = if let Some(found) = FOLDER.captures(path) {
-        between(&found[1], &found[2])?
+/// What follows a range in a shard's name. `_2`, `_v2` and ` (1)` are how copies are named.
+static PART: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(
+        r"(?i)^[-_.]+((part|shard|chunk)[-_.]?[0-9]+|0[0-9]{2,}|[0-9]+[-_]of[-_][0-9]+)([-_.]|$)",
+    )
+});
+/// The end of a number and a separator, as before the day in `2024-01-31`.
+static AFTER_NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern(r"(^|[^[:alnum:]])[0-9]+[-_.:]$"));
+static BEFORE_NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[-_.:][0-9]"));
+
+pub fn parse(path: &str) -> Option<Named<'_>> {
+    let (blocks, dataset, rest) = if let Some(found) = TO.captures(path) {
+        let (_, [dataset, first, last, rest]) = found.extract();
+        // As in `2024-01-01_to_2024-01-31` and `2024-01-01_to_31`.
+        if AFTER_NUMBER.is_match(dataset) && (BEFORE_NUMBER.is_match(rest) || last.len() <= 2) {
+            return None;
+        }
+        (between(first, last)?, dataset, rest)
+    } else if let Some(found) = FOLDER.captures(path) {
+        let (_, [first, last, dataset]) = found.extract();
+        (between(first, last)?, dataset, "")
     } else if let Some(found) = PAIR.captures(path) {
-        let word = found.get(1).map_or("", |word| word.as_str());
-        let is_shard = ["part", "shard", "chunk"].iter().any(|shard| word.contains(shard));
-        between(&found[2], &found[3]).filter(|_| !is_shard && found[3].len() >= 3)?
+        let (_, [first, last, rest]) = found.extract();
+        (between(first, last)?, "", rest)
     } else {
         let (_, [size, start]) = SIZED.captures(path)?.extract();
         let (size, start): (u64, u64) = (size.parse().ok()?, start.parse().ok()?);
-        start.is_multiple_of(size).then_some(BlockRange { start, end: start.checked_add(size)? })?
+        let blocks = BlockRange { start, end: start.checked_add(size)? };
+        (start.is_multiple_of(size).then_some(blocks)?, "", "")
     };
-    Some(Named { blocks, sole: true })
+    Some(Named { blocks, is_part: PART.is_match(rest), dataset })
 }
 
 fn between(first: &str, last: &str) -> Option<BlockRange> {
-    if DATE.is_match(first) && DATE.is_match(last) {
+    if DATE.is_match(last) && (DATE.is_match(first) || first.len() != last.len()) {
         return None;
     }
     let (start, last): (u64, u64) = (first.parse().ok()?, last.parse().ok()?);
@@ -72,16 +91,22 @@ mod tests {
 
     #[test]
     fn extractors_names_give_their_blocks() {
-        for (path, start, end, sole) in [
+        for (path, start, end, is_sole) in [
             ("a/ethereum__logs__17000000_to_17000999.parquet", 17_000_000, 17_001_000, true),
             ("logs__00001000_to_00002000.snappy.parquet", 1000, 2000, true),
             ("0000001000_to_0000001999_part000003.parquet", 1000, 2000, false),
             ("swaps/0010000000-0010010000.parquet", 10_000_000, 10_010_000, true),
-            ("logs_0_999.parquet", 0, 1000, true),
+            ("chain_1_1000_to_1999.parquet", 1000, 2000, true),
+            ("logs__0_to_999-00001-of-00004.parquet", 0, 1000, false),
+            ("logs__0_to_999_v2.parquet", 0, 1000, true),
+            ("logs__0_to_999_2.parquet", 0, 1000, true),
+            ("logs__0_to_999_20240131.parquet", 0, 1000, true),
+            ("0000000000-0000001000 (1).parquet", 0, 1000, true),
             ("0017881390/0017881390-0017882786-32ee9457/logs.parquet", 17881390, 17882787, true),
             ("canonical_execution_logs/1000/50000.parquet", 50_000, 51_000, true),
         ] {
-            assert_eq!(parse(path), Some(Named { blocks: BlockRange { start, end }, sole }));
+            let Named { blocks, is_part, .. } = parse(path).expect(path);
+            assert_eq!((blocks, is_part), (BlockRange { start, end }, !is_sole), "{path}");
         }
     }
 
@@ -96,6 +121,16 @@ mod tests {
             "logs/9f2c/015000000-3fa9.parquet",
             "data_0.parquet",
             "logs_20240101_to_20240131.parquet",
+            "logs_2024-01-01_to_2024-01-31.parquet",
+            "logs_2024_01_01_to_2024_01_31.parquet",
+            "2024.01_to_2024.03.parquet",
+            "01-01-2024_to_31-01-2025.parquet",
+            "logs_2024-01-01_to_31.parquet",
+            "logs_20240101T00_to_20240102T00.parquet",
+            "logs_1_20240131.parquet",
+            "logs_1_202401.parquet",
+            "logs_1_to_20240131.parquet",
+            "1700000000-1700086400.parquet",
             "20231201-20240101.parquet",
             "1700000000000/0.parquet",
             "18000000/0.parquet",

@@ -1,13 +1,10 @@
-//! Which blocks a file has rows of, and so which it stands for if its name does not say.
+//! Which blocks one file has rows of, or several.
 
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::MAX_RUN_BUNDLES;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem};
-
-use super::coverage::{Claim, Spacing};
-use super::names::{MAX_BLOCKS, Named};
 
 /// The most blocks, at either end of a file, that can be strays.
 const MAX_STRAYS: usize = 3;
@@ -18,6 +15,7 @@ const OUTLIER: u64 = 10;
 #[derive(Default)]
 pub struct Census {
     bundles: BTreeMap<BundleId, [u64; BUNDLE_BLOCKS.div_ceil(64) as usize]>,
+    rows: u64,
 }
 
 impl Census {
@@ -26,15 +24,29 @@ impl Census {
             let bit = (block % BUNDLE_BLOCKS) as usize;
             self.bundles.entry(BundleId::of_block(block)).or_default()[bit / 64] |= 1 << (bit % 64);
         }
+        self.rows += blocks.len() as u64;
+        self.check_size()
+    }
+
+    pub(super) fn merge(&mut self, other: Self) -> Result<(), Problem> {
+        for (bundle, bits) in other.bundles {
+            let words = self.bundles.entry(bundle).or_default().iter_mut();
+            words.zip(bits).for_each(|(word, more)| *word |= more);
+        }
+        self.rows += other.rows;
+        self.check_size()
+    }
+
+    fn check_size(&self) -> Result<(), Problem> {
         if self.bundles.len() as u64 > MAX_RUN_BUNDLES {
-            return Err(Problem::invalid(format!("it has rows in over {MAX_RUN_BUNDLES} bundles"))
-                .hint("check `--block-column`, or split the file"));
+            return Err(Problem::invalid(format!("rows lie in over {MAX_RUN_BUNDLES} bundles"))
+                .hint("check `--block-column`, or import fewer files and append the rest"));
         }
         Ok(())
     }
 
     /// In order.
-    fn blocks(&self) -> impl DoubleEndedIterator<Item = u64> + Clone {
+    pub(super) fn blocks(&self) -> impl DoubleEndedIterator<Item = u64> + Clone {
         self.bundles.iter().flat_map(|(bundle, bits)| {
             let words = bits.iter().enumerate().filter(|(_, word)| **word != 0);
             words.flat_map(move |(place, word)| {
@@ -48,43 +60,26 @@ impl Census {
         Some(BlockRange { start: self.blocks().next()?, end: self.blocks().next_back()? + 1 })
     }
 
-    /// What the file stands for, and its name's range if its rows agree with that.
-    ///
-    /// A stray stands for its own block alone, never for those between it and the rest.
-    pub fn claims(&self, named: Option<Named>) -> (Vec<Claim>, Option<Named>) {
+    pub(super) fn has_several_rows_a_block(&self) -> bool {
+        let words = self.bundles.values().flatten();
+        self.rows > words.map(|word| u64::from(word.count_ones())).sum()
+    }
+
+    /// The few blocks outside a name's range, or None if they are so many that the name is untrue.
+    pub(super) fn strays_beside(&self, named: BlockRange) -> Option<Vec<u64>> {
+        let outside = self.blocks().filter(|block| !(named.start..named.end).contains(block));
+        let outside = outside.take(2 * MAX_STRAYS + 1).collect_vec();
+        // An end that is a multiple of 1,000 is exclusive, unless a row shows that it is not.
+        let strays = outside.iter().filter(|block| **block != named.end).count();
+        (outside.len() <= 2 * MAX_STRAYS && 2 * strays <= self.blocks().count()).then_some(outside)
+    }
+
+    /// The blocks that lie far out from the others, and those others.
+    pub(super) fn split(&self) -> (Vec<u64>, impl Iterator<Item = u64>) {
         let count = self.blocks().count();
-        let stray = |start| Claim::exactly(BlockRange { start, end: start + 1 });
-        if let Some(named) = named {
-            let BlockRange { start, end } = named.blocks;
-            let outside = self.blocks().filter(|block| !(start..end).contains(block));
-            let outside: Vec<_> = outside.take(2 * MAX_STRAYS + 1).collect();
-            // An end that is a multiple of 1,000 is exclusive, unless a row shows that it is not.
-            let strays = outside.iter().filter(|block| **block != end).count();
-            if outside.len() <= 2 * MAX_STRAYS && 2 * strays <= count {
-                let claims = outside.into_iter().map(stray).chain([Claim::named(named)]);
-                return (claims.collect(), Some(named));
-            }
-        }
-        let blocks = |skip, take| self.blocks().skip(skip).take(take);
         let (before, after) = self.strays(count);
-        let body = blocks(before, count - before - after);
-        let strays = blocks(0, before).chain(self.blocks().rev().take(after));
-        let mut claims: Vec<_> = strays.map(stray).collect();
-        let mut open: Option<(BlockRange, Spacing)> = None;
-        for block in body {
-            match &mut open {
-                Some((blocks, spacing)) if block - blocks.end <= MAX_BLOCKS => {
-                    *spacing = spacing.and(Spacing { steps: 1, longest: block - blocks.end });
-                    blocks.end = block + 1;
-                }
-                _ => {
-                    let next = (BlockRange { start: block, end: block + 1 }, Spacing::default());
-                    claims.extend(open.replace(next).map(Claim::inferred));
-                }
-            }
-        }
-        claims.extend(open.map(Claim::inferred));
-        (claims, None)
+        let strays = self.blocks().take(before).chain(self.blocks().rev().take(after));
+        (strays.collect(), self.blocks().skip(before).take(count - before - after))
     }
 
     /// How many of the first blocks, and of the last, lie far out from the others.

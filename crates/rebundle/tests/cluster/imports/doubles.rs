@@ -1,0 +1,124 @@
+//! Nothing gets in twice, wherever it is and however many other rows there are.
+
+use rebundle_model::api::tables::TableSummary;
+use rebundle_testkit::Cluster;
+
+use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_logs};
+
+const TRANSACTION: Column = ("transaction_index", INDEX.1);
+
+#[track_caller]
+fn refused(cluster: &Cluster, folder: &str, cause: &str) {
+    for location in both_ways(cluster, folder) {
+        cluster
+            .run(&format!("import new {location}"))
+            .exits(2)
+            .says(cause)
+            .says("--allow-duplicates");
+    }
+}
+
+#[test]
+fn one_doubled_log_among_millions_is_refused() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..10_000, 200);
+    for part in 0..4 {
+        write_logs(&cluster, &format!("sound/{part}"), &shard(&all, part, 4), &[INDEX]);
+    }
+    assert_eq!(cluster.json::<TableSummary>("import logs sound").rows, 2_000_000);
+
+    // Its first and last logs are new, so that only the one between them gives it away.
+    let late = [(3, 200), (2347, 77), (9998, 200)];
+    write_logs(&cluster, "sound/late", &late, &[INDEX]);
+    cluster.run("import logs sound --append").exits(2).says("block 2347");
+    refused(&cluster, "sound", "block 2347");
+}
+
+#[test]
+fn a_copy_is_found_in_a_later_pass() {
+    let cluster = Cluster::start("--workers 0");
+    // Two rows for each log, so that whole rows are compared, and more than one pass holds.
+    let (all, ledger): (_, [Column; 2]) =
+        (logs(0..18_000, 200), [("log_index", |_, index| index / 2), N]);
+    write_logs(&cluster, "ledger/a", &all, &ledger);
+    write_logs(&cluster, "ledger/b", &[(0, 900), (17_990, 5), (17_999, 900)], &ledger);
+    cluster.run("import logs ledger").exits(2).says("block 17990");
+}
+
+#[test]
+fn a_restart_a_repeat_or_a_corrected_column_hides_no_copy() {
+    let cluster = Cluster::start("--workers 0");
+    let file =
+        |name: &str, rows: &[_], columns: &[Column]| write_logs(&cluster, name, rows, columns);
+    let (busy, all) = (logs(0..3, 500), logs(0..1000, 2));
+    file("restart/a", &busy[..=750], &[INDEX]);
+    file("restart/b", &busy[750..], &[INDEX]);
+    file("repeat/a", &[&all[..], &all[..1]].concat(), &[INDEX, N]);
+    file("repeat/b", &all, &[INDEX, ("n", |_, _| -1)]);
+    file("twice/a", &all.repeat(2), &[N]);
+    file("twice/b", &all, &[N]);
+    file("corrected/a", &all, &[TRANSACTION, N]);
+    file("corrected/b", &all, &[TRANSACTION, ("n", |_, _| -1)]);
+    for folder in ["restart", "repeat", "twice", "corrected"] {
+        refused(&cluster, folder, "two copies");
+    }
+
+    for part in 0..2 {
+        file(&format!("events/{part}"), &shard(&all, part, 2), &[("_from", N.1), ("_value", N.1)]);
+        let traces: [Column; 2] = [("transaction_index", |_, index| index / 5), N];
+        file(&format!("traces/{part}"), &shard(&busy, part, 2), &traces);
+    }
+    let transfers: [Column; 2] = [("tx_hash", |block, _| block), N];
+    file("cut/a", &all[..501], &transfers);
+    file("cut/b", &all[501..], &transfers);
+    cluster.ok("import cut cut");
+    cluster.ok("import events events");
+    cluster.ok("import traces traces");
+}
+
+#[test]
+fn two_names_for_one_range_are_refused_also_across_an_append() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..1000, 2);
+    write_logs(&cluster, "first/txs__0_to_999", &all, &[N]);
+    cluster.ok("import txs first");
+    for (place, suffix) in ["", "_v2", " (1)", "_2"].into_iter().enumerate() {
+        let folder = format!("copy{place}");
+        write_logs(
+            &cluster,
+            &format!("{folder}/b/txs__0_to_999{suffix}"),
+            &all,
+            &[("n", |_, _| -1)],
+        );
+        for location in both_ways(&cluster, &folder) {
+            cluster.run(&format!("import txs {location} --append")).exits(2).says("blocks 0:1000");
+        }
+        write_logs(&cluster, &format!("{folder}/a/txs__0_to_999"), &all, &[N]);
+        refused(&cluster, &folder, "blocks 0:1000");
+    }
+}
+
+#[test]
+fn a_block_has_one_hash() {
+    let cluster = Cluster::start("--workers 0");
+    let old: [Column; 3] = [INDEX, ("tx_hash", N.1), ("block_hash", |block, _| block)];
+    let new: [Column; 3] =
+        [INDEX, ("tx_hash", |_, index| -1 - index), ("block_hash", |block, _| -block)];
+    for (folder, start) in [("forks", 499), ("sound", 500)] {
+        write_logs(&cluster, &format!("{folder}/a"), &logs(0..500, 2), &old);
+        write_logs(&cluster, &format!("{folder}/b"), &logs(start..1000, 2), &new);
+    }
+    refused(&cluster, "forks", "block 499 has two hashes");
+    cluster.ok("import sound sound");
+
+    let hash: Column = ("block_hash", |block, index| if block == 7 { index } else { block });
+    write_logs(&cluster, "one/a", &logs(0..500, 2), &[INDEX, hash]);
+    refused(&cluster, "one", "block 7 has two hashes");
+    write_logs(
+        &cluster,
+        "chains/a",
+        &logs(0..500, 2),
+        &[("chain_id", INDEX.1), ("block_hash", N.1)],
+    );
+    cluster.ok("import chains chains");
+}

@@ -1,0 +1,187 @@
+//! No guess about which blocks files stand for replaces a target's rows.
+
+use std::fs;
+
+use object_store::ObjectStoreExt;
+use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::table::Listing;
+use rebundle_model::{BundleId, list_ranges};
+use rebundle_testkit::Cluster;
+
+use super::coverage::{rows, write};
+use super::source_versions::{INDEX, N, both_ways, logs, shard, write_logs};
+use super::upload_folder;
+
+/// Its table `t` has a row in each of the blocks 0:6000.
+fn cluster() -> Cluster {
+    let cluster = Cluster::start("--workers 1");
+    write(&cluster, "whole/0_to_5999", 0..6000);
+    cluster.ok("import whole whole");
+    cluster.write("whole.sql", "select * from whole");
+    cluster.write("f.sql", "select * from logs");
+    cluster.ok("run whole.sql --into t");
+    cluster
+}
+
+#[track_caller]
+fn spares_the_target(cluster: &Cluster) {
+    cluster.run("run f.sql --into t").exits(2).says("gap");
+    cluster.run("run f.sql --into t --skip-gaps");
+    assert!(cluster.numbers("t") == rows(0..6000, 1), "rows were erased");
+    cluster.ok("drop logs");
+}
+
+#[test]
+fn patches_holes_and_dates_erase_nothing() {
+    let cluster = cluster();
+    let write = |file, blocks: &[(i64, i64)]| {
+        write(&cluster, file, blocks.iter().flat_map(|it| it.0..it.1))
+    };
+    write("patches/first", &[(1100, 1200)]);
+    write("patches/second", &[(1700, 1800)]);
+    write("long/part", &[(0, 2000), (4000, 6000)]);
+    write("short/part", &[(0, 2200), (2300, 6000)]);
+    write("seam/a", &[(0, 2200)]);
+    write("seam/b", &[(2203, 6000)]);
+    write("months/logs_2024-01-01_to_2024-01-31", &[(0, 1000)]);
+    write("months/logs_2024-03-01_to_2024-03-31", &[(2000, 6000)]);
+    write("day/logs_1_20240131", &[(0, 1000)]);
+    write("cryo/logs__0_to_999", &[(0, 1000)]);
+    write("cryo/logs__2000_to_5999", &[(2000, 6000)]);
+    write("cryo/contracts__1000_to_1999", &[]);
+    for folder in ["patches", "long", "short", "seam", "months", "day", "cryo"] {
+        for location in both_ways(&cluster, folder) {
+            cluster.ok(&format!("import logs {location}"));
+            spares_the_target(&cluster);
+        }
+    }
+}
+
+#[test]
+fn a_short_tip_erases_nothing_nor_does_a_table_made_from_a_patch() {
+    let cluster = cluster();
+    write(&cluster, "old/part", 0..5000);
+    write(&cluster, "new/part", 5000..5020);
+    cluster.ok("import logs old");
+    cluster.ok("import logs new --append").says("only blocks 5000:5020");
+    spares_the_target(&cluster);
+
+    write(&cluster, "patch/part", (0..2200).chain(2300..6000));
+    cluster.ok("import patch patch");
+    cluster.write("patch.sql", "select * from patch");
+    cluster.ok("run patch.sql --into logs");
+    cluster.run("publish logs --as t").exits(2).says("2200:2300");
+    spares_the_target(&cluster);
+}
+
+#[test]
+fn a_run_that_was_checked_before_the_target_had_rows_does_not_erase_them() {
+    let cluster = cluster();
+    write(&cluster, "logs/part", (0..2200).chain(2300..6000));
+    cluster.ok("import logs logs");
+    cluster.with_workers_paused(|| {
+        for run in ["whole", "f"] {
+            cluster.ok(&format!("run {run}.sql --into u --id {run} --detach"));
+            cluster.ok(&format!("cancel {run}"));
+            cluster.run(&format!("wait {run}")).exits(1);
+        }
+    });
+    cluster.ok("resume whole");
+    cluster.ok("wait whole");
+    cluster.ok("resume f");
+    cluster.run("wait f").exits(1).says("may lack blocks 2200:2300");
+    assert!(cluster.numbers("u") == rows(0..6000, 1), "rows were erased");
+}
+
+#[test]
+fn blocks_that_are_named_replace_every_guess() {
+    let cluster = cluster();
+    write(&cluster, "logs/part", (0..2000).chain(3000..6000).step_by(500));
+    cluster.run("import logs logs --blocks 0:2000").exits(2).says("beyond `--blocks`");
+    cluster.ok("import logs logs --blocks 0:2000 --blocks 3000:6000").says("2000:3000");
+    cluster.run("run f.sql --into u").exits(2).says("2000:3000");
+}
+
+#[test]
+fn an_export_names_no_blocks_that_its_table_may_lack() {
+    let cluster = cluster();
+    write(&cluster, "stray/part", [5].into_iter().chain(3000..6000));
+    write(&cluster, "hole/part", (0..2200).chain(2300..6000));
+    for table in ["stray", "hole"] {
+        cluster.ok(&format!("import {table} {table}"));
+        cluster.ok(&format!("export {table} {table}-copy"));
+        cluster.ok(&format!("import logs {table}-copy"));
+        spares_the_target(&cluster);
+    }
+}
+
+#[test]
+fn an_http_import_is_unsure_of_what_its_files_do_not_vouch_for() {
+    let cluster = cluster();
+    write(&cluster, "model/0_to_1499", 0..1500);
+    write(&cluster, "model/2000_to_5999", 2000..6000);
+    upload_folder(&cluster, "model");
+    cluster.ok("import model s3://rebundle/model");
+    let client = cluster.client();
+    let files = cluster.block_on(client.table_files(&"model".parse().unwrap())).unwrap();
+    let mut import = Import::try_from(files).unwrap();
+    import.listing = Listing::whole((0..6).map(BundleId).collect(), import.listing.files);
+    let (logs, flags) = ("logs".parse().unwrap(), ImportFlags::default());
+    let revision = cluster.block_on(client.revision(Collection::Tables)).unwrap();
+    cluster.block_on(client.import(&logs, &import, flags, revision)).unwrap();
+    let coverage = cluster.block_on(client.coverage(&logs)).unwrap();
+    assert_eq!(list_ranges(coverage.unsure().ranges()), "1500:2000");
+    spares_the_target(&cluster);
+
+    for place in ["", "/listing", "/listing/files/0", "/columns/0"] {
+        let mut body = serde_json::to_value(&import).unwrap();
+        body.pointer_mut(place).unwrap()["mising"] = serde_json::json!([]);
+        assert!(serde_json::from_value::<Import>(body).is_err(), "{place}");
+    }
+}
+
+#[test]
+fn new_rows_make_up_for_no_lost_ones() {
+    let cluster = Cluster::start("--workers 0");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let all = logs(0..2000, 1);
+    let more = |step: usize| -> Vec<_> {
+        (0..2000)
+            .step_by(step)
+            .chain([3, 1999])
+            .flat_map(|block| [(block, 1), (block, 2)])
+            .collect()
+    };
+    for part in 0..4 {
+        write_logs(&cluster, &format!("export/part-{part}"), &shard(&all, part, 4), &[INDEX]);
+    }
+    let [local, stored] = both_ways(&cluster, "export");
+    cluster.ok(&format!("import local {local}"));
+    cluster.ok(&format!("import stored {stored}"));
+    fs::remove_file(cluster.path("export/part-3.parquet")).unwrap();
+    cluster.block_on(store.delete(&"export/part-3.parquet".into())).unwrap();
+    write_logs(&cluster, "export/more", &more(4), &[INDEX]);
+    upload_folder(&cluster, "export");
+    cluster.run(&format!("import local {local}")).exits(2).says("lacks 500 of the rows");
+    cluster.run(&format!("import stored {stored}")).exits(2).says("part-3.parquet");
+
+    write_logs(&cluster, "raw/part", &logs(0..3000, 1), &[N]);
+    upload_folder(&cluster, "raw");
+    cluster.ok("import raw s3://rebundle/raw");
+    write_logs(&cluster, "raw/part", &logs(0..1000, 4), &[N]);
+    upload_folder(&cluster, "raw");
+    cluster.run("import raw s3://rebundle/raw --append").exits(2).says("block 2999");
+}
+
+#[test]
+fn a_day_whose_first_and_last_blocks_have_no_logs_joins_its_blocks() {
+    let cluster = Cluster::start("--workers 1");
+    write_logs(&cluster, "logs/day", &logs(501..2499, 3), &[INDEX]);
+    write(&cluster, "blocks/day", 500..2500);
+    cluster.ok("import logs logs");
+    cluster.ok("import blocks blocks");
+    cluster.write("f.sql", "select block_number, n from logs join blocks using (block_number)");
+    cluster.ok("run f.sql --into t");
+    assert_eq!(cluster.numbers("t").len(), 1998 * 3);
+}

@@ -1,0 +1,118 @@
+//! A first import sees a missing shard wherever the folder shows it, and only there.
+
+use std::fs;
+use std::process::Command;
+
+use rebundle_model::api::tables::TableSummary;
+use rebundle_testkit::{Cluster, python};
+use serde_json::json;
+
+use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_logs};
+
+fn spark(folder: &str, part: usize) -> String {
+    format!("{folder}/part-{part:05}-1f2e3d4c-0a0b-4c0d-8e0f-123456789abc-c000.snappy")
+}
+
+fn refused(cluster: &Cluster, folder: &str, name: &str, cause: &str) {
+    for location in both_ways(cluster, folder) {
+        let refused = cluster.run(&format!("import logs {location}")).exits(2);
+        refused.says(name).says(cause).says("--allow-missing-shards");
+        cluster.run(&format!("import logs {location} --replace")).exits(2).says(cause);
+        cluster.ok(&format!("import {folder} {location} --allow-missing-shards"));
+    }
+}
+
+#[test]
+fn a_hole_in_the_numbers_of_parts_is_refused() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..2000, 11);
+    let export = |name: &dyn Fn(usize) -> String, lost, columns: &[Column]| {
+        for part in (0..5).filter(|part| *part != lost) {
+            write_logs(&cluster, &name(part), &shard(&all, part, 5), columns);
+        }
+    };
+    export(&|part| format!("counted/logs-{part:05}-of-00005"), 4, &[N]);
+    cluster.write("counted/logs-00004-of-00005.parquet.crdownload", "PAR1");
+    refused(&cluster, "counted", "logs-00004-of-00005", "count 5 parts");
+    export(&|part| format!("bigquery/{part:012}"), 0, &[N]);
+    refused(&cluster, "bigquery", "000000000000.parquet", "skips no number");
+    export(&|part| format!("duckdb/data_{part}"), 2, &[N]);
+    refused(&cluster, "duckdb", "data_2.parquet", "skips no number");
+    export(&|part| spark("even", part), 3, &[N]);
+    refused(&cluster, "even", "part-00003", "too even");
+    export(&|part| spark("indexed/day=1", part), 3, &[INDEX]);
+    refused(&cluster, "indexed", "part-00003", "of their blocks' logs");
+    assert_eq!(cluster.json::<Vec<TableSummary>>("tables").len(), 5);
+}
+
+#[test]
+fn numbers_that_were_skipped_or_left_out_need_no_flag() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..2000, 11);
+    let filtered: Vec<_> = all.iter().copied().filter(|(_, index)| index % 3 == 1).collect();
+    for (place, part) in [0, 1, 3].into_iter().enumerate() {
+        write_logs(&cluster, &spark("whole", part), &shard(&all, place, 3), &[INDEX]);
+        let skewed = shard(&filtered, [0, 1, 3][place], [2, 4, 16][place]);
+        write_logs(&cluster, &spark("skewed", part), &skewed, &[INDEX]);
+        write_logs(&cluster, &spark("keys", part * 50), &shard(&filtered, place, 3), &[INDEX]);
+        write_logs(&cluster, &spark("days/day=1", part), &shard(&filtered, place, 3), &[INDEX]);
+        write_logs(&cluster, &spark("sorted", part), all.chunks(8000).nth(place).unwrap(), &[N]);
+        write_logs(&cluster, &format!("empty/data_{part}"), &shard(&all, place, 3), &[N]);
+        let start = 1000 * place as i64;
+        write_logs(&cluster, &format!("blocks/data_{start}"), &logs(start..start + 1000, 1), &[N]);
+    }
+    write_logs(&cluster, "empty/data_2", &[], &[N]);
+    for folder in ["whole", "skewed", "keys", "days", "sorted", "empty", "blocks"] {
+        for location in both_ways(&cluster, folder) {
+            cluster.ok(&format!("import {folder} {location}"));
+        }
+    }
+    cluster.ok("import chosen s3://rebundle/empty --only 'data_[03]*'");
+}
+
+#[test]
+fn a_file_that_a_manifest_lists_must_be_there() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..2000, 3);
+    let names = ["a.parquet", "b.parquet", "c.parquet"];
+    let urls = names.map(|name| format!("s3://elsewhere/export/{name}"));
+    let entries = urls.clone().map(|url| json!({ "url": url }));
+    for (folder, manifest, text) in [
+        ("redshift", "manifest", json!({ "entries": entries }).to_string()),
+        ("hadoop", "_SUCCESS", json!({ "filenames": urls }).to_string()),
+        ("databricks", "_committed_1", json!({ "added": names, "removed": [] }).to_string()),
+        ("athena", "9f2c-manifest.csv", urls.join("\n")),
+    ] {
+        for (part, name) in ["a", "b"].into_iter().enumerate() {
+            write_logs(&cluster, &format!("{folder}/{name}"), &shard(&all, part, 3), &[N]);
+        }
+        cluster.write(&format!("{folder}/{manifest}"), text);
+        refused(&cluster, folder, "c.parquet", manifest);
+    }
+    cluster.write("databricks/_committed_2", json!({ "removed": ["c.parquet"] }).to_string());
+    cluster.ok("import overwritten databricks");
+
+    let script = "import sys, pyarrow as pa, pyarrow.parquet as pq
+table, footers = pa.table({'block_number': range(90), 'key': [0, 1, 2] * 30}), []
+pq.write_to_dataset(table, sys.argv[1], partition_cols=['key'], metadata_collector=footers)
+pq.write_metadata(table.drop_columns('key').schema, sys.argv[1] + '/_metadata', footers)";
+    let written = Command::new(python()).args(["-c", script]).arg(cluster.path("arrow")).status();
+    assert!(written.unwrap().success());
+    cluster.ok("import complete arrow");
+    fs::remove_dir_all(cluster.path("arrow/key=2")).unwrap();
+    cluster.ok("import one arrow/key=1");
+    refused(&cluster, "arrow", "key=2/", "_metadata");
+}
+
+#[test]
+fn an_append_of_one_file_is_checked_too() {
+    let cluster = Cluster::start("--workers 0");
+    write_logs(&cluster, "old/logs", &logs(0..1000, 3), &[N]);
+    cluster.ok("import logs old");
+    write_logs(&cluster, "new/logs-00000-of-00002", &shard(&logs(1000..2000, 3), 0, 2), &[N]);
+    for location in both_ways(&cluster, "new") {
+        cluster.run(&format!("import logs {location} --append")).exits(2).says("count 2 parts");
+    }
+    let appended: TableSummary = cluster.json("import logs new --append --allow-missing-shards");
+    assert_eq!(appended.rows, 4500);
+}

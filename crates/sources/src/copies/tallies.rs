@@ -1,0 +1,90 @@
+//! What a comparison remembers of each row.
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, UInt64Type};
+use arrow::error::ArrowError;
+use arrow::row::{RowConverter, SortField};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::passes::Tally;
+
+/// A bit for each index, so that 64 logs of a block take one entry. Names the index, and then the
+/// key's other columns.
+#[derive(Clone)]
+pub struct Indexes(pub Vec<String>);
+
+#[derive(Clone, Copy)]
+pub struct Seen {
+    bits: u64,
+    pub repeats: bool,
+}
+
+impl Tally for Indexes {
+    type Key = u64;
+    type Value = Seen;
+
+    fn entries(&self, _: usize, batch: &RecordBatch) -> Result<Vec<(u64, Seen)>, ArrowError> {
+        let index = &batch[&self.0[0]];
+        if !index.data_type().is_integer() {
+            let entry = |hash| (hash, Seen { bits: 1, repeats: false });
+            return Ok(hashes(batch, &self.0)?.into_iter().map(entry).collect());
+        }
+        let index = arrow::compute::cast(index, &DataType::UInt64)?;
+        let rows = index.as_primitive::<UInt64Type>().iter().zip(hashes(batch, &self.0[1..])?);
+        let entry = |(index, rest): (Option<u64>, u64)| {
+            let index = index.unwrap_or(u64::MAX);
+            (rest.wrapping_add(index / 64), Seen { bits: 1 << (index % 64), repeats: false })
+        };
+        Ok(rows.map(entry).collect())
+    }
+
+    fn merge(a: Seen, b: Seen) -> Seen {
+        Seen { bits: a.bits | b.bits, repeats: a.repeats || b.repeats || a.bits & b.bits != 0 }
+    }
+}
+
+/// Counts each file's equal rows. Names the columns of a [`Row`]'s hashes.
+#[derive(Clone)]
+pub struct Rows {
+    pub key: Vec<String>,
+    pub content: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Row {
+    pub key: u64,
+    pub content: u64,
+    pub file: u32,
+}
+
+/// For a row without an index.
+pub const NO_KEY: u64 = 0;
+
+impl Tally for Rows {
+    type Key = Row;
+    type Value = u32;
+
+    fn entries(&self, file: usize, batch: &RecordBatch) -> Result<Vec<(Row, u32)>, ArrowError> {
+        let nulls = self.key.first().and_then(|index| batch[index].logical_nulls());
+        let rows = hashes(batch, &self.key)?.into_iter().zip(hashes(batch, &self.content)?);
+        let entry = |(place, (key, content))| {
+            let key = if nulls.as_ref().is_some_and(|it| it.is_null(place)) { NO_KEY } else { key };
+            (Row { key, content, file: file as u32 }, 1)
+        };
+        Ok(rows.enumerate().map(entry).collect())
+    }
+
+    fn merge(a: u32, b: u32) -> u32 {
+        a.saturating_add(b)
+    }
+}
+
+fn hashes(batch: &RecordBatch, columns: &[String]) -> Result<Vec<u64>, ArrowError> {
+    if columns.is_empty() {
+        return Ok(vec![NO_KEY; batch.num_rows()]);
+    }
+    let columns: Vec<ArrayRef> = columns.iter().map(|name| batch[name].clone()).collect();
+    let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
+    let rows = RowConverter::new(fields.collect())?.convert_columns(&columns)?;
+    Ok(rows.iter().map(|row| xxh3_64(row.as_ref())).collect())
+}

@@ -1,0 +1,120 @@
+//! Decides what columns hold where the files' types do not say, as in ClickHouse's.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, FieldRef, Fields, Schema};
+use itertools::Itertools;
+use rebundle_columnar::{Content, LITTLE_ENDIAN, WORD};
+use rebundle_model::Problem;
+use rebundle_model::api::tables::Import;
+use rebundle_model::schema::SourceColumn;
+use rebundle_sources::columns::{find, merge};
+use rebundle_sources::stores::footer;
+use rebundle_sources::{File, likeness};
+
+use super::ImportOptions;
+
+/// The columns of the `new` files and the `kept` ones. Each means what the options say, or else
+/// what it did in the `previous` version, or else what its values show.
+pub async fn columns(
+    (new, kept): (&[&File], &[File]),
+    previous: Option<&Import>,
+    options: &ImportOptions,
+) -> Result<Vec<SourceColumn>, Problem> {
+    let ImportOptions { little_endian, raw_bytes, flags, .. } = options;
+    let before = previous.map_or(&[][..], |previous| &previous.columns);
+    let earlier = if flags.append { before } else { &[] };
+    let mut found = BTreeMap::<&String, (Content, &DataType)>::new();
+    for (field, content) in new.iter().flat_map(|file| file.contents()) {
+        let (most, ty) = found.entry(field.name()).or_insert((content, field.data_type()));
+        *most = content.max(*most);
+        if ty.is_null() {
+            *ty = field.data_type();
+        }
+    }
+    let mut named = little_endian.iter().chain(raw_bytes);
+    if let Some(unknown) = named.find(|name| !new.is_empty() && !found.contains_key(name)) {
+        let problem = Problem::invalid(format!("the files have no column `{unknown}`"));
+        return Err(problem.suggest(unknown, found.into_keys().cloned()));
+    }
+    if let Some(name) = little_endian.iter().find(|name| raw_bytes.contains(name)) {
+        let message = format!("`{name}` is named by both `--little-endian` and `--raw-bytes`");
+        return Err(Problem::invalid(message));
+    }
+
+    // Files that share nothing with the last ones may have been converted since.
+    let old: HashSet<_> = previous.iter().flat_map(|it| &it.listing.files).map(likeness).collect();
+    let goes_on = flags.append || new.iter().any(|file| old.contains(&likeness(&file.input.file)));
+    let (mut marks, mut retyped) = (BTreeMap::new(), BTreeMap::new());
+    for (name, (content, ty)) in found {
+        let was = |ty: &str| find(before, name).is_some_and(|column| column.ty == ty);
+        let was_raw = find(before, name).is_some_and(|column| column.raw_bytes);
+        let is_decimal = matches!(ty, DataType::Decimal256(_, 0));
+        let is_still_backward = was(LITTLE_ENDIAN)
+            && !raw_bytes.contains(name)
+            && (ty.is_binary() || ty.is_null())
+            && (goes_on || content == Content::Ambiguous);
+        let mark = if little_endian.contains(name) || is_still_backward {
+            Some(LITTLE_ENDIAN)
+        } else {
+            (is_decimal && (raw_bytes.contains(name) || was(WORD))).then_some(WORD)
+        };
+        if mark.is_some() || raw_bytes.contains(name) || was_raw {
+            marks.insert(name, mark);
+            retyped.extend((mark == Some(WORD)).then_some((name, DataType::BinaryView)));
+        } else if let Some(text) = as_text(ty) {
+            let is_text = match (content, find(earlier, name)) {
+                (Content::Bytes | Content::Ambiguous, _) => false,
+                (_, Some(column)) if column.ty == text.to_string() => true,
+                (Content::Unknown, _) => was(&text.to_string()),
+                (Content::ShortHex | Content::HexText, None) => true,
+                (Content::ShortHex | Content::HexText, Some(_)) => !has_bytes(kept, name).await?,
+            };
+            retyped.extend(is_text.then_some((name, text)));
+        }
+    }
+
+    let retype = |field: &FieldRef| match retyped.get(field.name()) {
+        Some(ty) if as_text(field.data_type()).is_some() || ty.is_binary() => {
+            Arc::new(field.as_ref().clone().with_data_type(ty.clone()))
+        }
+        Some(_) | None => field.clone(),
+    };
+    let schema =
+        |file: &&File| Schema::new(file.contents().map(|it| retype(it.0)).collect::<Fields>());
+    let schemas = new.iter().map(schema).collect_vec();
+    let mut added = rebundle_columnar::unify(new.iter().map(|file| &*file.name).zip(&schemas))?;
+    for column in &mut added {
+        match marks.get(&column.name) {
+            Some(Some(mark)) => column.ty = (*mark).into(),
+            Some(None) => column.raw_bytes = true,
+            None => {}
+        }
+    }
+    merge(earlier, &added)
+}
+
+fn as_text(ty: &DataType) -> Option<DataType> {
+    match ty {
+        DataType::Dictionary(_, values) => as_text(values),
+        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            item.data_type().is_binary().then(|| DataType::new_list(DataType::Utf8View, true))
+        }
+        _ => ty.is_binary().then_some(DataType::Utf8View),
+    }
+}
+
+/// Whether any of these files has a value in this column that is no hex text.
+async fn has_bytes(files: &[File], column: &str) -> Result<bool, Problem> {
+    for File { input, .. } in files {
+        let footer = footer(input).await?;
+        if let Ok(field) = footer.schema().field_with_name(column) {
+            let content = Content::of(input, &footer, field).await;
+            if content.map_err(crate::stores::read_problem)? >= Content::Bytes {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,12 @@
+# An append kept the blocks of a file that it replaced
+
+Found by an independent test of imports. A file in the store was overwritten by one with more rows of fewer blocks.
+After `--append`, a run emptied the other bundles.
+
+**Cause.** Lost rows were summed over the old file's whole range, and its coverage was kept.
+
+**Fix.** The first and last blocks of an overwritten file must still have rows, beside its count.
+
+**Test.** `new_rows_make_up_for_no_lost_ones`.
+
+**Cost.** An overwritten file cannot be read, so rows that moved between its ends are still only counted together.

@@ -1,0 +1,12 @@
+# Hex text without statistics stayed binary
+
+Found by an independent test of imports. ClickHouse wrote addresses as hex text in a binary column. A filter on one
+matched nothing.
+
+**Cause.** Only a footer's bounds were asked what a column holds.
+
+**Fix.** Where they do not tell, the values are read until one does.
+
+**Test.** `hex_text_is_found_whatever_the_statistics_say`.
+
+**Cost.** Such a column of hex text is read in full at import.

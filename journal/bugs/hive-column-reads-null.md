@@ -1,0 +1,13 @@
+# A column in a folder's name read as null
+
+Found by a review of the code, as an untried lead. Some files had `chain` as a column, and others only as `chain=base`
+in their path. It read as null there.
+
+**Cause.** Folders' names never become columns, and a missing column is null.
+
+**Fix.** That mixture is refused without `--allow-missing-columns`. Where no file has the column, a function that names
+it fails, as before.
+
+**Test.** `files_that_would_be_unreadable_or_null_beside_others_are_refused`.
+
+**Cost.** None.

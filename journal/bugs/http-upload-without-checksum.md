@@ -1,0 +1,13 @@
+# An upload needed no checksum
+
+Found by an independent test of imports. An HTTP caller named none, a bit flipped on the way, and the wrong value was
+committed.
+
+**Cause.** `checksums` was optional.
+
+**Fix.** It is required.
+
+**Test.** `a_signed_address_takes_only_its_own_content_and_only_once`. That test and two others asked for an address
+without a checksum, and now give one.
+
+**Cost.** HTTP callers compute a CRC-64/NVME.

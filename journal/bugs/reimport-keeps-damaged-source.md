@@ -1,0 +1,11 @@
+# Importing again kept a damaged upload
+
+Found by an independent test of the operator's tools. It exited 0, and mended nothing.
+
+**Cause.** An object with the registered ETag was trusted, and damage on a disk leaves that as it was.
+
+**Fix.** The object is read, and the file is sent again if it differs.
+
+**Test.** `importing_again_mends_a_lost_or_damaged_upload`.
+
+**Cost.** Importing again downloads each unchanged upload.
