@@ -68,14 +68,17 @@ fn numbers_keep_their_types_from_table_to_table() {
 }
 
 #[test]
-fn a_run_that_gives_another_type_makes_a_table_forget() {
+fn a_run_that_gives_another_type_makes_a_table_forget_until_its_rows_are_gone() {
     let cluster = with_words();
-    run(&cluster, "SELECT * REPLACE (u AS w) FROM a", "--into a --id unsigned").exits(0);
-    query(&cluster, "SELECT max(w) FROM a").says(UNCLEAR);
-    cluster.ok("rollback unsigned");
+    cluster.import_numbers("later", 1..2);
+    let unsigned = WORDS.replace("to_int256(n - 5)", "to_uint256(0)").replace("source", "later");
+    let unsigned = unsigned.replace("[w]", "[to_int256(0)]");
+    run(&cluster, &unsigned, "--into a --blocks 1k: --id unsigned").exits(0);
     query(&cluster, "SELECT max(w) FROM a").says(UNCLEAR);
     assert_eq!(answer(&cluster, "SELECT max(to_int256(w))::TEXT AS x FROM a"), "4");
     assert_eq!(answer(&cluster, "SELECT max(l[1])::TEXT AS x FROM a"), "4");
+    cluster.ok("rollback unsigned");
+    assert_eq!(answer(&cluster, "SELECT max(w)::TEXT AS x FROM a"), "4");
 }
 
 #[test]
