@@ -7,15 +7,15 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BinaryViewArray, Decimal256Array, Int32Array, StringViewArray,
 };
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal256Type, Field, FieldRef, i256};
-use datafusion::common::exec_datafusion_err;
+use arrow::datatypes::{DataType, Decimal256Type, Field, FieldRef, Float64Type, i256};
+use datafusion::common::{exec_datafusion_err, exec_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature,
 };
 
-use crate::bytes::{self, after_prefix, holds_bytes, is_bytes};
+use crate::bytes::{self, after_prefix, holds_bytes, is_bytes, is_hex, is_text};
 use crate::decode::any_arguments;
 use crate::integer::{Integer, type_name};
 use crate::refusal;
@@ -44,7 +44,7 @@ pub enum Operation {
     HighHalf,
     LowHalf,
     Total,
-    /// Text that starts with `0x` as decimal digits, and any other text as it is.
+    /// Hex text as decimal digits, and any other text as it is.
     Digits,
 }
 
@@ -162,7 +162,8 @@ impl Arithmetic {
             Operation::Digits => {
                 let text = cast(&columns[0], &DataType::Utf8View)?;
                 let digits = text.as_string_view().iter().map(|text| {
-                    let number = after_prefix(text?.trim()).and_then(|_| Integer::parse(text?));
+                    let number =
+                        hex_number(text?).and_then(|digits| Integer::parse(&format!("0x{digits}")));
                     Some(number.map_or(text?.into(), |it| std::borrow::Cow::from(it.to_string())))
                 });
                 Ok(Arc::new(digits.collect::<StringViewArray>()))
@@ -211,12 +212,61 @@ fn integers(column: &dyn Array, signed: bool) -> Result<Vec<Option<Integer>>> {
         let words = bytes::convert(column, Some(bytes::UNFIT))?;
         return Ok(words.iter().map(|word| Integer::from_bytes(word?, signed)).collect());
     }
-    let parse = |text: &str| {
-        Integer::parse(text)
-            .ok_or_else(|| exec_datafusion_err!("'{text:.100}' is not a whole number of 256 bits"))
+    let parse = |text: Option<&str>| {
+        let Some(text) = text.filter(|text| !text.is_empty()) else { return Ok(None) };
+        let number = match hex_number(text).map(|digits| (digits, const_hex::decode(digits))) {
+            // Fewer digits are a quantity, as nodes write it, which has no sign.
+            Some((_, Ok(bytes))) if !(1..WORD).contains(&bytes.len()) => {
+                return Ok(Integer::from_bytes(&bytes, signed));
+            }
+            Some((digits, _)) => Integer::parse(&format!("0x{digits}")),
+            None => Integer::parse(decimal_number(text, column)?),
+        };
+        let unread = || exec_datafusion_err!("'{text:.100}' is not a whole number of 256 bits");
+        number.ok_or_else(unread).map(Some)
     };
-    let text = cast(column, &DataType::Utf8View)?;
-    text.as_string_view().iter().map(|text| text.map(parse).transpose()).collect()
+    texts(column)?.iter().map(parse).collect()
+}
+
+/// Its digits, if `text` is hex: it says so, or is made of words that no decimal number looks like.
+fn hex_number(text: &str) -> Option<&str> {
+    let text = text.trim();
+    let is_bare = !text.is_empty()
+        && text.len().is_multiple_of(2 * WORD)
+        && (text.starts_with('0') || text.len() > 2 * WORD || text.contains(char::is_alphabetic));
+    after_prefix(text).or(is_bare.then_some(text)).filter(|digits| is_hex(digits))
+}
+
+/// Fails on what may as well be hex that was cut from a word, such as `00000010`.
+fn decimal_number<'a>(text: &'a str, column: &dyn Array) -> Result<&'a str> {
+    let is_cut = (8..2 * WORD).contains(&text.len()) && text.len().is_multiple_of(2);
+    if is_text(column.data_type()) && is_cut && text.starts_with("00") && is_hex(text) {
+        return exec_err!(
+            "the text '{text}' may be a decimal or a hex number\n\
+             hint: write `'0x' || x` for hex, or cast a decimal number to DECIMAL(38, 0)"
+        );
+    }
+    Ok(text)
+}
+
+/// Numbers as the text of their values.
+fn texts(column: &dyn Array) -> Result<StringViewArray> {
+    if !column.data_type().is_floating() {
+        return Ok(cast(column, &DataType::Utf8View)?.as_string_view().clone());
+    }
+    let doubles = cast(column, &DataType::Float64)?;
+    Ok(doubles.as_primitive::<Float64Type>().iter().map(|it| it.map(double_text)).collect())
+}
+
+/// A large double counts by its bits, so `power(2, 96)` is exact. No double is 10^30, so one that is
+/// a rounder number in decimal than in binary counts by those digits.
+fn double_text(value: f64) -> String {
+    let shortest = value.to_string();
+    let digits = shortest.trim_matches(['-', '0']).len() as u32;
+    let bits =
+        f64::MANTISSA_DIGITS - value.to_bits().trailing_zeros().min(f64::MANTISSA_DIGITS - 1);
+    let is_decimal = digits <= f64::DIGITS && 10_u64.pow(digits) < 1 << bits;
+    if value.fract() != 0.0 || is_decimal { shortest } else { format!("{value:.0}") }
 }
 
 fn sort_keys(column: &dyn Array, signed: bool) -> Result<ArrayRef> {
@@ -229,7 +279,13 @@ fn sort_keys(column: &dyn Array, signed: bool) -> Result<ArrayRef> {
         let keys = integers(column, signed)?.into_iter().map(|value| value.map(key));
         return Ok(Arc::new(keys.collect::<BinaryViewArray>()));
     }
-    let key = |text: &str| match Integer::floor(text) {
+    let floor = |text: &str| -> Result<_> {
+        Ok(match hex_number(text) {
+            Some(digits) => Integer::floor(&format!("0x{digits}")),
+            None => Integer::floor(decimal_number(text, column)?),
+        })
+    };
+    let key = |text: &str| match floor(text)? {
         // One more byte puts a fraction between two integers.
         Some((value, inexact)) => Ok([&key(value)[..], &[0][..inexact.into()]].concat()),
         None => match text.parse::<f64>() {
@@ -237,8 +293,8 @@ fn sort_keys(column: &dyn Array, signed: bool) -> Result<ArrayRef> {
             Err(_) => Err(exec_datafusion_err!("the text '{text:.100}' is not a number")),
         },
     };
-    let text = cast(column, &DataType::Utf8View)?;
-    let keys = text.as_string_view().iter().map(|text| text.map(key).transpose());
+    let texts = texts(column)?;
+    let keys = texts.iter().map(|text| text.map(key).transpose());
     Ok(Arc::new(keys.collect::<Result<BinaryViewArray>>()?))
 }
 

@@ -201,6 +201,19 @@ fn fits_offsets(bytes: usize) -> Result<i32> {
     i32::try_from(bytes).map_err(too_large)
 }
 
+pub fn is_hex(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+/// Whether `ty`, or any type inside it, passes `test`.
+pub fn has_leaf(ty: &DataType, test: fn(&DataType) -> bool) -> bool {
+    match ty {
+        DataType::Struct(fields) => fields.iter().any(|it| has_leaf(it.data_type(), test)),
+        DataType::Map(entries, _) => has_leaf(entries.data_type(), test),
+        _ => list_item(ty).map_or(test(ty), |item| has_leaf(item, test)),
+    }
+}
+
 /// What follows `0x`, if `text` starts so.
 pub fn after_prefix(text: &str) -> Option<&str> {
     text.strip_prefix("0x").or_else(|| text.strip_prefix("0X"))

@@ -22,6 +22,7 @@ mod rewrite;
 mod rows;
 mod signature;
 mod slices;
+mod spelling;
 mod types;
 mod typing;
 mod words;
@@ -38,7 +39,10 @@ use rebundle_model::Problem;
 
 pub use constants::{keep_wide_numbers, tokenize};
 pub use dense::topic0_test;
-pub use typing::{OutputKinds, Targets};
+pub use planner::PICKING;
+pub use rewrite::can_overflow;
+pub use spelling::CANONICAL_HEX;
+pub use typing::{ORDER_GUARD, OutputKinds, Targets};
 
 /// Adds every function to `context`. `abis` maps a name to the text of an ABI JSON file.
 ///

@@ -12,9 +12,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::type_coercion::functions::{UDFCoercionExt, fields_with_udf};
-use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast,
-};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
 use datafusion::optimizer::AnalyzerRule;
 use rebundle_model::Problem;
 
@@ -114,14 +112,6 @@ fn check_conversions(expr: &Expr, schema: &DFSchema) -> Result<()> {
         Expr::AggregateFunction(call) if call.params.args.iter().any(is_binary) => {
             takes_as_text(&*call.func, &call.params.args, schema, DataType::is_binary)
                 .then(|| call.func.name())
-        }
-        Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })
-            if field.data_type().is_binary()
-                && let Some(text) = value.as_literal().and_then(|value| value.try_as_str()?)
-                && (text.starts_with("0x") || text.starts_with("\\x")) =>
-        {
-            let cause = format!("a cast of '{text:.80}' gives the bytes of its characters");
-            return Err(refuse(Problem::invalid(cause).hint(HEX_HINT)));
         }
         _ => None,
     };

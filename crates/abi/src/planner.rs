@@ -9,8 +9,6 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, ScalarValue, internal_err};
 use datafusion::error::Result;
-use datafusion::functions::unicode::right;
-use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
@@ -34,10 +32,21 @@ const ODD_HEX: &str = "odd hex";
 const MARKERS: [&str; 5] = [INSPECT, NEGATE, ODD_HEX, type_name(false), type_name(true)];
 
 /// The functions that give their arguments one type.
-pub const UNIFYING: [&str; 6] = ["coalesce", "greatest", "least", "make_array", "nullif", "nvl"];
-/// Those that look in a list for their second argument.
-pub const SEARCHING: [&str; 5] =
-    ["array_has", "array_position", "array_positions", "array_remove", "array_remove_all"];
+pub const UNIFYING: [&str; 5] = ["coalesce", "greatest", "least", "make_array", "nullif"];
+/// Those that look in a list for their second argument, and say whether or where it is.
+pub const FINDING: [&str; 5] =
+    ["array_has", "array_has_all", "array_has_any", "array_position", "array_positions"];
+/// Those that look likewise, and give items of the list.
+pub const PICKING: [&str; 8] = [
+    "array_except",
+    "array_intersect",
+    "array_remove",
+    "array_remove_all",
+    "array_remove_n",
+    "array_replace",
+    "array_replace_all",
+    "array_replace_n",
+];
 /// Those whose result is not of the binary type that columns have.
 const GIVE_BINARY: [&str; 6] = ["decode", "digest", "sha224", "sha256", "sha384", "sha512"];
 /// Those that take any number as a double.
@@ -162,7 +171,7 @@ impl ExprPlanner for WordPlanner {
             (name, _) => {
                 if UNIFYING.contains(&name) {
                     types.unify(raw.args.iter_mut().collect());
-                } else if SEARCHING.contains(&name)
+                } else if (FINDING.contains(&name) || PICKING.contains(&name))
                     && let [list, item, ..] = &mut raw.args[..]
                     && types.is(list, |ty| list_item(ty).is_some_and(is_bytes))
                     && types.is(item, DataType::is_numeric)
@@ -219,24 +228,14 @@ impl Types<'_> {
                 let results = case.when_then_expr.iter_mut().map(|(_, result)| result);
                 self.unify(results.chain(&mut case.else_expr).map(|it| &mut **it).collect());
             }
-            Expr::ScalarFunction(call) if call.name() == "substr" => self.substring(call),
+            Expr::ScalarFunction(call) if call.name() == "substr" => {
+                if call.args.first().is_some_and(|whole| self.is_bytes(whole)) {
+                    call.func = Arc::new(Slice::Substring.function());
+                }
+            }
             _ => return self.aggregate(expr),
         }
         Ok(expr)
-    }
-
-    fn substring(&self, call: &mut ScalarFunction) {
-        match &mut call.args[..] {
-            [bytes, ..] if self.is_bytes(bytes) => {
-                call.func = Arc::new(Slice::Substring.function())
-            }
-            // DataFusion would start that far before the first character.
-            [text, Expr::Literal(ScalarValue::Int64(Some(start @ ..0)), _), ..] => {
-                *text = right().call(vec![std::mem::take(text), lit(start.saturating_neg())]);
-                *start = 1;
-            }
-            _ => {}
-        }
     }
 
     fn aggregate(&self, mut expr: Expr) -> Result<Expr> {
@@ -261,8 +260,33 @@ impl Types<'_> {
     }
 
     fn unify(&self, mut operands: Vec<&mut Expr>) {
+        self.keep_doubles(&mut operands);
         if !self.words_as_doubles(&mut operands) {
             self.numbers_as_words(operands);
+        }
+    }
+
+    /// DataFusion would round a double to a decimal beside it, and an integer to a `FLOAT`. A
+    /// constant stands for its digits, and so may become either.
+    fn keep_doubles(&self, operands: &mut [&mut Expr]) {
+        fn is_constant(expr: &Expr) -> bool {
+            match expr {
+                Expr::Cast(cast) => is_constant(&cast.expr),
+                Expr::Negative(operand) => is_constant(operand),
+                _ => expr.as_literal().is_some(),
+            }
+        }
+        let any = |test: &dyn Fn(&Expr) -> bool| operands.iter().any(|it| test(it));
+        let has_float = any(&|it| self.is(it, |ty| *ty == DataType::Float32));
+        if any(&|it| self.is(it, DataType::is_floating) && !is_constant(it))
+            && any(&|it| {
+                self.is(it, DataType::is_decimal)
+                    || has_float && self.is(it, DataType::is_integer) && !is_constant(it)
+            })
+        {
+            for number in operands.iter_mut().filter(|it| self.is(it, DataType::is_numeric)) {
+                **number = cast(std::mem::take(number), DataType::Float64);
+            }
         }
     }
 

@@ -170,12 +170,17 @@ fn lifted(below: &Projection, node: &LogicalPlan) -> Result<Option<Projection>> 
     Projection::try_new(named.collect(), input).map(Some)
 }
 
-fn may_overflow(plan: &LogicalPlan) -> Result<bool> {
+/// Whether some words make `expr` fail.
+pub fn can_overflow(expr: &Expr) -> bool {
     let calculates =
         |expr: &Expr| Ok(call_of::<Arithmetic>(expr).is_some_and(|it| it.0.may_fail()));
+    expr.exists(calculates).expect("the search cannot fail")
+}
+
+fn may_overflow(plan: &LogicalPlan) -> Result<bool> {
     let search = plan.apply_with_subqueries(|node| {
         node.apply_expressions(|expr| {
-            let found = expr.exists(calculates)?;
+            let found = can_overflow(expr);
             Ok(if found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
         })
     });

@@ -80,7 +80,8 @@ impl Abis {
 /// Signatures are pasted from Solidity, with its line breaks, `payable` and semicolon.
 pub fn tidy(typed: &str) -> String {
     let text = typed.split_whitespace().collect::<Vec<_>>().join(" ");
-    text.replace("address payable ", "address ").trim_end_matches([';', ' ']).to_owned()
+    let text = text.replace("address payable ", "address ").replace("address payable[", "address[");
+    text.trim_end_matches([';', ' ']).to_owned()
 }
 
 fn head(signature: &str) -> &str {
@@ -91,6 +92,20 @@ struct Parsed {
     decoder: Decoder,
     /// All that tells it from another item of its name: its types, and which are indexed.
     layout: String,
+    /// As they were written, with their names.
+    parameters: String,
+}
+
+impl Parsed {
+    fn new(decoder: Decoder, layout: String, text: &str) -> Result<Self, String> {
+        // Alloy takes `uint08` for `uint8`, yet hashes it as it is written.
+        let types = &layout[head(&layout).len()..];
+        if types.split(|c: char| !c.is_ascii_digit()).any(|size| size.starts_with('0')) {
+            return Err("a size starts with a zero".into());
+        }
+        let parameters = text[text.find('(').unwrap_or(0)..].into();
+        Ok(Self { decoder, layout, parameters })
+    }
 }
 
 fn parse(kind: Kind, text: &str) -> Result<Parsed, String> {
@@ -104,7 +119,7 @@ fn parse(kind: Kind, text: &str) -> Result<Parsed, String> {
         });
         let anonymous = if parsed.anonymous { " anonymous" } else { "" };
         let layout = format!("{}({}){anonymous}", parsed.name, types.collect::<Vec<_>>().join(","));
-        return Ok(Parsed { decoder: event(&parsed)?, layout });
+        return Parsed::new(event(&parsed)?, layout, text);
     }
     let function = match kind {
         Kind::Values => Function::parse(&format!("values({text})")),
@@ -115,7 +130,7 @@ fn parse(kind: Kind, text: &str) -> Result<Parsed, String> {
         Kind::Values => Framing::Bare,
         _ => Framing::Call { selector: function.selector().0 },
     };
-    Ok(Parsed { decoder: parameters(&function, framing)?, layout: function.signature() })
+    Parsed::new(parameters(&function, framing)?, function.signature(), text)
 }
 
 /// The one item that `typed` names, by its name or, among overloads, by its signature. The inner
@@ -128,14 +143,22 @@ fn pick(
 ) -> Result<Result<Parsed, String>, Problem> {
     let items = items.iter().filter(|item| item.kind.is_none_or(|it| it == kind));
     let named = items.clone().filter(|item| item.name == head(typed));
-    let mut found: Vec<_> = named.map(|item| parse(kind, &item.signature)).collect();
-    let mut choices: Vec<_> = found.iter().flatten().map(|it| it.layout.clone()).collect();
-    choices.sort();
-    choices.dedup();
-    let choose = || {
-        let choices = choices.iter().map(|layout| format!("'{abi}.{layout}'"));
-        format!("choose {}", choices.collect::<Vec<_>>().join(" or "))
+    let mut found = Vec::<Result<Parsed, String>>::new();
+    for item in named.map(|item| parse(kind, &item.signature)) {
+        let is_repeat = |it: &Parsed| found.iter().flatten().any(|seen| seen.decoder == it.decoder);
+        if !item.as_ref().is_ok_and(is_repeat) {
+            found.push(item);
+        }
+    }
+    let layouts: Vec<_> = found.iter().flatten().map(|it| it.layout.clone()).collect();
+    // Two contracts may give one event's arguments different names, which then tell them apart.
+    let choice = |it: &Parsed| match layouts.iter().filter(|other| **other == it.layout).count() {
+        1 => format!("'{abi}.{}'", it.layout),
+        _ => format!("'{abi}.{}{}'", head(typed), it.parameters),
     };
+    let mut choices: Vec<_> = found.iter().flatten().map(choice).collect();
+    choices.sort();
+    let choose = || format!("choose {}", choices.join(" or "));
     if typed.contains('(') && !choices.is_empty() {
         let wanted = match parse(kind, typed) {
             Ok(wanted) => wanted,
@@ -143,15 +166,17 @@ fn pick(
         };
         // Without `indexed`, a signature stands for every event of those types.
         let plain = |layout: &str| layout.replace(INDEXED, "").replace(" anonymous", "");
-        let fits = |layout: &str| match choices.contains(&wanted.layout) {
+        let fits = |layout: &str| match layouts.contains(&wanted.layout) {
             true => layout == wanted.layout,
             false => plain(layout) == wanted.layout,
         };
         found.retain(|item| item.as_ref().is_ok_and(|it| fits(&it.layout)));
-        // Two contracts may give one event's arguments different names.
-        found.sort_by_key(|item| item.as_ref().is_ok_and(|it| it.decoder != wanted.decoder));
+        let is_wanted =
+            |item: &Result<Parsed, _>| item.as_ref().is_ok_and(|it| it.decoder == wanted.decoder);
+        if found.iter().any(is_wanted) {
+            found.retain(is_wanted);
+        }
     }
-    found.dedup_by(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a.layout == b.layout));
     if found.len() > 1 && !choices.is_empty() {
         let cause = format!("the ABI `{abi}` has several items named `{typed}`");
         return Err(Problem::invalid(cause).hint(choose()));

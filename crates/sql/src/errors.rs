@@ -108,7 +108,7 @@ pub fn problem(error: DataFusionError) -> Problem {
 }
 
 /// Names Arrow's types as a cast would.
-fn with_sql_types(message: &str) -> String {
+pub fn with_sql_types(message: &str) -> String {
     static TYPE: LazyLock<Regex> = LazyLock::new(|| {
         let names = r"(?:Large)?(?:Utf8|Binary)(?:View)?|U?Int\d+|Float\d+|Decimal\d+|Date32";
         Regex::new(&format!(r"'[^' (]*'|\b(?:{names})\b|\bFixedSizeBinary\(\d+\)"))
@@ -182,8 +182,8 @@ fn column(error: &SchemaError) -> Problem {
             field.name
         ))
         .hint(format!(
-            "say which, as in `<table>.{}`, or rename one with AS; beside `unnest`, an output \
-             may need a name that no input has",
+            "say which, as in `<table>.{}`, or rename one with AS; beside `unnest` or a computed \
+             sort key, an output may need a name that no input has",
             field.name
         )),
         // A call is named after its text, in which one subquery looks like another.

@@ -17,6 +17,7 @@ use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
+use itertools::Itertools;
 use rebundle_abi::OutputKinds;
 use rebundle_model::schema::Columns;
 use rebundle_model::{Problem, TableName, UnixMillis};
@@ -44,6 +45,8 @@ pub struct Select {
 impl Select {
     pub fn parse(text: &str) -> Result<Self, Problem> {
         let text = text.strip_prefix('\u{feff}').unwrap_or(text);
+        // Editors show a lone CR as the end of a line, but a comment would run on past it.
+        let text = &text.split("\r\n").map(|line| line.replace('\r', "\n")).join("\r\n");
         let patches = Patches::of(text)?;
         let tokens = rebundle_abi::tokenize(text).map_err(problem)?;
         size::parsing(tokens, |tokens| Self::of_tokens(tokens, patches))

@@ -231,7 +231,16 @@ fn copied(expr: &Expr, first: u64, but_last: u64, all: u64) -> u64 {
         Expr::Function(call) => {
             let name = call.name.0.last().and_then(|part| part.as_ident());
             let is = |known: &str| name.is_some_and(|name| name.value.eq_ignore_ascii_case(known));
-            if ["coalesce", "ifnull", "nvl"].into_iter().any(is) { but_last } else { 0 }
+            // These look in their first argument for another spelling of their second.
+            let picks = |name: &str| {
+                let name = name.to_lowercase().replace("list_", "array_");
+                name == "nullif" || rebundle_abi::PICKING.contains(&name.as_str())
+            };
+            match ["coalesce", "ifnull", "nvl"].into_iter().any(is) {
+                true => but_last,
+                false if name.is_some_and(|name| picks(&name.value)) => first,
+                false => 0,
+            }
         }
         Expr::Between { expr, .. } if is_tuple(expr) => 3 * all,
         Expr::Between { .. } => first,

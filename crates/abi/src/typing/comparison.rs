@@ -1,5 +1,6 @@
 //! Makes a comparison of words compare their values, and refuses one that could never hold.
 
+use arrow::datatypes::DataType;
 use datafusion::error::Result;
 use datafusion::logical_expr::Expr;
 
@@ -8,9 +9,11 @@ use super::kind::{Convention, Kind};
 use super::operand::{Operand, binary};
 use super::order_guard::guard;
 use super::scope::{constant_bytes, constant_text};
-use crate::bytes::{is_bytes, is_text, list_item};
+use crate::arithmetic::{Arithmetic, Operation};
+use crate::bytes::{after_prefix, has_leaf, is_bytes, is_text, list_item};
 use crate::integer::is_whole;
 use crate::refusal;
+use crate::spelling::{canonical, hex_digits, spelt_as_in, unpadded};
 use crate::types::{ADDRESS, WORD};
 
 /// A constant that is shorter than a selector is no slip of the hand. It says that a column's name
@@ -28,19 +31,52 @@ pub enum Test {
 /// Takes operands that are all compared with the first.
 pub fn compare(operands: &mut [Operand], test: Test) -> Result<()> {
     let is_no_word = |it: &Operand| {
-        is_text(&it.ty) || constant_bytes(it.expr).is_some_and(|bytes| bytes.len() == ADDRESS)
+        is_text(&it.ty) || constant_bytes(it.expr).is_some_and(|bytes| bytes.len() > WORD)
     };
     let may_order_words = test == Test::Order && !operands.iter().any(is_no_word);
     align(operands, test)?;
     if may_order_words {
-        operands.iter_mut().for_each(guard);
+        guard(operands);
+    }
+    if test == Test::Equality && may_differ_in_spelling(operands) {
+        for operand in operands.iter_mut().filter(|it| !it.ty.is_null()) {
+            operand.wrap(canonical);
+        }
     }
     Ok(())
 }
 
+/// Whether two of `operands` may be one address or hash, and yet differ.
+fn may_differ_in_spelling(operands: &[Operand]) -> bool {
+    let present = || operands.iter().filter(|it| it.kind != Kind::Null && !it.ty.is_null());
+    let all = |test: fn(&DataType) -> bool| present().all(|it| has_leaf(&it.ty, test));
+    let is_hash = |it: &Operand| {
+        it.kind == Kind::Named(Convention::Hash)
+            || it.expr.try_as_col().is_some_and(|it| it.name.to_lowercase().ends_with("hash"))
+    };
+    let may_be_hex = |it: &&Operand| match (constant_text(it.expr), constant_bytes(it.expr)) {
+        (Some(text), _) => hex_digits(text).is_some(),
+        (_, Some(bytes)) => bytes.len() == ADDRESS || unpadded(bytes).is_some(),
+        _ => it.kind.width().is_none_or(|width| [ADDRESS, WORD].contains(&width)),
+    };
+    if present().filter(may_be_hex).count() < 2 {
+        return false;
+    }
+    if all(is_text) {
+        return true;
+    }
+    let width = present().next().and_then(|it| it.kind.width());
+    all(is_bytes)
+        && !present().any(|it| is_hash(it) || it.kind.sign().is_some())
+        && !present().all(|it| width.is_some() && it.kind.width() == width)
+}
+
 fn align(operands: &mut [Operand], test: Test) -> Result<()> {
     if operands.iter().any(|it| it.ty.is_nested()) {
-        return operands.iter().filter(|_| test == Test::Order).try_for_each(check_nested_order);
+        return match test {
+            Test::Order => operands.iter().try_for_each(check_nested_order),
+            Test::Equality => check_nested_signs(operands),
+        };
     }
     if operands.iter().any(|it| is_bytes(&it.ty)) {
         // `crate::mixed` refuses text.
@@ -50,26 +86,61 @@ fn align(operands: &mut [Operand], test: Test) -> Result<()> {
             false => compare_bytes(operands, test),
         };
     }
+    let is_variable_text = |it: &Operand| is_text(&it.ty) && constant_text(it.expr).is_none();
     // DataFusion would cast the text to the integer's type, which an amount soon outgrows.
-    if operands.iter().any(|it| is_text(&it.ty) && constant_text(it.expr).is_none())
-        && operands.iter().any(|it| is_whole(&it.ty))
-    {
+    if operands.iter().any(is_variable_text) && operands.iter().any(|it| is_whole(&it.ty)) {
         operands.iter_mut().for_each(|it| it.make_sort_key(false));
+    } else if operands.iter().any(|it| it.ty.is_numeric()) {
+        operands.iter_mut().filter(|it| is_text(&it.ty)).for_each(|it| as_digits(it.expr));
     } else if test == Test::Equality {
-        hex_text::ignore_case(operands)?;
+        hex_text::check_constants(operands)?;
+        // Too short to be known for hex wherever it stands, as a selector without its `0x` is.
+        let is_piece = |it: &Operand| {
+            hex_text::has_hex_letters(it.expr)
+                && constant_text(it.expr).and_then(hex_digits).is_none()
+        };
+        let others = operands.iter().filter(|it| !is_piece(it)).count();
+        if others <= 1 && operands.iter().all(|it| is_text(&it.ty)) {
+            operands.iter_mut().for_each(|it| hex_text::ignore_case(it.expr));
+        }
     }
     Ok(())
 }
 
-/// Makes `operand` sort by its value.
-pub fn order(mut operand: Operand) -> Result<()> {
-    match operand.kind {
-        Kind::Number { signed: true } if is_bytes(&operand.ty) => operand.make_sort_key(true),
-        Kind::Mixed if is_bytes(&operand.ty) => return operand.not_a_number(),
-        _ if operand.ty.is_nested() => check_nested_order(&operand)?,
-        _ => {}
+/// Takes text that is about to be cast to a number, which knows no hex.
+pub fn as_digits(text: &mut Expr) {
+    if constant_text(text).is_none_or(|it| after_prefix(it.trim()).or(hex_digits(it)).is_some()) {
+        let digits = Arithmetic::new(Operation::Digits, [false; 2], false);
+        *text = digits.call(vec![std::mem::take(text)]);
     }
-    guard(&mut operand);
+}
+
+/// Inside lists and structs, words are equal if their bytes are.
+fn check_nested_signs(operands: &[Operand]) -> Result<()> {
+    if !Kind::any_of(operands.iter().map(|it| it.kind.clone())).has(|it| *it == Kind::Mixed) {
+        return Ok(());
+    }
+    let cause = format!(
+        "not supported: comparing `{}`, in which signed words would meet others",
+        operands[0].shown()
+    );
+    refusal(
+        cause,
+        "apply `to_int256(x)` to the items or fields of both, or compare them one by one",
+    )
+}
+
+/// Makes `operands`, which have one kind, sort by their values.
+pub fn order(operands: &mut [Operand]) -> Result<()> {
+    for operand in &mut *operands {
+        match operand.kind {
+            Kind::Number { signed: true } if is_bytes(&operand.ty) => operand.make_sort_key(true),
+            Kind::Mixed if is_bytes(&operand.ty) => return operand.not_a_number(),
+            _ if operand.ty.is_nested() => check_nested_order(operand)?,
+            _ => {}
+        }
+    }
+    guard(operands);
     Ok(())
 }
 
@@ -126,13 +197,25 @@ fn compare_bytes(operands: &mut [Operand], test: Test) -> Result<()> {
     before.iter_mut().chain(after).try_for_each(|other| fit(value, other, test))
 }
 
-/// Fits `item`, which is looked for in `list`, to its items.
-pub fn search(list: &Operand, item: &mut Operand) -> Result<()> {
-    match list.kind.sign() {
-        _ if !list_item(&list.ty).is_some_and(is_bytes) || is_text(&item.ty) => Ok(()),
-        Some(signed) if item.is_number() => item.convert(signed),
-        _ => fit(list, item, Test::Equality),
+/// Takes a list or one value, and what is looked for in it, which may be a list too. With
+/// `gives_items`, the result is made of the first, which must then stay as it is.
+pub fn search(mut operands: [Operand; 2], gives_items: bool) -> Result<()> {
+    let [among, wanted] = &mut operands;
+    let is_flat = is_bytes(list_item(&among.ty).unwrap_or(&among.ty)) && !wanted.ty.is_nested();
+    match among.kind.sign() {
+        _ if is_text(&wanted.ty) => hex_text::check_constants(&operands)?,
+        Some(signed) if is_flat && wanted.is_number() => return wanted.convert(signed),
+        _ if is_flat && !wanted.kind.has_sign() => fit(among, wanted, Test::Equality)?,
+        _ => check_nested_signs(&operands)?,
     }
+    if may_differ_in_spelling(&operands) {
+        let [among, wanted] = &mut operands;
+        match gives_items {
+            true => wanted.wrap(|it| spelt_as_in(it, among.expr.clone())),
+            false => operands.iter_mut().for_each(|it| it.wrap(canonical)),
+        }
+    }
+    Ok(())
 }
 
 /// Gives a constant the width of `value`, or refuses it.
@@ -155,10 +238,12 @@ fn fit(value: &Operand, other: &mut Operand, test: Test) -> Result<()> {
         return Ok(());
     }
     let is_short = bytes.len() < WORD && bytes.len() != ADDRESS;
-    if matches!(value.kind, Kind::Untyped { .. } | Kind::Mixed | Kind::Fixed(WORD))
-        && is_short
-        && (test == Test::Order || bytes.iter().all(|byte| *byte == 0))
-    {
+    let may_be_number = match value.kind {
+        Kind::Untyped { .. } | Kind::Mixed | Kind::Fixed(WORD) | Kind::CutWord => true,
+        Kind::Named(_) => test == Test::Order,
+        _ => false,
+    };
+    if may_be_number && is_short && (test == Test::Order || bytes.iter().all(|byte| *byte == 0)) {
         let (name, constant) = (value.shown(), other.shown());
         return refusal(
             format!("`{name}` would be compared with `{constant}` as bytes, and not as a number"),
@@ -170,6 +255,10 @@ fn fit(value: &Operand, other: &mut Operand, test: Test) -> Result<()> {
     match test {
         _ if other.odd => other.odd_digits(),
         Test::Equality => check_widths(value, other),
+        Test::Order if bytes.len() == ADDRESS && value.kind.width() == Some(WORD) => refusal(
+            format!("`{}` has 32 bytes, and would be ordered against 20", value.shown()),
+            "write `to_address(x)` for the address in a word, or `to_uint256(x)` for its number",
+        ),
         Test::Order => Ok(()),
     }
 }
@@ -180,7 +269,7 @@ fn refitted(kind: &Kind, bytes: &[u8]) -> Option<Vec<u8>> {
     match (kind, bytes.len()) {
         (_, 0) => None,
         (Kind::Address | Kind::Named(Convention::Address), len) => match len {
-            WORD if is_zero(&bytes[..WORD - ADDRESS]) => Some(bytes[WORD - ADDRESS..].to_vec()),
+            WORD => unpadded(bytes).map(<[u8]>::to_vec),
             ..=MAX_NUMBER if is_zero(bytes) => Some(vec![0; ADDRESS]),
             _ => None,
         },
@@ -193,18 +282,16 @@ fn padded(bytes: &[u8]) -> Vec<u8> {
     [&[0; WORD][bytes.len()..], bytes].concat()
 }
 
-/// The constants that `value = constant` should try, if they are more than the one. It takes text,
-/// or bytes whose width is not certain, so the constant as it was written is among them.
+/// The constants that `value = constant` should try, if they are more than the one. It takes bytes
+/// whose width is not certain, so the constant as it was written is among them.
 pub fn spellings(value: &Operand, constant: &Operand) -> Result<Option<Vec<Expr>>> {
-    if is_text(&value.ty) {
-        return constant_text(constant.expr).map_or(Ok(None), |it| hex_text::spellings(value, it));
-    }
     let Some(bytes) = constant_bytes(constant.expr) else { return Ok(None) };
     let other = match value.kind {
         _ if constant.odd && bytes.len() >= SELECTOR => return constant.odd_digits(),
-        Kind::Untyped { .. } | Kind::Mixed => {
-            (1..=MAX_NUMBER).contains(&bytes.len()).then(|| padded(bytes))
-        }
+        Kind::Untyped { .. } | Kind::Mixed => match bytes.len() {
+            1..=MAX_NUMBER | ADDRESS => Some(padded(bytes)),
+            _ => unpadded(bytes).map(<[u8]>::to_vec),
+        },
         _ => refitted(&value.kind, bytes),
     };
     Ok(other.map(|other| vec![binary(bytes), binary(&other)]))
@@ -213,7 +300,7 @@ pub fn spellings(value: &Operand, constant: &Operand) -> Result<Option<Vec<Expr>
 fn check_widths(a: &Operand, b: &Operand) -> Result<()> {
     let (Some(a_width), Some(b_width)) = (a.kind.width(), b.kind.width()) else { return Ok(()) };
     let name_misleads = |named: &Kind, other: &Kind| match (named, other) {
-        (Kind::Named(Convention::Address), Kind::Fixed(WORD)) => true,
+        (Kind::Named(Convention::Address), Kind::Fixed(WORD) | Kind::CutWord) => true,
         (Kind::Named(_), Kind::Fixed(len)) => *len < SELECTOR,
         _ => false,
     };

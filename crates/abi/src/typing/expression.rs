@@ -5,20 +5,23 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::error::Result;
+use datafusion::functions_nested::expr_fn::{array_element, map_extract, map_keys};
 use datafusion::logical_expr::expr::{InList, InSubquery, ScalarFunction, SetComparison};
-use datafusion::logical_expr::{Cast, Expr, Operator, SortExpr, Subquery, TryCast, lit};
+use datafusion::logical_expr::{
+    Cast, Expr, ExprSchemable, Operator, SortExpr, Subquery, TryCast, lit,
+};
 
-use super::comparison::{Test, compare, order, search, spellings};
+use super::comparison::{Test, as_digits, compare, order, search, spellings};
 use super::kind::Kind;
 use super::operand::{Operand, binary, shown};
 use super::order_guard::guard;
 use super::scope::{Scope, constant_bytes, constant_text};
 use super::{hex_text, project};
 use crate::arithmetic::{Arithmetic, Operation};
-use crate::bytes::{after_prefix, is_bytes, is_text, list_item};
-use crate::integer::is_whole;
+use crate::bytes::{after_prefix, has_leaf, is_bytes, is_hex, is_text, list_item};
+use crate::mixed::HEX_HINT;
 use crate::numbers::{Convert, Target, conversion};
-use crate::planner::{Pending, SEARCHING, UNIFYING, Untyped};
+use crate::planner::{FINDING, PICKING, Pending, UNIFYING, Untyped};
 use crate::refusal;
 use crate::rewrite::call_of;
 use crate::slices::Slice;
@@ -56,7 +59,7 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
         Expr::SetComparison(SetComparison { expr: value, subquery, op, .. }) => {
             compare_with_rows(value, subquery, test(*op).unwrap_or(Test::Equality), scope)?;
         }
-        Expr::Like(it) => it.case_insensitive |= hex_text::is_prefix_with_capitals(&it.pattern),
+        Expr::Like(it) => it.case_insensitive |= hex_text::has_hex_letters(&it.pattern),
         Expr::Case(case) => {
             let (tests, results): (Vec<_>, Vec<_>) = case
                 .when_then_expr
@@ -75,7 +78,7 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
             // With `DISTINCT`, a sort key must stay one of the arguments.
             for argument in call.params.args.iter_mut().filter(|_| call.params.distinct) {
                 if call.params.order_by.iter().any(|key| key.expr == *argument) {
-                    guard(&mut Operand::new(argument, scope));
+                    guard(&mut [Operand::new(argument, scope)]);
                 }
             }
             sort(&mut call.params.order_by, scope)?;
@@ -85,6 +88,19 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
             sort(&mut call.params.order_by, scope)?;
             aggregate(call.fun.name(), &mut call.params.args, scope)?;
         }
+        // Written as casts, they are judged as casts.
+        Expr::ScalarFunction(call)
+            if let Some(is_try) = casting(call.name())
+                && let [value, _] = &call.args[..] =>
+        {
+            let value = Box::new(value.clone());
+            let to = expr.get_type(&scope.schema)?;
+            *expr = match is_try {
+                true => Expr::TryCast(TryCast::new(value, to)),
+                false => Expr::Cast(Cast::new(value, to)),
+            };
+            resolve(expr, scope)?;
+        }
         Expr::ScalarFunction(call) => {
             if let Some(replacement) = function(call, scope)? {
                 *expr = replacement;
@@ -93,6 +109,15 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
         _ => {}
     }
     Ok(())
+}
+
+/// If the function is a cast: whether it gives null where it would fail.
+fn casting(function: &str) -> Option<bool> {
+    match function {
+        "arrow_cast" | "cast_to_type" => Some(false),
+        "arrow_try_cast" | "try_cast_to_type" => Some(true),
+        _ => None,
+    }
 }
 
 pub fn test(operator: Operator) -> Option<Test> {
@@ -109,20 +134,15 @@ fn operands<'a>(exprs: impl IntoIterator<Item = &'a mut Expr>, scope: &Scope) ->
 }
 
 pub fn sort(keys: &mut [SortExpr], scope: &Scope) -> Result<()> {
-    keys.iter_mut().try_for_each(|key| order(Operand::new(&mut key.expr, scope)))
+    keys.iter_mut().try_for_each(|key| order(&mut [Operand::new(&mut key.expr, scope)]))
 }
 
 /// A longer list, if a constant in this one has several spellings.
 fn equal_to_any(value: &mut Expr, list: &mut [Expr], scope: &Scope) -> Result<Option<Vec<Expr>>> {
     let mut all = operands([value].into_iter().chain(list), scope);
-    let is_constant = |it: &Operand| match is_text(&all[0].ty) {
-        true => constant_text(it.expr).is_some(),
-        false => {
-            constant_bytes(it.expr).is_some()
-                && matches!(all[0].kind, Kind::Named(_) | Kind::Untyped { .. } | Kind::Mixed)
-        }
-    };
-    if !all[1..].iter().all(|it| is_constant(it) || it.ty.is_null()) {
+    let is_unsure = matches!(all[0].kind, Kind::Named(_) | Kind::Untyped { .. } | Kind::Mixed);
+    let is_constant = |it: &Operand| constant_bytes(it.expr).is_some() || it.ty.is_null();
+    if !(is_unsure && is_bytes(&all[0].ty) && all[1..].iter().all(is_constant)) {
         return compare(&mut all, Test::Equality).map(|()| None);
     }
     let mut longer = Vec::new();
@@ -131,11 +151,9 @@ fn equal_to_any(value: &mut Expr, list: &mut [Expr], scope: &Scope) -> Result<Op
             longer.extend(spellings);
             continue;
         }
-        if is_bytes(&all[0].ty) {
-            all.swap(1, at);
-            compare(&mut all[..2], Test::Equality)?;
-            all.swap(1, at);
-        }
+        all.swap(1, at);
+        compare(&mut all[..2], Test::Equality)?;
+        all.swap(1, at);
         longer.push(all[at].expr.clone());
     }
     Ok((longer.len() >= all.len()).then_some(longer))
@@ -190,25 +208,58 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
         let cause = format!("not supported: a cast of the text `{}` to a list", shown(value));
         return refusal(cause, "split it, as in `string_to_array(translate(x, '[]\" ', ''), ',')`");
     }
-    let may_be_hex = constant_text(value).is_none_or(|text| after_prefix(text).is_some());
-    if is_text(&from) && (is_whole(to) || to.is_decimal()) && may_be_hex {
-        *value = Arithmetic::new(Operation::Digits, [false; 2], false).call(vec![value.clone()]);
-    } else if is_bytes(&from) && (to.is_numeric() || is_text(to)) {
+    if has_leaf(&from, is_text) && has_leaf(to, is_bytes) && !has_leaf(&from, is_bytes) {
+        let is_plain_text = constant_text(value).is_some_and(|text| {
+            text.is_empty()
+                || !(after_prefix(text).is_some() || text.starts_with("\\x") || is_hex(text))
+        });
+        let cause = format!("a cast of `{}` gives the bytes of its characters", shown(value));
+        let hint = format!("{HEX_HINT}; `unhex(encode(x, 'hex'))` gives the bytes of UTF-8");
+        return if is_plain_text { Ok(()) } else { refusal(cause, hint) };
+    }
+    if is_text(&from) && to.is_numeric() {
+        as_digits(value);
+    } else if has_leaf(&from, is_bytes) && (to.is_numeric() || has_leaf(to, is_text)) {
         let mut operand = Operand::new(value, scope);
         let target = if to.is_floating() { Target::Double } else { Target::Text };
-        match operand.kind.sign() {
+        match operand.kind.sign().filter(|_| is_bytes(&from)) {
             Some(signed) => operand.wrap(|word| conversion(signed, target).call(vec![word])),
             None if to.is_numeric() => return operand.not_a_number(),
+            None if garbles(&operand.kind, &from, to) => {
+                let cause =
+                    format!("a cast of `{}` would take its bytes for text", operand.shown());
+                return refusal(cause, "write `hex(x)`, or `unnest` its numbers and cast each");
+            }
             None => {}
         }
     }
     Ok(())
 }
 
+/// Whether a cast makes text of bytes that are known to hold none.
+fn garbles(kind: &Kind, from: &DataType, to: &DataType) -> bool {
+    match (from, to) {
+        (DataType::Struct(from), DataType::Struct(to)) => {
+            from.iter().enumerate().any(|(at, it)| {
+                let to = to.find(it.name()).map(|found| found.1).or(to.get(at));
+                to.is_some_and(|to| garbles(&kind.field(it.name()), it.data_type(), to.data_type()))
+            })
+        }
+        _ if let Some(to) = list_item(to) => garbles(kind, list_item(from).unwrap_or(from), to),
+        // A whole list or struct is shown with its bytes in hex.
+        _ if from.is_nested() => is_text(to) && kind.has_number(),
+        _ => {
+            is_bytes(from)
+                && is_text(to)
+                && (kind.has_number() || matches!(kind, Kind::Address | Kind::Named(_)))
+        }
+    }
+}
+
 /// The node that holds it turns the key of a signed `min` or `max` back into a word.
 fn aggregate(name: &str, arguments: &mut [Expr], scope: &Scope) -> Result<()> {
     match (name, arguments) {
-        ("min" | "max", [value]) => order(Operand::new(value, scope)),
+        ("min" | "max", [value]) => order(&mut [Operand::new(value, scope)]),
         ("lag" | "lead", [value, _, default]) => {
             let (value, mut default) = (Operand::new(value, scope), Operand::new(default, scope));
             match value.kind.sign().filter(|_| is_bytes(&value.ty) && default.is_number()) {
@@ -243,7 +294,7 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
         && let Some(word) = call.args.first()
     {
         match scope.kind(word) {
-            Kind::Number { signed: true } => call.func = Arc::new(conversion(true, convert.target)),
+            Kind::Number { signed } => call.func = Arc::new(conversion(signed, convert.target)),
             kind @ (Kind::Address | Kind::Fixed(_)) if kind.width() != Some(WORD) => {
                 let cause =
                     format!("`{}` takes 32 bytes, which `{}` has not", call.name(), shown(word));
@@ -258,30 +309,45 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
             let (value, mut other) = (Operand::new(value, scope), Operand::new(other, scope));
             match value.kind.sign().filter(|_| is_bytes(&value.ty) && other.is_number()) {
                 Some(signed) => other.convert(signed)?,
-                None if is_bytes(&value.ty) || is_bytes(&other.ty) => match other.kind.sign() {
-                    Some(_) => unify(&mut [value, other])?,
-                    None => compare(&mut [value, other], Test::Equality)?,
-                },
-                None => {}
+                None if is_bytes(&other.ty) && other.kind.sign().is_some() => {
+                    unify(&mut [value, other])?;
+                }
+                None if is_bytes(&other.ty) && value.ty.is_numeric() => other.not_a_number()?,
+                None => search([value, other], true)?,
             }
         }
         (name, arguments) if UNIFYING.contains(&name) => {
             unify(&mut operands(&mut *arguments, scope))?;
             if matches!(name, "greatest" | "least") {
                 let kind = Kind::any_of(arguments.iter().map(|it| scope.kind(it)));
-                for argument in arguments {
-                    order(Operand { kind: kind.clone(), ..Operand::new(argument, scope) })?;
+                let mut all = operands(arguments, scope);
+                // The guard needs the widths of what it does not watch.
+                for operand in all.iter_mut().filter(|_| !kind.may_hide_sign()) {
+                    operand.kind = kind.clone();
                 }
+                order(&mut all)?;
                 if kind.sign() == Some(true) {
                     return Ok(Some(from_sort_key(Expr::ScalarFunction(call.clone()))));
                 }
             }
         }
-        (name, [list, item, ..]) if SEARCHING.contains(&name) => {
-            search(&Operand::new(list, scope), &mut Operand::new(item, scope))?;
+        (name, [list, item, ..]) if FINDING.contains(&name) || PICKING.contains(&name) => {
+            search([list, item].map(|it| Operand::new(it, scope)), PICKING.contains(&name))?;
+        }
+        (name @ ("get_field" | "map_extract"), [map, key])
+            if matches!(scope.data_type(map), DataType::Map(..)) =>
+        {
+            search([&mut map_keys(map.clone()), key].map(|it| Operand::new(it, scope)), true)?;
+            // `get_field` takes only a constant of the keys' very type.
+            let found = map_extract(map.clone(), key.clone());
+            return Ok(Some(if name == "get_field" {
+                array_element(found, lit(1_i64))
+            } else {
+                found
+            }));
         }
         ("array_min" | "array_max" | "array_sort", [list, ..]) => {
-            order(Operand::new(list, scope))?;
+            order(&mut [Operand::new(list, scope)])?;
         }
         ("array_element", [list, Expr::Literal(ScalarValue::Int64(Some(0)), _)]) => {
             let list = shown(list);
@@ -289,8 +355,10 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
             return refusal(cause, format!("the first item is `{list}[1]`"));
         }
         ("concat", parts) => hex_text::check_prefixes(&parts.iter().collect::<Vec<_>>(), scope)?,
-        ("starts_with", [text, prefix]) if hex_text::is_prefix_with_capitals(prefix) => {
-            hex_text::ignore_case(&mut operands([text, prefix], scope))?;
+        ("starts_with" | "ends_with" | "contains" | "strpos", [text, part])
+            if hex_text::has_hex_letters(part) && is_text(&scope.data_type(text)) =>
+        {
+            [text, part].into_iter().for_each(hex_text::ignore_case);
         }
         (name @ ("unhex" | "hex" | "to_address"), [text])
             if let Some(text) = constant_text(text) =>

@@ -2,33 +2,23 @@
 
 use std::ops::RangeInclusive;
 
-use alloy_primitives::Address;
 use datafusion::error::Result;
 use datafusion::functions::string::lower;
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::Expr;
 
 use super::kind::Kind;
 use super::operand::Operand;
 use super::scope::{Scope, constant_text};
-use crate::bytes::{after_prefix, is_text};
+use crate::bytes::{after_prefix, is_hex};
 use crate::refusal;
 
+/// Fewer digits without `0x` are more likely a word than a selector or part of an address.
+const MIN_BARE_DIGITS: usize = 8;
 /// The digits of an address and of a hash, and the counts that are a slip away from them.
 const LENGTHS: [(usize, RangeInclusive<usize>); 2] = [(40, 38..=42), (64, 62..=65)];
 
-fn is_hex(text: &str) -> bool {
-    text.bytes().all(|byte| byte.is_ascii_hexdigit())
-}
-
 fn digits(text: &str) -> Option<&str> {
     after_prefix(text).filter(|digits| is_hex(digits))
-}
-
-pub fn kind(text: &str) -> Kind {
-    match digits(text) {
-        Some(_) => Kind::HexConstant { capitals: text.contains(|c: char| c.is_ascii_uppercase()) },
-        None => Kind::Unknown,
-    }
 }
 
 /// Refuses an address or a hash that was pasted badly.
@@ -46,40 +36,31 @@ pub fn check_constant(text: &str) -> Result<()> {
     refusal(format!("the constant '{text:.80}' {fault}"), "copy the address or hash again")
 }
 
-/// The ways in which `value` may spell `text`. A list of constants still lets a scan skip rows.
-pub fn spellings(value: &Operand, text: &str) -> Result<Option<Vec<Expr>>> {
-    check_constant(text)?;
-    if value.kind == Kind::HexText && !text.is_empty() && is_hex(text) {
-        let cause = format!("`hex` gives text that starts with `0x`, so it is never '{text:.80}'");
-        return refusal(cause, format!("write '0x{text:.80}'"));
-    }
-    if digits(text).is_none() {
-        return Ok(None);
-    }
-    let mut all = vec![text.to_owned(), text.to_lowercase()];
-    all.extend(text.to_lowercase().parse::<Address>().map(|address| address.to_checksum(None)));
-    all.sort();
-    all.dedup();
-    Ok((all.len() > 1).then(|| all.into_iter().map(lit).collect()))
-}
-
-/// For a comparison that is no plain `=` or `IN` with constants, such as a join to `VALUES`.
-pub fn ignore_case(operands: &mut [Operand]) -> Result<()> {
-    if operands.iter().any(|it| matches!(it.kind, Kind::HexConstant { .. }))
-        && operands.iter().all(|it| is_text(&it.ty) || it.ty.is_null())
-    {
-        for operand in operands {
-            constant_text(operand.expr).map_or(Ok(()), check_constant)?;
-            operand.wrap(|text| lower().call(vec![text]));
+/// Takes texts that are tested for equality.
+pub fn check_constants(operands: &[Operand]) -> Result<()> {
+    for text in operands.iter().filter_map(|it| constant_text(it.expr)) {
+        check_constant(text)?;
+        if operands.iter().any(|it| it.kind == Kind::HexText) && !text.is_empty() && is_hex(text) {
+            let cause =
+                format!("`hex` gives text that starts with `0x`, so it is never '{text:.80}'");
+            return refusal(cause, format!("write '0x{text:.80}'"));
         }
     }
     Ok(())
 }
 
-/// Whether `pattern` is hex with capitals, and wildcards.
-pub fn is_prefix_with_capitals(pattern: &Expr) -> bool {
-    constant_text(pattern)
-        .is_some_and(|it| kind(&it.replace(['%', '_'], "")) == Kind::HexConstant { capitals: true })
+/// Whether `pattern` is a constant piece of hex, perhaps with wildcards, that has letters.
+pub fn has_hex_letters(pattern: &Expr) -> bool {
+    let Some(text) = constant_text(pattern).map(|it| it.replace(['%', '_'], "")) else {
+        return false;
+    };
+    let is_bare = text.len() >= MIN_BARE_DIGITS && text.contains(|c: char| c.is_ascii_digit());
+    let digits = after_prefix(&text).or(is_bare.then_some(&text));
+    digits.is_some_and(|it| is_hex(it) && it.contains(char::is_alphabetic))
+}
+
+pub fn ignore_case(text: &mut Expr) {
+    *text = lower().call(vec![std::mem::take(text)]);
 }
 
 /// Takes the parts of a concatenation.

@@ -22,19 +22,18 @@ pub enum Kind {
     Fixed(usize),
     /// A table's column whose name says what it holds on an EVM chain.
     Named(Convention),
+    /// 32 bytes that were cut from untyped ones.
+    CutWord,
     /// Bytes that may be numbers.
     Untyped {
-        /// They are a table's, whose writer may have meant signed numbers.
+        /// They come from a table, whose writer may have meant signed numbers.
         stored: bool,
     },
     /// Signed numbers in some rows, and something else in others.
     Mixed,
     /// Text that `hex` made, so it starts with `0x`.
     HexText,
-    /// Constant addresses or hashes as text, and whether any has a capital.
-    HexConstant {
-        capitals: bool,
-    },
+    /// Also a map, whose fields are `key` and `value`.
     Struct(Vec<(String, Kind)>),
 }
 
@@ -77,25 +76,32 @@ impl Kind {
         if let Self::Number { signed } = self { Some(*signed) } else { None }
     }
 
+    /// Whether it, or any field inside it, passes `test`.
+    pub fn has(&self, test: fn(&Self) -> bool) -> bool {
+        match self {
+            Self::Struct(fields) => fields.iter().any(|field| field.1.has(test)),
+            _ => test(self),
+        }
+    }
+
+    pub fn has_number(&self) -> bool {
+        self.has(|it| matches!(it, Self::Number { .. } | Self::Mixed))
+    }
+
     /// Whether its bytes may sort otherwise than its values.
     pub fn has_sign(&self) -> bool {
-        match self {
-            Self::Struct(fields) => fields.iter().any(|field| field.1.has_sign()),
-            _ => matches!(self, Self::Number { signed: true } | Self::Mixed),
-        }
+        self.has(|it| matches!(it, Self::Number { signed: true } | Self::Mixed))
     }
 
     /// Whether it may hold signed numbers, though nothing says so.
     pub fn may_hide_sign(&self) -> bool {
-        match self {
-            Self::Struct(fields) => fields.iter().any(|field| field.1.may_hide_sign()),
-            _ => *self == Self::Untyped { stored: true },
-        }
+        self.has(|it| matches!(it, Self::Untyped { stored: true } | Self::Named(_) | Self::CutWord))
     }
 
     pub fn width(&self) -> Option<usize> {
         match self {
-            Self::Number { .. } | Self::Named(Convention::Hash | Convention::Topic) => Some(WORD),
+            Self::Number { .. } | Self::CutWord => Some(WORD),
+            Self::Named(Convention::Hash | Convention::Topic) => Some(WORD),
             Self::Address | Self::Named(Convention::Address) => Some(ADDRESS),
             Self::Fixed(len) => Some(*len),
             _ => None,
@@ -109,6 +115,7 @@ impl Kind {
 
     fn or(self, other: Self) -> Self {
         use Kind::*;
+        let stored = self.may_hide_sign() || other.may_hide_sign();
         match (self, other) {
             (Null, kind) | (kind, Null) => kind,
             (a, b) if a == b => a,
@@ -118,14 +125,16 @@ impl Kind {
                 Struct(fields.into_iter().map(both).collect())
             }
             (a, b) if a.has_sign() || b.has_sign() => Mixed,
-            (a, b) if a.may_hide_sign() || b.may_hide_sign() => Untyped { stored: true },
             (Number { .. } | Untyped { .. }, _) | (_, Number { .. } | Untyped { .. }) => {
-                Untyped { stored: false }
+                Untyped { stored }
             }
-            (HexConstant { .. }, HexConstant { .. }) => HexConstant { capitals: true },
-            (constant @ HexConstant { capitals: true }, _)
-            | (_, constant @ HexConstant { capitals: true }) => constant,
-            (a, b) if a.width().is_none() || a.width() != b.width() => Unknown,
+            (a, b) if a.width().is_none() || a.width() != b.width() => {
+                if stored {
+                    Untyped { stored }
+                } else {
+                    Unknown
+                }
+            }
             (Named(_), Named(_)) => Named(Convention::Topic),
             (kind @ Named(_), _) | (_, kind @ Named(_)) | (Fixed(_), kind) | (kind, _) => kind,
         }

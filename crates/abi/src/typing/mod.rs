@@ -11,8 +11,10 @@ mod operand;
 mod order_guard;
 mod scope;
 mod stored;
+mod ties;
 
 use std::collections::HashMap;
+use std::ops::RangeFrom;
 use std::sync::Arc;
 
 use arrow::datatypes::FieldRef;
@@ -23,16 +25,18 @@ use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
 use datafusion::logical_expr::{
-    Distinct, Expr, LogicalPlan, MaterializedCteId, MaterializedCtePlan, Projection, Union, Values,
+    Distinct, Expr, JoinConstraint, LogicalPlan, MaterializedCteId, MaterializedCtePlan,
+    Projection, Union, Values,
 };
 use rebundle_model::schema;
 
 use self::comparison::{Test, compare};
 use self::kind::Kind;
 use self::operand::{Operand, shown};
+pub use self::order_guard::ORDER_GUARD;
 use self::scope::{Relation, Scope, constant_bytes, constant_text, find};
 pub use self::stored::OutputKinds;
-use crate::bytes::is_bytes;
+use crate::bytes::{is_bytes, is_text};
 use crate::refusal;
 use crate::types::ADDRESS;
 
@@ -41,18 +45,19 @@ pub type Targets<'a> = HashMap<&'a TableReference, &'a [schema::Column]>;
 
 /// Takes a plan that has not been analysed.
 pub fn resolve(plan: LogicalPlan, targets: Targets) -> Result<(LogicalPlan, OutputKinds)> {
-    let (plan, kinds) = Resolver { targets, ..Resolver::default() }.plan(plan, &[])?;
+    let (materialized, recursive) = Default::default();
+    let (plan, kinds) = Resolver { targets, materialized, recursive, ties: 0.. }.plan(plan, &[])?;
     let names = plan.schema().fields().iter().map(|field| field.name().clone());
     let output = OutputKinds(Kind::Struct(names.zip(kinds).collect()));
     Ok((plan, output))
 }
 
-#[derive(Default)]
 struct Resolver<'a> {
     targets: Targets<'a>,
     materialized: HashMap<MaterializedCteId, Vec<Kind>>,
     /// The recursive queries that are being resolved, and the kinds of their first terms.
     recursive: Vec<(String, Vec<Kind>)>,
+    ties: RangeFrom<usize>,
 }
 
 impl Resolver<'_> {
@@ -75,7 +80,7 @@ impl Resolver<'_> {
             let keys = kinds.iter_mut().filter(|kind| **kind == Kind::SortKey);
             keys.for_each(|kind| *kind = Kind::Number { signed: true });
         }
-        Ok((plan, kinds))
+        Ok((ties::by_columns(plan, &mut self.ties)?, kinds))
     }
 
     fn inputs(
@@ -214,16 +219,17 @@ fn resolve_keys(plan: &mut LogicalPlan, scope: &Scope) -> Result<()> {
             }
             return expression::sort(rest, scope);
         }
-        LogicalPlan::Join(join) => &join.on,
+        LogicalPlan::Join(join) => &mut join.on,
         LogicalPlan::AsOfJoin(join) => {
             let condition = &mut *join.match_condition;
             let sides = [&mut condition.left, &mut condition.right];
             compare(&mut sides.map(|it| Operand::new(it, scope)), Test::Order)?;
-            &join.on
+            &mut join.on
         }
         _ => return Ok(()),
     };
-    // The keys of `USING`, `INTERSECT` and `EXCEPT` must stay columns.
+    // These are the keys of `USING`, `INTERSECT` and `EXCEPT`.
+    let mut is_respelt = false;
     for (left, right) in pairs {
         let mut keys = [left.clone(), right.clone()];
         let sides = [0, 1].map(|at| {
@@ -237,19 +243,25 @@ fn resolve_keys(plan: &mut LogicalPlan, scope: &Scope) -> Result<()> {
         });
         let mut operands: Vec<_> =
             keys.iter_mut().zip(&sides).map(|(key, side)| Operand::new(key, side)).collect();
-        let has_capitals =
-            operands.iter().any(|it| it.kind == Kind::HexConstant { capitals: true });
-        if !has_capitals && !operands.iter().any(|it| is_bytes(&it.ty)) {
+        let is_text_pair = operands.iter().all(|it| is_text(&it.ty));
+        if !is_text_pair && !operands.iter().any(|it| is_bytes(&it.ty) || it.ty.is_nested()) {
             continue;
         }
+        let has_number = operands.iter().any(|it| it.kind.sign().is_some());
         compare(&mut operands, Test::Equality)?;
         if keys != [left.clone(), right.clone()] {
-            let cause = format!(
-                "the two sides of `{}` differ in type, or in the case of their hex",
-                shown(left)
-            );
-            return refusal(cause, "join with ON, or apply `to_int256(x)` or `lower(x)` to both");
+            if has_number {
+                let cause = format!("the two sides of `{}` differ in type", shown(left));
+                return refusal(cause, "join with ON, or apply `to_int256(x)` to both");
+            }
+            ([*left, *right], is_respelt) = (keys, true);
         }
+    }
+    // Those of `USING` must be columns.
+    match plan {
+        LogicalPlan::Join(join) if is_respelt => join.join_constraint = JoinConstraint::On,
+        LogicalPlan::AsOfJoin(join) if is_respelt => join.join_constraint = JoinConstraint::On,
+        _ => {}
     }
     Ok(())
 }

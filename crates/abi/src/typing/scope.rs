@@ -5,7 +5,6 @@ use datafusion::common::{Column, DFSchema, DFSchemaRef, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
 
-use super::hex_text;
 use super::kind::{Convention, Kind};
 use super::order_guard::OrderGuard;
 use crate::arithmetic::{Arithmetic, Operation};
@@ -15,7 +14,7 @@ use crate::rewrite::call_of;
 use crate::slices::{Slice, Slicer};
 
 /// Functions that give one of their arguments, or items of them. So do those named `array_...`.
-const PASSING: [&str; 16] = [
+const PASSING: [&str; 14] = [
     "any_value",
     "coalesce",
     "first_value",
@@ -30,8 +29,6 @@ const PASSING: [&str; 16] = [
     "min",
     "nth_value",
     "nullif",
-    "nvl",
-    "nvl2",
 ];
 
 /// A plan's columns.
@@ -90,7 +87,6 @@ impl Scope<'_> {
             }
             Expr::Literal(value, _) if value.is_null() => Kind::Null,
             Expr::Literal(..) if let Some(bytes) = constant_bytes(expr) => Kind::Fixed(bytes.len()),
-            Expr::Literal(..) => constant_text(expr).map_or(Kind::Unknown, hex_text::kind),
             Expr::Cast(cast) => self.cast(&cast.expr, cast.field.data_type()),
             Expr::TryCast(cast) => self.cast(&cast.expr, cast.field.data_type()),
             Expr::Case(case) => {
@@ -104,6 +100,9 @@ impl Scope<'_> {
                 if it.op == Operator::StringConcat && self.data_type(expr).is_nested() =>
             {
                 Kind::any_of([self.kind(&it.left), self.kind(&it.right)])
+            }
+            Expr::BinaryExpr(_) if is_bytes(&self.data_type(expr)) => {
+                Kind::Untyped { stored: true }
             }
             _ => Kind::Unknown,
         }
@@ -136,11 +135,15 @@ impl Scope<'_> {
                 (Slice::Substring, [key, _]) if self.kind(key) == Kind::SortKey => {
                     Kind::Number { signed: true }
                 }
-                (
-                    Slice::Substring,
-                    [_, _, Expr::Literal(ScalarValue::Int64(Some(len @ 1..=32)), _)],
-                ) => Kind::Fixed(*len as usize),
-                (Slice::Substring, _) => Kind::Untyped { stored: false },
+                (Slice::Substring, [whole, place @ ..]) => {
+                    let kind = self.kind(whole);
+                    let stored = kind.may_hide_sign() || kind == Kind::Unknown;
+                    match place.get(1).and_then(Expr::as_literal) {
+                        Some(ScalarValue::Int64(Some(32))) if stored => Kind::CutWord,
+                        Some(ScalarValue::Int64(Some(len @ 1..=32))) => Kind::Fixed(*len as usize),
+                        _ => Kind::Untyped { stored },
+                    }
+                }
                 _ => Kind::Unknown,
             };
         }
@@ -170,10 +173,20 @@ impl Scope<'_> {
                 };
                 Kind::Struct(parts.as_chunks().0.iter().map(field).collect())
             }
+            ("map", [keys, values]) => Kind::Struct(vec![
+                ("key".into(), self.kind(keys)),
+                ("value".into(), self.kind(values)),
+            ]),
+            ("map_keys", [map]) => self.kind(map).field("key"),
+            ("map_values" | "map_extract", [map, ..]) => self.kind(map).field("value"),
+            ("map_entries", [map]) => self.kind(map),
+            ("arrays_zip", lists) => Kind::Struct(
+                (1..).zip(lists).map(|(at, it)| (format!("{at}"), self.kind(it))).collect(),
+            ),
             ("hex", _) => Kind::HexText,
             ("lower" | "btrim" | "ltrim" | "rtrim", [text]) => self.kind(text),
             ("keccak256" | "event_topic", _) => Kind::Named(Convention::Hash),
-            ("unhex", _) => Kind::Untyped { stored: false },
+            ("unhex" | "decode", _) => Kind::Untyped { stored: true },
             ("call_selector", _) => Kind::Fixed(4),
             (name, arguments) => self.passed(name, arguments),
         }
@@ -185,7 +198,10 @@ impl Scope<'_> {
         // The other arguments are places and counts.
         let is_value = |it: &&Expr| !matches!(self.data_type(it), ty if ty.is_numeric() || ty == DataType::Boolean);
         match name {
-            "sum" | "nullif" | "array_sort" => kinds(&mut arguments.iter().take(1)),
+            "sum" | "nullif" | "array_sort" | "array_except" | "array_intersect" => {
+                kinds(&mut arguments.iter().take(1))
+            }
+            _ if name.starts_with("array_remove") => kinds(&mut arguments.iter().take(1)),
             "array_length" | "array_ndims" | "array_dims" | "array_to_string" => Kind::Unknown,
             _ if name.starts_with("array_has") || name.starts_with("array_position") => {
                 Kind::Unknown
@@ -193,17 +209,7 @@ impl Scope<'_> {
             _ if PASSING.contains(&name) || name.starts_with("array_") => {
                 kinds(&mut arguments.iter().filter(is_value))
             }
-            _ if name.starts_with("map") || name.starts_with("arr") => self.lost(arguments),
             _ => Kind::Unknown,
-        }
-    }
-
-    /// For a function that rearranges its arguments in a way that is not followed.
-    fn lost(&self, arguments: &[Expr]) -> Kind {
-        if arguments.iter().any(|it| self.kind(it).has_sign()) {
-            Kind::Mixed
-        } else {
-            Kind::Untyped { stored: arguments.iter().any(|it| self.kind(it).may_hide_sign()) }
         }
     }
 }

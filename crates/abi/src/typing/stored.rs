@@ -51,12 +51,17 @@ pub fn kind(field: &Field, columns: &[Column]) -> Kind {
             };
             Kind::Struct(fields.iter().map(|it| (it.name().clone(), kind(it, columns))).collect())
         }
-        DataType::Map(entries, _) if kind(&entries, &[]).may_hide_sign() => {
-            Kind::Untyped { stored: true }
-        }
+        DataType::Map(entries, _) => map_kind(&entries),
         ty if is_bytes(&ty) => by_name(&field.name().to_lowercase()),
         _ => Kind::Unknown,
     }
+}
+
+/// Writers differ in what they call its two fields.
+fn map_kind(entries: &Field) -> Kind {
+    let Kind::Struct(parts) = kind(entries, &[]) else { return Kind::Unknown };
+    let names = ["key", "value"].map(String::from);
+    Kind::Struct(names.into_iter().zip(parts.into_iter().map(|part| part.1)).collect())
 }
 
 fn by_name(name: &str) -> Kind {
@@ -64,7 +69,6 @@ fn by_name(name: &str) -> Kind {
         "topic1" | "topic2" | "topic3" | "topics" => Kind::Named(Convention::Topic),
         "topic0" | "hash" | "block_hash" | "transaction_hash" => Kind::Named(Convention::Hash),
         _ if name == "address" || name.ends_with("_address") => Kind::Named(Convention::Address),
-        "data" | "input" | "output" => Kind::Untyped { stored: false },
-        _ => Kind::Untyped { stored: !name.ends_with("hash") },
+        _ => Kind::Untyped { stored: true },
     }
 }

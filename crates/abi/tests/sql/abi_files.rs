@@ -69,20 +69,68 @@ async fn every_saved_form_decodes_alike() {
 
 #[tokio::test]
 async fn events_of_one_name_are_told_apart_by_what_is_indexed() {
-    let events = [event("value", false), event("tokenId", true), event("wad", false)];
+    let events = [event("value", false), event("tokenId", true)];
     let session = with_file(&json!(events).to_string());
     let erc20 = "Transfer(address indexed,address indexed,uint256)";
     let erc721 = "Transfer(address indexed,address indexed,uint256 indexed)";
-    let named = "Transfer(address indexed from, address indexed to, uint wad)";
     assert_eq!(rows(&session, &select(erc20, "value")).await, ["3", "null"]);
     assert_eq!(rows(&session, &select(erc721, "token_id")).await, ["null", "4"]);
-    assert_eq!(rows(&session, &select(named, "wad")).await, ["3", "null"]);
     for item in ["Transfer", "Transfer(address,address,uint256)", "Transfer(address)"] {
         let refusal = refusal(&session, &select(item, "value")).await;
         assert!(
             refusal.ends_with(&format!("choose 'token.{erc721}' or 'token.{erc20}'")),
             "{refusal}"
         );
+    }
+}
+
+#[tokio::test]
+async fn events_that_differ_only_in_their_names_are_told_apart_by_those() {
+    let contract = |name| json!({"abi": [event(name, false)]});
+    let file = json!({"contracts": {"A.sol:A": contract("value"), "B.sol:B": contract("wad")}});
+    let session = with_file(&file.to_string());
+    let named =
+        |last| format!("Transfer(address indexed _from, address indexed _to, uint256 _{last})");
+    for item in ["Transfer", "Transfer(address indexed,address indexed,uint256)"] {
+        let refusal = refusal(&session, &select(item, "value")).await;
+        let choices = format!("choose 'token.{}' or 'token.{}'", named("value"), named("wad"));
+        assert!(refusal.ends_with(&choices), "{refusal}");
+    }
+    for name in ["value", "wad"] {
+        assert_eq!(rows(&session, &select(&named(name), name)).await, ["3", "null"]);
+    }
+    let typed = "Transfer(address indexed from, address indexed to, uint wad)";
+    assert_eq!(rows(&session, &select(typed, "wad")).await, ["3", "null"]);
+}
+
+#[tokio::test]
+async fn signatures_are_read_as_solidity_writes_them() {
+    let event = format!("event {}", TRANSFER.trim_matches('\''));
+    for file in [
+        json!(["struct Order { address maker; uint256 amount; }", event]).to_string(),
+        format!("function pay(address payable[] to)\n  external\n  returns (bool);\n{event}"),
+        format!(
+            "function pay(uint id)\n  returns (bool)\nenum Side {{ Buy, Sell }}\n{event}\nf(uint a)"
+        ),
+        format!(
+            "pragma solidity ^0.8.0;\nimport {{A}} from \"a.sol\";\n/** Pays; (once */\n\
+             interface IToken is A {{\n  {event}; // ;\n  function f() public {{ g(); }}\n}}\n"
+        ),
+    ] {
+        let found = rows(&with_file(&file), &select("Transfer", "value")).await;
+        assert_eq!(found, ["3", "null"], "{file}");
+    }
+    let session =
+        with_file("function pay(address payable[] to)\n external onlyOwner returns (bool);");
+    let same = "SELECT call_selector('token.pay') = call_selector('pay(address[])')";
+    assert_eq!(rows(&session, same).await, ["true"]);
+}
+
+#[tokio::test]
+async fn a_size_with_a_leading_zero_gives_no_selector() {
+    for types in ["uint08", "bytes04", "(bool, int016)"] {
+        let refusal = refusal(&session(), &format!("SELECT call_selector('f0({types})')")).await;
+        assert!(refusal.contains("not a valid signature"), "{refusal}");
     }
 }
 

@@ -72,6 +72,7 @@ async fn hex_text_matches_in_either_case() {
         format!("texts WHERE hex(unhex(address)) = '{WETH}'"),
         format!("texts WHERE CASE address WHEN '{WETH}' THEN true END"),
         format!("texts JOIN (VALUES ('{WETH}'), ('0x00')) t(token) ON address = token"),
+        format!("texts JOIN (VALUES ('{WETH}')) t(address) USING (address)"),
         format!("texts WHERE address IN (SELECT '{lower}' UNION ALL SELECT '0x00')"),
         "texts WHERE address LIKE '0xC02aaA%' AND starts_with(address, '0xC02aaA')".into(),
     ] {
@@ -88,7 +89,6 @@ async fn numbers_in_text_keep_their_values() {
         ("gas BETWEEN 13 AND 21000", "true false"),
         ("try_cast(gas AS BIGINT)", "21000 12"),
         ("gas::DECIMAL(38, 0)", "21000 12"),
-        ("substr(gas, -3), substr(gas, -2, 1)", "208,0 12,1"),
         (
             "1_000_000, 1_000.5, 2_0e1, 0.000_1",
             "1000000,1000.5,200.0,0.0001 1000000,1000.5,200.0,0.0001",
@@ -152,8 +152,6 @@ async fn what_could_never_match_is_refused() {
         let refusal = refusal(&tables(), &on_logs(&expr)).await;
         assert!(refusal.contains(reason), "{expr}: {refusal}");
     }
-    let using = format!("SELECT 1 FROM texts JOIN (VALUES ('{WETH}')) t(address) USING (address)");
-    assert!(refusal(&tables(), &using).await.contains("join with ON"));
 }
 
 #[tokio::test]

@@ -9,5 +9,6 @@ mod numbers;
 mod plans;
 mod real;
 mod signatures;
+mod spellings;
 mod support;
 mod words;

@@ -37,7 +37,11 @@ pub fn session() -> SessionContext {
 }
 
 pub fn session_with_abis(abis: &BTreeMap<String, String>) -> SessionContext {
-    let session = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
+    // The dialect leaves those rules out too.
+    let config = SessionConfig::new()
+        .with_target_partitions(1)
+        .set_bool("datafusion.optimizer.enable_leaf_expression_pushdown", false);
+    let session = SessionContext::new_with_config(config);
     rebundle_abi::register(&session, abis).unwrap();
     session
 }

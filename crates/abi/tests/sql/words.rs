@@ -248,7 +248,7 @@ async fn what_has_no_known_type_is_refused() {
         ("SELECT coalesce(data, 0) FROM logs", "write `to_uint256(data)`"),
         ("SELECT v < data FROM s, logs", "write `to_uint256(data)`"),
         ("SELECT max(coalesce(v, data)) FROM s, logs", "not known to be"),
-        ("SELECT i FROM s ORDER BY map(['a'], [v])['a']", "not known to be"),
+        ("SELECT i FROM s ORDER BY map(['a'], [v])", "holds signed words"),
         ("SELECT i FROM s ORDER BY l", "holds signed words"),
         ("SELECT array_max(l) FROM s", "holds signed words"),
         ("SELECT u * 1.5::DECIMAL(9, 2) FROM s", "is a decimal"),
@@ -259,4 +259,53 @@ async fn what_has_no_known_type_is_refused() {
         let refusal = refusal(&session, &format!("{VIEW} {select}")).await;
         assert!(refusal.contains(reason), "{select}: {refusal}");
     }
+}
+
+#[tokio::test]
+async fn no_name_lets_untyped_numbers_be_ordered_as_bytes() {
+    let names = ["data", "input", "output", "hash", "x_hash", "topic2", "address", "amount"];
+    let unclear = [[word(4), vec![0xff; 32]], [vec![9], vec![1, 0]], [vec![0; 16], vec![0xff; 16]]];
+    let table = |name: &str, values: &[Vec<u8>]| {
+        let column = std::sync::Arc::new(arrow::array::BinaryViewArray::from_iter_values(values));
+        let batch = arrow::array::RecordBatch::try_from_iter([(name, column as _)]).unwrap();
+        let session = session();
+        session.register_batch("t", batch).unwrap();
+        session
+    };
+    for name in names {
+        for sql in [
+            "SELECT max(_) FROM t",
+            "SELECT 1 FROM t ORDER BY _",
+            "SELECT a._ < b._ FROM t a, t b",
+            "SELECT least(a._, b._) FROM t a, t b",
+            "SELECT min(substr(_, 1, 32)) FROM t",
+            "SELECT min(unhex(hex(_))) FROM t",
+            "SELECT max(coalesce(_, to_uint256(0))) FROM t",
+        ] {
+            let sql = sql.replace("_)", &format!("{name})")).replace("_,", &format!("{name},"));
+            let sql = sql.replace("_ ", &format!("{name} ")).replace(" _", &format!(" {name}"));
+            for values in &unclear {
+                let result = frame(&table(name, values), &sql).await.unwrap().collect().await;
+                let error = result.expect_err(&sql).to_string();
+                assert!(error.contains("is unclear") && error.contains("`hex(x)`"), "{error}");
+            }
+        }
+        // Values of one width, and those that can be no number, have one order.
+        let session = table(name, &[vec![], vec![1; 20], vec![0xff; 20], vec![0xff; 33]]);
+        assert_eq!(rows(&session, &format!("SELECT max({name}) FROM t")).await, ["ff".repeat(33)]);
+    }
+}
+
+#[tokio::test]
+async fn an_address_is_not_ordered_against_words() {
+    let address = format!("0x{}", "11".repeat(20));
+    for test in [format!("data < {address}"), format!("{address} >= data")] {
+        let sql = format!("SELECT {test} FROM t");
+        let words = frame(&with_data(&[word(u128::MAX)]), &sql).await.unwrap();
+        let error = words.collect().await.unwrap_err().to_string();
+        assert!(error.contains("values of 20 and of 32 bytes"), "{error}");
+        assert_eq!(rows(&with_data(&[vec![1; 20], vec![0xff; 20]]), &sql).await, ["true", "false"]);
+    }
+    let sql = format!("SELECT decode_abi('bytes32 b', data)['b'] > {address} FROM t");
+    assert!(refusal(&with_data(&[word(1)]), &sql).await.contains("ordered against 20"));
 }

@@ -9,9 +9,12 @@ use arrow::util::display::{
     ArrayFormatter, ArrayFormatterFactory, DisplayIndex, FormatOptions, FormatResult,
 };
 
-/// Each value as text. A null stays null.
+/// Each value as text. A null stays null, and a value that has no text is an error.
 pub fn to_text(column: &dyn Array) -> Result<StringArray, ArrowError> {
-    let options = FormatOptions::new().with_null("null").with_formatter_factory(Some(&HexBytes));
+    let options = FormatOptions::new()
+        .with_null("null")
+        .with_display_error(false)
+        .with_formatter_factory(Some(&HexBytes));
     let formatter = match HexBytes.create_array_formatter(column, &options, None)? {
         Some(formatter) => formatter,
         None => ArrayFormatter::try_new(column, &options)?,

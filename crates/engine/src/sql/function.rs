@@ -22,7 +22,7 @@ use super::table::SourceTable;
 use super::{Pushdown, cross_bundle};
 use crate::{Batches, Call, Function};
 
-/// The lock of a run that is right only while certain hashes are not null.
+/// The lock of a run that is right only while certain hashes are neither null nor zero.
 const CHECKS_HASHES: &str = "checks hashes";
 const MAX_EXPLAIN_LINE_CHARS: usize = 2000;
 
@@ -69,6 +69,7 @@ impl SqlFunction {
         let session = select.session(config(), runtime, &function.abis, now)?;
         let (plan, kinds) = select.plan(&session, &tables).await?;
         let plan = session.optimize(&plan).map_err(problem)?;
+        rebundle_sql::try_calls(&plan, &session).map_err(problem)?;
         let output = Arc::clone(plan.schema().inner());
         check_names(&output, &function.text, &schemas)?;
 

@@ -143,7 +143,7 @@ fn is_spelling_of(expr: &Expr, field: &FieldRef) -> bool {
     match expr {
         Expr::Column(column) => column.name == *field.name(),
         Expr::ScalarFunction(call) if let [argument] = &call.args[..] => {
-            ["lower", "upper", "hex", "unhex"].contains(&call.name())
+            ["lower", "upper", "hex", "unhex", rebundle_abi::CANONICAL_HEX].contains(&call.name())
                 && is_spelling_of(argument, field)
         }
         _ => false,

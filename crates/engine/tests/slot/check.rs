@@ -144,3 +144,28 @@ fn a_transform_is_not_accepted_untried_while_the_store_is_out_of_reach() {
     let problem = slot.check_function(first_row_in_python(), &logs, None, 0).unwrap_err();
     assert_eq!(problem.kind, ProblemKind::Unavailable, "{problem}");
 }
+
+#[test]
+fn a_call_that_fails_on_any_rows_is_refused_at_submit() {
+    let world = World::new();
+    let logs = world.table("logs", &[logs(&Shape { rows: 20, ..Shape::default() })], 500);
+    let mut slot = world.slot();
+    let accepted: Vec<_> = [
+        "string_agg(kind, kind)",
+        "nth_value(id, id ORDER BY id)",
+        "max(date_trunc(kind, to_timestamp(id)))",
+        "max(date_trunc('dya', to_timestamp(id)))",
+        "max(date_bin(INTERVAL '1 day', to_timestamp(id), to_timestamp(id)))",
+        "max(encode(kind, kind))",
+        "max(hex(digest(kind, kind)))",
+        "max(regexp_match(kind, '(a)?' || '(b)')[1])",
+        "string_agg(max(kind), ',') OVER (PARTITION BY block_number ORDER BY max(id) ROWS 1 PRECEDING)",
+    ]
+    .into_iter()
+    .filter(|call| {
+        let sql = format!("SELECT block_number, {call} AS x FROM logs GROUP BY block_number");
+        slot.check(&sql, &[&logs], None, 0).is_ok()
+    })
+    .collect();
+    assert!(accepted.is_empty(), "{accepted:#?}");
+}

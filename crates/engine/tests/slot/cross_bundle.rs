@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray, RecordBatch};
+use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch};
 use rebundle_model::worker_link::Ending;
 
 use crate::data::{Shape, logs};
@@ -53,7 +53,7 @@ fn what_is_tied_to_the_block_or_a_hash_is_accepted() {
         format!("SELECT l.block_number FROM logs l ASOF JOIN txs t MATCH_CONDITION (l.id >= t.id) ON {ON_BLOCK}"),
         format!("SELECT block_number, (SELECT t.id FROM txs t WHERE {ON_HASH}) AS n FROM logs l"),
         format!("SELECT block_number FROM logs l WHERE NOT EXISTS (SELECT 1 FROM txs t WHERE {ON_BLOCK}) OR id = 1"),
-        "SELECT block_number, transaction_hash IN (SELECT transaction_hash FROM txs) AS known FROM logs".into(),
+        "SELECT block_number, transaction_hash IN (SELECT transaction_hash FROM txs WHERE transaction_hash IS NOT NULL) AS known FROM logs".into(),
         format!("WITH t AS (SELECT * FROM txs) SELECT l.block_number FROM t l JOIN t ON {ON_BLOCK}"),
         format!("WITH RECURSIVE l AS (SELECT block_number, id FROM logs UNION ALL SELECT t.block_number, t.id FROM l JOIN txs t ON {ON_BLOCK} AND t.id = l.id + 1) SELECT * FROM l"),
         "WITH t AS (SELECT min(block_number) AS block_number FROM txs GROUP BY transaction_hash) SELECT block_number, count(*) AS n FROM t GROUP BY 1".into(),
@@ -79,6 +79,10 @@ fn what_reaches_across_bundles_is_refused_unless_it_is_meant() {
         (format!("{first} GROUP BY block_number % 10"), "grouped by"),
         (format!("{first} GROUP BY (block_number + 5) / 10"), "grouped by"),
         (format!("{first} GROUP BY (block_number / 100.0)::INT UNSIGNED"), "grouped by"),
+        (format!("{first} GROUP BY block_number::DECIMAL(10, -4)"), "grouped by"),
+        (format!("{first} LEFT JOIN txs t ON {ON_BLOCK} LEFT JOIN logs m ON m.block_number = l.block_number AND m.id = 1 GROUP BY CASE WHEN t.block_number IS NOT NULL THEN m.block_number ELSE l.block_number END"), "grouped by"),
+        (format!("{each} WHERE transaction_hash NOT IN (SELECT transaction_hash FROM txs)"), "a null hash"),
+        ("SELECT block_number, transaction_hash IN (SELECT transaction_hash FROM txs) AS known FROM logs".into(), "a null hash"),
         (format!("{first} GROUP BY ROLLUP (block_number)"), "an aggregate"),
         (format!("{first} GROUP BY GROUPING SETS ((block_number), (kind))"), "grouped by"),
         (format!("{first} LEFT JOIN txs t ON {ON_BLOCK} GROUP BY t.block_number"), "grouped by"),
@@ -130,7 +134,7 @@ fn a_null_hash_that_is_a_groups_only_tie_fails_its_bundle() {
     for sql in [
         "SELECT min(block_number) AS block_number FROM logs KEPT GROUP BY transaction_hash",
         "SELECT block_number, count(*) OVER (PARTITION BY transaction_hash) AS n FROM logs KEPT",
-        "SELECT block_number FROM (SELECT * FROM logs WHERE id > 0) WHERE transaction_hash NOT IN (SELECT transaction_hash FROM txs KEPT)",
+        "SELECT block_number FROM (SELECT * FROM logs KEPT) WHERE transaction_hash NOT IN (SELECT transaction_hash FROM txs WHERE transaction_hash IS NOT NULL)",
         "SELECT l.block_number FROM (SELECT * FROM logs KEPT) l JOIN (SELECT * FROM txs KEPT) t ON l.transaction_hash IS NOT DISTINCT FROM t.transaction_hash",
     ] {
         let (all, some) = (sql.replace("KEPT", ""), sql.replace("KEPT", "WHERE id > 0"));
@@ -143,5 +147,28 @@ fn a_null_hash_that_is_a_groups_only_tie_fails_its_bundle() {
             let run = slot.submit(&sql, &[&logs, &txs]);
             slot.complete(&run, run.all());
         }
+    }
+}
+
+#[test]
+fn a_zero_hash_that_is_a_rows_only_tie_fails_its_bundle() {
+    let world = World::new();
+    let hashes = BinaryArray::from_iter_values([[0; 32], [1; 32]]);
+    let blocks = Int64Array::from(vec![1000, 1001]);
+    let columns: [(_, ArrayRef); 2] =
+        [("block_number", Arc::new(blocks)), ("tx_hash", Arc::new(hashes))];
+    let txs = world.table("txs", &[RecordBatch::try_from_iter(columns).unwrap()], 500);
+    let mut slot = world.slot();
+    slot.per_bundle = false;
+    for sql in [
+        "SELECT min(block_number) AS block_number FROM txs GROUP BY tx_hash BLOCK",
+        "SELECT block_number, count(*) OVER (PARTITION BY hex(tx_hash) BLOCK) AS n FROM txs",
+        "SELECT a.block_number FROM txs a LEFT JOIN txs b USING (tx_hash BLOCK)",
+    ] {
+        let run = slot.submit(&sql.replace("BLOCK", ""), &[&txs]);
+        let Ending::Failed(failure) = slot.attempt(&run, run.all()).ending else { panic!("{sql}") };
+        assert!(failure.cause.starts_with("a zero hash"), "{sql}: {failure:?}");
+        let run = slot.submit(&sql.replace("BLOCK", ", block_number"), &[&txs]);
+        slot.complete(&run, run.all());
     }
 }

@@ -14,8 +14,8 @@ fn a_map_takes_any_text_or_column_for_a_key() {
         (&select("MAP {1: 'one'}[id]"), "null one"),
     ]);
     assert_refused(&[
-        (&select("map_extract(MAP {1: 'one'}, 1.5)"), "another type"),
-        (&select("map([data], [id])['0x22']"), "another type"),
+        (&select("map_extract(MAP {1: 'one'}, 1.5)"), "would change its value"),
+        (&select("map([data], [id])['0x22']"), "would change its value"),
     ]);
 }
 

@@ -211,7 +211,7 @@ fn row_groups_that_statistics_rule_out_are_not_read() {
     let conditions = [
         "id BETWEEN 5999 AND 6000",
         "block_number = 1500 AND n IS NULL",
-        &format!("id = 39999 OR kind > 'swap' OR data > X'ffffffffffff{}'", "00".repeat(26)),
+        &format!("id = 39999 OR kind > 'swap' OR data > X'ffffffffffff{}'", "00".repeat(27)),
     ];
     for (condition, order) in conditions.iter().flat_map(|c| [(c, ""), (c, "ORDER BY 1, 2")]) {
         let text = format!("SELECT block_number, id, data FROM logs WHERE {condition} {order}");

@@ -53,6 +53,24 @@ fn a_query_answers_as_a_table_csv_or_json() {
 }
 
 #[test]
+fn an_answer_keeps_its_values_apart_and_shows_no_error_as_one() {
+    let cluster = with_table();
+    let alike = "query \"select null::text as a, '' as b, ['x, y'] as c, ['x', 'y'] as d\" --csv";
+    let printed = r#","","[""x, y""]","[""x"",""y""]""#;
+    assert_eq!(cluster.ok(alike).stdout, format!("a,b,c,d\n{printed}\n"));
+
+    let namesakes = "query 'select t.n, numbers.n, 0 as n_1 \
+                     from t join numbers using (block_number) where numbers.n = 10'";
+    assert_eq!(cluster.json::<Value>(namesakes), json!([{ "n": 20, "n_2": 10, "n_1": 0 }]));
+
+    for time in ["from_unixtime(1700000000000000)", "[from_unixtime(1700000000000000)]"] {
+        for format in ["", "--csv", "--json"] {
+            cluster.run(&format!("query 'select {time} as x' {format}")).exits(1);
+        }
+    }
+}
+
+#[test]
 fn a_query_reads_each_row_once_when_a_hot_file_is_shared_out() {
     let cluster = Cluster::start("--workers 0");
     let mut rows = 0;

@@ -6,11 +6,9 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
-use datafusion::functions_nested::expr_fn::{array_element, map_extract};
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, lit};
-use regex::Regex;
 
 use super::refuse;
 
@@ -39,10 +37,6 @@ impl FunctionRewrite for OddCalls {
             }) => keep_backslashes(pattern),
             Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
                 ("regexp_like", [_, pattern, ..]) => keep_backslashes(pattern),
-                // It takes only a constant of the keys' very type, which no text is for a table's map.
-                ("get_field", [map, key]) if matches!(map.get_type(schema)?, DataType::Map(..)) => {
-                    expr = array_element(map_extract(map.clone(), key.clone()), lit(1_i64));
-                }
                 _ => return Ok(Transformed::no(expr)),
             },
             _ => return Ok(Transformed::no(expr)),
@@ -82,32 +76,16 @@ fn check(expr: &Expr, schema: &DFSchema) -> Result<()> {
         _ => return Ok(()),
     };
     match (name, &arguments[..]) {
-        ("to_char", [_, format]) if constant(format).is_some_and(|it| !it.contains('%')) => refuse(
-            "a format of `to_char` with no `%`",
-            "write it as for strftime: '%Y-%m-%d %H:%M'",
-        ),
-        // A group that took no part is left out of the list, and the later ones move up.
-        ("regexp_match", [_, pattern, ..])
-            if let Some(Ok(regex)) = constant(pattern).map(Regex::new)
-                && regex.static_captures_len() != Some(regex.captures_len()) =>
+        // It would be taken for zero.
+        ("lag" | "lead", [_, by, ..])
+            if super::coercion::constant(by).is_some_and(|it| it.is_null()) =>
         {
-            let hint = "write `(x?)` for `(x)?`, and `(a|b)` for `(a)|(b)`";
-            refuse("a group of `regexp_match` that a match may leave out", hint)
+            refuse(format!("a null offset of `{name}`"), "give a number of rows")
         }
         ("generate_series" | "range", [start, _, step])
             if let Some(ScalarValue::IntervalMonthDayNano(Some(step))) = step.as_literal() =>
         {
             check_step(start, *step, schema)
-        }
-        // The key is cast to the map's: 1.5 to 1, and '0x22' to the bytes of its characters.
-        ("get_field" | "map_extract", [map, key])
-            if let DataType::Map(entries, _) = map.get_type(schema)?
-                && let DataType::Struct(parts) = entries.data_type()
-                && let (keys, key) = (parts[0].data_type(), key.get_type(schema)?)
-                && (keys.is_floating(), keys.is_binary())
-                    != (key.is_floating(), key.is_binary()) =>
-        {
-            refuse("a key of another type than its map's", "cast it, and write bytes as `0xa0b8`")
         }
         // The total wraps around, after 292 years if it counts nanoseconds.
         ("sum" | "avg", [value])

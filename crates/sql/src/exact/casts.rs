@@ -3,13 +3,15 @@
 //! Arrow casts between numbers and times by their storage. A block's timestamp in seconds would be
 //! read as days or nanoseconds, and `timestamp > DATE '2024-01-01'` would be true of every block.
 
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, FieldRef, TimeUnit};
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::Transformed;
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, cast};
 
 use super::refuse;
 
@@ -41,12 +43,41 @@ impl FunctionRewrite for RefuseUnclearCasts {
                 let value = value.human_display().to_string();
                 refuse(format!("taking `{value:.80}`, {what}"), hint)
             }
-            None => Ok(Transformed::no(expr)),
+            None => Ok(with_times_as_text(expr, schema)),
         }
     }
 }
 
-fn objection(from: &DataType, to: &DataType) -> Option<(&'static str, &'static str)> {
+/// In the text of a list or a struct, a time that cannot be shown would be the text of that error.
+/// A cast of the times alone fails.
+fn with_times_as_text(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> {
+    fn replaced(ty: &DataType) -> DataType {
+        let field =
+            |it: &FieldRef| Arc::new(it.as_ref().clone().with_data_type(replaced(it.data_type())));
+        match ty {
+            DataType::List(item) => DataType::List(field(item)),
+            DataType::LargeList(item) => DataType::LargeList(field(item)),
+            DataType::FixedSizeList(item, len) => DataType::FixedSizeList(field(item), *len),
+            DataType::Map(entries, sorted) => DataType::Map(field(entries), *sorted),
+            DataType::Struct(fields) => DataType::Struct(fields.iter().map(field).collect()),
+            _ if ty.is_temporal() => DataType::Utf8,
+            _ => ty.clone(),
+        }
+    }
+    if let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) =
+        &mut expr
+        && field.data_type().is_string()
+        && let Ok(from) = value.get_type(schema)
+        && from.is_nested()
+        && replaced(&from) != from
+    {
+        **value = cast(std::mem::take(value), replaced(&from));
+        return Transformed::yes(expr);
+    }
+    Transformed::no(expr)
+}
+
+pub fn objection(from: &DataType, to: &DataType) -> Option<(&'static str, &'static str)> {
     use DataType::*;
     match (from, to) {
         // DataFusion plans `BIGINT::TIMESTAMP` by way of this.

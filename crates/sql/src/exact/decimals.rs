@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
@@ -18,7 +18,7 @@ use datafusion::sql::sqlparser::ast;
 use super::order::compared;
 
 /// The functions that give their arguments one type.
-const UNIFYING: [&str; 6] = ["coalesce", "greatest", "least", "nullif", "nvl", "nvl2"];
+const UNIFYING: [&str; 4] = ["coalesce", "greatest", "least", "nullif"];
 
 /// Any number with this many digits can be told from the double that is nearest to it.
 const DOUBLE_DIGITS: usize = f64::DIGITS as usize;
@@ -72,7 +72,8 @@ impl FunctionRewrite for DecimalLiterals {
                 }
             }
             Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) | Expr::Case(_) => {
-                let changed = unify(compared(&mut expr), schema);
+                let changed =
+                    unify(compared(&mut expr), schema) | widen(compared(&mut expr), schema);
                 return Ok(Transformed::new_transformed(expr, changed));
             }
             _ => return Ok(Transformed::no(expr)),
@@ -100,8 +101,36 @@ fn unify(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
     true
 }
 
+/// Gives the operands of a comparison a type that holds them all, where DataFusion's would not: a
+/// `FLOAT` beside an integer, or a decimal beside a longer constant. Whether it had to.
+fn widen(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+    let types: Vec<_> = operands.iter().filter_map(|it| it.get_type(schema).ok()).collect();
+    let digits = |(operand, ty): (&&mut Expr, &DataType)| match ty {
+        DataType::Decimal128(digits, scale @ 0..) => {
+            Some((operand.any_column_refs(), digits.saturating_sub(*scale as u8), *scale as u8))
+        }
+        _ => None,
+    };
+    let decimals: Vec<_> = operands.iter().zip(&types).filter_map(digits).collect();
+    let scale = decimals.iter().map(|it| it.2).max().unwrap_or(0);
+    let is_too_long =
+        |&(varies, whole, _): &(bool, u8, u8)| !varies && whole + scale > DECIMAL128_MAX_PRECISION;
+    let wide = if types.contains(&DataType::Float32) && types.iter().any(DataType::is_integer) {
+        DataType::Float64
+    } else if decimals.iter().any(is_too_long) && !types.iter().any(DataType::is_floating) {
+        DataType::Decimal256(DECIMAL256_MAX_PRECISION, scale as i8)
+    } else {
+        return false;
+    };
+    if !types.iter().all(|ty| ty.is_numeric() || ty.is_null()) {
+        return false;
+    }
+    operands.into_iter().for_each(|it| *it = cast(std::mem::take(it), wide.clone()));
+    true
+}
+
 /// In the narrowest type that holds `number`, if one does.
-fn as_decimal(number: &str) -> Option<Expr> {
+pub fn as_decimal(number: &str) -> Option<Expr> {
     let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let scale = i8::try_from(fraction.len()).ok()?.checked_sub(exponent.parse().ok()?)?;

@@ -2,7 +2,7 @@
 //!
 //! DataFusion moves down any condition whose columns allow that. Below a total, a false
 //! `HAVING (SELECT ...) > 0` would leave a row of nulls, and `HAVING random() < 0.1` would sample
-//! rows and not groups.
+//! rows and not groups. Below a join to trusted tokens, another token's amount could overflow.
 
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use rebundle_abi::can_overflow;
 
 use crate::size;
 
@@ -59,7 +60,13 @@ impl OptimizerRule for PushSafeFilters {
 fn stays_above(condition: &Expr, node: &LogicalPlan) -> bool {
     match node {
         LogicalPlan::Aggregate(_) => condition.is_volatile() || !condition.any_column_refs(),
-        LogicalPlan::Join(_) | LogicalPlan::Unnest(_) => condition.is_volatile(),
+        LogicalPlan::Join(join) => {
+            let columns = condition.column_refs();
+            let is_of = |side: &LogicalPlan| columns.iter().all(|it| side.schema().has_column(it));
+            condition.is_volatile()
+                || can_overflow(condition) && (is_of(&join.left) || is_of(&join.right))
+        }
+        LogicalPlan::Unnest(_) => condition.is_volatile(),
         _ => false,
     }
 }

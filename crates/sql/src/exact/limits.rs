@@ -1,18 +1,16 @@
 //! Fails a function that is given a value beyond its reach, where it would give null or an infinity.
 
-use std::sync::Arc;
-
 use arrow::array::{Array, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, FieldRef, Float64Type};
+use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, exec_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
-use datafusion::logical_expr::{
-    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-};
+use datafusion::logical_expr::{ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF};
+
+use super::wrapped::Around;
 
 /// Each gives an ordinary value for any ordinary arguments that it can take.
 const WATCHED: [&str; 2] = ["date_part", "round"];
@@ -34,7 +32,7 @@ impl FunctionRewrite for WatchLimits {
     ) -> Result<Transformed<Expr>> {
         match &mut expr {
             Expr::ScalarFunction(call) if WATCHED.contains(&call.name()) => {
-                call.func = Arc::new(Watched(Arc::clone(&call.func)).into());
+                call.func = Watched.wrap(&call.func);
                 Ok(Transformed::yes(expr))
             }
             _ => Ok(Transformed::no(expr)),
@@ -43,36 +41,16 @@ impl FunctionRewrite for WatchLimits {
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Watched(Arc<ScalarUDF>);
+struct Watched;
 
-impl ScalarUDFImpl for Watched {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn signature(&self) -> &Signature {
-        self.0.signature()
-    }
-
-    fn is_strict(&self) -> bool {
-        self.0.inner().is_strict()
-    }
-
-    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        self.0.return_type(arguments)
-    }
-
-    fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
-        self.0.return_field_from_args(arguments)
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+impl Around for Watched {
+    fn invoke(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let (mut arguments, rows) = (call.args.clone(), call.number_rows);
-        let result = self.0.invoke_with_args(call)?;
+        let result = function.invoke_with_args(call)?;
         let mut lost = odd_rows(&result, rows)?;
         while !lost.is_empty() {
             let Some(argument) = arguments.pop() else {
-                return exec_err!("a value is too large for `{}`", self.name());
+                return exec_err!("a value is too large for `{}`", function.name());
             };
             let odd = odd_rows(&argument, rows)?;
             lost.retain(|row| odd.binary_search(row).is_err());

@@ -3,35 +3,44 @@
 //! Each module says what it puts right. They act on a query's [`text`], as [`rules`] of its session,
 //! or on its first [`plan`]. Each has a [`Patch`], and a test that DataFusion still needs it.
 
+mod arguments;
 mod calls;
 mod cast_names;
 mod casts;
+mod coercion;
 mod comparisons;
 mod correlated;
 mod decimals;
 mod division;
+mod doubles;
 mod fields;
 mod filters;
 mod frames;
 mod grouping;
 mod implied_keys;
+mod integers;
 mod limits;
 mod lookups;
 mod merges;
 mod null_keys;
 mod order;
 mod overflow;
+mod products;
+mod qualifiers;
 mod ranges;
 mod shorthands;
+mod sort_inputs;
 mod sort_names;
 mod subqueries;
 mod survey;
 mod ties;
 mod times;
+mod trials;
 mod try_casts;
 mod twins;
 mod unnest_names;
 mod unordered;
+mod wrapped;
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -42,6 +51,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::planner::ExprPlanner;
 use datafusion::optimizer::analyzer::function_rewrite::ApplyFunctionRewrites;
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::optimizer::{AnalyzerRule, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::join_selection::JoinSelection;
@@ -49,28 +59,35 @@ use datafusion::prelude::SessionContext;
 use datafusion::sql::sqlparser::ast;
 use rebundle_model::Problem;
 
+use self::arguments::SecondArguments;
 use self::calls::OddCalls;
 use self::casts::RefuseUnclearCasts;
+use self::coercion::{MarkWrittenCasts, RefuseLossyCoercion};
 use self::comparisons::spell_out;
 use self::correlated::RefuseFalseJoins;
 use self::decimals::{DecimalLiterals, keep_long_numbers};
 use self::division::{WholeQuotients, widened_columns};
+use self::doubles::ExactDoubles;
 use self::fields::quote_field_names;
 use self::filters::PushSafeFilters;
 use self::frames::ExactFrames;
 pub use self::frames::LISTING;
 use self::grouping::NamedGroupingKeys;
+use self::integers::AnyIntegers;
 use self::limits::WatchLimits;
 use self::merges::EnsureWithoutMerges;
 use self::null_keys::ExtractSafeKeys;
 use self::order::OneOrder;
 use self::overflow::{CheckedOperators, WideSums};
+use self::products::DecimalProducts;
 use self::ranges::WideRanges;
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
 };
 use self::ties::{NameTies, check_outer_columns};
-use self::times::WholeTimes;
+use self::times::{RefuseZonelessTimes, WholeTimes};
+use self::trials::TryAccumulators;
+pub use self::trials::try_calls;
 use self::try_casts::KeepTryCasts;
 use self::unordered::UnorderedJoins;
 use crate::errors::{problem, unsupported};
@@ -83,6 +100,10 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     }
     if patches.has(Patch::Shorthands) {
         shorthands::write_out(query)?;
+    }
+    // The fields that it finds are quoted next.
+    if patches.has(Patch::Qualifiers) {
+        qualifiers::keep_apart(query)?;
     }
     if patches.has(Patch::FieldNames) {
         let _ = ast::visit_expressions_mut(query, quote_field_names);
@@ -110,6 +131,9 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     }
     if patches.has(Patch::Survey) {
         survey::survey(query)?;
+    }
+    if patches.has(Patch::SortInputs) {
+        sort_inputs::mark_inputs(query);
     }
     Ok(())
 }
@@ -143,14 +167,25 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
         let sorts = physical.iter().position(|rule| rule.name() == EnsureWithoutMerges.name());
         physical[sorts.expect("it is an allowed rule")] = Arc::new(EnsureWithoutMerges);
     }
+    physical.push(Arc::new(TryAccumulators));
     let mut state = SessionStateBuilder::from(state)
         .with_optimizer_rules(rules)
         .with_physical_optimizer_rules(physical);
     if patches.has(Patch::OneOrder) {
         state = state.with_query_planner(Arc::new(OneOrder));
     }
+    let analyzer = &mut state.analyzer().as_mut().expect("a session has one").rules;
+    let coercion = analyzer.iter().position(|rule| rule.name() == TypeCoercion::new().name());
+    let coercion = coercion.expect("it is an allowed rule");
+    let before = patches.keep::<Rewrite>([
+        (Patch::WholeTimes, Arc::new(RefuseZonelessTimes) as _),
+        (Patch::LossyCoercion, Arc::new(MarkWrittenCasts) as _),
+    ]);
+    analyzer.insert(coercion, Arc::new(ApplyFunctionRewrites::new(before)));
     let mut state = state.build();
     for planner in patches.keep::<Arc<dyn ExprPlanner>>([
+        (Patch::AnyIntegers, Arc::new(AnyIntegers) as _),
+        (Patch::SortInputs, Arc::new(sort_inputs::SortInputs) as _),
         (Patch::WholeQuotients, Arc::new(WholeQuotients) as _),
         (Patch::WholeTimes, Arc::new(WholeTimes) as _),
     ]) {
@@ -158,6 +193,7 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     }
     for before_coercion in patches.keep::<Rewrite>([
         (Patch::WholeTimes, Arc::new(WholeTimes) as _),
+        (Patch::ExactDoubles, Arc::new(ExactDoubles) as _),
         (Patch::OddCalls, Arc::new(OddCalls) as _),
         (Patch::DecimalLiterals, Arc::new(DecimalLiterals) as _),
     ]) {
@@ -177,13 +213,16 @@ fn after_coercion(patches: &Patches) -> Vec<Analyzer> {
     };
     let rule = |patch, rule: Analyzer| patches.keep([(patch, rule)]);
     [
+        rewrites(vec![(Patch::LossyCoercion, Arc::new(RefuseLossyCoercion))]),
         rule(Patch::FalseJoins, Arc::new(RefuseFalseJoins)),
         rule(Patch::GroupingKeys, Arc::new(NamedGroupingKeys)),
         rewrites(vec![
             (Patch::UnclearCasts, Arc::new(RefuseUnclearCasts)),
             (Patch::CheckedOperators, Arc::new(CheckedOperators)),
             (Patch::DecimalLiterals, Arc::new(DecimalLiterals)),
+            (Patch::DecimalProducts, Arc::new(DecimalProducts)),
             (Patch::WatchLimits, Arc::new(WatchLimits)),
+            (Patch::SecondArguments, Arc::new(SecondArguments)),
             (Patch::TryCasts, Arc::new(KeepTryCasts)),
         ]),
         rule(Patch::WideSums, Arc::new(WideSums)),
@@ -206,6 +245,9 @@ pub fn plan(
 ) -> Result<LogicalPlan, Problem> {
     if patches.has(Patch::OuterColumns) {
         check_outer_columns(&plan, query).map_err(problem)?;
+    }
+    if patches.has(Patch::LossyCoercion) {
+        coercion::check_unions(&plan).map_err(problem)?;
     }
     if patches.has(Patch::SecondDraws) {
         refuse_second_draws(&plan)?;

@@ -4,10 +4,12 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::sql::planner::IdentNormalizer;
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    Distinct, ExcludeSelectItem, Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr,
-    Ident, JoinOperator, NullTreatment, ObjectNamePart, ReplaceSelectElement, Select, SelectFlavor,
-    SelectItem, SelectItemQualifiedWildcardKind, Statement, Value, VisitMut, VisitorMut,
+    CaseWhen, Distinct, ExcludeSelectItem, Expr, FunctionArg, FunctionArgExpr,
+    FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, JoinOperator, NullTreatment,
+    ObjectNamePart, ReplaceSelectElement, Select, SelectFlavor, SelectItem,
+    SelectItemQualifiedWildcardKind, Statement, Value, VisitMut, VisitorMut,
     WildcardAdditionalOptions,
 };
 use rebundle_model::Problem;
@@ -54,8 +56,9 @@ impl VisitorMut for Shorthands {
         ControlFlow::Continue(())
     }
 
-    /// `any_value` would ignore its `ORDER BY`.
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Problem> {
+        null_tests(expr);
+        // `any_value` would ignore its `ORDER BY`.
         if let Expr::Function(call) = expr
             && let [ObjectNamePart::Identifier(name)] = &mut call.name.0[..]
             && name.value.eq_ignore_ascii_case("any_value")
@@ -66,6 +69,44 @@ impl VisitorMut for Shorthands {
             call.null_treatment.get_or_insert(NullTreatment::IgnoreNulls);
         }
         ControlFlow::Continue(())
+    }
+}
+
+/// These choose their types by rules of their own, which make a `FLOAT` of two kinds of integer.
+fn null_tests(expr: &mut Expr) {
+    let Expr::Function(call) = expr else { return };
+    let ([ObjectNamePart::Identifier(name)], FunctionArguments::List(list)) =
+        (&mut call.name.0[..], &mut call.args)
+    else {
+        return;
+    };
+    use {FunctionArg::Unnamed, FunctionArgExpr::Expr as Plain};
+    let is_bare = call.over.is_none()
+        && call.filter.is_none()
+        && list.duplicate_treatment.is_none()
+        && list.clauses.is_empty();
+    // Beside it, anything becomes text.
+    let is_word = |argument: &FunctionArg| {
+        matches!(argument, Unnamed(Plain(Expr::Value(it)))
+            if matches!(&it.value, Value::SingleQuotedString(text) if text.parse::<f64>().is_err()))
+    };
+    match (name.value.to_lowercase().as_str(), &mut list.args[..]) {
+        ("ifnull" | "nvl", both @ [_, _]) if !both.iter().any(is_word) => {
+            name.value = "coalesce".into()
+        }
+        ("nvl2", [Unnamed(Plain(tested)), Unnamed(Plain(result)), Unnamed(Plain(other))])
+            if is_bare =>
+        {
+            let condition = Expr::IsNotNull(Box::new(Expr::Nested(Box::new(tested.clone()))));
+            *expr = Expr::Case {
+                case_token: AttachedToken::empty(),
+                end_token: AttachedToken::empty(),
+                operand: None,
+                conditions: vec![CaseWhen { condition, result: result.clone() }],
+                else_result: Some(Box::new(other.clone())),
+            };
+        }
+        _ => {}
     }
 }
 

@@ -24,6 +24,14 @@ impl Visitor for Survey {
     }
 
     fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<Problem> {
+        for item in &select.projection {
+            refuse_if(
+                matches!(item, SelectItem::ExprWithAlias { alias, .. } if alias.quote_style.is_none()
+                    && ["isnull", "notnull"].contains(&&*alias.value.to_lowercase())),
+                "ISNULL or NOTNULL after a value",
+                "write IS NULL or IS NOT NULL; as a name it goes in double quotes",
+            )?;
+        }
         let star = select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_)));
         select.from.iter().try_for_each(|tables| check_joins(tables, star))
     }

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, SchemaError, schema_err};
+use datafusion::common::{Column, ExprSchema, SchemaError, schema_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::{
     conjunction, find_out_reference_exprs, merge_schema, split_conjunction,
@@ -148,6 +148,9 @@ pub fn check_outer_columns(plan: &LogicalPlan, text: &ast::Statement) -> Result<
                 return schema_err!(SchemaError::AmbiguousReference { field });
             }
         }
+        if let LogicalPlan::Join(join) = node {
+            check_lateral_types(&join.left, &join.right)?;
+        }
         node.apply_subqueries(|subquery| {
             subquery.apply_children(|inner| {
                 inner.apply(|node| {
@@ -167,6 +170,28 @@ pub fn check_outer_columns(plan: &LogicalPlan, text: &ast::Statement) -> Result<
         })
     })
     .map(drop)
+}
+
+/// Of two tables with one name, DataFusion gives a `LATERAL` subquery the rows of the nearer, and
+/// the types of the one further out.
+fn check_lateral_types(left: &LogicalPlan, right: &LogicalPlan) -> Result<()> {
+    let subquery = match right {
+        LogicalPlan::SubqueryAlias(alias) => return check_lateral_types(left, &alias.input),
+        LogicalPlan::Subquery(subquery) => subquery,
+        _ => return Ok(()),
+    };
+    for used in &subquery.outer_ref_columns {
+        if let Expr::OuterReferenceColumn(field, column) = used
+            && let Ok(nearer) = left.schema().field_from_column(column)
+            && nearer.data_type() != field.data_type()
+        {
+            return refuse(
+                format!("`{column}` under LATERAL, where a table further out has the same name"),
+                "give one of the two tables another alias",
+            );
+        }
+    }
+    Ok(())
 }
 
 fn outer_columns(node: &LogicalPlan) -> impl Iterator<Item = Column> {

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit};
 use arrow::temporal_conversions::NANOSECONDS;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
@@ -10,6 +10,8 @@ use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{Expr, ExprSchemable, cast};
 use datafusion::sql::sqlparser::ast::BinaryOperator::{Minus, Plus};
+
+use super::refuse;
 
 /// Seconds to the microsecond, which is what a table stores.
 const SECONDS: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 6);
@@ -78,4 +80,52 @@ impl FunctionRewrite for WholeTimes {
         }
         Ok(Transformed::yes(expr))
     }
+}
+
+/// Runs before type coercion. `AT TIME ZONE` casts its operand to a time of that zone.
+#[derive(Debug)]
+pub struct RefuseZonelessTimes;
+
+impl FunctionRewrite for RefuseZonelessTimes {
+    fn name(&self) -> &str {
+        "refuse_zoneless_times"
+    }
+
+    fn rewrite(
+        &self,
+        expr: Expr,
+        schema: &DFSchema,
+        _: &ConfigOptions,
+    ) -> Result<Transformed<Expr>> {
+        let Expr::ScalarFunction(call) = &expr else { return Ok(Transformed::no(expr)) };
+        let ("timezone", [zone, time]) = (call.name(), &call.args[..]) else {
+            return Ok(Transformed::no(expr));
+        };
+        let is_utc = |zone: &str| {
+            ["utc", "etc/utc", "gmt", "+00:00", "+00"].contains(&&*zone.to_lowercase())
+        };
+        let is_utc = zone.as_literal().and_then(|it| it.try_as_str()?).is_some_and(is_utc);
+        let shown = time.human_display().to_string();
+        match time.get_type(schema)? {
+            DataType::Timestamp(_, Some(_)) | DataType::Null => Ok(Transformed::no(expr)),
+            ty if ty.is_numeric() => refuse(
+                format!("taking `{shown:.80}`, a number, for a date or a time"),
+                "write `to_timestamp(x)` for seconds since 1970",
+            ),
+            _ if is_utc || is_local(time) => Ok(Transformed::no(expr)),
+            // It would be read as that zone's clock, as in PostgreSQL, where a table means UTC.
+            _ => refuse(
+                format!("AT TIME ZONE on `{shown:.80}`, which has no zone"),
+                "write `x AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo'` for the local time of a UTC \
+                 one, or `to_timestamp(x::TEXT || ' Asia/Tokyo')` for the instant of a local one",
+            ),
+        }
+    }
+}
+
+/// Whether `time` is made from a zone's clock, as in `date_trunc('day', x AT TIME ZONE ...)`.
+fn is_local(time: &Expr) -> bool {
+    let is_zoned =
+        |it: &Expr| Ok(matches!(it, Expr::ScalarFunction(call) if call.name() == "timezone"));
+    time.exists(is_zoned).expect("the search cannot fail")
 }

@@ -14,7 +14,8 @@ use rebundle_model::schema::Columns;
 use rebundle_model::{Problem, UnixMillis};
 use rebundle_sql::{Select, Table, problem};
 
-const TABLES: [(&str, &str); 4] = [
+const TABLES: [(&str, &str); 5] = [
+    ("staging.blocks", "(VALUES (7, 1)) v(block_number, gas)"),
     ("blocks", "(VALUES (7, 100), (8, 200), (9, 300)) v(block_number, gas)"),
     (
         "txs",

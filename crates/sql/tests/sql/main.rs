@@ -1,8 +1,11 @@
 //! The dialect, on small tables in memory.
 
 mod allowed;
+mod coercion;
+mod doubles;
 mod generated;
 mod harness;
+mod names;
 mod patches;
 mod size;
 mod spill;

@@ -9,6 +9,17 @@ use crate::harness::{agrees, answer};
 fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
     const REFUSED: &str = "error: not supported";
     match patch {
+        Patch::AnyIntegers => (
+            "SELECT from_unixtime(60::BIGINT UNSIGNED)::TIME",
+            "00:01:00",
+            "error: Failed to coerce",
+        ),
+        Patch::LossyCoercion => {
+            ("SELECT lag(gas, 1, 0.5) OVER () FROM blocks", REFUSED, "0 100 200")
+        }
+        Patch::SecondArguments => {
+            ("SELECT substr('abc', -gas / 100) FROM blocks", "abc bc c", "abc abc abc")
+        }
         Patch::CastNames => (
             "SELECT sum(gas) AS a, sum(gas::DOUBLE) AS b FROM blocks",
             "600|600.0",
@@ -20,6 +31,16 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "-16",
         ),
         Patch::DecimalLiterals => ("SELECT '1.1'::DECIMAL(38, 18) >= 1.1", "true", "false"),
+        Patch::DecimalProducts => (
+            "SELECT r * 0 <> 1 FROM (SELECT dense_rank() OVER (ORDER BY gas) AS r FROM blocks)",
+            "true true true",
+            "error: Invalid argument error: Invalid comparison",
+        ),
+        Patch::ExactDoubles => (
+            "SELECT floor(9007199254740793 + gas)::BIGINT FROM blocks WHERE gas = 200",
+            "error: `floor` of integers",
+            "9007199254740992",
+        ),
         Patch::ExactFrames => (
             "SELECT sum(x) OVER (ORDER BY k ROWS CURRENT ROW) FROM (VALUES (1, 1e30), (2, 1.0), (3, 2.0)) v(k, x)",
             "1.0 1e30 2.0",
@@ -73,12 +94,22 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "200 300",
             "200 300 null",
         ),
-        Patch::OddCalls => ("SELECT regexp_match('b', '(a)?(b)')", REFUSED, "[b]"),
+        Patch::OddCalls => {
+            ("SELECT (array_agg(DISTINCT tx ORDER BY tx))[2] FROM txs", REFUSED, "0")
+        }
         Patch::OneOrder => ("SELECT INTERVAL '1000 hours' > INTERVAL '1 day'", "true", "false"),
         Patch::OuterColumns => (
             "SELECT gas FROM blocks WHERE EXISTS (SELECT 1 FROM events, calls WHERE block_number = 7)",
             "error: more than one column",
             "100",
+        ),
+        Patch::Qualifiers => {
+            ("SELECT other.blocks.gas FROM blocks", "error: there is no column", "100 200 300")
+        }
+        Patch::SortInputs => (
+            "SELECT -gas AS gas FROM blocks ORDER BY gas + 0 LIMIT 1",
+            "error: more than one column",
+            "-300",
         ),
         Patch::SafeFilters => {
             ("SELECT max(gas) FROM blocks HAVING (SELECT count(*) FROM txs) > 9", "", "null")

@@ -163,3 +163,29 @@ async fn a_lateral_group_is_not_repeated_for_each_value_that_ties_it() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn a_lateral_subquery_takes_no_type_from_a_namesake_further_out() {
+    let sql = |alias: &str| {
+        format!(
+            "SELECT count(*) FROM blocks {alias} JOIN (SELECT z FROM \
+             (SELECT block_number::INT AS block_number FROM txs) l CROSS JOIN LATERAL \
+             (SELECT gas AS z FROM blocks c WHERE c.block_number / 2 = l.block_number / 2) g) a \
+             ON z = gas"
+        )
+    };
+    expect(&[
+        (&sql("b"), "6"),
+        (&sql("l"), "error: not supported: `l.block_number` under LATERAL"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_condition_that_can_overflow_sees_only_the_rows_that_a_join_keeps() {
+    let (over, kept) =
+        ("to_uint256(pool) - to_uint256(11) > 0", "(SELECT pool + 1 AS p FROM calls)");
+    let join = format!("SELECT DISTINCT pool FROM events JOIN {kept} k ON p = pool WHERE {over}");
+    let semi = format!("SELECT pool FROM events WHERE pool IN {kept} AND {over}");
+    expect(&[(&join, "12"), (&semi, "12")]).await;
+}

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, MapArray, RecordBatch, StructArray};
-use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::array::{Array, ArrayRef, AsArray, MapArray, RecordBatch, StringArray, StructArray};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields};
 use arrow::error::ArrowError;
 use arrow::json::writer::{
     Encoder, EncoderFactory, EncoderOptions, JsonArray, NullableEncoder, make_encoder,
@@ -29,9 +29,10 @@ impl Answer {
             && let Some(batch) = self.next().await?
         {
             let wanted = batch.num_rows().min(most_rows + 1 - rows.len());
-            let batch = as_text(&batch.slice(0, wanted), |_| true)?;
-            let columns = batch.columns().iter().map(|column| column.as_string::<i32>());
-            let cells: Vec<Vec<_>> = columns.map(|column| column.iter().collect()).collect();
+            let batch = batch.slice(0, wanted);
+            let columns =
+                batch.columns().iter().map(|it| to_text(it)).collect::<Result<Vec<_>, _>>()?;
+            let cells: Vec<Vec<_>> = columns.iter().map(|column| column.iter().collect()).collect();
             let row = |row: usize| cells.iter().map(|cells| cells[row].map(Into::into)).collect();
             rows.extend((0..wanted).map(row));
         }
@@ -40,27 +41,37 @@ impl Answer {
         Ok(Preview { columns, rows, has_more })
     }
 
+    /// A null is nothing and an empty text is `""`, as in PostgreSQL. Lists, structs and maps are JSON.
     pub async fn write_csv(mut self, mut out: impl std::io::Write) -> anyhow::Result<()> {
-        // An answer without rows still has its header.
-        let mut next = Some(RecordBatch::new_empty(self.0.schema()));
-        let mut header = true;
-        while let Some(batch) = next {
-            let mut writer = arrow::csv::WriterBuilder::new().with_header(header).build(Vec::new());
-            writer.write(&as_text(&batch, |ty| ty.is_binary() || ty.is_nested())?)?;
-            out.write_all(&writer.into_inner())?;
-            (next, header) = (self.next().await?, false);
+        let mut text = String::new();
+        csv_line(self.0.schema().fields().iter().map(|it| Some(it.name().as_str())), &mut text);
+        out.write_all(text.as_bytes())?;
+        while let Some(batch) = self.next().await? {
+            let fields = batch.schema_ref().fields().iter().zip(batch.columns());
+            let columns = fields.map(csv_cells).collect::<Result<Vec<_>, _>>()?;
+            text.clear();
+            for row in 0..batch.num_rows() {
+                csv_line(
+                    columns.iter().map(|it| it.is_valid(row).then(|| it.value(row))),
+                    &mut text,
+                );
+            }
+            out.write_all(text.as_bytes())?;
         }
         Ok(())
     }
 
-    /// A list of objects.
+    /// A list of objects. A column with the name of an earlier one gets a number after it.
     pub async fn write_json(mut self, mut out: impl std::io::Write) -> anyhow::Result<()> {
         let builder = arrow::json::WriterBuilder::new()
             .with_explicit_nulls(true)
             .with_encoder_factory(Arc::new(JsonText));
+        let names = unique_names(self.0.schema().fields());
         let mut writer = builder.build::<_, JsonArray>(Vec::new());
         while let Some(batch) = self.next().await? {
-            writer.write(&batch)?;
+            writer.write(&RecordBatch::try_from_iter(
+                names.iter().zip(batch.columns().iter().cloned()),
+            )?)?;
             out.write_all(&std::mem::take(writer.get_mut()))?;
         }
         writer.finish()?;
@@ -73,19 +84,55 @@ impl Answer {
     }
 }
 
-/// Turns the columns of the `chosen` types into text.
-fn as_text(batch: &RecordBatch, chosen: fn(&DataType) -> bool) -> Result<RecordBatch, ArrowError> {
-    let convert = |column: &ArrayRef| -> Result<ArrayRef, ArrowError> {
-        Ok(if chosen(column.data_type()) { Arc::new(to_text(column)?) } else { column.clone() })
+fn csv_cells((field, column): (&FieldRef, &ArrayRef)) -> Result<StringArray, ArrowError> {
+    if !column.data_type().is_nested() {
+        return to_text(column);
+    }
+    let options = EncoderOptions::default()
+        .with_explicit_nulls(true)
+        .with_encoder_factory(Arc::new(JsonText));
+    let mut encoder = make_encoder(field, column, &options)?;
+    let cell = |row| {
+        column.is_valid(row).then(|| {
+            let mut json = Vec::new();
+            encoder.encode(row, &mut json);
+            String::from_utf8(json).expect("JSON is UTF-8")
+        })
     };
-    let columns = batch.columns().iter().map(convert).collect::<Result<Vec<_>, _>>()?;
-    RecordBatch::try_from_iter(
-        batch.schema().fields().iter().map(|field| field.name()).zip(columns),
-    )
+    Ok((0..column.len()).map(cell).collect())
+}
+
+/// The writers of Arrow and of the `csv` crate cannot quote an empty text and leave a null bare.
+fn csv_line<'a>(cells: impl Iterator<Item = Option<&'a str>>, out: &mut String) {
+    for (at, cell) in cells.enumerate() {
+        out.push_str(if at == 0 { "" } else { "," });
+        match cell {
+            Some(text) if text.is_empty() || text.contains([',', '"', '\r', '\n']) => {
+                out.extend(["\"", &text.replace('"', "\"\""), "\""]);
+            }
+            _ => out.extend(cell),
+        }
+    }
+    out.push('\n');
+}
+
+fn unique_names(fields: &Fields) -> Vec<String> {
+    let mut names = Vec::<String>::new();
+    for name in fields.iter().map(|field| field.name()) {
+        let mut numbered = (1..).map(|number| format!("{name}_{number}"));
+        names.push(match names.contains(name) {
+            false => name.clone(),
+            true => numbered
+                .find(|it| !names.contains(it) && fields.find(it).is_none())
+                .expect("the numbers have no end"),
+        });
+    }
+    names
 }
 
 /// Makes text of what JSON lacks, at any depth: bytes, NaN, infinities and keys that are not text.
-/// Decimals too, since many readers would round them.
+/// Decimals too, since many readers would round them, and times, for which Arrow would write its
+/// errors as values.
 #[derive(Debug)]
 struct JsonText;
 
@@ -97,7 +144,7 @@ impl EncoderFactory for JsonText {
         options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         let rows = match array.data_type() {
-            ty if ty.is_binary() || ty.is_decimal() || ty.is_floating() => {
+            ty if ty.is_binary() || ty.is_decimal() || ty.is_floating() || ty.is_temporal() => {
                 let encode = |text: &str| {
                     let is_number =
                         ty.is_floating() && text.ends_with(|it: char| it.is_ascii_digit());

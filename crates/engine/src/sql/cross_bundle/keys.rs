@@ -3,6 +3,7 @@
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, JoinType};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
+use rebundle_abi::{CANONICAL_HEX, ORDER_GUARD};
 use rebundle_model::BUNDLE_BLOCKS;
 
 /// In lower case and without `_`. Others, such as `parent_hash`, may name another bundle's rows.
@@ -100,10 +101,16 @@ impl Keys {
             Expr::Alias(alias) => of(&alias.expr),
             Expr::Column(column) => *self.columns.get(schema.maybe_index_of_column(column)?)?,
             Expr::Cast(cast) => {
-                let to = cast.field.data_type();
-                let keeps_apart =
-                    to.is_integer() || to.is_decimal() || to.is_string() || to.is_binary();
-                of(&cast.expr).filter(|_| keeps_apart || *to == DataType::Float64)
+                let keeps_apart = match cast.field.data_type() {
+                    DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => *scale >= 0,
+                    to => {
+                        to.is_integer()
+                            || to.is_string()
+                            || to.is_binary()
+                            || *to == DataType::Float64
+                    }
+                };
+                of(&cast.expr).filter(|_| keeps_apart)
             }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
                 Operator::Divide if expr.get_type(schema).ok()?.is_integer() => quotient(expr),
@@ -115,20 +122,29 @@ impl Keys {
                 ("trunc" | "floor", [value]) => quotient(value).or_else(|| of(value)),
                 ("multiply", [left, right]) => product(left, right),
                 ("coalesce", values) => first_present(values.iter().map(of)),
+                (CANONICAL_HEX | ORDER_GUARD, [value]) => of(value),
                 (name, [value, ..]) if SPELLINGS.contains(&name) => hash(value),
                 _ => None,
             },
             // What the optimiser makes of `coalesce`.
             Expr::Case(case) if case.expr.is_none() => {
                 let arms = case.when_then_expr.iter().map(|(when, then)| {
-                    let key = of(then)?;
-                    matches!(&**when, Expr::IsNotNull(tested) if of(tested) == Some(key))
-                        .then_some(key)
+                    let Expr::IsNotNull(tested) = &**when else { return None };
+                    of(then).filter(|_| uncast(tested) == uncast(then))
                 });
                 first_present(arms.chain(case.else_expr.as_deref().map(of)))
             }
             _ => None,
         }
+    }
+}
+
+/// A cast is null only where its operand is.
+fn uncast(expr: &Expr) -> &Expr {
+    match expr {
+        Expr::Cast(cast) => uncast(&cast.expr),
+        Expr::Alias(alias) => uncast(&alias.expr),
+        _ => expr,
     }
 }
 

@@ -11,12 +11,13 @@ mod words;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, JoinType, NullEquality};
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, RecursiveQuery, TableScan,
+    Aggregate, Expr, GroupingSet, LogicalPlan, RecursiveQuery, TableScan,
 };
 use itertools::Itertools;
 use rebundle_model::Problem;
 
 use self::keys::{BLOCK, Key, Keys, Kind, joined};
+use self::null_hashes::check_not_in;
 pub use self::null_hashes::{NeedsHash, with_checks};
 use self::words::{limit, refusal, untied};
 use super::table::SourceTable;
@@ -24,7 +25,7 @@ use super::table::SourceTable;
 /// Each gives the value of one of its rows.
 const PICKING: [&str; 5] = ["any_value", "first_value", "last_value", "max", "min"];
 
-/// Takes an optimised plan. Gives the places where the proof holds only for hashes that are not null.
+/// Takes an optimised plan. Gives the places where the proof holds only for hashes that are neither null nor zero.
 pub fn prove(plan: &LogicalPlan) -> Result<Vec<NeedsHash>, Problem> {
     let mut proof = Proof::default();
     proof.rows(plan)?;
@@ -179,7 +180,7 @@ impl Proof {
         };
         let blocks = keys.iter().copied().filter(|(_, key)| key.kind != Kind::Hash).collect_vec();
         if covers(&keys) && !covers(&blocks) {
-            self.need_hash(node, 0, keys.iter().map(|(expr, _)| *expr), schema);
+            self.need_hash(node, 0, keys.iter().map(|(expr, _)| *expr), true);
         }
         covers(&keys)
     }
@@ -189,12 +190,10 @@ impl Proof {
         node: &LogicalPlan,
         input: usize,
         hashes: impl Iterator<Item = &'a Expr>,
-        schema: &DFSchema,
+        nulls_count: bool,
     ) {
-        let hashes = hashes.map(|hash| hash.clone().unalias()).collect_vec();
-        if hashes.iter().all(|hash| hash.nullable(schema).unwrap_or(true)) {
-            self.needs.push(NeedsHash { node: node.clone(), input, hashes });
-        }
+        let hashes = hashes.map(|hash| hash.clone().unalias()).collect();
+        self.needs.push(NeedsHash { node: node.clone(), input, hashes, nulls_count });
     }
 
     /// With `nulls_count`, a null key is not simply a row without a match.
@@ -235,9 +234,12 @@ impl Proof {
                         "if matching rows are always in one block, add `a.block_number = b.block_number`",
                     ));
                 }
-                if nulls_count && ties.iter().all(|pair| tie(pair) == Some(Kind::Hash)) {
-                    self.need_hash(plan, 0, ties.iter().map(|(l, _)| l), left_schema);
-                    self.need_hash(plan, 1, ties.iter().map(|(_, r)| r), right_schema);
+                if ties.iter().all(|pair| tie(pair) == Some(Kind::Hash)) {
+                    if let LogicalPlan::Join(join) = plan {
+                        check_not_in(join, &ties)?;
+                    }
+                    self.need_hash(plan, 0, ties.iter().map(|(l, _)| l), nulls_count);
+                    self.need_hash(plan, 1, ties.iter().map(|(_, r)| r), nulls_count);
                 }
                 (left, right)
             }

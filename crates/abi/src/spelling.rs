@@ -1,0 +1,143 @@
+//! One spelling for each address and hash, so that a comparison finds it however it was written.
+//!
+//! An address is the same in a word as alone. Hex text is the same in any case, and an address or a
+//! hash is the same without its `0x`. Any other value is its own only spelling.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, make_array, make_comparator,
+};
+use arrow::compute::{SortOptions, cast, interleave};
+use arrow::datatypes::{DataType, FieldRef};
+use datafusion::error::Result;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+};
+
+use crate::bytes::{after_prefix, is_hex, list_item};
+use crate::decode::any_arguments;
+use crate::types::{ADDRESS, WORD};
+
+/// The name of the function that [`canonical`] calls.
+pub const CANONICAL_HEX: &str = "canonical_hex";
+
+/// `value` in its one spelling, at any depth.
+pub fn canonical(value: Expr) -> Expr {
+    ScalarUDF::from(Respell { as_in: false, signature: any_arguments() }).call(vec![value])
+}
+
+/// `wanted` as `among` spells it, if it is there. Either may be a list.
+pub fn spelt_as_in(wanted: Expr, among: Expr) -> Expr {
+    ScalarUDF::from(Respell { as_in: true, signature: any_arguments() }).call(vec![wanted, among])
+}
+
+/// The address in `word`, if it holds no more than that.
+pub fn unpadded(word: &[u8]) -> Option<&[u8]> {
+    word.strip_prefix(&[0; WORD - ADDRESS]).filter(|rest| rest.len() == ADDRESS)
+}
+
+/// Its digits, if `text` is hex with `0x`, or an address or a hash without.
+pub fn hex_digits(text: &str) -> Option<&str> {
+    let bare = || [2 * ADDRESS, 2 * WORD].contains(&text.len()).then_some(text);
+    after_prefix(text).or_else(bare).filter(|digits| is_hex(digits))
+}
+
+fn canonical_text(text: &str) -> Cow<'_, str> {
+    let Some(digits) = hex_digits(text) else { return text.into() };
+    let (padding, address) = digits.split_at(digits.len().saturating_sub(2 * ADDRESS));
+    let is_padded = digits.len() == 2 * WORD && padding.bytes().all(|digit| digit == b'0');
+    if !is_padded && text.starts_with("0x") && !text.bytes().any(|it| it.is_ascii_uppercase()) {
+        return text.into();
+    }
+    format!("0x{}", if is_padded { address } else { digits }).to_ascii_lowercase().into()
+}
+
+fn respell(values: &dyn Array) -> Result<ArrayRef> {
+    let ty = values.data_type();
+    let respelt: ArrayRef = match ty {
+        _ if ty.is_string() => {
+            let texts = cast(values, &DataType::Utf8View)?;
+            let texts = texts.as_string_view().iter().map(|text| text.map(canonical_text));
+            Arc::new(texts.collect::<StringViewArray>())
+        }
+        DataType::Binary | DataType::LargeBinary | DataType::BinaryView => {
+            let bytes = cast(values, &DataType::BinaryView)?;
+            let bytes = bytes.as_binary_view().iter().map(|it| unpadded(it?).or(it));
+            Arc::new(bytes.collect::<BinaryViewArray>())
+        }
+        _ => {
+            let data = values.to_data();
+            let children = data.child_data().iter();
+            let children = children.map(|it| Ok(respell(&make_array(it.clone()))?.to_data()));
+            let children = children.collect::<Result<_>>()?;
+            make_array(data.into_builder().child_data(children).build()?)
+        }
+    };
+    Ok(cast(&respelt, ty)?)
+}
+
+/// The items of all rows, and where each row's start. What is no list has one for each.
+fn items(rows: &ArrayRef) -> Result<(ArrayRef, Vec<usize>)> {
+    let Some(item) = list_item(rows.data_type()) else {
+        return Ok((Arc::clone(rows), (0..=rows.len()).collect()));
+    };
+    let lists = cast(rows, &DataType::new_large_list(item.clone(), true))?;
+    let lists = lists.as_list::<i64>();
+    Ok((Arc::clone(lists.values()), lists.offsets().iter().map(|at| *at as usize).collect()))
+}
+
+fn respell_as_in(rows: &ArrayRef, among: &ArrayRef) -> Result<ArrayRef> {
+    let ((wanted, wanted_starts), (among, among_starts)) = (items(rows)?, items(among)?);
+    let among = cast(&among, wanted.data_type())?;
+    let order = make_comparator(&respell(&wanted)?, &respell(&among)?, SortOptions::default())?;
+    let mut picks: Vec<_> = (0..wanted.len()).map(|at| (0, at)).collect();
+    for (own, others) in wanted_starts.windows(2).zip(among_starts.windows(2)) {
+        for (at, pick) in picks.iter_mut().enumerate().take(own[1]).skip(own[0]) {
+            let found = (others[0]..others[1]).find(|other| order(at, *other).is_eq());
+            *pick = found.map_or(*pick, |other| (1, other));
+        }
+    }
+    let picked = interleave(&[&wanted, &among], &picks)?;
+    if list_item(rows.data_type()).is_none() {
+        return Ok(picked);
+    }
+    Ok(make_array(rows.to_data().into_builder().child_data(vec![picked.to_data()]).build()?))
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Respell {
+    as_in: bool,
+    signature: Signature,
+}
+
+impl ScalarUDFImpl for Respell {
+    fn name(&self) -> &str {
+        if self.as_in { "spelt_as_in" } else { CANONICAL_HEX }
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn is_strict(&self) -> bool {
+        !self.as_in
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(arguments[0].clone())
+    }
+
+    fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
+        Ok(Arc::clone(&arguments.arg_fields[0]))
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let column = |at: usize| call.args[at].to_array(call.number_rows);
+        Ok(ColumnarValue::Array(match self.as_in {
+            true => respell_as_in(&column(0)?, &column(1)?)?,
+            false => respell(&column(0)?)?,
+        }))
+    }
+}

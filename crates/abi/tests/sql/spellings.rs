@@ -1,0 +1,189 @@
+//! An address or a number is found however it is spelt, under any name and at any depth.
+
+use datafusion::prelude::SessionContext;
+
+use crate::support::*;
+
+const CHECKSUMMED: &str = "0xC02aaA39b223FE8D0A0e5C4F27eAD9083C756Cc2";
+const LOWER: &str = "0xc02aaa39b223fe8d0a0e5c4f27ead9083c756cc2";
+const PADDED: &str = "0x000000000000000000000000c02aaa39b223fe8d0a0e5c4f27ead9083c756cc2";
+
+/// One row, with one address in each spelling. No column's name says what it holds, but `topics`.
+async fn table() -> SessionContext {
+    let session = session();
+    let sql = format!(
+        "SELECT '{LOWER}' AS low, '{CHECKSUMMED}' AS mixed, '{PADDED}' AS long, '{}' AS bare,
+         {LOWER} AS short, {PADDED} AS word, [{PADDED}] AS topics, ['x', '{LOWER}'] AS path,
+         map {{'{LOWER}': 5}} AS balances, 'Swap' AS label, '0x3e8' AS amount, 1000 AS n,
+         0x{} AS ones",
+        &LOWER[2..].to_uppercase(),
+        "ff".repeat(32),
+    );
+    session.register_batch("t", query(&session, &sql).await).unwrap();
+    session
+}
+
+async fn answer(session: &SessionContext, sql: &str) -> String {
+    let sql = sql.replace("$low", LOWER).replace("$mixed", CHECKSUMMED).replace("$long", PADDED);
+    let sql = sql.replace("$digits", &CHECKSUMMED[2..]);
+    match async { frame(session, &sql).await?.collect().await }.await {
+        Ok(_) => rows(session, &sql).await.join(" "),
+        Err(error) => error.to_string(),
+    }
+}
+
+/// Takes expressions over the table, and a part of each one's value or error.
+async fn expect(cases: &[(&str, &str)]) {
+    let (session, mut wrong) = (table().await, Vec::new());
+    for (expr, expected) in cases {
+        let from = "(SELECT *, decode_abi('int256 less', ones) AS s, \
+                    decode_abi('uint256 most', ones) AS u FROM t) t";
+        let got = answer(&session, &format!("SELECT {expr} FROM {from}")).await;
+        if got != *expected
+            && !(got.contains("rror") && got.contains(expected) && expected.contains(' '))
+        {
+            wrong.push(format!("{expr}: {got}"));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+async fn expect_true(conditions: &[&str]) {
+    expect(&conditions.iter().map(|it| (*it, "true")).collect::<Vec<_>>()).await;
+}
+
+#[tokio::test]
+async fn an_address_equals_itself_in_any_spelling() {
+    expect_true(&[
+        "long = '$low'",
+        "low IN ('$long', 'none')",
+        "bare = '$mixed' OR n = 0",
+        "low = '$digits'",
+        "low = mixed AND low = long AND long = bare",
+        "hex(word) = '$low'",
+        "hex(word) = mixed",
+        "short = $long",
+        "word IN ($low, 0x00)",
+        "short = word AND NOT short <> topics[1]",
+        "short IS NOT DISTINCT FROM $long",
+        "CASE word WHEN short THEN true END",
+        "[low] = [mixed] AND [short] = topics",
+        "named_struct('a', short) = named_struct('a', word)",
+        "label <> 'swap' AND label <> lower(label) AND label NOT LIKE 'sw%'",
+        "CASE lower(label) WHEN 'Swap' THEN 1 WHEN '$mixed' THEN 2 WHEN 'a9059cbb' THEN 3 END IS NULL",
+        "mixed = CASE WHEN n > 0 THEN '$low' ELSE 'native' END",
+        "short <> ones AND low <> hex(ones)",
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn tables_are_matched_by_an_address_in_any_spelling() {
+    let session = table().await;
+    for (a, b) in [("low", "mixed"), ("long", "bare"), ("short", "word")] {
+        let (a, b) = (format!("(SELECT {a} AS k FROM t)"), format!("(SELECT {b} AS k FROM t)"));
+        for from in [
+            format!("{a} a JOIN {b} b ON a.k = b.k"),
+            format!("{a} a JOIN {b} b USING (k)"),
+            format!("({a} INTERSECT {b})"),
+            format!("{a} a WHERE a.k IN {b}"),
+            format!("{a} a WHERE EXISTS (SELECT 1 FROM {b} b WHERE a.k = b.k)"),
+            format!("{a} a WHERE (SELECT count(*) FROM {b} b WHERE b.k = a.k) = 1"),
+        ] {
+            assert_eq!(
+                answer(&session, &format!("SELECT count(*) FROM {from}")).await,
+                "1",
+                "{from}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_address_is_found_in_lists_and_maps() {
+    expect_true(&[
+        "array_has(path, '$mixed') AND list_contains(['$mixed'], low)",
+        "'$mixed' = ANY(path)",
+        "array_position(path, long) = 2",
+        "array_has_any(path, ['$mixed']) AND path @> [bare]",
+        "array_has_any(topics, [$low]) AND array_has_all(topics, [short])",
+        "array_has([word], short)",
+        "array_to_string(array_remove(path, mixed), '') = 'x'",
+        "array_to_string(array_replace([mixed, bare], '$low', 'y'), '') = 'y' || bare",
+        "cardinality(array_except(path, [mixed])) = 1",
+        "octet_length(array_intersect(topics, [short])[1]) = 32",
+        "balances['$mixed'] = 5 AND balances[long] = 5 AND balances['x'] IS NULL",
+        "map {'$mixed': 6}[low] = 6",
+        "nullif(low, '$mixed') IS NULL AND nullif(short, word) IS NULL",
+        "octet_length(nullif(word, ones)) = 32 AND length(nullif(bare, label)) = 40",
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_piece_of_hex_is_found_in_any_case() {
+    expect_true(&[
+        "long LIKE '%$digits%'",
+        "mixed LIKE '0xc02aaa39%'",
+        "starts_with(mixed, '0xc02aaa39') AND ends_with(long, '$digits')",
+        "contains(bare, 'c02aaa39') AND strpos(low, 'C02AAA39') = 3",
+        "substr(mixed, 3, 8) = 'c02aaa39'",
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn hex_text_is_read_as_its_number() {
+    let bare = "lpad('1e5', 64, '0')";
+    expect(&[
+        ("n = '0x3e8' AND n IN ('0x3e8') AND n BETWEEN '0x1' AND '0x3e8'", "true"),
+        ("TRY_CAST(amount AS DOUBLE)", "1000.0"),
+        ("amount > 999.5", "true"),
+        (&format!("to_uint256({bare})::TEXT"), "485"),
+        (&format!("{bare}::BIGINT"), "485"),
+        (&format!("{bare} || substr(label, 9) = 485"), "true"),
+        ("to_uint256('1' || repeat('0', 63))::TEXT = '1' || repeat('0', 63)", "true"),
+        ("to_uint256(substr(long, 3, 6) || '10')", "a decimal or a hex"),
+        ("to_int256(hex(ones))::TEXT", "-1"),
+        ("to_int256(substr(hex(ones), 1, 4))::TEXT", "255"),
+        ("to_uint256(substr(amount, 1, 2))", "null"),
+        ("to_uint256(hex(ones) || 'ff')", "null"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_word_keeps_its_value_and_its_sign() {
+    let q96 = "to_uint256('79228162514264337593543950336')";
+    expect(&[
+        (&format!("{q96} = power(2, n - 904)"), "true"),
+        (&format!("to_uint256(power(2, 96)) = {q96}"), "true"),
+        ("to_uint256(power(10, n - 976))::TEXT", "1000000000000000000000000"),
+        ("int256_to_double(u.most) > 0", "true"),
+        ("[s.less] = [u.most]", "signed words would meet"),
+        ("named_struct('a', s.less) = named_struct('a', u.most)", "signed words would meet"),
+        ("array_has_any([s.less], [u.most])", "signed words would meet"),
+        ("array_intersect([s.less], [u.most])", "signed words would meet"),
+        ("[s.less] = [s.less] AND array_has_any([u.most], [u.most])", "true"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn no_cast_takes_bytes_for_text_or_text_for_bytes() {
+    let (as_text, as_bytes) = ("take its bytes for text", "bytes of its characters");
+    expect(&[
+        ("TRY_CAST(to_address(word) AS TEXT)", as_text),
+        ("topics[1]::TEXT", as_text),
+        ("[s.less]::TEXT[]", as_text),
+        ("s::TEXT", as_text),
+        ("(map {'k': s.less})['k']::TEXT", "-1"),
+        ("arrays_zip([s.less], [n])[1]['1']::TEXT", "-1"),
+        ("arrow_cast(s.less, 'Utf8')", "-1"),
+        ("low::BYTEA", as_bytes),
+        ("'$digits'::BYTEA", as_bytes),
+        ("arrow_cast('$low', 'Binary')", as_bytes),
+        ("('Swap'::BYTEA)::TEXT = unhex(encode(label, 'hex'))::TEXT", "true"),
+    ])
+    .await;
+}

@@ -1,0 +1,55 @@
+//! One of DataFusion's functions, under its own name and types, with a step around each call.
+
+use std::fmt::Debug;
+use std::hash::Hash;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, FieldRef};
+use datafusion::error::Result;
+use datafusion::logical_expr::{
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+};
+
+pub trait Around: Debug + Eq + Hash + Send + Sync + Sized + 'static {
+    fn invoke(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue>;
+
+    fn wrap(self, function: &Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+        Arc::new(Wrapped { function: Arc::clone(function), around: self }.into())
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Wrapped<A> {
+    function: Arc<ScalarUDF>,
+    around: A,
+}
+
+impl<A: Around> ScalarUDFImpl for Wrapped<A> {
+    fn name(&self) -> &str {
+        self.function.name()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.function.signature()
+    }
+
+    fn is_strict(&self) -> bool {
+        self.function.inner().is_strict()
+    }
+
+    fn coerce_types(&self, arguments: &[DataType]) -> Result<Vec<DataType>> {
+        self.function.coerce_types(arguments)
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        self.function.return_type(arguments)
+    }
+
+    fn return_field_from_args(&self, arguments: ReturnFieldArgs) -> Result<FieldRef> {
+        self.function.return_field_from_args(arguments)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        self.around.invoke(&self.function, call)
+    }
+}

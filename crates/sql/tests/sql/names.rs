@@ -1,0 +1,70 @@
+//! A name means what it means in PostgreSQL, and no part of the text is passed over.
+
+use crate::harness::expect;
+
+const AMBIGUOUS: &str = "error: more than one column is named `gas`";
+const REFUSED: &str = "error: not supported";
+
+#[tokio::test]
+async fn a_table_is_not_taken_for_its_namesake() {
+    expect(&[
+        ("SELECT staging.blocks.gas FROM blocks JOIN staging.blocks USING (block_number)", REFUSED),
+        (
+            "SELECT gas FROM staging.blocks WHERE EXISTS \
+             (SELECT 1 FROM blocks WHERE blocks.gas = staging.blocks.gas)",
+            REFUSED,
+        ),
+        ("SELECT s.gas FROM blocks JOIN staging.blocks s USING (block_number)", "1"),
+        ("WITH blocks AS (SELECT * FROM staging.blocks) SELECT gas FROM blocks", "1"),
+        ("SELECT blocks.gas FROM (SELECT * FROM staging.blocks) blocks", "1"),
+        (
+            "SELECT gas FROM staging.blocks UNION SELECT default.blocks.gas FROM blocks",
+            "1 100 200 300",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_field_is_not_taken_for_a_tables_column() {
+    let from = "(VALUES (1), (2)) v(n), LATERAL (SELECT 7 AS value, [7] AS list) tx";
+    let logs = "(SELECT {value: 100, list: [100]} AS tx) l";
+    expect(&[
+        (&format!("SELECT DISTINCT l.tx.value, l.tx.list[1], tx.value FROM {logs}, {from}"), "100|100|7"),
+        ("WITH e AS (SELECT 1 AS value, {value: 100} AS e) SELECT e.e.value FROM e", "100"),
+        ("WITH e AS (SELECT gas, {gas: -gas} AS e FROM blocks) SELECT gas AS g FROM e ORDER BY e.e.gas LIMIT 1", "300"),
+        ("SELECT nonsense.blocks.gas FROM blocks", "error: there is no column"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn only_a_bare_sort_key_prefers_an_output() {
+    expect(&[
+        ("SELECT -gas AS gas FROM blocks ORDER BY gas + 0 LIMIT 1", AMBIGUOUS),
+        (
+            "SELECT -block_number AS gas FROM (SELECT * FROM blocks) ORDER BY gas + 0 LIMIT 1",
+            AMBIGUOUS,
+        ),
+        ("SELECT -gas AS gas FROM blocks GROUP BY gas ORDER BY gas + 0 LIMIT 1", AMBIGUOUS),
+        ("SELECT -gas AS gas FROM blocks ORDER BY -gas LIMIT 1", "-300"),
+        ("SELECT b.gas AS gas FROM blocks b ORDER BY -gas LIMIT 1", "300"),
+        ("SELECT -gas AS gas FROM blocks ORDER BY (gas) LIMIT 1", "-300"),
+        ("SELECT -gas AS other FROM blocks ORDER BY other + 0 LIMIT 1", "-300"),
+        (
+            "SELECT -sum(gas) AS gas FROM blocks GROUP BY block_number ORDER BY gas + 0 LIMIT 1",
+            "-300",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn no_part_of_the_text_is_passed_over() {
+    expect(&[
+        ("SELECT gas FROM blocks -- the first\rWHERE gas = 100", "100"),
+        ("SELECT gas ISNULL FROM blocks", REFUSED),
+        ("SELECT lag(gas, NULL) OVER () FROM blocks", REFUSED),
+    ])
+    .await;
+}
