@@ -24,7 +24,8 @@ It used to do what it could, exit 1, and go on counting. It is now refused at it
 rows. The alternative for a superseded run, going back to the rows before it, would drop that run without a word.
 
 The check runs in the deciding loop, with its reads batched. Reading ahead on the link would not free the loop sooner,
-since a link's requests are handed over in order. It has not been timed on 42,000 bundles.
+since a link's requests are handed over in order. A rollback of 42,000 bundles was accepted after 5.0 s and done
+19 s later (one try, in the dev profile, on 32 cores at a load of 65). Other runs' commits wait while it is checked.
 
 ## Redos and repairs
 

@@ -4,6 +4,8 @@
 //! newest run that does, so they stack in any order. One that could not do so in every bundle is
 //! refused. Where that changes after its open, the job is conflicted and the bundle stays as it is.
 
+use std::collections::VecDeque;
+
 use itertools::Itertools;
 use rebundle_model::api::undo::Undone;
 use rebundle_model::catalog_link::{Open, Undoing};
@@ -15,6 +17,7 @@ use rebundle_model::{
 };
 
 use crate::history::History;
+use crate::overwrites::BUNDLES_PER_SCAN;
 use crate::records::{Content, Held, Jobs, Progress, Run, Table};
 use crate::store::Typed;
 use crate::txn::Txn;
@@ -39,7 +42,7 @@ pub(crate) struct Plan {
 }
 
 /// Why a bundle cannot be given the rows that are due.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) enum Obstacle {
     /// This update stands, and what it read would not.
     Update(RunId),
@@ -83,17 +86,25 @@ impl Obstacle {
 
 impl Plan {
     /// Refuses an undo that would leave some bundle with the wrong rows.
-    pub fn check(&self, txn: &mut Txn, run: &RunId, seq: RunSeq) -> Result<()> {
+    pub fn check(&self, txn: &Txn, run: &RunId, seq: RunSeq) -> Result<()> {
         let (bundles, act) = (self.undoing.bundles.clone(), self.act.clone());
         let own = Writer { run: run.clone(), seq, bundles, act };
         let history = History::load(txn, self.table.id)?.with(own);
-        preload(txn, self.concerns.iter().map(|bundle| (&history, bundle)))?;
-        let mut stuck = Vec::new();
-        for bundle in self.concerns.iter() {
-            stuck.extend(due(txn, &history, bundle)?.err().map(|obstacle| (obstacle, bundle)));
+        let (mut first, mut stuck, in_flight) = (None, Vec::new(), VecDeque::new());
+        for bundles in &self.concerns.iter().chunks(BUNDLES_PER_SCAN as usize) {
+            // What it reads goes with it, so that memory does not grow with the run.
+            let (mut reads, bundles) = (Txn::new(txn.now, txn, &in_flight), bundles.collect_vec());
+            preload(&mut reads, bundles.iter().map(|bundle| (&history, *bundle)))?;
+            for bundle in bundles {
+                if let Err(obstacle) = due(&reads, &history, bundle)?
+                    && *first.get_or_insert_with(|| obstacle.clone()) == obstacle
+                {
+                    stuck.push(bundle);
+                }
+            }
         }
-        let Some((first, _)) = stuck.first() else { return Ok(()) };
-        let bundles: BundleSet = stuck.iter().filter(|it| it.0 == *first).map(|it| it.1).collect();
+        let Some(first) = first else { return Ok(()) };
+        let bundles = BundleSet::from_iter(stuck);
         let (cause, way_on) = first.explain(&bundles.as_options());
         let (cannot, blocks) = (&self.cannot, list_ranges(bundles.ranges()));
         Err(Problem::conflict(format!("{cannot} in blocks {blocks}: {cause}"))
