@@ -39,7 +39,7 @@ since a link's requests are handed over in order. A rollback of 42,000 bundles w
 
 My first design refused every redo under a newer run that had yet to write. But an update stops on a damaged file, and
 cannot go on until that is repaired. So a repair may go under an update, and counts as no newer than its origin: the
-update is then still owed, and marked.
+update is then still owed, and marked. An undo orders repairs in the same way, or a fix that it brought back would lose to one.
 
 A source is followed by its name for the stale mark, since that is what the function would read next. A redo follows
 the ID. Where the two give different tables, a repair takes the ID and any other redo is refused.

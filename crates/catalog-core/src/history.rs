@@ -4,6 +4,7 @@
 //! all ask here.
 
 use std::borrow::Cow;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +23,8 @@ use crate::{Records, Result, keys, read, runs, undo};
 pub struct History {
     pub table: TableId,
     writers: Arc<BTreeMap<RunSeq, Writer>>,
+    /// The function runs by [`Self::age`], newest first. A repair comes just before its origin.
+    functions: Arc<[RunSeq]>,
     /// For each update, the runs whose rows it read.
     beneath: Arc<BTreeMap<RunSeq, MarkMap>>,
     /// Undos that have settled no job. They have told nobody anything, and may never go on, so they
@@ -53,7 +56,12 @@ impl History {
             beneath.insert(writer.seq, marks);
         }
         let undoers = undoers(writers.values(), &idle);
-        Ok(Self { table, writers: writers.into(), beneath: beneath.into(), idle, undoers })
+        let mut functions: Vec<_> =
+            writers.values().rev().filter(|it| it.recipe().is_some()).map(|it| it.seq).collect();
+        let (writers, beneath) = (writers.into(), beneath.into());
+        let history = Self { table, writers, functions: Arc::default(), beneath, idle, undoers };
+        functions.sort_by_cached_key(|it| Reverse(history.age(*it)));
+        Ok(Self { functions: functions.into(), ..history })
     }
 
     /// As it would be with an undo that is yet to open.
@@ -97,10 +105,10 @@ impl History {
         self.undoers.get(&run).map(|by| self.get(*by))
     }
 
-    /// The function runs that are not undone, newest first.
+    /// The function runs that are not undone, by [`Self::age`], newest first.
     pub fn standing(&self) -> impl Iterator<Item = (&Writer, &Recipe)> {
-        let standing = self.writers.values().rev().filter(|it| self.undoer(it.seq).is_none());
-        standing.filter_map(|writer| Some((writer, writer.recipe()?)))
+        let standing = self.functions.iter().filter(|it| !self.undoers.contains_key(it));
+        standing.map(|it| (self.get(*it), self.recipe(*it)))
     }
 
     pub fn standing_in(&self, bundle: BundleId) -> impl Iterator<Item = (&Writer, &Recipe)> {
@@ -131,7 +139,9 @@ impl History {
 
     /// How new a function run's rows are. A repair's are as old as those that it made again.
     pub(crate) fn age(&self, run: RunSeq) -> RunSeq {
-        self.origins(run).find(|it| !self.recipe(*it).is_repair).unwrap_or(run)
+        // A purge may have taken the origin's record.
+        let origin = |it: &RunSeq| self.find(*it)?.recipe().filter(|it| it.is_repair)?.redo_of;
+        std::iter::successors(Some(run), origin).last().unwrap_or(run)
     }
 
     /// Whether rows with this basis owe nothing more to a function run: they have its change, or a

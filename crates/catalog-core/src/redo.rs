@@ -153,7 +153,8 @@ impl Newcomer<'_> {
     /// The redo would supersede a fix that is on its way, or hide that one has stopped.
     fn spare_unfinished(&self, history: &History, bases: &Bases, origin: RunSeq) -> Result<()> {
         let own = self.request.seq.unwrap_or(RunSeq(u64::MAX));
-        let newer = history.standing().take_while(|(it, _)| it.seq > history.age(origin));
+        let newer =
+            history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(origin));
         for (writer, recipe) in newer.filter(|(it, _)| it.seq < own) {
             // An update cannot go on until the rows that it reads are repaired.
             if is_alike(history, writer.seq, origin) || (recipe.is_update && self.recipe.is_repair)

@@ -259,13 +259,19 @@ pub(crate) fn due(
     history: &History,
     bundle: BundleId,
 ) -> Result<std::result::Result<Option<Content>, Obstacle>> {
-    let mut newest = None;
+    let (mut newest, mut passed) = (None, None);
     // An update that has been passed, and the run whose rows it read.
     let mut update: Option<(&RunId, Option<RunSeq>)> = None;
     for (Writer { run, seq, .. }, recipe) in history.standing_in(bundle) {
         let Some(jobs) = records.find(&keys::jobs(run, bundle))?.filter(is_settled) else {
             continue;
         };
+        // A repair has stood in for it, or has made the rows beneath it anew for a later update.
+        let (age, read) = (history.age(*seq), update.and_then(|(_, read)| read));
+        let is_outdone = read.is_some_and(|it| it > *seq && history.age(it) < age);
+        if passed.replace(age) == Some(age) || (recipe.is_update && is_outdone) {
+            continue;
+        }
         if let Some((update, _)) = update.filter(|(_, read)| *read != Some(*seq)) {
             return Ok(Err(Obstacle::Update(update.clone())));
         }
@@ -326,7 +332,7 @@ pub(crate) fn outcome_under(
     if holder.is_some() && replaces(held.seq) {
         return Ok(Outcome::Superseded { by });
     }
-    for (writer, _) in history.standing_in(bundle).take_while(|(it, _)| it.seq > own) {
+    for (writer, _) in history.standing_in(bundle).filter(|(it, _)| it.seq > own) {
         let jobs = || records.find(&keys::jobs(&writer.run, bundle));
         if replaces(writer.seq) && jobs()?.is_some_and(|jobs| is_settled(&jobs)) {
             return Ok(Outcome::Superseded { by });

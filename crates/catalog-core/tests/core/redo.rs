@@ -154,3 +154,31 @@ fn a_column_is_left_null_only_where_the_rows_lack_it() {
     catalog.redo("once", of("bug"), "logs", 0..1).unwrap();
     catalog.redo("twice", of("bug"), "logs", 0..1).unwrap();
 }
+
+#[test]
+fn a_fix_that_is_brought_back_replaces_a_later_repair_of_older_rows() {
+    let mut catalog = decoded();
+    catalog.write("fix", "swaps", 0..1, 2);
+    catalog.roll_back("fix");
+    catalog.redo("mend", repair("bug", "bug"), "logs", 0..1).unwrap();
+    assert_eq!(catalog.roll_back("undo-fix"), [committed(2)]);
+    assert_eq!(catalog.stale("swaps"), NONE);
+}
+
+#[test]
+fn an_undo_goes_back_to_the_repairs_of_updated_rows() {
+    let mut catalog = decoded();
+    catalog.derive("add", "swaps", "swaps", 0..1);
+    catalog.redo("first", repair("bug", "add"), "logs", 0..1).unwrap();
+    catalog.redo("second", repair("add", "bug"), "swaps", 0..1).unwrap();
+    catalog.write("bad", "swaps", 0..1, 2);
+    for (undone, maker) in [("bad", "second"), ("add", "first")] {
+        catalog.roll_back(undone);
+        assert_eq!(read::detail(&catalog.state, &id("swaps")).unwrap().written[0].run, id(maker));
+    }
+    catalog.derive("scale", "swaps", "swaps", 1..2);
+    catalog.redo("third", repair("bug", "scale"), "logs", 1..2).unwrap();
+    catalog.derive("mended", "swaps", "swaps", 1..2);
+    catalog.write("worse", "swaps", 1..2, 2);
+    assert_eq!(catalog.roll_back("worse"), [committed(7)]);
+}
