@@ -48,7 +48,7 @@ impl Oracle {
         }
         let files =
             self.content_at(pin.id, bundle, pin.version).map_or(&[][..], |it| self.files(it));
-        files.iter().map(|file| file.as_source(BUCKET)).sorted_by_key(|it| it.key.clone()).collect()
+        files.iter().map(|file| file.as_source(BUCKET)).collect()
     }
 
     pub(super) fn whole_input(&self, run: &Run, bundle: BundleId) -> Span {
