@@ -36,6 +36,8 @@ That still erased rows, because a run took an unsure block for an empty one. Thr
 | Read the target's rows in those blocks | Exact, but the catalog's commit reads no files, and it must check again for an older run that commits later. Not built |
 | **An unsure block never replaces rows** | Chosen. A target may have rows wherever its files span blocks that their run was sure of. So a rerun over the same sparse source passes, and so does any run into a new table |
 
+The first version had only the union of what a run's sources were unsure of. A join with one rare event then left nearly all of the target unprotected, even against blocks that are plainly missing. So a run also records where some of its sources were sure, and missing blocks are still judged by the files' spans.
+
 Each run now records its unsure blocks for all its bundles. For a run of an older format they are taken from the versions that it read, while those are retained. The price is a refusal when a table is first rerun from another sparse source that has no ranges in its names, or from one imported with `--replace`; `import --blocks` ends it. An import that loses no row keeps the short stretches that were known before, so compacting files needs no flag.
 
 Rows vouch for a stretch inside one file if it is shorter than a bundle, and at most 8 blocks more than twelve times the upper quartile of its 256 to 768 neighbours. The longest neighbour would not do here, since two holes hide each other. These thresholds come from the exponential distribution, not from a survey. Beyond 10,000 short doubtful stretches in one import, only the longest stay unsure.

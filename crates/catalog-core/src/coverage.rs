@@ -21,8 +21,11 @@ use crate::{Records, Result, keys, read};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Holes {
     pub missing: BlockSet,
-    /// Covered, but with no rows, and nothing vouches that there are none.
+    /// Covered, but a source has no rows there, and nothing vouches that there are none.
     pub unsure: BlockSet,
+    /// Those of `unsure` that another of a run's sources was sure of, and may have had rows in.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    pub partly: BlockSet,
     /// Under stored format 2, a run recorded what was unsure only in its first and last bundles.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_of_every_bundle: bool,
@@ -88,7 +91,7 @@ pub(crate) fn of_bundles<'a>(
     let mut by_run = BTreeMap::<&RunId, Vec<&Content>>::new();
     contents.iter().for_each(|it| by_run.entry(&it.made_by().run).or_default().push(it));
     let recorded = records.find_many(by_run.keys().map(|run| keys::run_holes(run)))?;
-    let (mut missing, mut unsure, mut rows) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut missing, mut unsure, mut quiet) = (Vec::new(), Vec::new(), Vec::new());
     for ((run, made), holes) in by_run.into_iter().zip(recorded) {
         let blocks: BlockSet = made.iter().map(|it| it.made_by().bundle.blocks()).collect();
         let unrecorded = || {
@@ -98,14 +101,16 @@ pub(crate) fn of_bundles<'a>(
         let holes = holes.map_or_else(unrecorded, Ok)?;
         missing.extend(blocks.intersection(&holes.missing).ranges());
         unsure.extend(blocks.intersection(&holes.unsure).ranges());
-        let quiet = match holes.is_of_every_bundle {
-            true => BlockSet::default(),
-            false => unsure_of_inputs(records, run)?,
-        };
-        rows.extend(spans(&made).difference(&quiet).ranges());
+        let mut had_no_rows = holes.unsure.difference(&holes.partly);
+        if !holes.is_of_every_bundle {
+            had_no_rows = had_no_rows.union(&unsure_of_inputs(records, run)?);
+        }
+        quiet.extend(blocks.intersection(&had_no_rows).ranges());
     }
     let bundles = contents.iter().map(|content| content.staged_by.bundle).collect();
-    Ok(Coverage::of(&bundles, &missing.into(), &unsure.into(), rows))
+    let coverage = Coverage::of(&bundles, &missing.into(), &unsure.into());
+    let spanned = spans(&contents).intersection(&coverage.blocks);
+    Ok(Coverage { spanned, quiet: quiet.into(), ..coverage })
 }
 
 /// Of the table's current version.
@@ -123,6 +128,7 @@ pub fn of(records: &dyn Records, table: &Table) -> Result<Coverage> {
 pub(crate) fn of_run(txn: &Txn, sources: &[TablePin], bundles: &BundleSet) -> Result<Holes> {
     let (ends, blocks) = (BlockSet::from(&ends(bundles)), BlockSet::from(bundles));
     let mut holes = Holes { is_of_every_bundle: true, ..Holes::default() };
+    let mut of_all = blocks.clone();
     for pin in sources {
         let table = txn.require(&keys::table(pin.id))?;
         let source = match table.kind {
@@ -136,8 +142,9 @@ pub(crate) fn of_run(txn: &Txn, sources: &[TablePin], bundles: &BundleSet) -> Re
         };
         holes.missing = holes.missing.union(&source.missing.intersection(&ends));
         holes.unsure = holes.unsure.union(&source.unsure.intersection(&blocks));
+        of_all = of_all.intersection(&source.unsure);
     }
-    Ok(holes)
+    Ok(Holes { partly: holes.unsure.difference(&of_all), ..holes })
 }
 
 /// Whether two jobs of one bundle are known to have had the same blocks of it as input.
@@ -165,14 +172,15 @@ pub(crate) fn shortfall(
     if !has_rows && (held.is_none() || !ends(bundles).contains(job.bundle)) {
         return Ok(None);
     }
-    let Holes { missing, unsure, .. } = txn.find(&keys::run_holes(&job.run))?.unwrap_or_default();
+    let Holes { missing, unsure, partly, .. } =
+        txn.find(&keys::run_holes(&job.run))?.unwrap_or_default();
     if !missing.overlaps(job.bundle.blocks()) && !unsure.overlaps(job.bundle.blocks()) {
         return Ok(None);
     }
     let now = of_bundles(txn, held)?;
     let lost = [
-        ("lacks", now.known.intersection(&missing)),
-        ("may lack", now.spanned.intersection(&unsure)),
+        ("lacks", now.held().intersection(&missing)),
+        ("may lack", now.doubted(&unsure, &unsure.difference(&partly))),
     ];
     Ok(lost.into_iter().find(|(_, lost)| !lost.is_empty()).map(|(lacks, lost)| {
         format!("the input {lacks} blocks {}, which the table has", list_ranges(lost.ranges()))

@@ -72,7 +72,7 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
     let (coverage, written, stale) = match table.kind {
         TableKind::Imported(_) => {
             let (covered, holes) = coverage::of_import(records, table.id, table.version)?;
-            (Coverage::of(&covered, &holes.missing, &holes.unsure, []), Vec::new(), Vec::new())
+            (Coverage::of(&covered, &holes.missing, &holes.unsure), Vec::new(), Vec::new())
         }
         TableKind::Target(_) => {
             let held = partitions(records, &table, table.version, EVERY_BUNDLE)?;

@@ -158,8 +158,8 @@ pub fn publish(
 /// A trial over a few blocks, or a function that matches nothing, must not replace a full table.
 fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
     let (before, after) = (coverage::of(txn, old)?, coverage::of(txn, new)?);
-    let lacking =
-        before.known.difference(&after.blocks).union(&before.spanned.difference(&after.known));
+    let doubted = before.doubted(&after.unsure(), &after.unsure().intersection(&after.quiet));
+    let lacking = before.held().difference(&after.blocks).union(&doubted);
     let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
     let message = if !lacking.is_empty() {
         format!("`{from}` lacks blocks {}, which `{name}` has", list_ranges(lacking.ranges()))

@@ -111,14 +111,17 @@ pub struct Coverage {
     pub blocks: BlockSet,
     /// Those of `blocks` that a file's name or rows, or whoever imported it, vouch for.
     pub known: BlockSet,
-    /// Those of a target's `known` blocks in which it may have rows. No unsure block replaces them.
+    /// From the lowest row to the highest, of each of a target's files.
     #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
     pub spanned: BlockSet,
+    /// A target's blocks that all of its sources were unsure of, and so had no rows in.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    pub quiet: BlockSet,
 }
 
 impl Coverage {
     pub fn new(blocks: BlockSet, known: BlockSet) -> Self {
-        Self { blocks, known, spanned: BlockSet::default() }
+        Self { blocks, known, ..Self::default() }
     }
 
     pub fn exactly(blocks: BlockSet) -> Self {
@@ -134,6 +137,17 @@ impl Coverage {
         self.blocks.difference(&self.known)
     }
 
+    /// The blocks that nothing which replaces this target may lack.
+    pub fn held(&self) -> BlockSet {
+        self.known.union(&self.spanned)
+    }
+
+    /// Where this target may lose rows to sources of which `any` are unsure of some blocks, and `all`
+    /// of others. It loses none where its own sources were just as unsure.
+    pub fn doubted(&self, any: &BlockSet, all: &BlockSet) -> BlockSet {
+        any.intersection(&self.known).union(all).intersection(&self.spanned).difference(&self.quiet)
+    }
+
     /// What it has of the bundles that it has only part of.
     pub fn partial(&self) -> BlockSet {
         self.blocks.intersection(&self.missing().widened())
@@ -144,16 +158,10 @@ impl Coverage {
         Self::new(self.blocks.union(&other.blocks), self.known.union(&other.known))
     }
 
-    /// Of `bundles`, less `missing`. Each of a target's files spans one range of `rows`.
-    pub fn of(
-        bundles: &BundleSet,
-        missing: &BlockSet,
-        unsure: &BlockSet,
-        rows: impl IntoIterator<Item = BlockRange>,
-    ) -> Self {
+    /// Of `bundles`, less `missing`.
+    pub fn of(bundles: &BundleSet, missing: &BlockSet, unsure: &BlockSet) -> Self {
         let blocks = BlockSet::from(bundles).difference(missing);
-        let known = blocks.difference(unsure);
-        Self { spanned: known.intersection(&rows.into_iter().collect()), known, blocks }
+        Self::new(blocks.clone(), blocks.difference(unsure))
     }
 }
 

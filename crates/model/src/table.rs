@@ -106,6 +106,6 @@ impl Listing {
     }
 
     pub fn coverage(&self) -> Coverage {
-        Coverage::of(&self.covered, &self.missing, &self.unsure, [])
+        Coverage::of(&self.covered, &self.missing, &self.unsure)
     }
 }

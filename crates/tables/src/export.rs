@@ -97,15 +97,17 @@ async fn copy_version(
     }
     .iter()
     .flat_map(|partition| partition.files.clone());
+    let with_rows: BlockSet = inputs.iter().map(|input| input.file.blocks).collect();
     let files = inputs.into_iter().map(|input| (input, records.next())).enumerate().collect();
 
     let coverage = match &version.content {
         TableContent::Imported(listing) => listing.coverage(),
         TableContent::Target(_) => client.coverage(&version.pin.name).await?,
     };
+    let empty = coverage.known.difference(&with_rows.widened());
     let staging = tempfile::Builder::new().prefix(".partial").tempdir_in(dir)?;
     let names = for_each_file("copying", files, progress, |(place, (input, record))| {
-        let blocks = match stands_for(input.file.blocks, &coverage) {
+        let blocks = match stands_for(input.file.blocks, &coverage, &empty) {
             Some(BlockRange { start, end }) => format!("{start:010}_to_{:010}", end - 1),
             None => format!("{:010}", input.file.blocks.start),
         };
@@ -121,12 +123,20 @@ async fn copy_version(
 
 /// All that the table has of a file's bundles around its `rows`, since an import takes the blocks
 /// that a name leaves out to be missing. None unless the table is known to have them all, since an
-/// import believes a name.
-fn stands_for(rows: BlockRange, coverage: &Coverage) -> Option<BlockRange> {
+/// import believes a name. The `empty` bundles beside it have no file of their own, and go with it.
+fn stands_for(rows: BlockRange, coverage: &Coverage, empty: &BlockSet) -> Option<BlockRange> {
     let around = BlockSet::from(rows).widened().intersection(&coverage.blocks);
     let around = around.ranges().iter().copied().find(|range| range.overlaps(rows))?;
     let is_known = BlockSet::from(vec![around, rows]).difference(&coverage.known).is_empty();
-    is_known.then_some(around)
+    let next = empty.ranges().partition_point(|it| it.start < around.end);
+    let after = empty.ranges().get(next).filter(|it| it.start == around.end);
+    let is_first = |it: &BlockRange| {
+        !coverage.known.overlaps(BlockRange { start: it.start.saturating_sub(1), end: it.start })
+            || it.start == 0
+    };
+    let before = empty.ranges()[..next].last().filter(|it| it.end == around.start && is_first(it));
+    let (start, end) = (before.unwrap_or(&around).start, after.unwrap_or(&around).end);
+    is_known.then_some(BlockRange { start, end })
 }
 
 async fn copy(input: Input, record: Option<DataFile>, path: PathBuf) -> anyhow::Result<()> {

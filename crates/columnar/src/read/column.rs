@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, concat, take};
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::DataType;
 use parquet::basic::Type;
 use parquet::errors::Result as ParquetResult;
 
@@ -152,7 +152,7 @@ impl ColumnReader {
             let pages = pages.next().expect("a column has a leaf");
             Decoder::ByteArray(Box::new(ByteArrayDecoder::new(pages, ty, limits)))
         } else {
-            let leaves = pages.map(|pages| Leaf::new(pages, has_nanoseconds(&ty))).collect();
+            let leaves = pages.map(|pages| Leaf::new(pages, ty.clone())).collect();
             Decoder::Stock(Box::new(StockDecoder::new(file, group, leaf_range, leaves, limits)))
         };
         let (outputs, passed) = (Vec::new(), Vec::new());
@@ -259,14 +259,5 @@ impl ColumnReader {
     /// For each predicate.
     pub fn passed(&mut self) -> impl Iterator<Item = BooleanBuffer> {
         self.passed.drain(..).map(BooleanBufferBuilder::build)
-    }
-}
-
-/// For a type as a scan gives it.
-fn has_nanoseconds(ty: &DataType) -> bool {
-    match ty {
-        DataType::List(part) | DataType::Map(part, _) => has_nanoseconds(part.data_type()),
-        DataType::Struct(parts) => parts.iter().any(|part| has_nanoseconds(part.data_type())),
-        other => matches!(other, DataType::Timestamp(TimeUnit::Nanosecond, _)),
     }
 }

@@ -6,13 +6,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use parking_lot::Mutex;
-use parquet::basic::Type;
+use parquet::basic::{ConvertedType, Type};
 use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::Result as ParquetResult;
 
 use super::footer::guarded;
-use super::page::{Sections, check_int96_nanoseconds};
+use super::page::{Sections, check_int96_nanoseconds, check_no_months};
 use super::pages::{MAX_PAGE_BYTES, Pages, StoredPage};
 use crate::Error;
 
@@ -21,13 +22,13 @@ pub(super) struct Leaf {
     pub queue: PageQueue,
     /// Rows that start in queued pages, less those read.
     rows: usize,
-    /// Whether the timestamps of its top-level column are read as nanoseconds.
-    has_nanoseconds: bool,
+    /// What its top-level column is read as.
+    ty: DataType,
 }
 
 impl Leaf {
-    pub fn new(pages: Pages, has_nanoseconds: bool) -> Self {
-        Self { pages, queue: PageQueue::default(), rows: 0, has_nanoseconds }
+    pub fn new(pages: Pages, ty: DataType) -> Self {
+        Self { pages, queue: PageQueue::default(), rows: 0, ty }
     }
 
     pub fn is_repeated(&self) -> bool {
@@ -76,8 +77,14 @@ impl Leaf {
         let column = &self.pages.column;
         let (page, rows) = guarded(self.pages.key(), || {
             let page = stored.open(column)?;
-            if self.has_nanoseconds && column.physical_type() == Type::INT96 {
+            let is_nanoseconds =
+                |ty: &_| matches!(ty, DataType::Timestamp(TimeUnit::Nanosecond, _));
+            if column.physical_type() == Type::INT96 && has(&self.ty, is_nanoseconds) {
                 check_int96_nanoseconds(&page, column)?;
+            }
+            let is_days = |ty: &_| matches!(ty, DataType::Interval(IntervalUnit::DayTime));
+            if column.converted_type() == ConvertedType::INTERVAL && has(&self.ty, is_days) {
+                check_no_months(&page, column)?;
             }
             let rows = match page.is_data_page() {
                 true if self.is_repeated() => {
@@ -91,6 +98,15 @@ impl Leaf {
         self.rows += rows;
         self.queue.push(page, self.pages.values_left == 0);
         Ok(())
+    }
+}
+
+/// Whether a type, as a scan gives it, has such a value at any depth.
+fn has(ty: &DataType, is_such: fn(&DataType) -> bool) -> bool {
+    match ty {
+        DataType::List(part) | DataType::Map(part, _) => has(part.data_type(), is_such),
+        DataType::Struct(parts) => parts.iter().any(|part| has(part.data_type(), is_such)),
+        other => is_such(other),
     }
 }
 

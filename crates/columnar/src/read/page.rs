@@ -144,11 +144,7 @@ fn check_lengths(encoding: Encoding, mut values: Bytes, most: u32) -> Result<()>
 pub(super) fn check_int96_nanoseconds(page: &Page, column: &ColumnDescriptor) -> Result<()> {
     const EPOCH_DAY: i128 = 2_440_588;
     const DAY_NANOSECONDS: i128 = 86_400_000_000_000;
-    let values = match page {
-        Page::DictionaryPage { buf, .. } => buf.clone(),
-        _ if page.encoding() == Encoding::PLAIN => Sections::of(page, column)?.values,
-        _ => return Ok(()),
-    };
+    let values = plain_values(page, column)?;
     let fits = |&[time @ .., a, b, c, d]: &[u8; 12]| {
         let days = i128::from(i32::from_le_bytes([a, b, c, d])) - EPOCH_DAY;
         i64::try_from(days * DAY_NANOSECONDS + i128::from(i64::from_le_bytes(time))).is_ok()
@@ -161,6 +157,27 @@ pub(super) fn check_int96_nanoseconds(page: &Page, column: &ColumnDescriptor) ->
          timestamps in microseconds",
         column.path().string()
     )))
+}
+
+/// The `parquet` crate reads an interval's days and milliseconds, and drops its months.
+pub(super) fn check_no_months(page: &Page, column: &ColumnDescriptor) -> Result<()> {
+    let values = plain_values(page, column)?;
+    if values.as_chunks::<12>().0.iter().all(|interval| interval[..4] == [0; 4]) {
+        return Ok(());
+    }
+    Err(invalid(&format!(
+        "column `{}` has an interval of months or years; write those as a column of integers",
+        column.path().string()
+    )))
+}
+
+/// Those that the page has end to end. Any that it takes from a dictionary are in that one's page.
+fn plain_values(page: &Page, column: &ColumnDescriptor) -> Result<Bytes> {
+    Ok(match page {
+        Page::DictionaryPage { buf, .. } => buf.clone(),
+        _ if page.encoding() == Encoding::PLAIN => Sections::of(page, column)?.values,
+        _ => Bytes::new(),
+    })
 }
 
 /// The parts of a data page.

@@ -92,10 +92,11 @@ pub fn choose(
         causes.push((gap_refusal(name, &gaps), gaps));
         past_the_ends = past_the_ends.union(&together);
     }
-    let lost = past_the_ends.intersection(&target.known);
+    let lost = past_the_ends.intersection(&target.held());
     causes.push((fewer_blocks_refusal(&request.into, &lost), lost));
+    let of_all = sources.iter().fold(wanted.clone(), |all, (_, it)| all.intersection(&it.unsure()));
     for (name, source) in sources {
-        let doubted = source.unsure().intersection(&target.spanned).intersection(&wanted);
+        let doubted = target.doubted(&source.unsure().intersection(&wanted), &of_all);
         causes.push((unsure_refusal(name, &request.into, &doubted), doubted));
     }
     let left = BlockSet::from(beyond).intersection(&target.blocks).difference(&wanted);
@@ -229,7 +230,7 @@ mod tests {
         let range = |it: BlockBounds| BlockRange { start: it.start.unwrap(), end: it.end.unwrap() };
         let set = |text: &str| bounds(text).into_iter().map(range).collect();
         let known: BlockSet = set(text.split('?').next().unwrap());
-        Coverage { blocks: set(&text.replace('?', "")), spanned: known.clone(), known }
+        Coverage { spanned: known.clone(), ..Coverage::new(set(&text.replace('?', "")), known) }
     }
 
     fn request(sql: &str, blocks: &str, skip_gaps: bool) -> FunctionRun {

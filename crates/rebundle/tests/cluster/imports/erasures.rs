@@ -76,6 +76,27 @@ fn a_short_tip_erases_nothing_nor_does_a_table_made_from_a_patch() {
 }
 
 #[test]
+fn a_sparse_source_in_a_join_leaves_the_other_ones_rows_protected() {
+    let cluster = cluster();
+    write(&cluster, "rare/part", [5, 5995]);
+    cluster.ok("import rare rare");
+    cluster.ok("import logs whole");
+    cluster.write(
+        "f.sql",
+        "select block_number, logs.n from logs left join rare using (block_number)",
+    );
+    for _ in 0..2 {
+        cluster.ok("run f.sql --into joined");
+    }
+    write(&cluster, "hole/part", (0..2200).chain(2300..6000));
+    write(&cluster, "start/2000_to_2499", 2000..2500);
+    for folder in ["hole", "start"] {
+        cluster.ok(&format!("import logs {folder} --replace"));
+        cluster.run("run f.sql --into joined --blocks 2000:3000").exits(2).says("gap");
+    }
+}
+
+#[test]
 fn a_run_that_was_checked_before_the_target_had_rows_does_not_erase_them() {
     let cluster = cluster();
     write(&cluster, "logs/part", (0..2200).chain(2300..6000));
@@ -114,6 +135,17 @@ fn an_export_names_no_blocks_that_its_table_may_lack() {
         cluster.ok(&format!("import logs {table}-copy"));
         spares_the_target(&cluster);
     }
+}
+
+#[test]
+fn an_export_keeps_bundles_that_have_no_rows() {
+    let cluster = cluster();
+    cluster.write("rare.sql", "select * from whole where n in (1005, 3005)");
+    cluster.ok("run rare.sql --into rare");
+    cluster.ok("export rare copy");
+    cluster.ok("import copy copy");
+    let detail: rebundle_model::api::tables::TableDetail = cluster.json("table copy");
+    assert_eq!(list_ranges(detail.blocks.ranges()), "0:6000");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -49,3 +50,7 @@ for first, field in enumerate(["gasUsed", "gas_used"]):
     write(f"maps/{field}", {"x": pa.array([[("swap", {field: 1})]], calls)}, first=first)
 write("hive/chain=base/a", {"x": [1]})
 write("hive/chain=eth/a", {"x": [1], "chain": ["eth"]}, first=1)
+
+for name in ["days", "years"]:
+    rows = f"select range as block_number, [interval 2 {name}] as x from range(100)"
+    duckdb.execute(f"copy ({rows}) to '{name}.parquet'")

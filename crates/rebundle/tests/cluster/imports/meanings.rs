@@ -86,6 +86,13 @@ fn files_that_would_be_unreadable_or_null_beside_others_are_refused() {
 }
 
 #[test]
+fn an_interval_does_not_lose_its_months() {
+    let cluster = with_files();
+    cluster.run("import t years.parquet").exits(2).says("months or years");
+    cluster.ok("import t days.parquet");
+}
+
+#[test]
 fn the_catalog_refuses_what_the_command_does() {
     let cluster = with_files();
     for (file, value) in [("a", INDEX.1), ("b", |_, _| -1)] {

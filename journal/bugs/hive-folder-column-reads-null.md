@@ -1,6 +1,6 @@
 # A column in a folder's name read as null
 
-Found by a review of the code, as an untried lead. Some files had `chain` as a column, and others only as `chain=base`
+Found by an independent test of the clients. Some files had `chain` as a column, and others only as `chain=base`
 in their path. It read as null there.
 
 **Cause.** Folders' names never become columns, and a missing column is null.
