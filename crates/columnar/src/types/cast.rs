@@ -1,19 +1,23 @@
 //! Casts that change no value. Arrow's own round, truncate and give nulls.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, Int64Array, ListArray, MapArray, RecordBatch, StructArray,
-    new_null_array,
+    Array, ArrayRef, AsArray, Decimal128Array, Int64Array, ListArray, MapArray, RecordBatch,
+    StructArray, new_null_array,
 };
 use arrow::buffer::OffsetBuffer;
+use arrow::compute::kernels::cast_utils::parse_decimal;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{cast, is_null, nullif};
 use arrow::datatypes::{
-    DataType, Decimal128Type, Field, FieldRef, Fields, Int64Type, Schema, SchemaRef, UInt32Type,
-    UInt64Type,
+    DataType, Decimal128Type, Field, FieldRef, Fields, Float64Type, Int64Type, Schema, SchemaRef,
+    Time64MicrosecondType, TimeUnit, UInt32Type, UInt64Type,
 };
 use arrow::error::ArrowError;
+use arrow::row::{RowConverter, SortField};
+use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use arrow::util::display::array_value_to_string;
 use rebundle_model::Problem;
 
@@ -31,6 +35,8 @@ pub(crate) enum Loss {
     Value { value: String, to: String, hint: &'static str },
     #[error("has an undeclared field `{0}`")]
     Field(String),
+    #[error("holds a map that has the key {0} twice")]
+    Key(String),
     #[error("cannot be converted: {0}")]
     Arrow(#[from] ArrowError),
 }
@@ -54,10 +60,13 @@ pub fn conform(batch: &RecordBatch, target: &SchemaRef) -> Result<RecordBatch, P
         let name = field.name();
         let index = position(fields, index, name)
             .ok_or_else(|| differs(format!("the output lacks column `{name}`")))?;
-        cast_exact(batch.column(index), field.data_type()).map_err(|loss| {
+        let column = cast_exact(batch.column(index), field.data_type());
+        column.and_then(|column| check_values(&column).map(|()| column)).map_err(|loss| {
             let message = format!("column `{name}` {loss}");
             match loss {
                 Loss::Value { hint, .. } => Problem::invalid(message).hint(hint),
+                Loss::Key(_) => Problem::invalid(message)
+                    .hint("give each key one value, or store a list of structs"),
                 Loss::Type { .. } | Loss::Field(_) | Loss::Arrow(_) => differs(message),
             }
         })
@@ -146,6 +155,9 @@ pub(crate) fn cast_exact(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Lo
         _ if from.is_integer() && (to.is_integer() || matches!(to, Decimal128(..))) => {
             no_new_nulls(array, cast(array, to)?)
         }
+        (Float16 | Float32 | Float64, _) if to.is_integer() || matches!(to, Decimal128(..)) => {
+            from_floats(array, to)
+        }
         _ if from.is_numeric() && to.is_numeric() => cast_exact(&round_trip(array, to)?, to),
         (Timestamp(_, a), Timestamp(_, b)) if a.is_some() == b.is_some() => round_trip(array, to),
         (Date32 | Date64, Date32 | Date64) | (Time32(_) | Time64(_), Time32(_) | Time64(_)) => {
@@ -160,6 +172,62 @@ pub(crate) fn cast_exact(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Lo
             _ if array.logical_null_count() == array.len() => Ok(new_null_array(to, array.len())),
             _ => Err(mismatch(from, to)),
         },
+    }
+}
+
+/// By each float's shortest digits. Arrow multiplies in floating point, and makes up others.
+fn from_floats(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Loss> {
+    // From there on a float stands for several integers, so digits may have been lost already.
+    let limit = 2_f64.powi(match array.data_type() {
+        DataType::Float16 => 11,
+        DataType::Float32 => 24,
+        _ => 53,
+    });
+    let doubles = cast(array, &DataType::Float64)?;
+    let doubles = doubles.as_primitive::<Float64Type>();
+    if let Some(row) = doubles.iter().position(|it| it.is_some_and(|it| it.abs() >= limit)) {
+        let hint = "a float this large may have lost digits, as in a pandas column of integers \
+            with a null: use `to_pandas(types_mapper=pd.ArrowDtype)`, or cast it in the function";
+        return Err(Loss::Value { value: shown(array, row), to: describe(to), hint });
+    }
+    let DataType::Decimal128(precision, scale) = *to else { return round_trip(array, to) };
+    let exact = |double: f64| {
+        let digits = double.to_string();
+        let places = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+        let fits = double.is_finite() && places as i64 <= scale.into();
+        fits.then(|| parse_decimal::<Decimal128Type>(&digits, precision, scale).ok())?
+    };
+    let decimals: Decimal128Array = doubles.iter().map(|double| exact(double?)).collect();
+    cast_exact(&no_new_nulls(array, Arc::new(decimals.with_data_type(to.clone())))?, to)
+}
+
+/// Refuses what Arrow's arrays can hold and Iceberg's types cannot. `array` has been cast.
+fn check_values(array: &ArrayRef) -> Result<(), Loss> {
+    match array.data_type() {
+        DataType::List(_) => check_values(array.as_list::<i32>().values()),
+        DataType::Struct(_) => array.as_struct().columns().iter().try_for_each(check_values),
+        DataType::Map(..) => {
+            let map = array.as_map();
+            let converter = RowConverter::new(vec![SortField::new(map.key_type().clone())])?;
+            let keys = converter.convert_columns(std::slice::from_ref(map.keys()))?;
+            let mut seen = HashSet::new();
+            for row in (0..map.len()).filter(|row| map.is_valid(*row)) {
+                seen.clear();
+                let mut entries = map.offsets()[row] as usize..map.offsets()[row + 1] as usize;
+                if let Some(twice) = entries.find(|entry| !seen.insert(keys.row(*entry))) {
+                    return Err(Loss::Key(shown(map.keys(), twice)));
+                }
+            }
+            check_values(map.keys()).and(check_values(map.values()))
+        }
+        to @ DataType::Time64(TimeUnit::Microsecond) => {
+            let mut times = array.as_primitive::<Time64MicrosecondType>().iter().flatten();
+            times.find(|time| !(0..MICROSECONDS_IN_DAY).contains(time)).map_or(Ok(()), |time| {
+                let value = format!("{time} microseconds since midnight");
+                Err(Loss::Value { value, to: describe(to), hint: "a day ends before 24:00" })
+            })
+        }
+        _ => Ok(()),
     }
 }
 
@@ -216,7 +284,7 @@ fn mismatch(from: &DataType, to: &DataType) -> Loss {
     Loss::Type { from: describe(from), to: describe(to) }
 }
 
-fn lost(array: &ArrayRef, row: usize, to: &DataType) -> Loss {
+fn shown(array: &ArrayRef, row: usize) -> String {
     // Arrow prints a decimal with too many digits as if it had been cut.
     let widened = match array.data_type() {
         DataType::Decimal128(_, scale) => cast(array, &DataType::Decimal256(76, *scale)).ok(),
@@ -224,10 +292,14 @@ fn lost(array: &ArrayRef, row: usize, to: &DataType) -> Loss {
     };
     let value = array_value_to_string(widened.as_ref().unwrap_or(array), row)
         .unwrap_or_else(|_| "a value out of range".to_owned());
+    value.chars().take(MAX_SHOWN_CHARS).collect()
+}
+
+fn lost(array: &ArrayRef, row: usize, to: &DataType) -> Loss {
     let hint = if to.is_temporal() {
         "Iceberg keeps microseconds and whole dates: round the value, or store it as an integer"
     } else {
         "give the column a wider type, or convert the value in the function"
     };
-    Loss::Value { value: value.chars().take(MAX_SHOWN_CHARS).collect(), to: describe(to), hint }
+    Loss::Value { value: shown(array, row), to: describe(to), hint }
 }

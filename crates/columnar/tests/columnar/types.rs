@@ -35,6 +35,14 @@ fn unsigned_integers_are_stored_exactly() {
 }
 
 #[test]
+fn a_double_is_stored_in_a_decimal_by_its_own_digits() {
+    let doubles = Float64Array::from(vec![Some(123_456_789.0), Some(-0.1), None]);
+    let digits = vec![Some(123_456_789 * 10_i128.pow(18)), Some(-(10_i128.pow(17))), None];
+    let expected = Decimal128Array::from(digits).with_data_type(Decimal128(38, 18));
+    assert_eq!(stored(doubles, Decimal128(38, 18)).unwrap().as_ref(), &expected);
+}
+
+#[test]
 fn a_value_that_would_change_is_named() {
     let nanoseconds = Timestamp(TimeUnit::Nanosecond, None);
     assert!(stored(TimestampNanosecondArray::from(vec![5000]), nanoseconds.clone()).is_ok());
@@ -42,6 +50,12 @@ fn a_value_that_would_change_is_named() {
     let list =
         ListArray::from_iter_primitive::<Int64Type, _, _>([Some([Some(1 << 40)]), Some([Some(1)])]);
     assert!(stored(list.slice(1, 1), DataType::new_list(Int32, true)).is_ok());
+    let time = Time64(TimeUnit::Microsecond);
+    let values = Int64Array::from(vec![1, 2, 3]);
+    let map = |offsets| {
+        MapArray::new_from_strings(["a", "b", "b"].into_iter(), &values, offsets).unwrap()
+    };
+    assert!(stored(map(&[0, 2, 3]), map(&[0]).data_type().clone()).is_ok());
     for (result, value) in [
         (stored(TimestampNanosecondArray::from(vec![5001]), nanoseconds.clone()), ".000005001"),
         (stored(TimestampSecondArray::from(vec![i64::MAX]), nanoseconds), "holds"),
@@ -49,6 +63,14 @@ fn a_value_that_would_change_is_named() {
         (stored(Int64Array::from(vec![(1 << 53) + 1]), Float64), "9007199254740993"),
         (stored(Int64Array::from(vec![100_000]), Decimal128(5, 0)), "100000"),
         (stored(Float64Array::from(vec![1.5]), Int64), "1.5"),
+        (stored(Float64Array::from(vec![1e18]), Int64), "1e18"),
+        (stored(Float64Array::from(vec![1e18]), Decimal128(20, 0)), "1e18"),
+        (stored(Float32Array::from(vec![16_777_216.0]), Int64), "16777216"),
+        (stored(Float64Array::from(vec![0.125]), Decimal128(9, 2)), "0.125"),
+        (stored(Float64Array::from(vec![f64::NAN]), Decimal128(9, 2)), "NaN"),
+        (stored(Float64Array::from(vec![1000.0]), Decimal128(5, 2)), "1000"),
+        (stored(Time64MicrosecondArray::from(vec![86_400_000_000]), time), "86400000000"),
+        (stored(map(&[0, 1, 3]), map(&[0]).data_type().clone()), "the key b twice"),
         (stored(Float64Array::from(vec![0.1]), Float32), "0.1"),
         (stored(decimal(125, Decimal128(9, 2)), Decimal128(9, 1)), "1.25"),
         (stored(decimal(123_456, Decimal128(3, 0)), Decimal128(3, 0)), "123456"),
