@@ -16,6 +16,10 @@ TRANSFER = bytes.fromhex("ddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a
 WORD_BYTES = 32
 ADDRESS_BYTES = 20
 
+# Each row is decoded alone, so a call may have many blocks, and a hot bundle many slots.
+BATCH_ROWS = 16384
+STATEFUL = False
+
 COLUMNS = [
     "block_number",
     "log_index",

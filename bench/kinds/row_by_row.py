@@ -3,6 +3,8 @@
 import pyarrow as pa
 
 TRANSFER = bytes.fromhex("ddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef")
+BATCH_ROWS = 16384
+STATEFUL = False
 COLUMNS = ["block_number", "topic0", "topic1", "data"]
 SCHEMA = pa.schema({"block_number": pa.int64(), "sender": pa.string(), "amount": pa.string()})
 

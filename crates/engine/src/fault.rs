@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 
 use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
-use rebundle_model::Problem;
 use rebundle_model::worker_link::Failure;
+use rebundle_model::{Problem, ProblemKind};
 use rebundle_s3::{ErrorKind, Missing};
 use regex::Regex;
 
@@ -18,6 +18,9 @@ pub enum Fault {
     /// The store failed, for now. The function is not to blame, so no retry is used up.
     #[error("{0}")]
     Store(String),
+    /// This machine failed, and another may not. No retry is used up either.
+    #[error("{}", .0.detail.as_ref().unwrap_or(&.0.cause))]
+    Node(Failure),
     /// The function needs more memory than it was given. It may fit alone, or by spilling.
     #[error("{0}")]
     Memory(String),
@@ -44,10 +47,11 @@ impl Fault {
     }
 
     pub fn with_cause(cause: &str, detail: &str) -> Self {
-        Self::Failed(Failure {
-            cause: cause.chars().take(MAX_CAUSE_CHARS).collect(),
-            detail: (detail != cause).then(|| detail.chars().take(MAX_DETAIL_CHARS).collect()),
-        })
+        Self::Failed(failure(cause, detail))
+    }
+
+    pub(crate) fn node(cause: &str, detail: &str) -> Self {
+        Self::Node(failure(cause, detail))
     }
 
     pub(crate) fn panicked(payload: &(dyn Any + Send)) -> Self {
@@ -57,15 +61,23 @@ impl Fault {
     }
 
     pub(crate) fn scratch(error: impl std::fmt::Display) -> Self {
-        Self::with_cause("the worker's scratch disk failed or is full", &error.to_string())
+        Self::node("the worker's scratch disk failed or is full", &error.to_string())
+    }
+}
+
+fn failure(cause: &str, detail: &str) -> Failure {
+    Failure {
+        cause: cause.chars().take(MAX_CAUSE_CHARS).collect(),
+        detail: (detail != cause).then(|| detail.chars().take(MAX_DETAIL_CHARS).collect()),
     }
 }
 
 impl From<Problem> for Fault {
-    fn from(problem: Problem) -> Self {
-        match problem.hint {
-            Some(hint) => Self::failed(format!("{}\nhint: {hint}", problem.message)),
-            None => Self::failed(problem.message),
+    fn from(Problem { kind, message, hint, .. }: Problem) -> Self {
+        let text = hint.map_or(message.clone(), |hint| format!("{message}\nhint: {hint}"));
+        match kind {
+            ProblemKind::Unavailable => Self::node(message.lines().next().unwrap_or(""), &text),
+            _ => Self::failed(text),
         }
     }
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
 
@@ -28,24 +27,18 @@ pub trait Function: Send + Sync {
     /// Dropping the stream abandons the call.
     fn call(self: Arc<Self>, call: Call) -> Batches;
 
-    /// Kept for as long as a task runs the function. Between tasks its process may have to go.
+    /// Kept for as long as a task runs the function. Otherwise its process may have to go.
     fn hold(&self) -> Option<rebundle_python::Hold> {
         None
     }
 
-    /// Set if each call must get one batch of whole blocks, with at most this many rows unless it
-    /// is one block, and cut where the input alone decides.
-    fn whole_blocks(&self) -> Option<u64> {
+    /// Set if each batch must be whole blocks, cut where the input alone decides.
+    fn whole_blocks(&self) -> Option<Batching> {
         None
     }
 
-    /// The next call is a task's first, and must not see what earlier ones have left.
+    /// Drops all that calls have left: in memory, in a process or on disk.
     fn forget(&self) {}
-
-    /// Where the calls since [`Self::forget`] have left something that later ones could see.
-    fn kept<'a>(&'a self, _print: &'a Printer) -> BoxFuture<'a, Result<Option<String>, Fault>> {
-        Box::pin(future::ok(None))
-    }
 
     /// Whether the order of its output may be meant, so that a change to that is a change of rows.
     fn orders_rows(&self) -> bool {
@@ -67,6 +60,16 @@ pub trait Function: Send + Sync {
     fn routed(&self) -> Option<Arc<dyn Function>> {
         None
     }
+}
+
+#[derive(Clone, Copy)]
+pub struct Batching {
+    /// The most rows in a call of several blocks.
+    pub rows: u64,
+    /// Each block of a call is a batch of its own.
+    pub by_block: bool,
+    /// No call depends on earlier ones, so a task may end inside its bundle.
+    pub is_stateless: bool,
 }
 
 pub struct Call {

@@ -92,6 +92,8 @@ pub struct Check {
     pub per_bundle: bool,
     /// A few bundles to sample, each with its files for every source.
     pub samples: Vec<(BundleId, Vec<Vec<SourceFile>>)>,
+    /// The lock of the run that this one redoes. Its packages are kept.
+    pub earlier_lock: Option<String>,
     /// The output rows to return.
     pub preview_rows: usize,
 }

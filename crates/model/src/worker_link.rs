@@ -168,6 +168,8 @@ pub enum Ending {
     Unshared,
     /// Uses up one of the bundle's retries.
     Failed(Failure),
+    /// The worker's own fault, as of its interpreter, packages or disk. Uses up no retry.
+    Unfit(Failure),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,5 +1,5 @@
-//! The Python processes of one slot. Each is kept for its run's next bundle, but only as long as
-//! the slot has memory to spare: one that no running task [`Hold`]s is the first to go.
+//! The Python processes of one slot. One that no running task [`Hold`]s, as a spare or a check's,
+//! lives only as long as the slot has memory for it.
 
 use std::io;
 use std::process::{self, Command, ExitStatus};

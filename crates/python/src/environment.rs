@@ -7,12 +7,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rebundle_model::Problem;
 use rebundle_model::slot_link::{PythonSetup, SlotSetup};
-use tokio::sync::OnceCell;
 
 use crate::children::Children;
-use crate::interpreter::Interpreter;
+use crate::installation::Installation;
+use crate::interpreter::{Interpreter, Versions};
 use crate::metadata::Metadata;
-use crate::uv::{Installation, Packages, Uv};
+use crate::uv::{Packages, Uv};
 use crate::{Starter, sandbox};
 
 /// A function's whole environment, but for its scratch folder.
@@ -41,7 +41,6 @@ pub struct Host {
     setup: PythonSetup,
     scratch: PathBuf,
     children: Arc<Children>,
-    prepared: OnceCell<Interpreter>,
     /// The last function's, unless a spare has been started since.
     last_used: Mutex<Option<Arc<Environment>>>,
     ahead: Mutex<Option<Starter>>,
@@ -63,7 +62,6 @@ impl Host {
             setup: slot.python.clone(),
             scratch: slot.scratch.clone(),
             children: Arc::new(Children::new(slot.memory)),
-            prepared: OnceCell::new(),
             last_used: Mutex::default(),
             ahead: Mutex::default(),
         }
@@ -99,8 +97,9 @@ impl Host {
     async fn environment(&self, packages: Option<&Packages>) -> Result<Environment, Problem> {
         let sandboxed = sandbox::decide(self.setup.allow_unsandboxed)?;
         let (interpreter, installation) = match (&self.setup.interpreter, packages) {
-            (Some(program), _) => (self.prepared(program).await?, None),
-            (None, Some(packages)) => {
+            (Some(program), None) => (prepared(program).await?, None),
+            // A run that has locked its packages gets those, whatever else the node has.
+            (_, Some(packages)) => {
                 let uv = Uv::find(&self.setup.cache)?;
                 let interpreter = uv.interpreter(&format!("=={}.*", packages.python)).await?;
                 let installation = uv.install(packages, &interpreter).await?;
@@ -117,26 +116,35 @@ impl Host {
         let packages = packages.cloned();
         Ok(Environment { interpreter, packages, installation, sandboxed, scratch, children })
     }
+}
 
-    async fn prepared(&self, program: &Path) -> Result<Interpreter, Problem> {
-        let probe = async || {
-            let interpreter = Interpreter::probe(program).await?;
-            if !interpreter.has_pyarrow {
-                let message = format!("the interpreter {} has no pyarrow", program.display());
-                return Err(Problem::invalid(message)
-                    .hint("ask the operator to install it there (not with `--user`)"));
-            }
-            Ok(interpreter)
-        };
-        self.prepared.get_or_try_init(probe).await.cloned()
+async fn prepared(program: &Path) -> Result<Interpreter, Problem> {
+    let interpreter = Interpreter::probe(program).await?;
+    if !interpreter.has_pyarrow {
+        let message = format!("the interpreter {} has no pyarrow", program.display());
+        return Err(Problem::invalid(message)
+            .hint("ask the operator to install it there (not with `--user`)"));
     }
+    Ok(interpreter)
 }
 
 impl Environment {
     fn has(&self, packages: Option<&Packages>) -> bool {
         self.packages.as_ref() == packages
             && self.interpreter.executable.exists()
-            && self.installation.as_ref().is_none_or(Installation::is_intact)
+            && self.is_intact()
+    }
+
+    pub(crate) fn is_intact(&self) -> bool {
+        self.installation.as_ref().is_none_or(Installation::is_intact)
+    }
+
+    /// What a prepared interpreter has of the packages that a function asks for.
+    pub(crate) fn versions_for(&self, function: &str) -> Result<Versions, Problem> {
+        match self.installation {
+            Some(_) => Ok(Versions::new()),
+            None => self.interpreter.versions_for(&Metadata::parse(function)?),
+        }
     }
 
     pub(crate) fn describe(&self) -> String {

@@ -15,6 +15,9 @@ pub struct Failure {
     /// The process died, so the summary is not the function's own words.
     #[serde(skip)]
     pub crashed: bool,
+    /// The fault lies with this machine, and the function may well run on another.
+    #[serde(skip)]
+    pub is_nodes: bool,
     /// The function imports this module, and the environment lacks it.
     pub missing_module: Option<String>,
 }
@@ -24,6 +27,10 @@ impl Failure {
         Self { summary: summary.to_string(), ..Self::default() }
     }
 
+    pub(crate) fn of_node(summary: impl Display) -> Self {
+        Self { is_nodes: true, ..Self::new(summary) }
+    }
+
     pub(crate) fn hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }
     }
@@ -31,7 +38,11 @@ impl Failure {
     /// A refusal that opens with `context`.
     pub fn problem(&self, context: &str) -> Problem {
         let detail = self.detail.as_ref().map(|detail| format!("\n{detail}")).unwrap_or_default();
-        let problem = Problem::invalid(format!("{context}: {}{detail}", self.summary));
+        let message = format!("{context}: {}{detail}", self.summary);
+        // A process that crashes as it starts may do so in a hook of the function's packages.
+        let is_passing = self.is_nodes && !self.crashed;
+        let problem =
+            if is_passing { Problem::unavailable(message) } else { Problem::invalid(message) };
         Problem { hint: self.hint.clone(), ..problem }
     }
 }

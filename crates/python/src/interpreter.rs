@@ -1,11 +1,18 @@
 //! One of the operator's interpreters, and the files that make it up.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
+use pep440_rs::{Version, VersionSpecifiers};
 use rebundle_model::Problem;
 use serde::Deserialize;
 use tokio::process::Command;
+
+use crate::metadata::{Metadata, Requirement};
+
+/// By each package's normalised name.
+pub type Versions = BTreeMap<String, String>;
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Interpreter {
@@ -16,6 +23,9 @@ pub struct Interpreter {
     /// Interpreters with the same one can load the same wheels.
     pub abi: String,
     pub has_pyarrow: bool,
+    installed: Versions,
+    /// Such as `3.12.4`.
+    release: String,
     prefixes: Vec<PathBuf>,
     path: Vec<PathBuf>,
 }
@@ -31,6 +41,36 @@ impl Interpreter {
         let printed = output(&mut command).await.map_err(unusable)?;
         let facts = printed.lines().last().unwrap_or_default();
         serde_json::from_str(facts).map_err(|error| unusable(error.to_string()))
+    }
+
+    /// A package that it lacks is left out. An import of that one says what to do.
+    pub fn versions_for(&self, metadata: &Metadata) -> Result<Versions, Problem> {
+        let check = |name: &str, wanted: &str, has: &str| {
+            let specifiers: VersionSpecifiers = wanted.parse().map_err(|error| {
+                Problem::invalid(format!("cannot read the versions of {name}: {error}"))
+            })?;
+            if wanted.is_empty() || has.parse::<Version>().is_ok_and(|it| specifiers.contains(&it))
+            {
+                return Ok(());
+            }
+            Err(Problem::invalid(format!(
+                "the function asks for {name} {wanted}, and the prepared interpreter has {has}"
+            ))
+            .hint("allow that version in the `# /// script` block, or ask the operator for yours"))
+        };
+        check("Python", metadata.requires_python.as_deref().unwrap_or_default(), &self.release)?;
+        let (all, mut versions) = (metadata.requirements(), Versions::new());
+        for wanted in &all {
+            let Some(has) = self.installed.get(&wanted.name) else { continue };
+            let holds = |it: &Requirement| check(&it.name, it.versions, has);
+            // Of a package's lines with markers, any may be the one for this interpreter.
+            let mut choices = all.iter().filter(|it| it.has_marker && it.name == wanted.name);
+            if !(wanted.has_marker && choices.any(|it| holds(it).is_ok())) {
+                holds(wanted)?;
+            }
+            versions.insert(wanted.name.clone(), has.clone());
+        }
+        Ok(versions)
     }
 
     /// Never a whole prefix, nor a folder that an editable install points to: either may be a

@@ -6,6 +6,7 @@
 mod children;
 mod environment;
 mod failure;
+mod installation;
 mod interpreter;
 mod link;
 mod metadata;
@@ -20,6 +21,7 @@ mod uv;
 pub use children::Hold;
 pub use environment::Host;
 pub use failure::Failure;
+pub use interpreter::Versions;
 pub use session::{Columns, Description, Entry, Event, Print, Session};
 pub use starter::Starter;
 pub use uv::Packages;

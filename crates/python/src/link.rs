@@ -29,20 +29,20 @@ pub mod kind {
     pub const LOAD: u8 = b'L';
     /// To the process: call `transform_bundle`. An empty batch of each source follows.
     pub const BUNDLE: u8 = b'W';
-    /// Either way: an Arrow IPC stream of one batch. Unasked for, it calls `transform`.
+    /// Either way: an Arrow IPC stream. Unasked for, it calls `transform` on each of its batches.
+    /// One from the process has one batch.
     pub const BATCH: u8 = b'B';
     /// Either way: stands for a batch in shared memory, by two `u32`s: its start and its length.
     pub const SHARED: u8 = b'S';
     /// From the process: nothing refers to the input in shared memory any more.
     pub const VACANT: u8 = b'V';
-    /// To the process: the source has no more batches. From it: the load or the call is over.
+    /// To the process: the source has no more batches. From it: its start, the load or the call is
+    /// over.
     pub const END: u8 = b'E';
     /// From the process: it wants the next batch of the source with this number.
     pub const NEED: u8 = b'N';
-    /// To the process: say where calls have left state. The answer is an `END`, with JSON.
-    pub const KEPT: u8 = b'K';
-    /// To the process: forget all calls. The answer is an `END`, with whether it could.
-    pub const RESET: u8 = b'R';
+    /// From the process: it has taken input or made output that no other frame shows yet.
+    pub const PULSE: u8 = b'P';
     /// From the process: the load or the call failed, as JSON.
     pub const FAILED: u8 = b'F';
 }
@@ -64,8 +64,8 @@ impl Link {
         self.write(kind, &[payload]).await
     }
 
-    pub async fn send_batch(&mut self, batch: &RecordBatch) -> io::Result<()> {
-        let parts = encode(batch).map_err(invalid)?;
+    pub async fn send_batches(&mut self, batches: &[RecordBatch]) -> io::Result<()> {
+        let parts = encode(batches).map_err(invalid)?;
         let parts: Vec<_> = parts.iter().map(Buffer::as_slice).collect();
         if !self.is_vacant || length_of(&parts) > INPUT_BYTES {
             return self.write(kind::BATCH, &parts).await;
@@ -131,11 +131,15 @@ pub fn invalid(why: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.to_string())
 }
 
-/// The parts of an IPC stream. Most are the arrays' own buffers.
-fn encode(batch: &RecordBatch) -> Result<Vec<Buffer>, ArrowError> {
-    let batch = plain::batch(batch)?;
-    let mut encoder = StreamEncoder::try_new(batch.schema_ref())?;
-    Ok([encoder.encode(&batch)?, encoder.finish()?].concat())
+/// The parts of an IPC stream of at least one batch. Most are the arrays' own buffers.
+fn encode(batches: &[RecordBatch]) -> Result<Vec<Buffer>, ArrowError> {
+    let batches = batches.iter().map(plain::batch).collect::<Result<Vec<_>, _>>()?;
+    let (mut encoder, mut parts) = (StreamEncoder::try_new(batches[0].schema_ref())?, Vec::new());
+    for batch in &batches {
+        parts.extend(encoder.encode(batch)?);
+    }
+    parts.extend(encoder.finish()?);
+    Ok(parts)
 }
 
 pub fn decode(payload: Vec<u8>) -> io::Result<RecordBatch> {

@@ -16,6 +16,14 @@ pub struct Metadata {
     tool: toml::Table,
 }
 
+pub struct Requirement<'a> {
+    /// Normalised, as in PEP 503.
+    pub name: String,
+    /// Empty for any.
+    pub versions: &'a str,
+    pub has_marker: bool,
+}
+
 const NAME: &str = r"[A-Za-z0-9][A-Za-z0-9._-]*";
 const VERSION: &str = r"(?:===?|[<>!~]=|[<>]) *[0-9][A-Za-z0-9.*+!]*";
 const MARKER: &str = r#"(?:[a-z_ ()<>=!~]|'[A-Za-z0-9._*]*'|"[A-Za-z0-9._*]*")+"#;
@@ -24,7 +32,9 @@ static VERSIONS: LazyLock<Regex> = LazyLock::new(|| whole(&versions()));
 /// The part of PEP 508 that has no URL, and leaves no room for a requirements file's options.
 static REQUIREMENT: LazyLock<Regex> = LazyLock::new(|| {
     let (extras, versions) = (format!(r"\[ *{NAME}(?: *, *{NAME})* *\]"), versions());
-    whole(&format!(r"({NAME}) *(?:{extras})? *(?:{versions}|\( *{versions} *\))? *(?:;{MARKER})?"))
+    whole(&format!(
+        r"({NAME}) *(?:{extras})? *(?:({versions})|\( *({versions}) *\))? *(;{MARKER})?"
+    ))
 });
 /// Installers take a name with such an ending for a file.
 static ARCHIVE: LazyLock<Regex> =
@@ -46,6 +56,20 @@ impl Metadata {
                 .hint(r#"it holds TOML, such as `# dependencies = ["numpy>=2"]`"#)
         })?;
         metadata.validate().map(|()| metadata)
+    }
+
+    pub fn requirements(&self) -> Vec<Requirement<'_>> {
+        let all = self.dependencies.iter().filter_map(|text| REQUIREMENT.captures(text));
+        all.map(|parts| {
+            let words: Vec<_> =
+                parts[1].split(['-', '_', '.']).filter(|it| !it.is_empty()).collect();
+            Requirement {
+                name: words.join("-").to_lowercase(),
+                versions: parts.get(2).or(parts.get(3)).map_or("", |it| it.as_str()),
+                has_marker: parts.get(4).is_some(),
+            }
+        })
+        .collect()
     }
 
     fn validate(&self) -> Result<(), Problem> {

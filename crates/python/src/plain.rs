@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BinaryViewArray, ByteView, RecordBatch,
-    RecordBatchOptions, StringArray,
+    RecordBatchOptions, StringArray, UInt32Array,
 };
 use arrow::buffer::OffsetBuffer;
-use arrow::compute::cast;
+use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, FieldRef, Fields, Schema};
 use arrow::error::ArrowError;
 
@@ -46,7 +46,12 @@ fn column(array: &ArrayRef, plain: &DataType) -> Result<ArrayRef, ArrowError> {
             let bytes = gather(&array.as_string_view().clone().to_binary_view())?;
             Arc::new(StringArray::try_from_binary(bytes)?)
         }
-        _ => cast(array, plain)?,
+        // A slice of a list still has all the values of its whole, which a cast would copy.
+        other if other != plain => {
+            let rows = UInt32Array::from_iter_values(0..array.len() as u32);
+            cast(&take(array, &rows, None)?, plain)?
+        }
+        _ => Arc::clone(array),
     })
 }
 

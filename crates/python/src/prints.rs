@@ -13,7 +13,8 @@ use crate::{Failure, Print};
 
 /// For each process.
 const BYTES_PASSED_ON: usize = 256 << 10;
-const TAIL_BYTES: usize = 2048;
+/// A crash prints its stack, and then the name of every extension module.
+const TAIL_BYTES: usize = 16 << 10;
 /// With no input taken and no output given meanwhile.
 const ENDLESS_BYTES: usize = 64 << 20;
 const ENDLESS_LINES: usize = 1_000_000;

@@ -1,4 +1,4 @@
-//! A conversation with one function's process. It belongs to one run, and ends when dropped.
+//! A conversation with one function's process. It belongs to one task, and ends when dropped.
 //!
 //! After a [`Failure`], or a call that was left unfinished, drop it: its state is unknown.
 
@@ -12,7 +12,6 @@ use std::{fs, io};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
 use crate::Failure;
@@ -23,8 +22,10 @@ use crate::prints::Prints;
 use crate::shared::Shared;
 
 const RUNNER: &str = "rebundle_runner.py";
+const OUTPUT: &str = "rebundle_output.py";
 /// The bytes that either side may be ahead of the other. The kernel may grant fewer.
 const CREDIT_BYTES: usize = 1 << 20;
+const LAST_WORDS_BYTES: usize = 2048;
 
 /// Takes what a function prints.
 pub type Print<'a> = &'a (dyn Fn(String) + Send + Sync);
@@ -49,10 +50,10 @@ pub enum Columns {
 pub struct Description {
     pub entry: Entry,
     pub columns: Option<Columns>,
-    /// The most rows in a batch of several blocks.
-    pub rows: u64,
-    /// Where its text or its variables suggest that it keeps state, such as "`seen`".
-    pub keeps: Option<String>,
+    /// Its `BATCH_ROWS`.
+    pub rows: Option<u64>,
+    /// It says `STATEFUL = False`.
+    pub is_stateless: bool,
     #[serde(skip)]
     pub schema: Option<SchemaRef>,
 }
@@ -62,6 +63,8 @@ pub enum Event {
     Output(RecordBatch),
     /// Answer with [`Session::give`], for the source with this number.
     Need(usize),
+    /// It is getting on, although it has nothing to send yet.
+    Pulse,
     Done,
 }
 
@@ -81,7 +84,7 @@ impl Session {
                 tempfile::Builder::new().prefix("python-").tempdir_in(&environment.scratch)?;
             let script = home.path().join(RUNNER);
             fs::write(&script, include_str!("runner.py"))?;
-            fs::write(home.path().join("rebundle_state.py"), include_str!("rebundle_state.py"))?;
+            fs::write(home.path().join(OUTPUT), include_str!("rebundle_output.py"))?;
             let (ours, theirs) = UnixStream::pair()?;
             for socket in [&ours, &theirs] {
                 rustix::net::sockopt::set_socket_send_buffer_size(socket, CREDIT_BYTES)?;
@@ -99,11 +102,27 @@ impl Session {
                 _home: home,
             })
         };
-        start().map_err(|error| Failure::new(format!("cannot start Python: {error}")))
+        start().map_err(|error| Failure::of_node(format!("cannot start Python: {error}")))
     }
 
     /// Runs the function's file, once. `sources` are `transform_bundle`'s keywords.
     pub async fn load(
+        &mut self,
+        text: &str,
+        sources: &[String],
+        print: Print<'_>,
+    ) -> Result<Description, Failure> {
+        // None of the function's code has run yet.
+        self.receive(print).await.map_err(|failure| Failure { is_nodes: true, ..failure })?;
+        let described = self.describe(text, sources, print).await;
+        // Asked last, since the file's imports may have missed what was deleted meanwhile.
+        if !self.environment.is_intact() {
+            return Err(Failure::of_node("files of the function's packages have been deleted"));
+        }
+        described
+    }
+
+    async fn describe(
         &mut self,
         text: &str,
         sources: &[String],
@@ -125,15 +144,15 @@ impl Session {
         }
     }
 
-    /// Starts `transform`, or answers [`Event::Need`]. `None` is the end of a source.
+    /// Starts `transform` on each batch, or answers [`Event::Need`]. None is the end of a source.
     pub async fn give(
         &mut self,
-        batch: Option<RecordBatch>,
+        batches: Vec<RecordBatch>,
         print: Print<'_>,
     ) -> Result<(), Failure> {
-        self.exchange(print, async move |link| match batch {
-            Some(batch) => link.send_batch(&batch).await,
-            None => link.send(kind::END, &[]).await,
+        self.exchange(print, async move |link| match batches.is_empty() {
+            false => link.send_batches(&batches).await,
+            true => link.send(kind::END, &[]).await,
         })
         .await
     }
@@ -142,7 +161,7 @@ impl Session {
     pub async fn open(&mut self, sources: &[SchemaRef], print: Print<'_>) -> Result<(), Failure> {
         self.exchange(print, async |link| link.send(kind::BUNDLE, &[]).await).await?;
         for schema in sources {
-            self.give(Some(RecordBatch::new_empty(Arc::clone(schema))), print).await?;
+            self.give(vec![RecordBatch::new_empty(Arc::clone(schema))], print).await?;
         }
         Ok(())
     }
@@ -151,30 +170,11 @@ impl Session {
         let event = match self.receive(print).await? {
             (kind::BATCH, payload) => decode(payload).map(Event::Output),
             (kind::NEED, json) => serde_json::from_slice(&json).map(Event::Need).map_err(invalid),
+            (kind::PULSE, _) => Ok(Event::Pulse),
             (kind::END, _) => Ok(Event::Done),
             _ => Err(invalid("a frame is out of turn")),
         };
         event.map_err(|error| self.lost(&error))
-    }
-
-    /// Where the calls since the load or the last reset have left something for later ones.
-    pub async fn kept(&mut self, print: Print<'_>) -> Result<Option<String>, Failure> {
-        self.ask(kind::KEPT, print).await
-    }
-
-    /// Puts the function back as it was loaded. False if only a new process can.
-    pub async fn reset(&mut self, print: Print<'_>) -> Result<bool, Failure> {
-        self.ask(kind::RESET, print).await
-    }
-
-    async fn ask<T: DeserializeOwned>(&mut self, what: u8, print: Print<'_>) -> Result<T, Failure> {
-        self.exchange(print, async |link| link.send(what, &[]).await).await?;
-        let answer = match self.receive(print).await? {
-            (kind::END, json) if json.is_empty() => serde_json::from_str("null").map_err(invalid),
-            (kind::END, json) => serde_json::from_slice(&json).map_err(invalid),
-            _ => Err(invalid("a frame is out of turn")),
-        };
-        answer.map_err(|error| self.lost(&error))
     }
 
     /// Freezes the process between calls.
@@ -235,9 +235,15 @@ impl Session {
         };
         // A crash prints the stack of every thread.
         let tail = self.prints.take_tail();
-        let theirs = |line: &&str| !line.contains(RUNNER) && !line.starts_with("Extension modules");
+        let theirs = |line: &&str| {
+            !line.contains(RUNNER)
+                && !line.contains(OUTPUT)
+                && !line.starts_with("Extension modules")
+        };
         let last_words = tail.lines().filter(theirs).collect::<Vec<_>>().join("\n");
-        let detail = Some(last_words.trim().to_owned()).filter(|words| !words.is_empty());
+        let first =
+            last_words.ceil_char_boundary(last_words.len().saturating_sub(LAST_WORDS_BYTES));
+        let detail = Some(last_words[first..].trim().to_owned()).filter(|words| !words.is_empty());
         Failure { detail, crashed: true, ..Failure::new(format!("the function's process {what}")) }
     }
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rebundle_model::Problem;
 use tokio::time::sleep;
 
 use crate::environment::Environment;
-use crate::{Failure, Hold, Session};
+use crate::{Failure, Hold, Session, Versions};
 
 /// A spare is frozen after this long, since a package's start-up hook may never end.
 const HEAD_START: Duration = Duration::from_secs(2);
@@ -52,6 +53,12 @@ impl Starter {
     /// Keeps the function's processes from being evicted.
     pub fn hold(&self) -> Hold {
         self.hold.clone()
+    }
+
+    /// What a prepared interpreter has of the packages that `function` asks for. It is an error
+    /// if the function rules one of those versions out.
+    pub fn versions_for(&self, function: &str) -> Result<Versions, Problem> {
+        self.environment.versions_for(function)
     }
 
     /// Such as `Python 3.12, sandboxed`.

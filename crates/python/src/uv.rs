@@ -9,11 +9,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rebundle_model::Problem;
+use rebundle_model::{Problem, ProblemKind};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::process::Command;
 
+use crate::installation::{Installation, has_recorded_files, take_inventory};
 use crate::interpreter::{Interpreter, output};
 use crate::metadata::Metadata;
 
@@ -39,19 +40,6 @@ impl Packages {
     pub fn pins(&self) -> impl Iterator<Item = &str> {
         let firsts = self.requirements.lines().filter_map(|line| line.split(' ').next());
         firsts.filter(|first| first.contains("=="))
-    }
-}
-
-/// A folder of packages, which is not removed while this is held.
-pub struct Installation {
-    pub folder: PathBuf,
-    in_use: File,
-}
-
-impl Installation {
-    /// False once an operator has cleared the cache, even if the same packages are back.
-    pub fn is_intact(&self) -> bool {
-        self.folder.exists() && self.in_use.metadata().is_ok_and(|home| home.nlink() > 0)
     }
 }
 
@@ -124,12 +112,18 @@ impl<'a> Uv<'a> {
         let failed = |error: io::Error| unusable(self.cache, &error);
         let digest = Sha256::digest(format!("{}\n{}", interpreter.abi, packages.requirements));
         let home = self.cache.join(const_hex::encode(digest));
-        fs::create_dir_all(&home).map_err(failed)?;
-        let (lock, folder) = (File::open(&home).map_err(failed)?, home.join(INSTALLED));
+        let folder = home.join(INSTALLED);
         loop {
+            fs::create_dir_all(&home).map_err(failed)?;
+            let lock = File::open(&home).map_err(failed)?;
             if taken(lock.try_lock_shared()).map_err(failed)? && folder.exists() {
                 lock.set_modified(SystemTime::now()).map_err(failed)?;
-                return Ok(Installation { folder, in_use: lock });
+                let installation = Installation { folder: folder.clone(), in_use: lock };
+                if installation.is_intact() {
+                    return Ok(installation);
+                }
+                discard(self.cache, &home, &installation.in_use).map_err(failed)?;
+                continue;
             }
             lock.unlock().map_err(failed)?;
             if !taken(lock.try_lock()).map_err(failed)? {
@@ -137,7 +131,12 @@ impl<'a> Uv<'a> {
             } else if !folder.exists() {
                 empty(&home).map_err(failed)?;
                 let unfinished = home.join("unfinished");
-                self.fill(&unfinished, packages, interpreter).await?;
+                self.fill(&unfinished, packages, interpreter, &[]).await?;
+                if !has_recorded_files(&unfinished).map_err(failed)? {
+                    empty(&home).map_err(failed)?;
+                    self.fill(&unfinished, packages, interpreter, &["--no-cache"]).await?;
+                }
+                take_inventory(&unfinished).map_err(failed)?;
                 fs::rename(unfinished, &folder).map_err(failed)?;
                 remove_stale(self.cache).map_err(failed)?;
             }
@@ -149,12 +148,13 @@ impl<'a> Uv<'a> {
         folder: &Path,
         packages: &Packages,
         interpreter: &Interpreter,
+        options: &[&str],
     ) -> Result<(), Problem> {
         let list = self.file(&packages.requirements)?;
         let mut install = self.command(&["pip", "install", "--no-build", "--require-hashes"]);
         // Children cannot write bytecode, and would compile every module at every start.
         install.args(["--no-deps", "--compile-bytecode", "--python"]).arg(&interpreter.executable);
-        install.arg("--target").arg(folder).arg("--requirements").arg(list.path());
+        install.args(options).arg("--target").arg(folder).arg("--requirements").arg(list.path());
         let installed = tokio::time::timeout(INSTALL_TIME, output(&mut install)).await;
         installed.unwrap_or_else(|_| Err("it took too long".into())).map(drop).map_err(|why| {
             Problem::invalid(format!("cannot install the function's dependencies\n{why}"))
@@ -165,7 +165,9 @@ impl<'a> Uv<'a> {
     fn file(&self, text: &str) -> Result<tempfile::NamedTempFile, Problem> {
         let file = tempfile::NamedTempFile::with_suffix(".txt");
         let written = file.and_then(|file| fs::write(file.path(), text).map(|()| file));
-        written.map_err(|error| unusable(&std::env::temp_dir(), &error))
+        // It is the slot's own folder, and the slot that replaces this one has a new one.
+        let unusable = |error| unusable(&std::env::temp_dir(), &error);
+        written.map_err(|error| Problem { kind: ProblemKind::Unavailable, ..unusable(error) })
     }
 }
 
@@ -175,6 +177,19 @@ fn taken(attempt: Result<(), TryLockError>) -> io::Result<bool> {
         Err(TryLockError::WouldBlock) => Ok(false),
         Err(TryLockError::Error(error)) => Err(error),
     }
+}
+
+/// Removes a damaged installation with its lock, which idle slots may hold for hours.
+fn discard(cache: &Path, home: &Path, lock: &File) -> io::Result<()> {
+    // Of those that see the damage, only the first finds it still there.
+    let turn = File::open(cache)?;
+    turn.lock()?;
+    let damaged = lock.metadata()?.ino();
+    if fs::metadata(home).is_ok_and(|now| now.ino() == damaged) {
+        let bin = tempfile::tempdir_in(cache)?;
+        fs::rename(home, bin.path().join("damaged"))?;
+    }
+    Ok(())
 }
 
 /// The folder itself stays, since others may be waiting for the lock on it.

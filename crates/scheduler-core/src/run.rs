@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rangemap::RangeSet;
 use rebundle_model::api::runs::{BundleState, Counts, ErrorGroup};
-use rebundle_model::plan::{Language, RunPlan};
+use rebundle_model::plan::RunPlan;
 use rebundle_model::schema::Column;
 use rebundle_model::state::Change;
 use rebundle_model::worker_link::{Failure, SpanResult};
@@ -158,10 +158,6 @@ impl Run {
             Purpose::Function(function) => Some(function),
             Purpose::Rollback(_) | Purpose::Restore(_) => None,
         }
-    }
-
-    pub fn is_python(&self) -> bool {
-        self.function().is_some_and(|spec| spec.function.language == Language::Python)
     }
 
     pub fn plan(&mut self) -> Arc<RunPlan> {

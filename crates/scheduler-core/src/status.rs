@@ -99,6 +99,8 @@ impl Scheduler {
             None
         } else if run.unsealed() == run.held_back.len() {
             Some(WaitingFor::Catalog)
+        } else if self.lacks_fit_worker(run) {
+            Some(WaitingFor::FitWorker)
         } else if is_recent(run.record.throttled_at) {
             Some(WaitingFor::StoreThrottling)
         } else if run.inputs.is_none() || is_recent(run.record.store_wait_at) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rebundle_model::api::runs::{
     BundleDetail, BundleStatus, FunctionRun, ListQuery, MAX_LISTED_RUNS, RunLogs, RunStatus,
 };
+use rebundle_model::plan::Function;
 use rebundle_model::schema::Column;
 use rebundle_model::{BundleId, Problem, RunId};
 use rebundle_node::State;
@@ -17,6 +18,7 @@ use tokio::time::timeout;
 
 use crate::driver::{Core, look_up, stopping};
 
+#[derive(Clone)]
 pub struct Runs {
     core: Core,
     state: State,
@@ -99,6 +101,12 @@ impl Runs {
         decode(move || stored::function(&status, &records)).await?.ok_or_else(|| {
             Problem::invalid(format!("run `{run}` is a rollback, which has no function"))
         })
+    }
+
+    pub async fn lock(&self, run: &RunId, function: &Function) -> Result<Option<String>, Problem> {
+        let (run, function) = (self.status(run).await?.run, function.clone());
+        let records = look_up(&self.state, Lookup::Key(stored::spec_key(&run))).await?;
+        decode(move || stored::lock(&run, &function, &records)).await
     }
 
     pub async fn columns(&self, run: &RunId) -> Result<Vec<Column>, Problem> {

@@ -44,7 +44,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let listings = Listings::new(Arc::new(node.store().clone()));
     let (core, core_stopped) = Core::start(scheduler, state.clone(), listings.clone())?;
     let runs = Runs::new(core.clone(), state.clone());
-    let submitter = Submitter::new(core.clone(), listings, targets, Checker::new(launcher));
+    let submitter =
+        Submitter::new(core.clone(), runs.clone(), listings, targets, Checker::new(launcher));
     tokio::spawn(metrics::keep_current(node.clone(), core.clone()));
     let app = Arc::new(App {
         core: core.clone(),

@@ -11,6 +11,7 @@ const WAITS = {
   slots: "waiting for free slots",
   catalog: "waiting for the catalog",
   store: "waiting for the store",
+  fit_worker: "waiting for a worker that can run it; its logs say why",
   store_throttling: "waiting for the store, which is throttling requests",
 };
 

@@ -15,6 +15,8 @@ pub struct Scratch {
 
 impl Scratch {
     pub fn create(root: &Path) -> io::Result<Self> {
+        // A cleaner may have removed it.
+        fs::create_dir_all(root)?;
         // It gets the name that `remove_abandoned` looks for only once it is locked.
         let unlocked = tempfile::Builder::new()
             .prefix("")

@@ -4,11 +4,12 @@
 //! limits would not do: they bound one file, or all the threads of a user.
 
 use std::fs::{self, Metadata};
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use procfs::process::{Process, StatFlags};
+use procfs::process::{MMapPath, Process, StatFlags};
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
@@ -52,12 +53,17 @@ pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
 
 /// Returns once the files of the family of `pid` take more than `limit` bytes, or more than their
 /// disk has left. So however small the disk and however many the slots, none of them fills it.
+///
+/// It also returns once `folder` has been removed, so that the slot is replaced.
 pub async fn scratch(pid: i32, folder: &Path, limit: u64) -> ExitCause {
     loop {
         let folder = folder.to_owned();
-        let measured = spawn_blocking(move || (file_bytes(pid, &folder), free_bytes(&folder)));
-        // It fails only while the runtime shuts down.
-        let Ok((used, free)) = measured.await else { return ExitCause::Stopped };
+        let measured = spawn_blocking(move || {
+            let folder = fs::canonicalize(folder).ok()?;
+            Some((file_bytes(pid, &folder), free_bytes(&folder)))
+        });
+        // The task itself fails only while the runtime shuts down.
+        let Ok(Some((used, free))) = measured.await else { return ExitCause::Stopped };
         let pause = match scratch_headroom(used, free, limit) {
             Ok(headroom) => Duration::from_secs_f64(headroom as f64 / SCRATCH_BYTES_PER_SECOND),
             Err(cause) => return cause,
@@ -79,17 +85,41 @@ fn free_bytes(folder: &Path) -> u64 {
     disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
-/// What is under `folder`, and the open files that have no name, as temporary ones often don't.
+/// What is under `folder`, and the files that have no name, as temporary ones often don't.
 fn file_bytes(pid: i32, folder: &Path) -> u64 {
-    let named = WalkDir::new(folder).min_depth(1).into_iter().flatten();
-    let named = named.flat_map(|entry| fs::symlink_metadata(entry.path()));
-    let open = family(pid).into_iter().flat_map(|p| fs::read_dir(format!("/proc/{}/fd", p.pid)));
+    let (family, mut files) = (family(pid), Vec::new());
+    for entry in WalkDir::new(folder).min_depth(1).into_iter().flatten() {
+        match fs::symlink_metadata(entry.path()) {
+            Ok(file) => files.push(file),
+            // It lies too deep for a path, and so does all that it hides.
+            Err(error) if error.kind() == ErrorKind::InvalidFilename => return u64::MAX,
+            Err(_) => {}
+        }
+    }
+    let open = family.iter().flat_map(|p| fs::read_dir(format!("/proc/{}/fd", p.pid)));
     let open = open.flatten().flatten().flat_map(|link| fs::metadata(link.path()));
-    let mut nameless: Vec<Metadata> = open.filter(|f| f.is_file() && f.nlink() == 0).collect();
+    files.extend(open.filter(|file| file.is_file() && file.nlink() == 0));
     // One file may be open several times.
-    nameless.sort_by_key(|file| (file.dev(), file.ino()));
-    nameless.dedup_by_key(|file| (file.dev(), file.ino()));
-    named.chain(nameless).map(|file| (file.blocks() * 512).max(LEAST_FILE_BYTES)).sum()
+    files.sort_by_key(|file| (file.dev(), file.ino()));
+    files.dedup_by_key(|file| (file.dev(), file.ino()));
+    let seen: u64 = files.iter().map(|file| (file.blocks() * 512).max(LEAST_FILE_BYTES)).sum();
+    family.iter().map(|process| mapped_bytes(process, folder, &files)).fold(seen, u64::max)
+}
+
+/// A file that only a mapping holds cannot be measured. So a process that has one is charged with
+/// all that it has ever written, or with what it maps if that is more.
+fn mapped_bytes(process: &Process, folder: &Path, seen: &[Metadata]) -> u64 {
+    let maps = process.maps().into_iter().flatten();
+    let hidden = maps.filter(|map| {
+        let MMapPath::Path(path) = &map.pathname else { return false };
+        path.starts_with(folder)
+            && path.as_os_str().as_encoded_bytes().ends_with(b" (deleted)")
+            && !seen.iter().any(|file| file.ino() == map.inode)
+    });
+    match hidden.map(|map| map.address.1 - map.address.0).sum() {
+        0 => 0,
+        mapped => process.io().map_or(mapped, |io| io.wchar.max(io.write_bytes).max(mapped)),
+    }
 }
 
 /// The process and its descendants. One that ends meanwhile is left out.

@@ -143,7 +143,8 @@ impl Worker {
 }
 
 fn log_failure(message: &ToScheduler) {
-    if let ToScheduler::Report(Report::Ended { attempt, ending: Ending::Failed(failure) }) = message
+    if let ToScheduler::Report(Report::Ended { attempt, ending }) = message
+        && let Ending::Failed(failure) | Ending::Unfit(failure) = ending
     {
         let (job, task) = (&attempt.job, attempt.task);
         tracing::warn!(run = %job.run, %job, %task, cause = failure.cause, "an attempt failed");

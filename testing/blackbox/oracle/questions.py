@@ -183,6 +183,7 @@ def python(rng: Random) -> Question:
     entry, held = rng.choice(["transform", "transform_bundle"]), rng.choice([0, 1, 3])
     text = Path(__file__).with_name("echo.py").read_text()
     text += f"COLUMNS = {[*columns, 'edition']}\n{entry} = Echo('$RUN', COLUMNS, {held}).{entry}\n"
+    text += "" if held == 1 else "BATCH_ROWS = 16384\nSTATEFUL = False\n"
     return Question(text, f"SELECT {', '.join(columns)} FROM logs", "py")
 
 

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::source::{GAP, Row, SOURCE, SPARSE, Source};
 
-const PYTHON_ROWS: &str = "def transform(batch):\n    return RECIPE.rows(batch)";
+const PYTHON_ROWS: &str =
+    "BATCH_ROWS = 16384\nSTATEFUL = False\ndef transform(batch):\n    return RECIPE.rows(batch)";
 const PYTHON_SUM: &str =
     "def transform_bundle(**sources):\n    return RECIPE.sum(*sources.values())";
 

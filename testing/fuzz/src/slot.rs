@@ -99,6 +99,7 @@ impl Slot {
             block_column: BLOCK_COLUMN.into(),
             submitted_at: NOW,
             samples: Vec::new(),
+            earlier_lock: None,
             preview_rows: 0,
             per_bundle: false,
         };

@@ -1,8 +1,9 @@
 //! The check of a Python function at submit: its imports, signature and output, and whether a
-//! `transform` keeps state, or minds which blocks share a batch.
+//! `transform` minds which blocks share a batch.
 //!
 //! A sample that is slow, empty or fails refuses a run only if nothing else tells the output's
-//! columns. The fault may lie in one bundle, and then only that bundle should fail.
+//! columns, or if every call raised. The fault may lie in one bundle, and then only that bundle
+//! should fail.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use rebundle_python::{Entry, Host};
 use tokio::time::timeout;
 
 use super::trials::{Findings, NamedRow, Trials, is_untyped};
-use super::{Lock, Program, PythonFunction, sources};
+use super::{BATCH_ROWS, Lock, Program, PythonFunction, sources};
 use crate::check::{Row, columns, read_share};
 use crate::task::Stores;
 use crate::{Function, Printer};
@@ -24,13 +25,31 @@ use crate::{Function, Printer};
 const IMPORT_TIME: Duration = Duration::from_secs(120);
 
 pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checked, Problem> {
-    let packages = host.resolve(&check.function.text).await?;
+    let earlier = check.earlier_lock.as_deref().map(Lock::parse).transpose()?;
+    // An earlier run's rows stay beside these, so both must come of the same packages.
+    let (packages, starter) = match earlier
+        .filter(|it| it.packages.is_some() || it.prepared.is_some())
+    {
+        Some(lock) => {
+            let starter = lock.starter(host, &check.function.text).await.map_err(|problem| {
+                problem
+                    .hint("a redo keeps its run's packages; to use others, `rebundle run` the file")
+            })?;
+            (lock.packages, starter)
+        }
+        None => {
+            let packages = host.resolve(&check.function.text).await?;
+            let starter = host.starter(packages.as_ref()).await?;
+            (packages, starter)
+        }
+    };
     let program = Program {
         // Its hold is never taken, so a sample that hoards memory is evicted, and the check goes on.
-        starter: host.starter(packages.as_ref()).await?,
+        starter,
         text: check.function.text.clone(),
         keywords: sources::keywords(&check.sources)?,
     };
+    let prepared = program.starter.versions_for(&program.text)?;
     let print: Printer = Arc::new(drop);
     let (session, description) = timeout(IMPORT_TIME, program.start(&print))
         .await
@@ -45,7 +64,6 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
         return Err(Problem::invalid("`transform` takes the rows of one source only")
             .hint(format!("write `def transform_bundle({keywords})`")));
     }
-    let batch_rows = (entry == Entry::Transform).then_some(description.rows);
     let declared = description.schema.map(|schema| columns(&schema, check)).transpose()?;
     let reads = sources::reads(&check.sources, description.columns.as_ref())?;
 
@@ -55,27 +73,36 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
     explain.extend(read.map(|(source, names)| format!("Reads {source}: {}", names.join(", "))));
 
     let schemas = sources::schemas(&check.sources, &reads)?;
-    let function = PythonFunction::new(program, entry, batch_rows, schemas);
+    let (is_transform, several) = (entry == Entry::Transform, description.rows.filter(|n| *n > 1));
+    let lock = Lock {
+        batch_rows: is_transform.then_some(several.unwrap_or(BATCH_ROWS as u64)),
+        by_block: is_transform && several.is_none(),
+        is_stateless: is_transform && description.is_stateless,
+        prepared: packages.is_none().then_some(prepared),
+        reads,
+        packages,
+    };
+    let function = PythonFunction::new(program, entry, lock.batching(), schemas);
     function.give_back(session);
     let function = Arc::new(function);
     let known = declared.as_ref().or(check.target.as_ref()).map(Vec::as_slice);
-    let trials = Trials::new(Arc::clone(&function), check, stores, known, description.keeps);
+    let trials =
+        Trials::new(Arc::clone(&function), check, stores, known, description.rows == Some(1));
     let share = timeout(SAMPLE_TIME, read_share(check, function.reads(), stores));
     let (share, found) = tokio::join!(share, trials.run());
     let mut found = found?;
-    let (splitting, form) = match (entry, &found.kept) {
-        (Entry::Transform, None) => (Splitting::Blocks, "transform, called on whole blocks".into()),
-        (Entry::Transform, Some(place)) => (
-            Splitting::Never,
-            format!("transform, called on whole blocks in one pass, as it keeps state in {place}"),
-        ),
-        (Entry::TransformBundle, _) => {
-            (Splitting::Never, "transform_bundle, called for each bundle".into())
+    let splitting = if lock.is_stateless { Splitting::Blocks } else { Splitting::Never };
+    let called = if lock.by_block { "called for each block" } else { "called on whole blocks" };
+    let form = match entry {
+        Entry::Transform if lock.is_stateless => format!("transform, {called}"),
+        Entry::Transform => {
+            format!("transform, {called} in one pass, as it does not say `STATEFUL = False`")
         }
+        Entry::TransformBundle => "transform_bundle, called for each bundle".into(),
     };
     explain.insert(0, form);
     explain.extend(found.trouble.iter().map(|trouble| format!("On the sample: {trouble}")));
-    if entry == Entry::Transform && found.rows_seen == 0 {
+    if is_transform && !lock.by_block && found.rows_seen == 0 {
         explain.push("The sample gave no rows to show that it treats each block alone".to_owned());
     }
     explain.extend(std::mem::take(&mut found.coverage).describe());
@@ -85,8 +112,12 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
         (None, Some(seen), _) if found.rows_seen > 0 => typed(seen, check)?,
         (None, _, Some(target)) => target.clone(),
         (None, Some(seen), None) => typed(seen, check)?,
-        (None, None, None) => return Err(unknown_columns(found.trouble)),
+        (None, None, None) => return Err(unknown_columns(&found)),
     };
+    if let Some(trouble) = found.trouble.as_ref().filter(|_| found.only_raised) {
+        return Err(Problem::invalid(format!("on a small sample, every call raised:\n{trouble}"))
+            .hint("fix that, or choose `--blocks` whose first, middle or last bundle is sound"));
+    }
     let in_order = |row: &NamedRow| {
         let cell = |name: &String| row.iter().find(|(its, _)| its == name)?.1.clone();
         columns.iter().map(|column| cell(&column.name)).collect::<Row>()
@@ -95,9 +126,7 @@ pub async fn check(host: &Host, check: &Check, stores: &Stores) -> Result<Checke
         preview: found.preview.iter().map(in_order).collect(),
         columns,
         splitting,
-        lock: Some(
-            toml::to_string(&Lock { batch_rows, reads, packages }).expect("a lock is only text"),
-        ),
+        lock: Some(toml::to_string(&lock).expect("a lock is only text")),
         explain: explain.join("\n"),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })
@@ -127,8 +156,8 @@ fn typed(seen: &SchemaRef, check: &Check) -> Result<Columns, Problem> {
     })
 }
 
-fn unknown_columns(trouble: Option<String>) -> Problem {
-    match trouble {
+fn unknown_columns(found: &Findings) -> Problem {
+    match &found.trouble {
         Some(trouble) => {
             Problem::invalid(format!("on a small sample, the function gave no output:\n{trouble}"))
                 .hint(format!("fix that, or if only some bundles are affected, {DECLARE}"))

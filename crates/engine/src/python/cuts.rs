@@ -1,98 +1,54 @@
 //! Refuses a `transform` whose output is seen to depend on which blocks share a batch.
 //!
-//! A run would give it the same batches in every attempt, but their bounds mean nothing.
+//! Called for each block, it would start over in each, which its author may not expect. And the
+//! bounds of the batches that `BATCH_ROWS` asks for mean nothing.
 
 use std::collections::BTreeSet;
 use std::slice::from_ref;
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use rebundle_model::Problem;
 use tokio::time::Instant;
 
 use super::digest::{Aspect, Digest};
-use super::recut::{batches, copies};
 use super::trials::{PATIENCE, Stop, Trials};
+use crate::Function;
+use crate::task::census::cut;
 
-/// What the probe gets even if the trials have used all the time.
-const PROBE_TIME: Duration = Duration::from_secs(1);
 /// Chance alone repeats a difference this often in fewer than one check in a thousand.
 const CONFIRMATIONS: usize = 5;
 
-/// What the comparisons so far rest on.
-#[derive(Default)]
-pub struct Evidence {
-    /// Rows of output.
-    pub rows: u64,
-    /// The batch that gave most of them, and how many.
-    richest: Option<(RecordBatch, u64)>,
-}
-
 impl Trials<'_> {
-    /// Compares the output for a `batch` with that for its pieces.
+    /// Compares the output for a `batch` with that for its pieces. It refuses the function if a
+    /// difference comes from the cuts, and not from its state, chance or a clock.
     pub(super) async fn compare(&mut self, batch: RecordBatch, whole: Digest) -> Result<(), Stop> {
-        self.judge(&batch, &whole, "a sample", None).await?;
-        let Evidence { rows, richest } = &mut self.evidence;
-        *rows += whole.rows();
-        if whole.rows() > richest.as_ref().map_or(0, |(_, most)| *most) {
-            *richest = Some((batch, whole.rows()));
-        }
-        Ok(())
-    }
-
-    /// Looks for what the sample's own rows were too few to show.
-    pub(super) async fn probe(&mut self, until: Instant) -> Result<(), Stop> {
-        let Some((batch, _)) = self.evidence.richest.take() else { return Ok(()) };
-        let until = Some(until.max(Instant::now() + PROBE_TIME));
-        let many = copies(&batch, self.wanted_row(&batch, until).await?, self.block_column())?;
-        let together = self.digest(from_ref(&many), until).await?;
-        self.judge(&many, &together, "a batch of rows that are all alike", until).await
-    }
-
-    /// A row that gives output, of a batch that does.
-    async fn wanted_row(
-        &mut self,
-        batch: &RecordBatch,
-        until: Option<Instant>,
-    ) -> Result<usize, Stop> {
-        // It starts small, since most functions want one of the first few rows.
-        let (mut among, mut rows) = (0..batch.num_rows(), 1);
-        while among.len() > 1 {
-            rows = rows.min(among.len() / 2);
-            match self.digest(&[batch.slice(among.start, rows)], until).await?.rows() {
-                0 => among.start += rows,
-                _ => among.end = among.start + rows,
-            }
-            rows *= 4;
-        }
-        Ok(among.start)
-    }
-
-    /// Refuses the function if a difference comes from the cuts, and not from chance or a clock.
-    /// Those also make two passes over the same batches differ.
-    async fn judge(
-        &mut self,
-        batch: &RecordBatch,
-        whole: &Digest,
-        given: &str,
-        until: Option<Instant>,
-    ) -> Result<(), Stop> {
+        self.rows_compared += whole.rows();
         // Few, while calls may be slow.
-        let pieces = if batch.num_rows() <= 256 { 3 } else { 16 };
-        let cut = batches(batch, self.block_column(), batch.num_rows() / pieces)?;
-        if cut.len() < 2 {
+        let count = if batch.num_rows() <= 256 { 3 } else { 16 };
+        let pieces = cut(&batch, self.block_column(), batch.num_rows() / count)?;
+        if pieces.len() < 2 || self.by_block {
             return Ok(());
         }
-        let in_pieces = self.digest(&cut, until).await?;
-        let mut differences = whole.differences(&in_pieces);
+        let suspects = whole.differences(&self.pass(&pieces, None, false).await?);
+        if suspects.is_empty() {
+            return Ok(());
+        }
+        // Those two passes shared a process, which is quick, but the second saw the first's state.
         let until = Some(Instant::now() + PATIENCE);
-        for _ in 0..CONFIRMATIONS {
+        let whole = self.pass_afresh(from_ref(&batch), until).await?;
+        let in_pieces = self.pass_afresh(&pieces, until).await?;
+        let mut differences = &suspects & &whole.differences(&in_pieces);
+        let ways = [(from_ref(&batch), &whole), (&pieces[..], &in_pieces)];
+        for (input, first) in ways.into_iter().cycle().take(2 * CONFIRMATIONS) {
             if differences.is_empty() {
-                return Ok(());
+                break;
             }
-            let Ok(again) = self.digest(from_ref(batch), until).await else { break };
-            let Ok(again_in_pieces) = self.digest(&cut, until).await else { break };
-            let unsteady = &whole.differences(&again) | &in_pieces.differences(&again_in_pieces);
+            let Ok(mut again) = self.pass(input, until, false).await else { break };
+            if !first.differences(&again).is_disjoint(&differences) {
+                let Ok(afresh) = self.pass_afresh(input, until).await else { break };
+                again = afresh;
+            }
+            let unsteady = first.differences(&again);
             differences = &differences - &unsteady;
             if unsteady.contains(&Aspect::RowCount) {
                 differences.clear();
@@ -102,12 +58,20 @@ impl Trials<'_> {
             return Ok(());
         }
         let counts = (whole.rows(), in_pieces.rows());
-        Err(Stop::Refused(refusal(given, &differences, counts, &self.function.program.keywords)))
+        Err(Stop::Refused(refusal(&differences, counts, &self.function.program.keywords)))
+    }
+
+    async fn pass_afresh(
+        &mut self,
+        pieces: &[RecordBatch],
+        until: Option<Instant>,
+    ) -> Result<Digest, Stop> {
+        self.function.forget();
+        self.pass(pieces, until, false).await
     }
 }
 
 fn refusal(
-    given: &str,
     differences: &BTreeSet<Aspect>,
     (whole, in_pieces): (u64, u64),
     keywords: &[String],
@@ -118,12 +82,12 @@ fn refusal(
         Some(Aspect::Rows) | None => "its values moved to other rows".to_owned(),
     };
     Problem::invalid(format!(
-        "the output of `transform` depends on where its batches are cut: when {given} was \
+        "the output of `transform` depends on where its batches are cut: when a sample was \
          given again in pieces of whole blocks, {how}"
     ))
     .hint(format!(
-        "group, number and compare rows within a block or a transaction; to do so across blocks, \
-         write `def transform_bundle({})`, which reads a whole bundle",
+        "if each block is meant alone, add `BATCH_ROWS = 1`; to group, number or compare rows \
+         across blocks, write `def transform_bundle({})`, which reads a whole bundle",
         keywords.join(", ")
     ))
 }

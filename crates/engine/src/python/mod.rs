@@ -2,12 +2,11 @@
 //!
 //! A function has at most one process in a slot. A call takes it, and gives it back only if it
 //! ends cleanly, so that a call that fails or is abandoned leaves nothing for the next one.
-//! A task's first call finds the function as it was loaded, and its later calls get that process.
+//! Every task gets a new process and a new folder, and all of its calls go to that process.
 
 mod check;
 mod cuts;
 mod digest;
-mod recut;
 mod sources;
 mod trials;
 
@@ -15,16 +14,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
-use futures::future::BoxFuture;
+use arrow::datatypes::{Schema, SchemaRef};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
-use rebundle_model::Problem;
 use rebundle_model::plan::{RunPlan, Splitting};
-use rebundle_python::{Description, Entry, Event, Failure, Hold, Host, Packages, Session, Starter};
+use rebundle_model::{BUNDLE_BLOCKS, Problem, ProblemKind};
+use rebundle_python::{
+    Description, Entry, Event, Failure, Hold, Host, Packages, Session, Starter, Versions,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::check::check;
+use crate::function::Batching;
+use crate::task::light_slices;
 use crate::{Batches, Call, Fault, Function, Input, Printer};
 
 /// A call costs about a millisecond in the interpreter, whatever its size.
@@ -35,15 +37,51 @@ const BATCH_ROWS: usize = 16384;
 struct Lock {
     /// Set for a `transform` that gets whole blocks. One in a run of stored format 1 gets any rows.
     batch_rows: Option<u64>,
+    /// It is called for each block, so that no bounds of ours can show in its rows. A file turns
+    /// this off with `BATCH_ROWS`, to spare a fixed cost for each call: see journal/python-cuts.md.
+    #[serde(default)]
+    by_block: bool,
+    /// Its file says so. Only then may a new process take over inside a bundle.
+    #[serde(default)]
+    is_stateless: bool,
+    /// What the scheduler's prepared interpreter had of the function's dependencies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    prepared: Option<Versions>,
     /// For each source.
     reads: Vec<Vec<String>>,
     packages: Option<Packages>,
 }
 
+impl Lock {
+    fn parse(text: &str) -> Result<Self, Problem> {
+        toml::from_str(text)
+            .map_err(|error| Problem::invalid(format!("cannot read the run's lock: {error}")))
+    }
+
+    fn batching(&self) -> Option<Batching> {
+        let Self { by_block, is_stateless, .. } = *self;
+        self.batch_rows.map(|rows| Batching { rows, by_block, is_stateless })
+    }
+
+    /// For processes with just these packages.
+    async fn starter(&self, host: &Host, function: &str) -> Result<Starter, Problem> {
+        let starter = host.starter(self.packages.as_ref()).await?;
+        if let Some(pinned) = &self.prepared {
+            let own = starter.versions_for(function)?;
+            if let Some((name, version)) = pinned.iter().find(|it| own.get(it.0) != Some(it.1)) {
+                return Err(Problem::invalid(format!(
+                    "the prepared interpreter lacks {name} {version}, which the run began with"
+                )));
+            }
+        }
+        Ok(starter)
+    }
+}
+
 pub struct PythonFunction {
     program: Program,
     entry: Entry,
-    batch_rows: Option<u64>,
+    batching: Option<Batching>,
     reads: Vec<SchemaRef>,
     idle: Mutex<Option<Session>>,
     /// There has been a call since [`Function::forget`].
@@ -59,6 +97,8 @@ struct Program {
 
 impl Program {
     async fn start(&self, print: &Printer) -> Result<(Session, Description), Failure> {
+        // What earlier tasks have freed would count towards this function's memory.
+        mimalloc::collect(true);
         let mut session = self.starter.start()?;
         let description = session.load(&self.text, &self.keywords, &**print).await?;
         Ok((session, description))
@@ -67,34 +107,35 @@ impl Program {
 
 impl PythonFunction {
     pub async fn load(host: &Host, plan: &RunPlan) -> Result<Self, Problem> {
-        let lock: Lock = toml::from_str(plan.lock.as_deref().unwrap_or_default())
-            .map_err(|error| Problem::invalid(format!("cannot read the run's lock: {error}")))?;
+        let lock = Lock::parse(plan.lock.as_deref().unwrap_or_default())?;
+        // The same packages served at submit, so whatever is amiss now lies with this node.
+        let starter = lock.starter(host, &plan.function.text).await;
         let program = Program {
-            starter: host.starter(lock.packages.as_ref()).await?,
+            starter: starter.map_err(|it| Problem { kind: ProblemKind::Unavailable, ..it })?,
             text: plan.function.text.clone(),
             keywords: sources::keywords(&plan.sources)?,
         };
         let reads = sources::schemas(&plan.sources, &lock.reads)?;
         let is_transform = lock.batch_rows.is_some() || plan.splitting == Splitting::Rows;
         let entry = if is_transform { Entry::Transform } else { Entry::TransformBundle };
-        Ok(Self::new(program, entry, lock.batch_rows, reads))
+        Ok(Self::new(program, entry, lock.batching(), reads))
     }
 
-    fn new(program: Program, entry: Entry, batch_rows: Option<u64>, reads: Vec<SchemaRef>) -> Self {
+    fn new(
+        program: Program,
+        entry: Entry,
+        batching: Option<Batching>,
+        reads: Vec<SchemaRef>,
+    ) -> Self {
         let (idle, is_under_way) = Default::default();
-        Self { program, entry, batch_rows, reads, idle, is_under_way }
+        Self { program, entry, batching, reads, idle, is_under_way }
     }
 
     async fn take_session(&self, print: &Printer) -> Result<Session, Fault> {
-        let idle = self.idle.lock().take().filter(Session::resume);
         if self.is_under_way.swap(true, Relaxed) {
+            let idle = self.idle.lock().take().filter(Session::resume);
             // A new process would go on without what the earlier calls have left.
             return idle.ok_or_else(|| Fault::failed("the function's process ended between calls"));
-        }
-        if let Some(mut session) = idle
-            && session.reset(&**print).await.unwrap_or(false)
-        {
-            return Ok(session);
         }
         Ok(self.program.start(print).await?.0)
     }
@@ -102,20 +143,22 @@ impl PythonFunction {
     fn give_back(&self, mut session: Session) {
         session.suspend();
         *self.idle.lock() = Some(session);
+        self.is_under_way.store(true, Relaxed);
     }
 
-    /// One call's output, with the batches that have types but no rows.
+    /// One call's output, with the batches that have types but no rows. One without columns either is
+    /// only a sign of progress.
     fn output(self: Arc<Self>, argument: Argument, print: Printer) -> Batches {
         let start = async move {
             let mut session = self.take_session(&print).await?;
             let inputs = match argument {
-                Argument::Batch(batch) => {
-                    session.give(Some(batch), &*print).await?;
+                Argument::Batches(batches) => {
+                    session.give(batches, &*print).await?;
                     Vec::new()
                 }
                 Argument::Bundle(inputs) => {
                     session.open(&self.reads, &*print).await?;
-                    inputs.iter().map(|input| with_rows(input.open()).fuse().boxed()).collect()
+                    inputs.iter().map(|input| in_slices(input).fuse().boxed()).collect()
                 }
             };
             let running = Running { function: self, session, inputs, print };
@@ -126,7 +169,8 @@ impl PythonFunction {
 }
 
 enum Argument {
-    Batch(RecordBatch),
+    /// At least one. `transform` is called on each.
+    Batches(Vec<RecordBatch>),
     Bundle(Vec<Input>),
 }
 
@@ -142,12 +186,15 @@ impl Running {
         loop {
             match self.session.next(&*self.print).await? {
                 Event::Output(batch) => return Ok(Some((batch, self))),
+                Event::Pulse => {
+                    return Ok(Some((RecordBatch::new_empty(Arc::new(Schema::empty())), self)));
+                }
                 Event::Need(source) => {
                     let input = self.inputs.get_mut(source);
                     let input =
                         input.ok_or_else(|| Fault::failed("the function has no such input"));
                     let batch = input?.try_next().await?;
-                    self.session.give(batch, &*self.print).await?;
+                    self.session.give(Vec::from_iter(batch), &*self.print).await?;
                 }
                 Event::Done => {
                     self.function.give_back(self.session);
@@ -164,37 +211,35 @@ impl Function for PythonFunction {
     }
 
     fn call(self: Arc<Self>, Call { inputs, print, .. }: Call) -> Batches {
-        with_rows(match self.entry {
-            Entry::Transform => with_rows(inputs[0].open())
-                .map_ok(move |batch| self.clone().output(Argument::Batch(batch), print.clone()))
+        let output = match self.entry {
+            // The blocks of a call cross together.
+            Entry::Transform if self.batching.is_some() => inputs[0]
+                .open()
+                .try_chunks(BUNDLE_BLOCKS as usize)
+                .map_err(|error| error.1)
+                .map_ok(move |some| self.clone().output(Argument::Batches(some), print.clone()))
+                .try_flatten()
+                .boxed(),
+            Entry::Transform => in_slices(&inputs[0])
+                .map_ok(move |one| self.clone().output(Argument::Batches(vec![one]), print.clone()))
                 .try_flatten()
                 .boxed(),
             Entry::TransformBundle => self.output(Argument::Bundle(inputs), print),
-        })
+        };
+        output.try_filter(|batch| future::ready(batch.num_rows() > 0 || is_pulse(batch))).boxed()
     }
 
     fn hold(&self) -> Option<Hold> {
         Some(self.program.starter.hold())
     }
 
-    fn whole_blocks(&self) -> Option<u64> {
-        self.batch_rows
+    fn whole_blocks(&self) -> Option<Batching> {
+        self.batching
     }
 
     fn forget(&self) {
+        self.idle.lock().take();
         self.is_under_way.store(false, Relaxed);
-    }
-
-    fn kept<'a>(&'a self, print: &'a Printer) -> BoxFuture<'a, Result<Option<String>, Fault>> {
-        Box::pin(async move {
-            if !self.is_under_way.load(Relaxed) {
-                return Ok(None);
-            }
-            let mut session = self.take_session(print).await?;
-            let kept = session.kept(&**print).await?;
-            self.give_back(session);
-            Ok(kept)
-        })
     }
 
     fn batch_rows(&self) -> usize {
@@ -202,14 +247,22 @@ impl Function for PythonFunction {
     }
 }
 
-fn with_rows(batches: Batches) -> Batches {
-    batches.try_filter(|batch| future::ready(batch.num_rows() > 0)).boxed()
+/// A scan's views may repeat a wide value, of which the function gets a copy for each row.
+fn in_slices(input: &Input) -> Batches {
+    input.open().map_ok(|batch| stream::iter(light_slices(batch)).map(Ok)).try_flatten().boxed()
+}
+
+fn is_pulse(batch: &RecordBatch) -> bool {
+    batch.num_rows() == 0 && batch.num_columns() == 0
 }
 
 impl From<Failure> for Fault {
-    fn from(Failure { summary, detail, hint, crashed, .. }: Failure) -> Self {
+    fn from(Failure { summary, detail, hint, crashed, is_nodes, .. }: Failure) -> Self {
         let hint = hint.map(|hint| format!("\nhint: {hint}")).unwrap_or_default();
         let detail = format!("{}{hint}", detail.as_ref().unwrap_or(&summary));
+        if is_nodes {
+            return Self::node(&summary, &detail);
+        }
         // An exception's values differ from bundle to bundle. An exit code is the cause itself.
         let cause = if crashed { summary } else { Self::without_values(&summary) };
         Self::with_cause(&cause, &detail)

@@ -1,4 +1,7 @@
 //! Calls a Python function on samples of its input, in a bounded time, and learns its output.
+//!
+//! Trials share a process, since each new one takes a moment. One that is shown, or that fails in a
+//! used process, gets a new one.
 
 use std::collections::VecDeque;
 use std::slice::from_ref;
@@ -16,14 +19,12 @@ use rebundle_model::{Problem, ProblemKind};
 use rebundle_python::Entry;
 use tokio::time::{Instant, timeout_at};
 
-use super::cuts::Evidence;
 use super::digest::Digest;
-use super::recut::batches;
-use super::{Argument, PythonFunction};
+use super::{Argument, PythonFunction, is_pulse};
 use crate::check::cells;
 use crate::sample::{Coverage, Held, Sample};
 use crate::task::Stores;
-use crate::task::census::block_numbers;
+use crate::task::census::{block_numbers, cut};
 use crate::{Fault, Function, Printer};
 
 /// No trial starts after [`SAMPLE_TIME`], and one that is under way gets this long in all.
@@ -54,8 +55,8 @@ pub struct Findings {
     pub has_misfit: bool,
     pub preview: Vec<NamedRow>,
     pub coverage: Coverage,
-    /// Where a `transform` keeps state.
-    pub kept: Option<String>,
+    /// There were calls, and each ended in an exception.
+    pub only_raised: bool,
     /// The first thing that went wrong.
     pub trouble: Option<String>,
 }
@@ -68,6 +69,13 @@ pub enum Stop {
     Large,
 }
 
+impl Stop {
+    fn is_exception(&self) -> bool {
+        let Self::Failed(Fault::Failed(failure)) = self else { return false };
+        failure.detail.as_ref().is_some_and(|detail| detail.starts_with("Traceback"))
+    }
+}
+
 impl<T: Into<Fault>> From<T> for Stop {
     fn from(fault: T) -> Self {
         Self::Failed(fault.into())
@@ -76,7 +84,15 @@ impl<T: Into<Fault>> From<T> for Stop {
 
 pub struct Trials<'a> {
     pub(super) function: Arc<PythonFunction>,
-    pub(super) evidence: Evidence,
+    /// Rows of output.
+    pub(super) rows_compared: u64,
+    /// Otherwise blocks share a batch, even for a `transform` that a run would call for each. That
+    /// is quicker, and shows whether its author expects to see across blocks.
+    pub(super) by_block: bool,
+    /// The function's process has had a call.
+    is_used: bool,
+    /// Some call ended in another way than by an exception.
+    has_not_raised: bool,
     check: &'a Check,
     stores: &'a Stores,
     print: Printer,
@@ -94,18 +110,21 @@ impl<'a> Trials<'a> {
         check: &'a Check,
         stores: &'a Stores,
         known: Option<&[Column]>,
-        kept: Option<String>,
+        by_block: bool,
     ) -> Self {
         Self {
             has_input: function.entry != Entry::Transform,
             function,
-            evidence: Evidence::default(),
+            rows_compared: 0,
+            by_block,
+            is_used: false,
+            has_not_raised: false,
             check,
             stores,
             print: Arc::new(drop),
             started: Instant::now(),
             known: known.map(target_schema),
-            found: Findings { kept, ..Findings::default() },
+            found: Findings::default(),
         }
     }
 
@@ -127,6 +146,10 @@ impl<'a> Trials<'a> {
             let is_slow_store = matches!(outcome, Err(Stop::Slow)) && !self.has_input;
             let problem = sample.unread().or(is_slow_store.then(slow_store));
             unread = unread.or(problem.filter(is_passing));
+            // A bundle that could not be tried may be sound.
+            if outcome.as_ref().is_err_and(|stop| !stop.is_exception()) || self.is_late() {
+                (self.has_not_raised, self.found.only_raised) = (true, false);
+            }
             let is_large = matches!(outcome, Err(Stop::Large));
             self.note(outcome)?;
             samples.push_back(sample);
@@ -137,10 +160,6 @@ impl<'a> Trials<'a> {
         if is_transform {
             let searched = self.search(samples).await;
             self.note(searched)?;
-            // It feeds the function what a run would not, so only a difference means anything.
-            if let Err(Stop::Refused(problem)) = self.probe(self.deadline(SAMPLE_TIME)).await {
-                return Err(problem);
-            }
         }
         match unread {
             Some(problem) if !self.has_input || !self.knows_columns() => Err(problem),
@@ -170,6 +189,9 @@ impl<'a> Trials<'a> {
                 }
                 if names_cause { detail } else { text }
             }
+            Err(Stop::Failed(fault @ Fault::Node(_))) => {
+                return Err(Problem::unavailable(format!("cannot try the function: {fault}")));
+            }
             Err(Stop::Failed(fault)) => fault.to_string(),
         };
         self.found.trouble.get_or_insert(trouble);
@@ -187,7 +209,8 @@ impl<'a> Trials<'a> {
     }
 
     fn deadline(&self, usual: Duration) -> Instant {
-        self.started + if self.knows_columns() { usual } else { PATIENCE }
+        self.started
+            + if self.knows_columns() && !self.found.only_raised { usual } else { PATIENCE }
     }
 
     fn is_late(&self) -> bool {
@@ -205,9 +228,10 @@ impl<'a> Trials<'a> {
             }
             let shown = self.found.preview.split_off(earlier_rows);
             let until = (self.found.rows_seen > 0).then(|| self.deadline(SAMPLE_TIME));
-            let argument = Argument::Bundle(sample.inputs(blocks));
-            self.function.forget();
-            outcome = self.call(argument, &mut Digest::default(), until, true).await;
+            outcome = self
+                .calls(|| vec![Argument::Bundle(sample.inputs(blocks))], until, true)
+                .await
+                .map(drop);
             if outcome.is_ok() || self.found.preview.len() > earlier_rows {
                 self.found.coverage.add(blocks);
                 self.found.coverage.is_inexact = !is_whole;
@@ -215,7 +239,7 @@ impl<'a> Trials<'a> {
                 self.found.preview.extend(shown);
             }
             let is_enough = matches!(outcome, Err(Stop::Large)) && self.check.preview_rows == 0;
-            if is_enough || self.is_late() || !is_needed {
+            if is_enough || self.is_late() || !(is_needed || self.found.only_raised) {
                 break;
             }
         }
@@ -230,7 +254,7 @@ impl<'a> Trials<'a> {
             self.started = Instant::now();
         }
         let Some(held) = held else { return Ok(()) };
-        let first = |rows| Ok(batches(&held.rows, self.block_column(), rows)?.swap_remove(0));
+        let first = |rows| Ok(cut(&held.rows, self.block_column(), rows)?.swap_remove(0));
         let trials: Vec<RecordBatch> =
             TRIAL_ROWS.into_iter().map(first).try_collect::<_, _, Fault>()?;
         let earlier_rows = self.found.preview.len();
@@ -255,7 +279,7 @@ impl<'a> Trials<'a> {
         if self.check.preview_rows > 0 && self.found.preview.is_empty() {
             until = until.max(self.deadline(SAMPLE_TIME));
         }
-        while self.evidence.rows < ENOUGH_TO_COMPARE
+        while self.rows_compared < ENOUGH_TO_COMPARE
             && self.found.trouble.is_none()
             && Instant::now() < until
             && !self.is_late()
@@ -266,8 +290,8 @@ impl<'a> Trials<'a> {
             samples.push_back(sample);
             let shown = self.found.preview.len();
             let whole = self.show(&held.rows, &held).await?;
-            // What it keeps would have come from the blocks before these.
-            let is_stateful = self.found.kept.is_some();
+            // What it may keep would have come from the blocks before these.
+            let is_stateful = self.function.batching.is_some_and(|it| !it.is_stateless);
             self.found.coverage.is_inexact |= is_stateful && self.found.preview.len() > shown;
             if whole.rows() > 0 {
                 self.compare(held.rows, whole).await?;
@@ -284,41 +308,66 @@ impl<'a> Trials<'a> {
         }
         self.found.coverage.add(blocks);
         self.found.coverage.is_inexact |= !held.is_whole;
-        let digest = self.pass(from_ref(batch), None, true).await?;
-        if self.found.kept.is_none() {
-            let kept = timeout_at(self.deadline(TRIAL_TIME), self.function.kept(&self.print));
-            self.found.kept = kept.await.map_err(|_| Stop::Slow)??;
+        let shown = self.found.preview.len();
+        let digest = self.pass(from_ref(batch), None, true).await;
+        // It may insist on what a run would give it.
+        let is_owed_blocks = self.function.batching.is_some_and(|it| it.by_block) && !self.by_block;
+        if is_owed_blocks && matches!(digest, Err(Stop::Failed(_))) {
+            self.by_block = true;
+            self.found.preview.truncate(shown);
+            return self.pass(from_ref(batch), None, true).await;
         }
-        Ok(digest)
+        digest
     }
 
-    pub(super) async fn digest(
-        &mut self,
-        pieces: &[RecordBatch],
-        until: Option<Instant>,
-    ) -> Result<Digest, Stop> {
-        self.pass(pieces, until, false).await
-    }
-
-    /// The output of the function as it was loaded, for one piece after the other.
-    async fn pass(
+    /// The output of a `transform` for one piece after the other.
+    pub(super) async fn pass(
         &mut self,
         pieces: &[RecordBatch],
         until: Option<Instant>,
         shown: bool,
     ) -> Result<Digest, Stop> {
-        let most = self.function.batch_rows.map_or(usize::MAX, |rows| rows as usize);
+        let most = self.function.batching.filter(|_| !self.by_block).map_or(1, |it| it.rows);
         // The block column comes last, unless the function reads it.
         let read = (0..self.function.reads[0].fields().len()).collect_vec();
-        let mut digest = Digest::default();
-        self.function.forget();
+        let mut calls: Vec<Vec<RecordBatch>> = Vec::new();
         for piece in pieces {
-            for batch in batches(piece, self.block_column(), most)? {
-                self.call(Argument::Batch(batch.project(&read)?), &mut digest, until, shown)
-                    .await?;
-            }
+            let batches = cut(piece, self.block_column(), most as usize)?;
+            calls.push(batches.iter().map(|batch| batch.project(&read)).try_collect()?);
         }
-        Ok(digest)
+        self.calls(|| calls.iter().cloned().map(Argument::Batches).collect(), until, shown).await
+    }
+
+    async fn calls(
+        &mut self,
+        arguments: impl Fn() -> Vec<Argument>,
+        until: Option<Instant>,
+        shown: bool,
+    ) -> Result<Digest, Stop> {
+        let earlier_rows = self.found.preview.len();
+        let mut afresh = shown && earlier_rows < self.check.preview_rows;
+        loop {
+            let has_process = self.function.idle.lock().is_some();
+            let is_new = afresh || !self.is_used || !has_process;
+            if afresh && self.is_used || !has_process {
+                self.function.forget();
+            }
+            self.is_used = true;
+            let (mut digest, mut outcome) = (Digest::default(), Ok(()));
+            for argument in arguments() {
+                outcome = self.call(argument, &mut digest, until, shown).await;
+                if outcome.is_err() {
+                    break;
+                }
+            }
+            if is_new || !matches!(outcome, Err(Stop::Failed(_))) {
+                self.has_not_raised |= !outcome.as_ref().is_err_and(Stop::is_exception);
+                self.found.only_raised = !self.has_not_raised && self.found.rows_seen == 0;
+                return outcome.map(|()| digest);
+            }
+            self.found.preview.truncate(earlier_rows);
+            afresh = true;
+        }
     }
 
     async fn call(
@@ -332,6 +381,9 @@ impl<'a> Trials<'a> {
         loop {
             let next = timeout_at(until.unwrap_or(self.deadline(TRIAL_TIME)), output.try_next());
             let Some(batch) = next.await.map_err(|_| Stop::Slow)?? else { return Ok(()) };
+            if is_pulse(&batch) {
+                continue;
+            }
             let seen = self.found.learn(&batch);
             let is_misfit = |known| batch.num_rows() > 0 && conform(&batch, known).is_err();
             self.found.has_misfit |= self.known.as_ref().is_some_and(is_misfit);

@@ -4,10 +4,9 @@
 //! that has its first block, and is cut into calls by nothing but its own input and output.
 //!
 //! A task starts with the function as it was loaded. So a result may end inside the bundle only
-//! where the function is like that again, and one that keeps state must go on to the bundle's end.
+//! if the function's author has said that it keeps no state.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::concat_batches;
@@ -17,12 +16,13 @@ use rebundle_columnar::Scan;
 use rebundle_model::BlockRange;
 use rebundle_model::plan::Splitting;
 
-use super::census::{Census, block_numbers, divide, leading, only, sorted};
+use super::census::{Census, block_numbers, cut, divide, leading, only, sorted};
 use super::shared_scan::{Load, OUTPUT_BYTES, SharedScan};
 use super::shelves::{Scans, Shelves};
 use super::source::{Reader, Source};
 use super::spool::Spool;
 use super::{Halt, LeasedTask};
+use crate::function::Batching;
 use crate::{Fault, Input};
 
 /// So that a bundle which is costly, but not large, can still be shared among slots.
@@ -31,13 +31,10 @@ const MIN_SECTIONS: u64 = 8;
 const MIN_SECTION_ROWS: u64 = 128;
 /// For a batch of several blocks. It fits the memory that is shared with the function.
 const INPUT_BYTES: u64 = 12 << 20;
-/// Looking for state takes at most one part of the time in this many.
-const LOOK_SHARE: u32 = 20;
 
 pub struct Start {
     first: First,
-    is_splittable: bool,
-    batch_rows: u64,
+    batching: Batching,
 }
 
 enum First {
@@ -47,13 +44,21 @@ enum First {
 }
 
 impl Start {
-    pub fn new(source: &Source, lease: &LeasedTask, splitting: Splitting, batch_rows: u64) -> Self {
+    pub fn new(
+        source: &Source,
+        lease: &LeasedTask,
+        splitting: Splitting,
+        batching: Batching,
+    ) -> Self {
+        if !batching.is_stateless {
+            lease.keep_whole();
+        }
         let blocks = lease.task.bundle.blocks();
         let first = match lease.unclaimed().len() == splitting.extent([]) {
             true => First::Bundle(Scans::start(source, blocks)),
             false => First::Count(source.scan_blocks(blocks)),
         };
-        Self { first, is_splittable: splitting == Splitting::Blocks, batch_rows }
+        Self { first, batching }
     }
 }
 
@@ -62,18 +67,14 @@ pub async fn feed(
     source: &Source,
     start: Start,
 ) -> Result<(), Halt> {
-    let (lease, is_splittable) = (shared_scan.lease, start.is_splittable);
+    let (lease, batching) = (shared_scan.lease, start.batching);
     let opened = lease.stop.run_until_cancelled(open(shared_scan, source, start)).await;
     let Some((shelves, sections)) = opened.transpose()? else { return Ok(()) };
-    let mut feeder = Feeder { shared_scan, source, shelves };
-    let mut sections = sections.into_iter();
-    let outcome = async {
-        if is_splittable && !feeder.while_stateless(&mut sections).await? {
-            return Ok(());
-        }
-        feeder.in_one_pass(sections).await
+    let mut feeder = Feeder { shared_scan, source, shelves, by_block: batching.by_block };
+    let outcome = match batching.is_stateless {
+        true => feeder.section_by_section(sections.into_iter()).await,
+        false => feeder.in_one_pass(sections.into_iter()).await,
     };
-    let outcome = outcome.await;
     if outcome.is_err() {
         // The open file may have rows from past the last position that was reached.
         shared_scan.discard();
@@ -85,13 +86,13 @@ pub async fn feed(
 async fn open(
     shared_scan: &SharedScan<'_>,
     source: &Source,
-    Start { first, batch_rows, .. }: Start,
+    Start { first, batching }: Start,
 ) -> Result<(Shelves, Vec<BlockRange>), Fault> {
     let (lease, runner) = (shared_scan.lease, shared_scan.runner);
     let bundle = lease.task.bundle.blocks();
     let sections = |census: &Census| {
         let rows = census.rows(bundle).div_ceil(MIN_SECTIONS).max(MIN_SECTION_ROWS);
-        divide(bundle, rows.min(batch_rows), |block| census.rows_in(block))
+        divide(bundle, rows.min(batching.rows), |block| census.rows_in(block))
     };
     let shelve = |scans, blocks| {
         Shelves::open(source, scans, blocks, lease, &runner.scratch, runner.budget.spool())
@@ -120,51 +121,28 @@ struct Feeder<'a, 'b> {
     shared_scan: &'a mut SharedScan<'b>,
     source: &'a Source,
     shelves: Shelves,
+    by_block: bool,
 }
 
 impl Feeder<'_, '_> {
-    /// Whether the function came to keep state. All the rest of the bundle is claimed then.
-    async fn while_stateless(
+    async fn section_by_section(
         &mut self,
-        sections: &mut impl Iterator<Item = BlockRange>,
-    ) -> Result<bool, Halt> {
+        sections: impl Iterator<Item = BlockRange>,
+    ) -> Result<(), Halt> {
         let (lease, bundle) = (self.shared_scan.lease, self.shared_scan.lease.task.bundle.blocks());
-        let (mut fed, mut next_look) = (lease.unclaimed().start, Instant::now());
-        let end = bundle.end - bundle.start;
-        loop {
-            let section = sections.next();
-            let claimed = lease.claim(section.map_or(end, |it| it.end - bundle.start));
-            if let Some(claimed) = claimed {
-                // A split may have left the section's first block to another task.
-                if let Some(section) = section.filter(|it| it.start - bundle.start < claimed.end)
-                    && !self.section(section).await?
-                {
-                    self.shared_scan.discard();
-                    return Ok(false);
-                }
-                fed = claimed.end;
+        for section in sections.map(Some).chain([None]) {
+            let end = section.unwrap_or(bundle).end;
+            let Some(claimed) = lease.claim(end - bundle.start) else { break };
+            // A split may have left the section's first block to another task.
+            if let Some(section) = section.filter(|it| it.start - bundle.start < claimed.end)
+                && !self.section(section).await?
+            {
+                self.shared_scan.discard();
+                break;
             }
-            if fed < end && (claimed.is_none() || Instant::now() >= next_look) {
-                let asked = Instant::now();
-                if let Some(place) = self.shared_scan.kept().await? {
-                    return match lease.claim(end) {
-                        Some(rest) if rest.end == end => Ok(true),
-                        _ if lease.stop.is_cancelled() => {
-                            self.shared_scan.discard();
-                            Ok(false)
-                        }
-                        _ => Err(split_with_state(&place).into()),
-                    };
-                }
-                next_look = asked + asked.elapsed().max(Duration::from_micros(50)) * LOOK_SHARE;
-            } else if fed < end {
-                continue;
-            }
-            self.shared_scan.reach(fed);
-            if claimed.is_none() || fed == end {
-                return Ok(false);
-            }
+            self.shared_scan.reach(claimed.end);
         }
+        Ok(())
     }
 
     /// One result for all that is left, or none.
@@ -179,7 +157,7 @@ impl Feeder<'_, '_> {
                 return Ok(());
             }
         }
-        // Nothing is left to claim of a task that could be split, and one position of any other.
+        // Claimed last, so that progress never shows a running pass as complete.
         lease.claim(lease.task.span.end);
         match lease.unclaimed() {
             rest if rest.is_empty() => self.shared_scan.reach(rest.end),
@@ -205,7 +183,8 @@ impl Feeder<'_, '_> {
                 let census = self.shelves.census();
                 let call = leading(rest, most_rows, |block| census.rows_in(block));
                 let rows = census.rows(call);
-                let inputs = [Input::of(vec![all.slice(fed, rows as usize)])];
+                let most = if self.by_block { 1 } else { usize::MAX };
+                let inputs = [Input::of(cut(&all.slice(fed, rows as usize), column, most)?)];
                 self.shared_scan.feed(&inputs, Load::Fixed).await?;
                 if lease.ended(0).is_cancelled() {
                     return Ok(false);
@@ -256,15 +235,16 @@ impl Feeder<'_, '_> {
     }
 }
 
-fn split_with_state(place: &str) -> Fault {
-    Fault::with_cause(
-        &format!("`transform` keeps state in {place}, and its bundle was split"),
-        &format!(
-            "`transform` keeps state in {place}, which the check at submit did not see, and the \
-             rest of its bundle had been given to another slot\n\
-             hint: add `STATEFUL = True` to the file, and each bundle is done in one pass"
-        ),
-    )
+/// `batch` in slices that each fit the memory that is shared with a function, or are one row.
+pub fn light_slices(batch: RecordBatch) -> Vec<RecordBatch> {
+    match batch.num_rows() {
+        0 => Vec::new(),
+        rows if rows == 1 || weigh(&batch, 0..rows) <= INPUT_BYTES => vec![batch],
+        rows => [batch.slice(0, rows / 2), batch.slice(rows / 2, rows - rows / 2)]
+            .into_iter()
+            .flat_map(light_slices)
+            .collect(),
+    }
 }
 
 /// The bytes of some rows. Unlike the size of their buffers, it depends on nothing but their values.

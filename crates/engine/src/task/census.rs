@@ -63,6 +63,20 @@ pub fn divide(mut blocks: BlockRange, most: u64, weight: impl Fn(u64) -> u64) ->
     ranges
 }
 
+/// Consecutive batches of at most `most` rows, or of one block. `batch` is in order.
+pub fn cut(batch: &RecordBatch, column: &str, most: usize) -> Result<Vec<RecordBatch>, Fault> {
+    let (mut cut, mut start, mut rows) = (Vec::new(), 0, 0);
+    for block in block_numbers(batch, column)?.values().chunk_by(|a, b| a == b) {
+        if rows > 0 && rows + block.len() > most {
+            cut.push(batch.slice(start, rows));
+            (start, rows) = (start + rows, 0);
+        }
+        rows += block.len();
+    }
+    cut.extend((rows > 0).then(|| batch.slice(start, rows)));
+    Ok(cut)
+}
+
 pub fn only(batch: &RecordBatch, column: &str, blocks: BlockRange) -> Result<RecordBatch, Fault> {
     let numbers = block_numbers(batch, column)?;
     let inside = BooleanArray::from_unary(&numbers, |n| (blocks.start..blocks.end).contains(&n));

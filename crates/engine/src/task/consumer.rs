@@ -53,7 +53,7 @@ pub struct Consumer {
     pub spent: Duration,
     pub charged: Duration,
     lease: Arc<LeasedTask>,
-    pub print: Printer,
+    print: Printer,
     output: Output,
     /// Opened by the first output row since the last result.
     file: Option<FileWriter>,
@@ -233,6 +233,7 @@ pub fn ending(fault: Fault, shared: bool) -> Ending {
             eprintln!("slot: the store failed, so an attempt is released: {reason}");
             Ending::Released
         }
+        Fault::Node(failure) => Ending::Unfit(failure),
         Fault::Slow => Ending::Unshared,
         Fault::Memory(_) if shared => Ending::Unshared,
         Fault::Memory(detail) => Ending::Failed(Failure {

@@ -31,6 +31,7 @@ pub struct LeasedTask {
 
 struct State {
     unclaimed: Span,
+    may_split: bool,
     started: Option<Instant>,
     store_wait: Duration,
     /// Fetched, and not yet charged to a result.
@@ -49,6 +50,7 @@ impl LeasedTask {
     pub fn new(task: Task, outbox: Outbox) -> Self {
         let state = State {
             unclaimed: task.span,
+            may_split: true,
             started: None,
             store_wait: Duration::ZERO,
             bytes_read: 0,
@@ -89,11 +91,16 @@ impl LeasedTask {
         self.state.lock().unclaimed.start = position;
     }
 
+    /// Declines every split from now on.
+    pub fn keep_whole(&self) {
+        self.state.lock().may_split = false;
+    }
+
     /// Keeps the first half of what is unclaimed.
     pub fn split(&self) {
-        let unclaimed = &mut self.state.lock().unclaimed;
+        let State { unclaimed, may_split, .. } = &mut *self.state.lock();
         if self.is_live() {
-            unclaimed.end -= unclaimed.len() / 2;
+            unclaimed.end -= if *may_split { unclaimed.len() / 2 } else { 0 };
             self.outbox.report(Report::Shrunk { task: self.task.id, end: unclaimed.end });
         }
     }

@@ -34,6 +34,7 @@ use rebundle_model::worker_link::Ending;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::TaskTracker;
 
+pub use self::batches::light_slices;
 use self::consumer::{Consumer, Output};
 pub use self::consumer::{Loaded, ending};
 pub use self::lease::LeasedTask;
@@ -225,6 +226,7 @@ impl Runner {
                 Err(panic) => break Some(Fault::panicked(&*panic)),
             }
         };
+        run.function.forget();
         shared_scan.finish(fault);
     }
 
@@ -237,8 +239,8 @@ impl Runner {
 
 fn first_scans(run: &Loaded, sources: &[Source], lease: &LeasedTask) -> FirstScans {
     let (splitting, each) = (run.plan.splitting, sources.iter());
-    if let Some(rows) = run.function.whole_blocks() {
-        return FirstScans::Batches(batches::Start::new(&sources[0], lease, splitting, rows));
+    if let Some(batching) = run.function.whole_blocks() {
+        return FirstScans::Batches(batches::Start::new(&sources[0], lease, splitting, batching));
     }
     match splitting {
         Splitting::Rows => FirstScans::Rows(rows::scan(&sources[0], lease)),

@@ -153,13 +153,6 @@ impl<'a> SharedScan<'a> {
         self.done.end = self.done.start;
     }
 
-    /// Where the first consumer's calls have left state. Once it has ended, that no longer matters.
-    pub async fn kept(&self) -> Result<Option<String>, Fault> {
-        let Some(consumer) = self.consumers.first() else { return Ok(None) };
-        let kept = consumer.run.function.kept(&consumer.print);
-        self.lease.ended(consumer.at).run_until_cancelled(kept).await.unwrap_or(Ok(None))
-    }
-
     /// Notes that all input before `position` has been fed, and checkpoints if it is time.
     pub fn reach(&mut self, position: u64) {
         self.done.end = position;

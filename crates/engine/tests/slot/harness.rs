@@ -249,6 +249,7 @@ impl Slot {
             submitted_at: SUBMITTED_AT,
             per_bundle: self.per_bundle,
             samples: vec![(BUNDLE, used.iter().map(|table| table.files.clone()).collect())],
+            earlier_lock: None,
             preview_rows,
         })));
         match self.next() {

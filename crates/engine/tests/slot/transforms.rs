@@ -1,14 +1,14 @@
 //! A Python `transform`: its batches, its state, and how it is split.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch};
 use itertools::Itertools;
 use rebundle_model::Span;
 use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::slot_link::{FromSlot, ToSlot};
-use rebundle_model::worker_link::{Ending, Report, SpanResult};
+use rebundle_model::worker_link::{Report, SpanResult};
 use uuid::Uuid;
 
 use crate::data::{Shape, logs};
@@ -30,10 +30,13 @@ def transform(batch):
     )
 }
 
-/// A run of `code` as the check would plan one that showed nothing on its sample.
-fn unchecked(slot: &mut Slot, code: &str, table: &Table) -> Run {
-    let mut run = slot.submit_function(python(&for_each_row("", "0")), std::slice::from_ref(table));
-    assert_eq!(run.plan.splitting, Splitting::Blocks);
+const STATELESS: &str = "STATEFUL = False";
+const SEVERAL: &str = "STATEFUL = False\nBATCH_ROWS = 16384";
+
+/// A run of `code` as the check would plan one with these `settings` that its sample let pass.
+fn unchecked(slot: &mut Slot, settings: &str, code: &str, table: &Table) -> Run {
+    let function = python(&for_each_row(settings, "0"));
+    let mut run = slot.submit_function(function, std::slice::from_ref(table));
     run.plan.function = python(code);
     run
 }
@@ -84,7 +87,7 @@ fn batches_are_whole_blocks_in_order_and_the_same_wherever_the_bundle_is_split()
     let mut slot = world.slot();
     let mut restless = world.slot_with(world.access(), 512 << 20, Duration::ZERO);
     for files in layouts {
-        let mut run = unchecked(&mut slot, &code, &world.table("logs", &files, 7000));
+        let mut run = unchecked(&mut slot, SEVERAL, &code, &world.table("logs", &files, 7000));
         let whole = numbers(&world, &in_spans(&mut slot, &run, &[0, 1000]));
         assert!(whole.iter().map(|row| (row[0], row[1])).eq(in_order(&files)));
         assert!(whole.iter().map(|row| (row[0], row[2])).dedup().map(|it| it.0).all_unique());
@@ -95,102 +98,59 @@ fn batches_are_whole_blocks_in_order_and_the_same_wherever_the_bundle_is_split()
     }
 }
 
-/// Ways to count rows, as what the file defines and what gives the next number.
-const COUNTERS: [(&str, &str); 17] = [
-    ("n = 0\ndef step():\n global n; n += 1; return n", "step()"),
-    ("seen = []", "seen.append(i) or len(seen)"),
-    ("counter = itertools.count(1)", "next(counter)"),
-    ("step = itertools.count(1).__next__", "step()"),
-    ("step = (n for n in range(1, 10**9)).__next__", "step()"),
-    ("def step(seen=[]): seen.append(0); return len(seen)", "step()"),
-    (
-        "def make():\n n = 0\n def step():\n  nonlocal n; n += 1; return n\n return step\nstep = make()",
-        "step()",
-    ),
-    ("class C:\n n = 0\n def step(self): self.n += 1; return self.n\nc = C()", "c.step()"),
-    ("class C:\n n = 0\n @classmethod\n def step(cls): cls.n += 1; return cls.n", "C.step()"),
-    ("def step(): step.n = getattr(step, 'n', 0) + 1; return step.n", "step()"),
-    ("import numpy\na = numpy.zeros(1, int)\ndef step(v): v += 1; return int(v[0])", "step(a)"),
-    ("@functools.cache\ndef seen(): return []", "seen().append(i) or len(seen())"),
-    ("@functools.lru_cache(8)\ndef seen(): return {}", "seen().setdefault(i, len(seen()) + 1)"),
-    ("def step(): pa.n = getattr(pa, 'n', 0) + 1; return pa.n", "step()"),
-    ("def step(e): e['N'] = str(int(e.get('N', 0)) + 1); return int(e['N'])", "step(os.environ)"),
-    ("def step():\n with open('n', 'ab') as f: f.write(b'.'); return f.tell()", "step()"),
-    (
-        "import logging\nSTATEFUL = True\nlog = logging.getLogger",
-        "log('x').addFilter(lambda: 0) or len(log('x').filters)",
-    ),
-];
+#[test]
+fn by_default_each_block_is_a_call_whatever_the_sample_shows() {
+    let world = World::new();
+    let files = [logs(&Shape { sorted: false, ..Shape::default() })];
+    let mut slot = world.slot();
+    let code = for_each_row("", "len(batch) + batch['id'].offset");
+    let run = unchecked(&mut slot, "", &code, &world.table("logs", &files, 500));
+    let counts = in_order(&files).into_iter().counts_by(|(block, _)| block);
+    let wanted = in_order(&files).into_iter().map(|(block, id)| [block, id, counts[&block] as i64]);
+    assert!(wanted.eq(numbers(&world, &slot.complete(&run, run.all()).results)));
+}
+
+/// `step` counts its calls in many places, none of which its text gives away.
+const COUNTERS: &str = "import decimal, duckdb, gc
+__calls = [0]
+@functools.cache
+def cached(): return [], random.Random(7)
+class Db: link = duckdb.connect('work.duckdb', config={'threads': 1})
+Db.link.execute('CREATE TABLE IF NOT EXISTS seen (n INT)')
+def step():
+    [calls, context] = [__calls, decimal.getcontext()]
+    calls[0] += 1; context.prec += 1; cached()[0].append(0); os.mkdir(f'part-{calls[0]}')
+    [(rows,)] = Db.link.execute('INSERT INTO seen VALUES (1); SELECT count(*) FROM seen').fetchall()
+    folders = sum(name.startswith('part-') for name in os.listdir())
+    return max(calls[0], context.prec - 28, len(cached()[0]), rows, folders)";
 
 #[test]
-fn a_function_that_keeps_state_gets_one_pass_in_order_and_starts_each_bundle_afresh() {
+fn a_function_gets_one_pass_in_order_and_starts_each_bundle_afresh() {
     let world = World::new();
-    let files = [logs(&Shape { rows: 600, sorted: false, ..Shape::default() })];
-    let table = [world.table("logs", &files, 100)];
+    let files = [logs(&Shape { rows: 60, sorted: false, ..Shape::default() })];
+    let table = [world.table("logs", &files, 10)];
     let wanted = (1..).zip(in_order(&files)).map(|(n, (block, id))| [block, id, n]).collect_vec();
     let mut slot = world.slot_with(world.access(), 4 << 30, Duration::ZERO);
-    for (top, value) in COUNTERS {
-        let run = slot.submit_function(python(&for_each_row(top, value)), &table);
-        assert_eq!(run.plan.splitting, Splitting::Never, "{top}");
-        for _ in 0..2 {
-            assert!(numbers(&world, &slot.complete(&run, run.all()).results) == wanted, "{top}");
-        }
+    let run = slot.submit_function(python(&for_each_row(COUNTERS, "step()")), &table);
+    assert_eq!(run.plan.splitting, Splitting::Never);
+    for _ in 0..2 {
+        assert_eq!(numbers(&world, &slot.complete(&run, run.all()).results), wanted);
     }
 }
 
 #[test]
-fn state_that_only_a_rare_row_sets_is_foretold_from_the_text() {
+fn only_its_authors_word_lets_a_function_be_split() {
     let world = World::new();
     let table = [world.table("logs", &[logs(&Shape::default())], 500)];
     let mut slot = world.slot();
-    for change in
-        ["global n; n = i", "seen[i] = 1", "seen.update(a=i)", "seen['a'].append(i)", "pa.n = i"]
-    {
-        let top = format!("n, seen = 0, {{'a': []}}\ndef rare(i): {change}");
-        let code = for_each_row(&top, "rare(i) if i < 0 else 0");
-        assert_eq!(slot.submit_function(python(&code), &table).plan.splitting, Splitting::Never);
+    for (top, splitting) in [
+        ("", Splitting::Never),
+        ("STATEFUL = True", Splitting::Never),
+        (STATELESS, Splitting::Blocks),
+    ] {
+        let run = slot.submit_function(python(&for_each_row(top, "0")), &table);
+        assert_eq!(run.plan.splitting, splitting, "{top}");
     }
-}
-
-#[test]
-fn tables_caches_and_helpers_are_no_state() {
-    let world = World::new();
-    let table = [world.table("logs", &[logs(&Shape::default())], 500)];
-    let mut slot = world.slot();
-    let top = "import dataclasses, decimal, enum, logging, re, struct, typing, abc
-import numpy as np, pandas as pd, polars as pl, pyarrow.compute as pc
-from collections import namedtuple
-TABLE = {}
-def register(n): TABLE[n] = n
-for n in range(100): register(n)
-@functools.cache
-def twice(n): return 2 * n
-@functools.lru_cache(16)
-def text(n): return str(n)
-@dataclasses.dataclass
-class Log:
-    n: int
-    tags: list = dataclasses.field(default_factory=list)
-    @property
-    def half(self): return self.n // 2
-class Kind(enum.Enum): A = 1
-class Base(abc.ABC):
-    def get(self): return 1
-class Row(typing.NamedTuple): n: int
-Pair, T, Ids = namedtuple('Pair', 'a b'), typing.TypeVar('T'), list[int] | None
-WORD, HEX, TEN, log = struct.Struct('>I'), re.compile('0x'), decimal.Decimal(10), logging.getLogger('f')
-SCALES, FRAME, PANDAS = np.arange(9).reshape(3, 3).T, pl.DataFrame({'a': [1]}), pd.DataFrame({'a': [1]})
-WANTED, COLUMN, base, DOUBLE = pa.array([1]), pl.col('a') + 1, Base(), functools.partial(twice)
-def work(i):
-    seen = {}; seen[i] = 1; log.debug('x')
-    if i % 500 == 0:
-        FRAME.select(COLUMN), PANDAS['a'].sum(), pc.add(WANTED, 1), SCHEMA.append(SCHEMA[0]), Kind(1)
-    return DOUBLE(i) + len(text(i)) + Log(i).half + Row(i).n + Pair(1, 2).a + base.get() + int(SCALES[0, 0])";
-    let function = python(&for_each_row(top, "work(i) + TABLE[1]"));
-    let checked = slot.check_function(function.clone(), &table, None, 1).unwrap();
-    assert_eq!(checked.splitting, Splitting::Blocks, "{}", checked.explain);
-    let run = slot.submit_function(function, &table);
-    assert_eq!(world.rows(&in_spans(&mut slot, &run, &[0, 300, 1000])).len(), 2000);
 }
 
 /// From block 1400 on, `x` is 1, by way of state that neither the text nor a sample shows.
@@ -206,31 +166,34 @@ def note(memory, b):
 }
 
 #[test]
-fn state_that_shows_late_keeps_the_rest_of_its_bundle_or_fails_with_the_cause() {
+fn a_plan_of_stored_format_2_is_split_no_further() {
     let world = World::new();
     let table = world.table("logs", &[logs(&Shape::default())], 500);
     let mut slot = world.slot_with(world.access(), 512 << 20, Duration::ZERO);
-    let run = unchecked(&mut slot, &late_state(0.0), &table);
-    for cuts in [&[0, 1000][..], &[0, 1000], &[0, 200, 1000]] {
-        let results = in_spans(&mut slot, &run, cuts);
-        assert!(results.last().unwrap().span.start <= 400, "a checkpoint after the state was set");
-        let rows = numbers(&world, &results);
-        assert!(rows.len() == 2000 && rows.iter().all(|row| row[2] == i64::from(row[0] >= 1400)));
-    }
-    let head = slot.attempt(&run, Span { start: 0, end: 600 });
-    assert!(head.results.iter().all(|result| result.span.end <= 400));
-    let Ending::Failed(failure) = head.ending else { panic!("{:?}", head.ending) };
-    assert!(failure.cause.contains("keeps state in `seen`"), "{failure:?}");
-    assert!(failure.detail.unwrap().contains("STATEFUL = True"));
+    let mut run = unchecked(&mut slot, SEVERAL, &late_state(0.001), &table);
+    run.plan.lock = Some("batch_rows = 16384\nreads = [[\"block_number\", \"id\"]]\n".into());
+    let task = slot.start(&[&run], run.all());
+    let whole = slot.follow(&task, |slot, message| {
+        if matches!(message, FromSlot::Progress { .. }) {
+            slot.send(ToSlot::Split(task.id));
+        }
+    });
+    assert_eq!((whole[0].results.len(), whole[0].tiles_from(0)), (1, 1000));
+    let rows = numbers(&world, &whole[0].results);
+    assert!(rows.len() == 2000 && rows.iter().all(|row| row[2] == i64::from(row[0] >= 1400)));
 }
 
 #[test]
 fn a_drain_at_any_moment_reports_only_rows_that_a_new_process_can_follow() {
     let world = World::new();
     let table = world.table("logs", &[logs(&Shape::default())], 500);
-    for position in [1, 300, 1000] {
+    for (settings, position) in [("", 0), (STATELESS, 1), (STATELESS, 300), (STATELESS, 1000)] {
         let mut slot = world.slot();
-        let run = unchecked(&mut slot, &late_state(0.001), &table);
+        let code = match settings {
+            STATELESS => for_each_row("", "time.sleep(0.001) or int(b >= 1400)"),
+            _ => late_state(0.001),
+        };
+        let run = unchecked(&mut slot, settings, &code, &table);
         let (task, mut asked) = (slot.start(&[&run], run.all()), false);
         let head = slot.follow(&task, |slot, message| {
             let is_there = matches!(message, FromSlot::Progress { progress, .. } if progress.position >= position);
@@ -239,8 +202,8 @@ fn a_drain_at_any_moment_reports_only_rows_that_a_new_process_can_follow() {
             }
         });
         let (start, mut results) = (head[0].tiles_from(0), head[0].results.clone());
-        if start < 1000 {
-            results.extend(world.slot().complete(&run, Span { start, end: 1000 }).results);
+        if start < run.all().end {
+            results.extend(world.slot().complete(&run, Span { start, ..run.all() }).results);
         }
         let rows = numbers(&world, &results);
         assert!(rows.len() == 2000 && rows.iter().all(|row| row[2] == i64::from(row[0] >= 1400)));
@@ -252,7 +215,7 @@ fn a_stateless_function_hands_over_half_of_a_costly_bundle() {
     let world = World::new();
     let table = world.table("logs", &[logs(&Shape::default())], 500);
     let mut slot = world.slot();
-    let run = unchecked(&mut slot, &for_each_row("", "time.sleep(0.002) or 0"), &table);
+    let run = unchecked(&mut slot, STATELESS, &for_each_row("", "time.sleep(0.002) or 0"), &table);
     let (task, mut asked, mut end) = (slot.start(&[&run], run.all()), false, 1000);
     let head = slot.follow(&task, |slot, message| match message {
         FromSlot::Progress { progress, .. } if progress.position > 0 && !asked => {
@@ -272,7 +235,8 @@ fn calls_stay_small_while_rows_give_much_output_or_the_file_asks() {
     let world = World::new();
     let table = [world.table("logs", &[logs(&Shape { rows: 800, ..Shape::default() })], 500)];
     let mut slot = world.slot();
-    let large = "def transform(batch):
+    let large = "BATCH_ROWS = 16384
+def transform(batch):
     assert len(batch) <= 34
     return pa.table({'block_number': batch['block_number'], 'x': [bytes(500_000)] * len(batch)})";
     let asking = "BATCH_ROWS = 1
@@ -298,8 +262,41 @@ def transform_bundle(logs):
     return pa.table({'block_number': [1000], 'x': [len(seen)], 'pid': [os.getpid()]})";
     let run = slot.submit_function(python(code), &table);
     let rows = (0..3).flat_map(|_| numbers(&world, &slot.complete(&run, run.all()).results));
-    let rows: BTreeSet<_> = rows.collect();
-    assert!(rows.len() == 1 && rows.iter().all(|row| row[1] == 1), "{rows:?}");
+    let rows = rows.collect_vec();
+    assert!(rows.iter().map(|row| row[2]).all_unique(), "{rows:?}");
+    assert!(rows.len() == 3 && rows.iter().all(|row| row[1] == 1), "{rows:?}");
+}
+
+#[test]
+fn a_task_leaves_no_file_behind() {
+    let world = World::new();
+    let table = [world.table("logs", &[logs(&Shape::default())], 500)];
+    let mut slot = world.slot();
+    let code = "def transform_bundle(logs):
+    open('left', 'w').close()
+    return pa.table({'block_number': [1000], 'file': [os.path.abspath('left')]})";
+    let run = slot.submit_function(python(code), &table);
+    let rows = world.rows(&slot.complete(&run, run.all()).results);
+    assert!(!std::fs::exists(rows[0].strip_prefix("1000|").unwrap()).unwrap());
+}
+
+#[test]
+fn a_bundles_reader_gives_wide_rows_in_small_batches() {
+    let world = World::new();
+    let code = vec![7u8; 30_000];
+    let wide = RecordBatch::try_from_iter([
+        ("block_number", Arc::new(Int64Array::from_value(1000, 2000)) as ArrayRef),
+        ("code", Arc::new(BinaryArray::from_vec(vec![&code; 2000]))),
+    ]);
+    let table = [world.table("logs", &[wide.unwrap()], 2000)];
+    let mut slot = world.slot();
+    let code = "SCHEMA = {'block_number': pa.int64()}
+def transform_bundle(logs):
+    for batch in logs:
+        assert batch.nbytes < 13 << 20
+        yield batch.select(['block_number'])";
+    let run = slot.submit_function(python(code), &table);
+    assert_eq!(slot.complete(&run, run.all()).row_count(), 2000);
 }
 
 #[test]
@@ -307,7 +304,7 @@ fn a_plan_of_stored_format_1_still_runs_by_rows() {
     let world = World::new();
     let table = world.table("logs", &[logs(&Shape::default())], 500);
     let mut slot = world.slot();
-    let mut run = unchecked(&mut slot, &for_each_row("", "i"), &table);
+    let mut run = unchecked(&mut slot, SEVERAL, &for_each_row("", "i"), &table);
     run.plan.splitting = Splitting::Rows;
     run.plan.lock = Some("reads = [[\"block_number\", \"id\"]]\n".into());
     let rows = numbers(&world, &in_spans(&mut slot, &run, &[0, 1234, 2000]));

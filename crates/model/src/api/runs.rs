@@ -245,6 +245,8 @@ pub enum WaitingFor {
     Store,
     /// The store is answering 503 or 429.
     StoreThrottling,
+    /// Every worker has failed it by a fault of its own. The run's logs say which.
+    FitWorker,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

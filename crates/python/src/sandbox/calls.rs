@@ -19,13 +19,13 @@ use seccompiler::{
 const ALLOWED: &[c_long] = &[
     // Open files.
     SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev,
-    SYS_lseek, SYS_close, SYS_close_range, SYS_dup, SYS_dup3, SYS_fstat, SYS_fstatfs, SYS_fsync,
+    SYS_lseek, SYS_close, SYS_dup, SYS_dup3, SYS_fstat, SYS_fstatfs, SYS_fsync,
     SYS_fdatasync, SYS_ftruncate, SYS_getdents64, SYS_pipe2, SYS_eventfd2, SYS_sendto,
     SYS_recvfrom, SYS_getsockname, SYS_getsockopt, SYS_ppoll, SYS_pselect6, SYS_epoll_create1,
     SYS_epoll_ctl, SYS_epoll_pwait,
     // Paths. Landlock judges those that change anything.
     SYS_newfstatat, SYS_statx, SYS_statfs, SYS_faccessat, SYS_faccessat2, SYS_readlinkat,
-    SYS_getcwd, SYS_chdir, SYS_fchdir, SYS_mkdirat, SYS_unlinkat, SYS_renameat2, SYS_symlinkat,
+    SYS_getcwd, SYS_chdir, SYS_fchdir, SYS_unlinkat, SYS_renameat2, SYS_symlinkat,
     SYS_execve,
     // Memory.
     SYS_brk, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_msync, SYS_membarrier,
@@ -44,7 +44,7 @@ const ALLOWED: &[c_long] = &[
 #[cfg(target_arch = "x86_64")]
 #[rustfmt::skip]
 const OLDER: &[c_long] = &[
-    SYS_stat, SYS_lstat, SYS_access, SYS_readlink, SYS_mkdir, SYS_rmdir, SYS_unlink, SYS_rename,
+    SYS_stat, SYS_lstat, SYS_access, SYS_readlink, SYS_rmdir, SYS_unlink, SYS_rename,
     SYS_renameat, SYS_symlink, SYS_dup2, SYS_pipe, SYS_poll, SYS_select, SYS_epoll_wait, SYS_pause,
     SYS_alarm, SYS_time, SYS_arch_prctl,
 ];
@@ -73,7 +73,12 @@ fn restricted() -> Vec<(c_long, Vec<Vec<Test>>)> {
         #[cfg(target_arch = "x86_64")]
         (SYS_open, opening(1)),
         (SYS_openat, opening(2)),
-        (SYS_clone, vec![vec![(0, bits(CLONE_THREAD), CLONE_THREAD)]]),
+        // The watchdog must see all of its open files, and into all of its folders.
+        (SYS_clone, vec![vec![(0, bits(CLONE_THREAD | CLONE_FILES), CLONE_THREAD | CLONE_FILES)]]),
+        (SYS_close_range, any_of(2, &[0])),
+        #[cfg(target_arch = "x86_64")]
+        (SYS_mkdir, vec![vec![(1, bits(0o700), 0o700)]]),
+        (SYS_mkdirat, vec![vec![(2, bits(0o700), 0o700)]]),
         (SYS_mmap, vec![vec![(3, bits(MAP_SHARED), 0)], vec![(3, bits(MAP_ANONYMOUS), 0)]]),
         (SYS_kill, any_of(0, &[OWN_PID])),
         (SYS_tgkill, any_of(0, &[OWN_PID])),

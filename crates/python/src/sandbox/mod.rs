@@ -36,6 +36,13 @@ pub fn confine(command: &mut Command, readable: &[PathBuf], writable: &Path) -> 
     let mut files = Some(files::Rules::new(readable, writable).map_err(io::Error::other)?);
     let mut calls = calls::Filter::new().map_err(io::Error::other)?;
     let enter = move || {
+        // Landlock judges only the opening of a file, so none that the node was started with stays.
+        // SAFETY: it takes no pointer, and closes nothing before `exec`.
+        if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) }
+            < 0
+        {
+            return Err(io::Error::last_os_error());
+        }
         for (resource, most) in [(Resource::Core, 0), (Resource::Nofile, OPEN_FILES)] {
             setrlimit(resource, Rlimit { current: Some(most), maximum: Some(most) })?;
         }

@@ -154,6 +154,7 @@ pub fn describe_progress(status: &RunStatus) -> String {
         WaitingFor::Slots => "waiting for free slots",
         WaitingFor::Catalog => "waiting for the catalog",
         WaitingFor::Store => "waiting for the store",
+        WaitingFor::FitWorker => "waiting for a worker that can run it; its logs say why",
         WaitingFor::StoreThrottling => "waiting for the store, which is throttling requests",
     });
     let parts = [

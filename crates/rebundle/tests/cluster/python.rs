@@ -91,19 +91,31 @@ def transform(batch):
         assert_eq!(cluster.status(name).errors, [], "{name}");
         let logs: RunLogs = cluster.json(&format!("logs {name}"));
         let pids: Vec<_> = logs.entries.iter().flat_map(|entry| entry.text.lines()).collect();
-        assert!(pids.len() == 40 && pids.iter().all(|pid| *pid == pids[0]), "{name}: {pids:?}");
+        let is_one = |bundle: &[&str]| bundle.iter().all(|pid| *pid == bundle[0]);
+        assert!(pids.len() == 40 && pids.chunks(10).all(is_one), "{name}: {pids:?}");
     }
 }
 
 #[test]
-fn pandas_loads_only_on_request_and_pyarrow_then_knows_it() {
+fn pyarrow_knows_the_nulls_of_pandas_however_late_it_is_imported() {
     let cluster = with_python("--workers 0", 1);
     let code = "pa.array([1])
-assert 'pandas' not in sys.modules
-import pandas
-assert pa.array(pandas.Series([float('nan')])).null_count == 1
+import datetime, pandas
+for values in [[float('nan')], [datetime.date.max, pandas.NaT], ['a', pandas.NA]]:
+    assert pa.array(pandas.Series(values, dtype=object)).null_count == 1
 def transform(batch): return batch";
     run(&cluster, "f", code, "--dry-run").exits(0);
+}
+
+#[test]
+fn a_wide_value_that_rows_share_crosses_in_slices() {
+    let cluster = with_python("", 1);
+    let code = "import polars as pl
+def transform_bundle(numbers):
+    one = pl.DataFrame({'block_number': [0], 'n': [range(32_768)], 'data': [bytes(16_384)]})
+    return one.explode('n')";
+    run(&cluster, "wide", code, "").exits(0);
+    assert_eq!(cluster.status("wide").rows, 32_768);
 }
 
 #[test]
@@ -149,6 +161,13 @@ fn mistakes_are_refused_at_submit_and_leave_nothing() {
         ("def transform_bundle(logs): pass".into(), "write `def transform_bundle(numbers)`"),
         (format!("import absent{same}"), "add the package that has `absent`"),
         (format!("{SCHEMA}def transform(batch): import absent"), "No module named 'absent'"),
+        (format!("{SCHEMA}def transform(batch): return btach"), "every call raised"),
+        (format!("{SCHEMA}def transform_bundle(numbers): numbers.raed()"), "every call raised"),
+        (
+            format!("# /// script\n# dependencies = ['pyarrow<2']\n# ///{same}"),
+            "asks for pyarrow <2",
+        ),
+        (format!("# /// script\n# requires-python = '<3'\n# ///{same}"), "asks for Python <3"),
         (format!("os._exit(3){same}"), "exited with code 3"),
         (format!("COLUMNS = ['blocknumber']{same}"), "did you mean `block_number`?"),
         (format!("COLUMNS = 'n'{same}"), "`COLUMNS` is not a list"),
@@ -256,18 +275,18 @@ fn processes(cluster: &Cluster, table: &str) -> std::collections::BTreeSet<i64> 
 }
 
 #[test]
-fn a_process_serves_many_bundles_of_one_run_and_no_other_run() {
-    let cluster = with_python("--workers 1 --slots 1", 8);
+fn a_process_serves_one_bundle() {
+    let cluster = with_python("--workers 1 --slots 1", 3);
     for name in ["a", "b"] {
         run(&cluster, name, &marking(0), "").exits(0);
-        assert_eq!(processes(&cluster, name).len(), 1);
+        assert_eq!(processes(&cluster, name).len(), 3);
     }
-    assert_ne!(processes(&cluster, "a"), processes(&cluster, "b"));
+    assert!(processes(&cluster, "a").is_disjoint(&processes(&cluster, "b")));
 }
 
 #[test]
 fn a_run_takes_over_the_process_that_an_idle_slot_started_ahead() {
-    let cluster = with_python("--workers 1 --slots 1", 2);
+    let cluster = with_python("--workers 1 --slots 1", 1);
     let worker = cluster.node(Role::Worker, |_| true).pid;
     run(&cluster, "a", &format!("pa.trace = 1; open('trace', 'w')\n{}", marking(0)), "").exits(0);
     let spare = eventually("a spare starts", || {
@@ -280,8 +299,8 @@ fn a_run_takes_over_the_process_that_an_idle_slot_started_ahead() {
 }
 
 #[test]
-fn a_dozen_runs_share_one_slot_within_its_memory_and_without_thrashing() {
-    const BUNDLES: usize = 40;
+fn a_dozen_runs_share_one_slot_within_its_memory() {
+    const BUNDLES: usize = 2;
     let cluster = with_python("--workers 1 --slots 1 --max-active 12 --lease 5m", BUNDLES as u64);
     let names = || (0..12).map(|run| format!("r{run}"));
     let worker = cluster.node(Role::Worker, |_| true).pid;
@@ -289,13 +308,9 @@ fn a_dozen_runs_share_one_slot_within_its_memory_and_without_thrashing() {
     cluster.with_workers_paused(|| {
         names().for_each(|name| drop(run(&cluster, &name, &marking(40), "--detach").exits(0)));
     });
-    let mut starts = 0;
     for name in names() {
         cluster.ok(&format!("wait {name}"));
         assert_eq!(cluster.numbers(&name).len(), 10 * BUNDLES);
-        starts += processes(&cluster, &name).len();
     }
     assert_eq!(family(worker)[1], slot, "the slot was ended");
-    println!("{starts} processes were started");
-    assert!(starts < 12 * BUNDLES / 4);
 }

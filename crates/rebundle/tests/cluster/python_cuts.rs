@@ -51,13 +51,25 @@ fn work_across_blocks_is_refused_even_if_few_sampled_rows_show_it() {
     for (filter, result) in [
         (RARE, "logs.unique('address')"),
         (RARE, "logs.with_columns(x=col('log_index').shift())"),
-        (RARE, "logs.sort('hash').head(1000)"),
-        (ONE, "logs.with_columns(x=col('log_index').cum_sum())"),
-        (ONE, "logs.with_row_index()"),
-        (ONE, "logs.with_columns(x=col('hash').rank().cast(pl.Float32))"),
+        (ALL, "logs.sort('hash').head(1000)"),
+        (RARE, "logs.with_columns(x=col('hash').rank().cast(pl.Float32))"),
     ] {
         check(&cluster, "", filter, result).exits(2).says("where its batches are cut");
     }
+}
+
+#[test]
+fn work_across_blocks_that_the_sample_cannot_show_gets_one_block_a_call() {
+    let plan = check(&with_logs(), "", ONE, "logs.with_row_index()").exits(0).stdout;
+    assert!(plan.contains("called for each block"), "{plan}");
+}
+
+#[test]
+fn a_window_within_a_block_is_accepted_however_its_library_breaks_ties() {
+    let window = "lag(tx) OVER (PARTITION BY block_number ORDER BY log_index)";
+    let result = format!("link.sql('SELECT block_number, log_index, {window} AS x FROM batch')");
+    let top = "import duckdb; link = duckdb.connect(config={'threads': 1})";
+    check(&with_logs(), top, ALL, &result).exits(0);
 }
 
 #[test]
@@ -69,7 +81,8 @@ fn work_within_a_block_or_a_transaction_is_accepted() {
         (RARE, "logs.with_columns(x=col('log_index').shift().over('tx'))"),
         ("col('address').is_in([777, 778])", "logs.filter(pl.len().over('tx') > 1)"),
     ] {
-        assert!(check(&cluster, "", filter, result).exits(0).stdout.contains("between blocks"));
+        let plan = check(&cluster, "STATEFUL = False", filter, result).exits(0).stdout;
+        assert!(plan.contains("between blocks"), "{plan}");
     }
 }
 
@@ -80,7 +93,7 @@ fn remembering_the_first_of_each_key_is_never_split() {
     let result = format!("logs.with_columns(x=pl.Series({first}, dtype=pl.Int64))");
     for filter in [ALL, ONE] {
         let plan = check(&cluster, "first = {}", filter, &result).exits(0).stdout;
-        assert!(plan.contains("keeps state in `first`") && plan.contains("never"), "{plan}");
+        assert!(plan.contains("in one pass") && plan.contains("never"), "{plan}");
     }
 }
 
@@ -118,7 +131,7 @@ fn inferred_types_rounding_and_the_time_of_loading_are_no_difference() {
 
 #[test]
 fn a_dry_run_says_when_there_was_nothing_to_compare() {
-    let output = check(&with_logs(), "", "address=-2", "logs.unique('tx')");
+    let output = check(&with_logs(), "BATCH_ROWS = 1000", "address=-2", "logs.unique('tx')");
     assert!(output.exits(0).stdout.contains("no rows to show that it treats each block alone"));
 }
 

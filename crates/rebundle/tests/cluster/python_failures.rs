@@ -1,6 +1,8 @@
 //! A Python function that goes wrong fails its own bundle, with the cause, and nothing else.
 
-use rebundle_model::api::nodes::Role;
+mod nodes;
+
+use rebundle_model::api::nodes::{NodeStatus, Role};
 use rebundle_model::api::runs::{BundleState, RunStatus};
 use rebundle_testkit::processes::{family, is_alive};
 use rebundle_testkit::{Cluster, Shell, Signal, eventually, numbers, python};
@@ -83,6 +85,20 @@ fn filling_the_scratch_disk() {
 }
 
 #[test]
+fn hiding_scratch_files_in_mappings() {
+    let shell = Shell::default().env("REBUNDLE_WORKER__SLOT_SCRATCH", "32MiB");
+    let cluster = Cluster::start_in(shell, &format!("--python {} --workers 1", python()));
+    // Only the first page of each file is mapped, and then its name and descriptor go.
+    let hide = "import ctypes, tempfile
+        for _ in range(12):
+            with tempfile.TemporaryFile(buffering=0) as f:
+                f.write(bytes(4 << 20)); ctypes.CDLL(None).mmap(None, 4096, 1, 1, f.fileno(), None)
+        time.sleep(20)";
+    let causes = ["more than its slot's 32.0 MiB of scratch space"];
+    fails_alone_on(add_numbers(cluster, 4), hide, "", &causes);
+}
+
+#[test]
 fn exiting() {
     fails_alone("os._exit(7)", "", &["exited with code 7"]);
 }
@@ -140,8 +156,21 @@ fn scribbling(frame: &str) {
 
 #[test]
 fn a_function_that_fails_everywhere_stops_early_with_one_error() {
-    let cluster = with_python("", 400);
-    let code = format!("{SCHEMA}def transform(b): raise ValueError(f'bad row {{b[0][0]}}')");
+    let cluster = with_python("--workers 2", 400);
+    let slots = eventually("every slot starts", || {
+        let workers = cluster.nodes(Role::Worker).into_iter();
+        let slots = |worker: NodeStatus| {
+            let slots = family(worker.pid).split_off(1);
+            if slots.len() == worker.slots as usize { Ok(slots) } else { Err(slots) }
+        };
+        let slots = workers.map(slots).collect::<Result<Vec<_>, _>>()?;
+        if slots.len() == 2 { Ok(slots.concat()) } else { Err(Vec::new()) }
+    });
+    // Only on workers, since the check at submit refuses one that raises on all of its sample.
+    let code = format!(
+        "{SCHEMA}def transform(b):
+    if os.getppid() in {slots:?}: raise ValueError(f'bad row {{b[0][0]}}')"
+    );
     let status: RunStatus = run(&cluster, "t", &code, "--json").exits(1).json();
     assert_eq!(status.errors.len(), 1, "{:?}", status.errors);
     assert!(status.errors[0].failure.cause.starts_with("ValueError: bad row"));

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use rebundle_model::api::runs::DryRun;
-use rebundle_testkit::{Cluster, Shell, numbers, python};
+use rebundle_testkit::{Cluster, Shell, Signal, numbers, python};
 
 use crate::python::run;
 
@@ -46,6 +46,60 @@ def transform(batch):
     run(&cluster, "f", &needing("a @ file:///a", SAME), "").exits(2).says("not a path, URL");
     let future = format!("# /// script\n# requires-python = '>=3.99'\n# ///\n{SAME}");
     run(&cluster, "f", &future, "").exits(2).says("no Python >=3.99");
+}
+
+/// Makes release `argv[2]` of a package whose answer is its version, which a data file holds.
+const RELEASE: &str = r#"
+import os, sys, zipfile
+folder, version = sys.argv[1:]
+os.makedirs(folder, exist_ok=True)
+info = f"rebundle_rates-{version}.dist-info"
+with zipfile.ZipFile(f"{folder}/rebundle_rates-{version}-py3-none-any.whl", "w") as wheel:
+    wheel.writestr("rates/__init__.py", "import os\nRATE = sum(map(int, filter(str.isdigit, os.listdir(__path__[0]))))")
+    wheel.writestr(f"rates/{version}", "")
+    wheel.writestr(f"{info}/METADATA", f"Metadata-Version: 2.1\nName: rebundle-rates\nVersion: {version}\n")
+    wheel.writestr(f"{info}/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n")
+    wheel.writestr(f"{info}/RECORD", "".join(f"{n},,\n" for n in wheel.namelist()))
+"#;
+
+#[test]
+fn a_run_gets_its_pinned_packages_whole_whatever_happens_to_the_node_or_the_index() {
+    let shell = Shell::default();
+    let index = shell.path("index");
+    let release = |version| {
+        let made = Command::new(python()).args(["-c", RELEASE]).arg(&index).arg(version).status();
+        assert!(made.unwrap().success());
+    };
+    release("2");
+    let shell = shell.env("UV_FIND_LINKS", &index);
+    let mut cluster = with_uv(shell, "--workers 1 --slots 1");
+    let code = "import rates
+def transform(batch): return batch.set_column(1, 'n', pc.multiply(batch['n'], rates.RATE))";
+    let function = needing("rebundle-rates", code);
+    let doubled = numbers(0..2, |n| n * 2);
+    run(&cluster, "t", &function, "--blocks 0:2k").exits(0);
+
+    // A cleaner takes a data file.
+    let home = fs::read_dir(cluster.path("environments")).unwrap().next().unwrap().unwrap();
+    fs::remove_file(home.path().join("packages/rates/2")).unwrap();
+    run(&cluster, "cleaned", &function, "--blocks 0:2k").exits(0);
+    assert_eq!(cluster.numbers("cleaned"), doubled);
+
+    // The workers come back with a prepared interpreter.
+    cluster.stop(Signal::TERM);
+    cluster.up("--workers 0");
+    run(&cluster, "late", &function, "--blocks 0:2k --detach").exits(0);
+    cluster.stop(Signal::TERM);
+    release("3");
+    cluster.up(&format!("--workers 1 --slots 1 --python {}", python()));
+    cluster.ok("wait late");
+    assert_eq!(cluster.numbers("late"), doubled);
+
+    // The index has had a release since.
+    cluster.stop(Signal::TERM);
+    cluster.up("--workers 1 --slots 1");
+    cluster.ok("redo t --blocks 0:1k");
+    assert_eq!(cluster.numbers("t"), doubled);
 }
 
 /// Makes a wheel with start-up hooks and a source archive, each of which writes to `argv[2]`.

@@ -80,6 +80,7 @@ fn keys_the_store_and_other_processes_are_out_of_reach() {
             "os.fork() or os._exit(0)",
             "subprocess.run([sys.executable, '-V'])",
             "os.memfd_create('unseen')",
+            "os.mkdir('unlisted', 0o300)",
             "mmap.mmap(-1, 4096)",
             "os.ftruncate(shared(), 0)",
             "os.ftruncate(shared(), 1 << 30)",
@@ -149,6 +150,22 @@ fn the_environment_holds_nothing_of_the_operators() {
     for hidden in ["hunter2", "REBUNDLE", "'PATH'", secret.as_str().unwrap()] {
         assert!(all.contains("TMPDIR") && !all.contains(hidden), "{all}");
     }
+}
+
+#[test]
+fn a_file_that_the_node_was_started_with_is_closed() {
+    let file = tempfile::tempfile().unwrap();
+    // This number is beyond any that a function's process opens by itself.
+    let inherited = rustix::io::fcntl_dupfd_cloexec(&file, 200).unwrap();
+    rustix::io::fcntl_setfd(&inherited, rustix::io::FdFlags::empty()).unwrap();
+    let number = std::os::fd::AsRawFd::as_raw_fd(&inherited);
+    let code = format!(
+        "def transform_bundle(numbers):
+    return pa.table({{'block_number': [0], 'is_open': [os.path.exists({number})]}})"
+    );
+    let cluster = with_python("", 1);
+    run(&cluster, "t", &code, "").exits(0);
+    assert_eq!(cluster.rows("t", &["is_open"]), [["false"]]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The types of Polars and pandas are stored exactly, at any depth, or refused with the cause.
+//! The types of Polars, pandas and DuckDB are stored exactly, at any depth, or refused with the cause.
 
 use rebundle_testkit::{Cluster, Output};
 
@@ -7,7 +7,7 @@ use crate::python::{run, with_python};
 /// Gives a frame of `library` with the column `x`.
 fn give(cluster: &Cluster, name: &str, library: &str, x: &str) -> Output {
     let code = format!(
-        "import pandas as pd, polars as pl, uuid
+        "import datetime as dt, pandas as pd, polars as pl, uuid
 def transform_bundle(numbers):
     kinds = pl.Series('k', ['b', None, 'a name of some length'], pl.Categorical)
     return {library}.DataFrame({{'block_number': [1, 2, 3], 'x': {x}}})[1:]"
@@ -42,7 +42,33 @@ fn a_column_that_would_lose_its_meaning_is_refused_by_name() {
         ("pl", "pl.select(pl.struct(a=pl.Series([2**100] * 3))).to_series()", "`x.a` holds Int128"),
         ("pd", "pd.period_range('2024-01', periods=3, freq='M')", "`x` holds pandas periods"),
         ("pd", "[1, 2, 2**70]", "`x` (object) cannot become Arrow data"),
+        ("pd", "[0, dt.date(2024, 1, 1), dt.datetime(2024, 1, 2, 3)]", "(date, datetime)"),
+        ("pd", "[[], [{'a': dt.datetime.min}], [{'a': 5}]]", "`x.a` holds mixed objects"),
+        ("pd", "pd.Series([pd.Timestamp(999)] * 3, dtype=object)", "`x` holds nanoseconds"),
     ] {
         give(&cluster, "f", library, x).exits(2).says(cause);
     }
+}
+
+#[test]
+fn values_that_arrow_would_change_are_refused_or_stored_exactly() {
+    let cluster = with_python("", 1);
+    let duckdb = |x| format!("__import__('duckdb').sql(\"SELECT 0 AS block_number, {x} AS x\")");
+    let objects = "(pl := __import__('polars')).LazyFrame({'block_number': [0], 'x': [object()]})";
+    let give = |result: &str| {
+        run(&cluster, "t", &format!("def transform_bundle(numbers): return {result}"), "")
+    };
+    for (result, cause) in [
+        (duckdb("[-1000::BIGNUM]"), "DuckDB's BIGNUM"),
+        (duckdb("'12:00:00+05'::TIMETZ"), "DuckDB's TIME WITH TIME ZONE"),
+        (duckdb("{'a': '101'::BIT}"), "DuckDB's BIT"),
+        (duckdb("~0::UHUGEINT"), "a UHUGEINT of 39 digits"),
+        (duckdb("7::VARIANT") + ".to_arrow_table()", "`x` holds variants"),
+        (duckdb("7::BIGNUM") + ".to_arrow_table()", "private bytes"),
+        (format!("{objects}.collect_batches()"), "`x` holds Python objects"),
+    ] {
+        give(&result).exits(2).says(cause);
+    }
+    give(&duckdb("7::UHUGEINT")).exits(0);
+    assert_eq!(cluster.rows("t", &["x"]), [["7"]]);
 }

@@ -76,8 +76,7 @@ fn a_late_run_is_judged_only_by_the_bundles_that_are_left_to_it() {
 #[test]
 fn the_guard_outlasts_a_cancel_a_takeover_and_a_resume() {
     let cluster = start("--workers 1 --slots 1 --schedulers 2 --lease 2s");
-    let slow =
-        "import time\n\ndef transform(batch):\n    time.sleep(0.2)\n    return batch.slice(0, 0)\n";
+    let slow = "import time\nBATCH_ROWS = 16384\ndef transform(batch):\n    time.sleep(0.2)\n    return batch.slice(0, 0)\n";
     cluster.write("slow.py", slow);
     cluster.ok("run slow.py --from numbers --into t --id typo --detach");
     cluster.until("typo", "some bundles are held back", |status| status.held_back >= 2);

@@ -26,6 +26,7 @@ use rebundle_model::api::runs::{
     RunStatus,
 };
 use rebundle_model::format::Migration;
+use rebundle_model::plan::Function;
 use rebundle_model::schema::Column;
 use rebundle_model::state::{Change, Record};
 use rebundle_model::{BundleId, Epoch, Problem, RunId, RunSeq, TableId, WorkerId, stored_records};
@@ -224,6 +225,18 @@ pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<Functio
         task_timeout: Some(spec.task_timeout),
         redo: Some(Redo::of(status.run.clone())),
     }))
+}
+
+/// What a run's check has pinned, from the record at a [`spec_key`], if `function` is its own.
+pub fn lock(
+    run: &RunId,
+    function: &Function,
+    records: &[Record],
+) -> Result<Option<String>, Corrupt> {
+    Ok(match decode_run(run, records)?.0.purpose {
+        Purpose::Function(spec) if spec.function == *function => spec.lock,
+        Purpose::Function(_) | Purpose::Rollback(_) | Purpose::Restore(_) => None,
+    })
 }
 
 /// What a run's function returns, from the record at a [`spec_key`]. A rollback returns nothing.

@@ -28,9 +28,6 @@ const LONGEST_PREFETCHED_MS: f64 = 10_000.0;
 const LONGEST_PREFETCHED_FACTOR: f64 = 3.0;
 /// Otherwise every heartbeat of a full cluster would pay for the same decision.
 const RECONSIDER_PREFETCH: Duration = Duration::from_millis(20);
-/// A Python run keeps a slot until it is this far ahead in recent slot time. A slot has memory for
-/// few interpreters, so runs that took turns by the bundle would start one for each.
-const TURN_MS: i64 = 5000;
 
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
@@ -39,13 +36,10 @@ impl Scheduler {
             return;
         }
         for _ in 0..MAX_LEASES_PER_STEP {
-            let Some((worker, would_wait)) = self.fleet.least_loaded() else { return };
-            let piece = if would_wait {
-                self.piece_to_prefetch(worker)
-            } else {
-                self.neediest_piece(worker, &[])
-            };
-            let Some(piece) = piece else {
+            if self.fleet.by_load().next().is_none() {
+                return;
+            }
+            let Some((worker, piece)) = self.next_lease() else {
                 if self.fleet.has_slots_to_lend() {
                     self.lend_slots();
                 }
@@ -54,6 +48,18 @@ impl Scheduler {
             self.lease(worker, piece);
         }
         self.wake_at(self.now.tick);
+    }
+
+    fn next_lease(&mut self) -> Option<(WorkerId, Assignment)> {
+        // Otherwise what the least loaded worker is not given, no other would be.
+        let is_choosy = self.wanting_runs().any(|run| run.record.fitness.is_choosy(self.now.tick));
+        let idle = self.fleet.idle_workers().take(if is_choosy { usize::MAX } else { 1 });
+        let found = { idle }.find_map(|worker| Some((worker, self.neediest_piece(worker, &[])?)));
+        if found.is_some() {
+            return found;
+        }
+        let (worker, _) = self.fleet.by_load().next().filter(|(_, would_wait)| *would_wait)?;
+        Some((worker, self.piece_to_prefetch(worker)?))
     }
 
     /// `leaving` are the jobs that have the slot for now.
@@ -94,15 +100,11 @@ impl Scheduler {
     fn neediest_run(&self, worker: WorkerId, leaving: &[JobId]) -> Option<&Run> {
         // Ties are all there is when users outnumber slots. They go to a user who is waiting for a
         // small run, and then by recent slot time.
-        let vacated_by = self.fleet.workers[&worker].vacated_by.as_ref();
-        let vacated_by = leaving.first().map(|job| &job.run).or(vacated_by);
-        let warm = vacated_by.and_then(|id| self.runs.get(id)).filter(|run| run.is_python());
         let usage = |run: &Run| {
-            let turn = if warm.is_some_and(|warm| std::ptr::eq(warm, run)) { TURN_MS } else { 0 };
             let leaves = leaving.iter().any(|job| job.run == *run.id());
             let freed = if leaves { WHOLE_SLOT / leaving.len() as u64 } else { 0 };
             let held = self.fleet.held_by(run).saturating_sub(freed);
-            (held, run.record.slot_time.recent(self.now.tick) as i64 - turn)
+            (held, run.record.slot_time.recent(self.now.tick) as i64)
         };
         let mut users = BTreeMap::<&UserName, (u64, i64)>::new();
         for run in self.active.iter().map(|id| &self.runs[id]) {
@@ -111,7 +113,7 @@ impl Scheduler {
         }
         let small = self.wanting_runs().filter(|run| run.is_small());
         let waited_for = small.map(|run| &run.header.user).collect_vec();
-        self.wanting_runs().min_by_key(|run| {
+        self.wanting_runs().filter(|run| self.suits(worker, run)).min_by_key(|run| {
             let (header, (held, time)) = (&run.header, users[&run.header.user]);
             let user = (held, !waited_for.contains(&&header.user), time, &header.user);
             (user, Reverse(header.priority), !run.is_small(), usage(run), header.submit)

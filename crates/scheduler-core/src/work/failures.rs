@@ -36,7 +36,7 @@ impl Scheduler {
         task.jobs.remove(place);
         let (shared, was_last) = (task.shared, task.jobs.is_empty());
         match ending {
-            Ending::Finished | Ending::Released => task.has_survivor = true,
+            Ending::Finished | Ending::Released | Ending::Unfit(_) => task.has_survivor = true,
             Ending::Unshared | Ending::Failed(_) => {
                 task.unshared.extend(shared.then(|| job.run.clone()))
             }
@@ -45,11 +45,12 @@ impl Scheduler {
         let blame = if task.has_survivor { Blame::Own } else { Blame::Collective };
         let was_leased = match ending {
             Ending::Finished => self.drop_lease(*id, job).is_some(),
-            Ending::Released | Ending::Unshared | Ending::Failed(_) => self.lose_lease(*id, job),
+            Ending::Released | Ending::Unshared | Ending::Failed(_) | Ending::Unfit(_) => {
+                self.lose_lease(*id, job)
+            }
         };
         if was_last {
             self.fleet.remove_task(*id, self.now.tick);
-            self.fleet.change(worker, |worker| worker.vacated_by = Some(job.run.clone()));
         }
         match ending {
             _ if !was_leased => {}
@@ -60,7 +61,11 @@ impl Scheduler {
                     self.wait_for_sharers(job);
                 }
             }
-            Ending::Failed(failure) if !shared => self.on_failed(job, failure),
+            Ending::Unfit(failure) => self.on_unfit(worker, job, failure),
+            Ending::Failed(failure) if !shared => {
+                self.avoid(worker, job);
+                self.on_failed(job, failure);
+            }
             // A slot that dies takes every attempt in it along, so this one may be innocent.
             Ending::Unshared | Ending::Failed(_) => {
                 self.go_alone(job);

@@ -62,8 +62,6 @@ pub(super) struct Worker {
     pub resting_until: Option<Tick>,
     pub slow_until: Option<Tick>,
     pub releases_in_a_row: u32,
-    /// The run whose task has just ended, until another task takes its slot.
-    pub vacated_by: Option<RunId>,
 }
 
 pub(super) struct Task {
@@ -213,18 +211,21 @@ impl Fleet {
         result
     }
 
-    /// The least loaded worker that can take a task, and whether the task would have to wait.
-    pub(super) fn least_loaded(&self) -> Option<(WorkerId, bool)> {
-        self.open.first().map(|(load, id)| (*id, *load >= FULL))
+    /// The workers that can take a task, least loaded first, and whether the task would have to wait.
+    pub(super) fn by_load(&self) -> impl Iterator<Item = (WorkerId, bool)> {
+        self.open.iter().map(|(load, id)| (*id, *load >= FULL))
+    }
+
+    pub(super) fn usable(&self) -> impl Iterator<Item = WorkerId> {
+        self.workers.iter().filter(|(_, worker)| worker.usable_slots() > 0).map(|(id, _)| *id)
     }
 
     pub(super) fn has_slots_to_lend(&self) -> bool {
         self.idle_slots > self.kept_idle
     }
 
-    pub(super) fn idle_worker_besides(&self, other: WorkerId) -> Option<WorkerId> {
-        let idle = self.open.iter().take_while(|(load, _)| *load < FULL);
-        idle.map(|(_, id)| *id).find(|id| *id != other)
+    pub(super) fn idle_workers(&self) -> impl Iterator<Item = WorkerId> {
+        self.by_load().take_while(|(_, would_wait)| !would_wait).map(|(id, _)| id)
     }
 
     pub(super) fn add_task(&mut self, id: TaskId, mut task: Task, awake: Tick) {
@@ -234,7 +235,6 @@ impl Fleet {
                 worker.heard = awake;
             }
             worker.tasks.push(id);
-            worker.vacated_by = None;
             worker.computing() > worker.slots as usize
         });
         if task.waiting {
@@ -269,11 +269,7 @@ impl Fleet {
         let Some(task) = task else { return };
         task.stop_waiting(now);
         (task.uploading, task.waits_for_store, task.moved) = (true, true, now);
-        let run = task.first_run().cloned();
-        self.change(worker, |worker| {
-            worker.uploading += 1;
-            worker.vacated_by = run;
-        });
+        self.change(worker, |worker| worker.uploading += 1);
         self.vacate(worker, id, now);
     }
 

@@ -6,6 +6,7 @@
 mod arrivals;
 mod dispatch;
 mod failures;
+mod fitness;
 mod fleet;
 mod heat;
 mod leases;

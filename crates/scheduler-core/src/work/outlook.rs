@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rebundle_model::time::millis;
 use rebundle_model::{BundleId, JobId, Span, TaskId, Tick};
 
+use super::fitness::Fitness;
 use super::fleet::Task;
 use crate::Scheduler;
 use crate::meter::Meter;
@@ -49,6 +50,7 @@ pub(crate) struct TrackRecord {
     /// Its function has succeeded on some input.
     pub proven: bool,
     pub(super) failures: u32,
+    pub(super) fitness: Fitness,
     /// The only bundles that it may try, until one succeeds.
     pub(super) probes: Option<BTreeSet<BundleId>>,
     strikes: f64,
@@ -70,6 +72,7 @@ impl TrackRecord {
             starved_since: None,
             proven: false,
             failures: 0,
+            fitness: Fitness::default(),
             probes: None,
             strikes: 0.0,
             alone: false,

@@ -29,6 +29,9 @@ impl Scheduler {
         if self.fleet.workers.contains_key(&worker) {
             self.fleet.change(worker, |worker| worker.releases_in_a_row = 0);
         }
+        if let Some(run) = self.runs.get_mut(&result.attempt.job.run) {
+            run.record.fitness.note_result(worker);
+        }
         let acknowledge = Then::Acknowledge(worker, result.attempt.clone(), result.span.start);
         self.judge(result);
         // An ignored result waits too: it may be a copy of one that is not durable yet.

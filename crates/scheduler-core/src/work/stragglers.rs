@@ -63,7 +63,12 @@ impl Scheduler {
 
     /// Starts a second attempt on another worker. Whichever reports first has the other revoked.
     pub(super) fn back_up(&mut self, id: TaskId) -> bool {
-        let worker = self.fleet.idle_worker_besides(self.fleet.tasks[&id].worker);
+        let task = &self.fleet.tasks[&id];
+        let rests = |worker| {
+            self.leased_runs(id, task)
+                .any(|run| run.record.fitness.is_resting(worker, self.now.tick))
+        };
+        let worker = self.fleet.idle_workers().find(|it| *it != task.worker && !rests(*it));
         let Some((worker, piece)) = worker.zip(self.backup_piece(id)) else { return false };
         self.out.count(Rare::Backup);
         let backup = self.lease(worker, piece);

@@ -1,6 +1,6 @@
 use rebundle_model::BundleId;
 use rebundle_model::api::runs::{RunState, WaitingFor};
-use rebundle_model::worker_link::{Ending, Report, ToScheduler};
+use rebundle_model::worker_link::{Ending, Failure, Report, ToScheduler};
 use rebundle_scheduler_core::{Config, Rare, stored};
 
 use crate::harness::{Ask, World, failure, id};
@@ -55,6 +55,34 @@ fn a_failing_store_only_delays_a_run_and_is_not_hammered() {
     world.pass(100);
     assert_eq!(world.status("fix").waiting_for, Some(WaitingFor::Store));
     assert!(world.leases.len() < 200, "{} leases", world.leases.len());
+    world.functions.fate = Box::new(|_, _| None);
+    world.finish("fix");
+}
+
+fn unfit() -> Option<Ending> {
+    Some(Ending::Unfit(Failure { cause: "no interpreter".into(), detail: None }))
+}
+
+#[test]
+fn one_bad_worker_fails_no_bundle_whether_or_not_it_knows_the_fault_as_its_own() {
+    for defect in [unfit(), failure("the store refused its keys")] {
+        let mut world = world(vec![100_000; 40]);
+        (world.workers[0].defect, world.workers[0].slowdown) = (defect, 0.01);
+        world.submit(Ask::new("fix"));
+        world.finish("fix");
+    }
+}
+
+#[test]
+fn with_no_fit_worker_a_run_waits_and_says_why() {
+    let mut world = world(vec![100; 8]);
+    world.functions.fate = Box::new(|_, _| unfit());
+    world.submit(Ask::new("fix"));
+    world.pass(300_000);
+    assert_eq!(world.status("fix").waiting_for, Some(WaitingFor::FitWorker));
+    assert!(world.leases.len() < 200, "{} leases", world.leases.len());
+    let logs = stored::logs(&world.records(&stored::logs_prefix(&id("fix")))).unwrap();
+    assert!(logs.entries.len() == 2 && logs.entries[0].text.contains("no interpreter"));
     world.functions.fate = Box::new(|_, _| None);
     world.finish("fix");
 }

@@ -42,6 +42,7 @@ pub use self::checker::Checker;
 pub use self::target::Targets;
 use crate::driver::{Core, stopping};
 use crate::listings::Listings;
+use crate::runs::Runs;
 
 const PREVIEW_ROWS: usize = 10;
 /// Submits and dry runs that are being checked or wait to be, and one user's share. More are
@@ -52,6 +53,7 @@ const MAX_CHECKS: usize = 8;
 
 pub struct Submitter {
     core: Core,
+    runs: Runs,
     listings: Listings,
     targets: Targets,
     checker: Checker,
@@ -70,9 +72,23 @@ struct Examined {
 }
 
 impl Submitter {
-    pub fn new(core: Core, listings: Listings, targets: Targets, checker: Checker) -> Arc<Self> {
+    pub fn new(
+        core: Core,
+        runs: Runs,
+        listings: Listings,
+        targets: Targets,
+        checker: Checker,
+    ) -> Arc<Self> {
         let unchecked = FairSemaphore::new("checks", MAX_UNCHECKED.0, MAX_UNCHECKED.1);
-        Arc::new(Self { core, listings, targets, checker, unchecked, turns: Mutex::default() })
+        Arc::new(Self {
+            core,
+            runs,
+            listings,
+            targets,
+            checker,
+            unchecked,
+            turns: Mutex::default(),
+        })
     }
 
     /// Goes on if the client goes away, whose next try then attaches instead of starting over.
@@ -218,6 +234,10 @@ impl Submitter {
         let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
         let chosen = bundles::choose(request, &sources, &self.targets.coverage(relevant).await?)?;
 
+        let earlier_lock = match (&request.redo, request.function.language) {
+            (Some(redo), Language::Python) => self.runs.lock(&redo.run, &request.function).await?,
+            (None, _) | (_, Language::Sql) => None,
+        };
         let check = Check {
             function: request.function.clone(),
             sources: pins.clone(),
@@ -226,6 +246,7 @@ impl Submitter {
             submitted_at,
             per_bundle: request.per_bundle,
             samples: sample::pick(&chosen.bundles, &listings),
+            earlier_lock,
             preview_rows,
         };
         tracing::info!(table = %request.into, "trying a function");

@@ -59,7 +59,7 @@ impl WorkerState {
         self.warmest(task, self.slots_holding(0))
     }
 
-    /// Prefers a slot that last ran the same run, and so may still have its Python process.
+    /// Prefers a slot that last ran the same run, and so has its function planned.
     fn warmest(&self, task: TaskId, slots: impl Iterator<Item = usize>) -> Option<usize> {
         let run = &self.held[&task].task.jobs[0].run;
         slots.min_by_key(|&slot| self.slots[slot].last_run.as_ref() != Some(run))

@@ -188,6 +188,9 @@ impl WorkerState {
         let Some(handed) = self.slots[slot].handed(progress.task) else { return };
         if handed.pulse.replace(pulse) != Some(pulse) {
             handed.still_for = Duration::ZERO;
+            // One that is uploading is watched between two later tasks. Those gaps must not add up.
+            let uploading = self.slots[slot].tasks.iter_mut().filter(|it| it.is_uploading);
+            uploading.for_each(|handed| handed.still_for = Duration::ZERO);
         }
         if let Some(held) = self.held.get_mut(&progress.task) {
             held.progress = Some(progress);
@@ -213,6 +216,7 @@ impl WorkerState {
             && !handed.revoked.contains(&attempt.job);
         let slot_is_done = handed.live.is_empty();
         let is_abandoned = handed.stage == Stage::Started && handed.revoked.contains(&attempt.job);
+        let is_unfit = matches!(ending, Ending::Unfit(_));
         if !handed_back {
             self.end(attempt, ending);
         }
@@ -220,6 +224,10 @@ impl WorkerState {
             self.slots[slot].may_be_in_abandoned_call |= is_abandoned;
             self.slots[slot].tasks.retain(|handed| handed.task != task);
             self.requeue(task);
+        }
+        // A new slot has a new folder and looks for its packages again. No other work is lost for it.
+        if is_unfit && self.slots[slot].tasks.iter().all(|handed| handed.stage != Stage::Started) {
+            self.kill(slot, None);
         }
     }
 

@@ -76,6 +76,8 @@ pub struct Worker {
     /// How often a slot says how long its task has run, beginning as it starts.
     pub pulse_ms: u64,
     pub paused: bool,
+    /// How each of its attempts ends in place of reporting.
+    pub defect: Option<Ending>,
     pub wake: u64,
     pub bytes_read: u64,
     pub outbox: Vec<ToScheduler>,
@@ -96,6 +98,7 @@ impl Worker {
             upload_ms: 0.0,
             pulse_ms: 1,
             paused: false,
+            defect: None,
             wake: u64::MAX,
             bytes_read: 0,
             outbox: Vec::new(),
@@ -244,7 +247,8 @@ impl Worker {
         self.bytes_read += rows * ROW_BYTES;
         for job in std::mem::take(&mut held.task.jobs) {
             let attempt = AttemptId { task: held.task.id, job };
-            if let Some(ending) = (functions.fate)(&attempt.job, sharers > 1) {
+            let fate = || (functions.fate)(&attempt.job, sharers > 1);
+            if let Some(ending) = self.defect.clone().or_else(fate) {
                 self.end(attempt, ending);
                 continue;
             }

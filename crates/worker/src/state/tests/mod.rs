@@ -290,6 +290,35 @@ fn a_task_that_only_finishes_its_upload_is_not_blamed_for_the_next() {
     assert_eq!(rig.step(Event::SlotDied(0, crash())), ["a1 Released", "b2 failed: crash"]);
 }
 
+/// The simulator's seeds 11647 and 5028727.
+#[test]
+fn the_gaps_between_later_tasks_add_up_to_no_hang_of_an_upload() {
+    let mut rig = Rig::new(1);
+    rig.lease(1, &["a"]);
+    rig.step(Event::FromSlot(0, FromSlot::Report(Report::Uploading { task: task(1) })));
+    for later in 2..6 {
+        assert!(rig.wait(TIMEOUT / 2).is_empty());
+        rig.lease(later, &["b"]);
+        rig.pulse(0, later, later);
+        rig.end(0, attempt(later, "b"), Ending::Finished);
+    }
+    assert_eq!(rig.wait(TIMEOUT), ["kill 0"]);
+}
+
+#[test]
+fn an_unfit_slot_is_replaced_unless_other_work_is_under_way_in_it() {
+    for is_busy in [false, true] {
+        let mut rig = Rig::new(1);
+        if is_busy {
+            rig.lease(1, &["a"]);
+            rig.pulse(0, 1, 1);
+        }
+        rig.lease(2, &["b"]);
+        let lines = rig.end(0, attempt(2, "b"), Ending::Unfit(crash().unwrap()));
+        assert_eq!(lines.contains(&"kill 0".to_owned()), !is_busy, "{lines:?}");
+    }
+}
+
 #[test]
 fn endless_printing_does_not_flood_the_link() {
     let mut rig = Rig::new(1);

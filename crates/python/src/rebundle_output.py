@@ -1,0 +1,313 @@
+"""Turns what a function gives into plain Arrow batches, with every value exact, or refuses it."""
+
+import datetime
+import numbers
+import re
+import sys
+from collections.abc import Generator, Iterable, Iterator, Mapping
+from math import isnan
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+SLICE_BYTES = 4 << 20
+SLICE_ROWS = 32768
+PANDAS_INDEX = re.compile(r"__index_level_\d+__")
+AS_TEXT = "cast it to text"
+# DuckDB gives Arrow these in a form of its own, or without a part of them.
+DUCKDB_TYPES = ("bignum", "bit", "time with time zone", "uhugeint", "variant", "varint")
+# An extension type is stored as what it extends, which for these is not the value.
+EXTENSION_TYPES = {
+    "pandas.period": ("pandas periods", "convert them with `.dt.to_timestamp()`"),
+    "arrow.opaque": ("a library's private bytes", AS_TEXT),
+    "arrow.parquet.variant": ("variants", AS_TEXT),
+}
+
+
+class Misuse(Exception):
+    """The function breaks the rules for functions. No traceback would help."""
+
+    def __init__(self, summary: str, hint: str) -> None:
+        super().__init__(summary)
+        self.hint = hint
+
+
+def batches_of(result: Any) -> Iterator[pa.RecordBatch]:
+    """Whatever a function may return or yield, as batches. An empty table still shows its types."""
+    if result is None:
+        return
+    if isinstance(result, pa.RecordBatch):
+        yield result
+    elif is_from("polars", result) and isinstance(result, Iterator):
+        # Only its frames show their types. Its Arrow stream has an object's address for bytes.
+        for frame in result:
+            yield from batches_of(frame)
+            del frame
+    elif hasattr(result, "__arrow_c_stream__"):
+        reader = reader_of(result)
+        if not (yield from some_of(reader)):
+            yield no_rows(reader.schema)
+    elif hasattr(result, "__arrow_c_array__"):
+        yield pa.record_batch(result)
+    elif isinstance(result, Iterable) and not isinstance(result, Mapping | str | bytes):
+        for part in with_return_value(result):
+            yield from batches_of(part)
+            del part  # Or it would stay in memory while the next one is made.
+    else:
+        raise Misuse(
+            f"the function gave a value of type {type(result).__name__}, which is not Arrow data",
+            "give a batch, a table or a data frame, such as `pa.table({...})`; "
+            "`collect()` a lazy frame first",
+        )
+
+
+def is_from(library: str, value: object) -> bool:
+    return type(value).__module__.lstrip("_").partition(".")[0] == library
+
+
+def some_of(reader: pa.RecordBatchReader) -> Generator[pa.RecordBatch, None, bool]:
+    """Its batches, and then whether it had any."""
+    has_any = False
+    for batch in reader:
+        has_any = True
+        yield batch
+        del batch
+    return has_any
+
+
+def reader_of(result: Any) -> pa.RecordBatchReader:
+    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
+    if pandas and isinstance(result, pandas.DataFrame):
+        return pandas_reader(pandas, result)
+    if is_from("duckdb", result) and hasattr(result, "types"):
+        return duckdb_reader(result)
+    if pandas and isinstance(result, pandas.Series):
+        check_objects(pandas, str(result.name), result)
+    elif polars and isinstance(result, polars.Series):
+        check_polars_type(polars, result.name, result.dtype)
+    elif polars and isinstance(result, polars.DataFrame | polars.LazyFrame):
+        for name, kind in result.collect_schema().items():
+            check_polars_type(polars, name, kind)
+    return pa.RecordBatchReader.from_stream(result)
+
+
+def pandas_reader(pandas: Any, frame: Any) -> pa.RecordBatchReader:
+    # An index of evenly spaced numbers is kept as a range, which Arrow makes no column of.
+    index = frame.index
+    if isinstance(index, pandas.RangeIndex) and index.name not in (None, *frame.columns):
+        frame = frame.reset_index()
+    for name, column in frame.items():
+        check_objects(pandas, name, column)
+    for level, name in enumerate(frame.index.names):
+        if name is not None:
+            check_objects(pandas, name, frame.index.get_level_values(level))
+    try:
+        return pa.RecordBatchReader.from_stream(frame)
+    except (pa.ArrowException, OverflowError, TypeError):
+        for name, column in frame.items():  # Not every error says which it was.
+            try:
+                pa.array(column)
+            except (pa.ArrowException, OverflowError, TypeError) as error:
+                raise Misuse(
+                    f"column `{name}` ({column.dtype}) cannot become Arrow data: {error}",
+                    "give all its values one plain type; an integer beyond 63 bits must be a "
+                    "`Decimal`, text or bytes",
+                ) from None
+        raise
+
+
+def check_objects(pandas: Any, name: str, column: Any) -> None:
+    """pyarrow gives objects the type of the first, and forces the others into it."""
+    column = getattr(column.dtype, "categories", column)
+    if column.dtype == "object":
+        check_alike(pandas, name, list(column))
+
+
+def check_alike(pandas: Any, name: str, values: list[Any]) -> None:
+    absent = (type(None), type(pandas.NA), type(pandas.NaT))
+    values = [v for v in values if not (isinstance(v, absent) or isinstance(v, float) and isnan(v))]
+    kinds = {kind_of(kind) for kind in set(map(type, values))}
+    if kinds in ({"datetime"}, {"time"}):
+        if any(getattr(value, "nanosecond", 0) for value in values):
+            raise unstorable(name, "nanoseconds", "round them, or store them as integers")
+        zones = {" with a zone" if value.tzinfo else "" for value in values}
+        kinds = {kind + zone for kind in kinds for zone in zones}
+    if len(kinds) > 1:
+        what = f"mixed objects ({', '.join(sorted(kinds))})"
+        raise unstorable(name, what, "give all its values one plain type")
+    if kinds == {"time with a zone"}:
+        raise unstorable(name, "times of day with a zone", "convert them to UTC, or to text")
+    if kinds == {"list"}:
+        check_alike(pandas, name, [item for value in values for item in value])
+    if kinds == {"dict"}:
+        for key in {key for value in values for key in value}:
+            check_alike(pandas, f"{name}.{key}", [value.get(key) for value in values])
+
+
+def kind_of(kind: type) -> str:
+    """Types of one kind become one Arrow type without loss, or pyarrow raises."""
+    numpy = sys.modules["numpy"]
+    kinds: dict[str, Any] = {
+        "bool": (bool, numpy.bool_),
+        "number": numbers.Number,
+        "text": str,
+        "bytes": (bytes, bytearray, memoryview),
+        "datetime": datetime.datetime,
+        "date": datetime.date,
+        "time": datetime.time,
+        "list": (list, tuple, set, numpy.ndarray),
+        "dict": dict,
+    }
+    return next((name for name, some in kinds.items() if issubclass(kind, some)), kind.__name__)
+
+
+def duckdb_reader(relation: Any) -> pa.RecordBatchReader:
+    unsigned = []
+    for place, (name, kind) in enumerate(zip(relation.columns, relation.types, strict=True)):
+        if kind.id == "uhugeint":
+            unsigned.append(place)
+        else:
+            check_duckdb_type(name, kind)
+    reader = pa.RecordBatchReader.from_stream(relation)
+
+    def checked(batch: pa.RecordBatch) -> pa.RecordBatch:
+        # Its bits are given as a signed decimal.
+        for place in unsigned:
+            if (pc.min(batch.column(place)).as_py() or 0) < 0:
+                raise unstorable(batch.schema.names[place], "a UHUGEINT of 39 digits", AS_TEXT)
+        return batch
+
+    if not unsigned:
+        return reader
+    return pa.RecordBatchReader.from_batches(reader.schema, map(checked, reader))
+
+
+def check_duckdb_type(name: str, kind: Any) -> None:
+    if kind.id in DUCKDB_TYPES:
+        raise unstorable(name, f"DuckDB's {kind}", AS_TEXT)
+    if kind.id in ("array", "list", "map", "struct", "tuple", "union"):
+        for _, child in kind.children:
+            if hasattr(child, "id"):
+                check_duckdb_type(name, child)
+
+
+def check_polars_type(polars: Any, name: str, kind: Any) -> None:
+    """Polars gives Arrow an object's address in memory, and wide integers in a form of its own."""
+    if kind == polars.Object:
+        raise unstorable(name, "Python objects", "make them text, bytes or numbers")
+    if str(kind) in ("Int128", "UInt128"):
+        raise unstorable(name, str(kind), "cast it to `pl.Decimal(38, 0)` or `pl.String`")
+    for field in getattr(kind, "fields", ()):
+        check_polars_type(polars, f"{name}.{field.name}", field.dtype)
+    if hasattr(kind, "inner"):
+        check_polars_type(polars, name, kind.inner)
+
+
+def unstorable(column: str, what: str, hint: str) -> Misuse:
+    return Misuse(f"column `{column}` holds {what}, which a table cannot store", hint)
+
+
+def with_return_value(parts: Any) -> Iterator[object]:
+    """A loop would drop the rows that a generator gives with `return`."""
+    yield (yield from parts)
+
+
+def no_rows(schema: pa.Schema) -> pa.RecordBatch:
+    return pa.RecordBatch.from_arrays([pa.nulls(0, field.type) for field in schema], schema=schema)
+
+
+def slices_of(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
+    if batch.schema.pandas_metadata:
+        batch = batch.select([n for n in batch.schema.names if not PANDAS_INDEX.fullmatch(n)])
+    for field in batch.schema:
+        check_arrow_type(field.name, field)
+    schema = pa.schema([plain(field) for field in batch.schema])
+    for start in range(0, max(batch.num_rows, 1), SLICE_ROWS):
+        piece = batch.slice(start, SLICE_ROWS)
+        # `send_batch` halves a plain one that is too large, which costs nothing.
+        yield from [piece] if schema == batch.schema else plain_slices(piece, schema)
+
+
+def plain_slices(batch: pa.RecordBatch, schema: pa.Schema) -> Iterator[pa.RecordBatch]:
+    if batch.num_rows > 1 and sum(map(plain_bytes, batch.columns)) > SLICE_BYTES:
+        yield from plain_slices(batch.slice(0, batch.num_rows // 2), schema)
+        yield from plain_slices(batch.slice(batch.num_rows // 2), schema)
+    else:
+        columns = [plain_array(c, f.type) for c, f in zip(batch.columns, schema, strict=True)]
+        yield pa.RecordBatch.from_arrays(columns, schema=schema)
+
+
+def plain_bytes(array: pa.Array) -> int:
+    """About its size once each row has its own copy of the values that rows share."""
+    kind, rows = array.type, len(array)
+    if not rows:
+        return 0
+    if pa.types.is_binary_view(kind) or pa.types.is_string_view(kind):
+        views = memoryview(array.buffers()[1])[16 * array.offset : 16 * (array.offset + rows)]
+        return sum(views.cast("B").cast("I")[::4]) + 8 * rows
+    if pa.types.is_dictionary(kind):
+        values = plain_array(array.dictionary, plain(pa.field("", kind.value_type)).type)
+        try:
+            return int(pc.sum(pc.binary_length(values).take(array.indices)).as_py() or 0)
+        except pa.ArrowNotImplementedError:
+            return int(values.nbytes * rows // max(len(values), 1))
+    if pa.types.is_struct(kind):
+        return sum(plain_bytes(array.field(index)) for index in range(kind.num_fields))
+    if pa.types.is_fixed_size_list(kind):
+        return plain_bytes(array.values.slice(array.offset * kind.list_size, rows * kind.list_size))
+    if pa.types.is_list(kind) or pa.types.is_large_list(kind) or pa.types.is_map(kind):
+        return plain_bytes(array.values[array.offsets[0].as_py() : array.offsets[rows].as_py()])
+    return int(array.nbytes)
+
+
+def check_arrow_type(name: str, field: pa.Field) -> None:
+    kind = field.type
+    # pyarrow leaves the name of one that it does not know in the metadata.
+    unknown = (field.metadata or {}).get(b"ARROW:extension:name", b"").decode()
+    if refusal := EXTENSION_TYPES.get(getattr(kind, "extension_name", unknown)):
+        raise unstorable(name, *refusal)
+    if pa.types.is_dictionary(kind):
+        check_arrow_type(name, field.with_type(kind.value_type))
+    for index in range(kind.num_fields):
+        check_arrow_type(name, kind.field(index))
+
+
+def plain(field: pa.Field) -> pa.Field:
+    """The field without views or dictionaries, whose every slice would carry all their values."""
+    kind = field.type
+    if pa.types.is_binary_view(kind):
+        kind = pa.large_binary()
+    elif pa.types.is_string_view(kind):
+        kind = pa.large_string()
+    elif pa.types.is_dictionary(kind):
+        kind = plain(field.with_type(kind.value_type)).type
+    elif pa.types.is_struct(kind):
+        kind = pa.struct([plain(member) for member in kind])
+    elif pa.types.is_map(kind):
+        kind = pa.map_(plain(kind.key_field), plain(kind.item_field), kind.keys_sorted)
+    elif pa.types.is_list(kind):
+        kind = pa.list_(plain(kind.value_field))
+    elif pa.types.is_large_list(kind):
+        kind = pa.large_list(plain(kind.value_field))
+    elif pa.types.is_fixed_size_list(kind):
+        kind = pa.list_(plain(kind.value_field), kind.list_size)
+    return field.with_type(kind)
+
+
+def plain_array(array: pa.Array, kind: pa.DataType) -> pa.Array:
+    """pyarrow's own cast cannot look values up among views, so this takes the array apart."""
+    if array.type == kind:
+        return array
+    if pa.types.is_dictionary(array.type):
+        return plain_array(array.dictionary, kind).take(array.indices)
+    if not kind.num_fields:
+        return array.cast(kind)
+    array = pa.concat_arrays([array])  # A slice would still have all the values of its whole.
+    is_struct = pa.types.is_struct(kind)
+    parts = [
+        plain_array(array.field(index) if is_struct else array.values, kind.field(index).type)
+        for index in range(kind.num_fields)
+    ]
+    own_buffers = array.buffers()[: kind.num_buffers]
+    return pa.Array.from_buffers(kind, len(array), own_buffers, children=parts)
