@@ -40,7 +40,8 @@ minutes. With no process to keep warm, the scheduler no longer gives a Python ru
 
 pyarrow imports pandas, where that is installed, when it first sees a Python value. 0.2.0 hid pandas from
 that look to start sooner. But pyarrow's C++ side looks only once, and then took `NaT` for the year 1. So
-pandas is no longer hidden.
+pandas is no longer hidden. That took one start from 0.28 to 0.69 CPU seconds, and from 61 to 107 MiB, on a
+loaded machine.
 
 ## What is left of the trial
 
