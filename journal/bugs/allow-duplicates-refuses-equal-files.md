@@ -7,6 +7,6 @@ too.
 
 **Fix.** Each further copy is uploaded under a digest of its own.
 
-**Test.** `two_equal_files_can_both_be_meant`.
+**Test.** `two_equal_files_can_both_be_meant`. It fails on 0.2.0.
 
 **Cost.** The content is stored twice.

@@ -6,6 +6,7 @@ Found by an independent test of imports. `--only 'chain=eth/*'` brought back row
 
 **Fix.** Only the documented `--only '*.parquet'` is, and not if the table's log shows a removal.
 
-**Test.** `no_part_of_a_table_is_imported_unless_it_was_only_appended_to`.
+**Test.** `no_part_of_a_table_is_imported_unless_it_was_only_appended_to`. On 0.2.0 it already fails at an earlier case
+than this one.
 
 **Cost.** With that pattern, the log's JSON files are read.

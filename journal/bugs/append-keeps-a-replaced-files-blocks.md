@@ -7,6 +7,6 @@ After `--append`, a run emptied the other bundles.
 
 **Fix.** The first and last blocks of an overwritten file must still have rows, beside its count.
 
-**Test.** `new_rows_make_up_for_no_lost_ones`.
+**Test.** `new_rows_make_up_for_no_lost_ones`. On 0.2.0 it already fails at an earlier case than this one.
 
 **Cost.** An overwritten file cannot be read, so rows that moved between its ends are still only counted together.

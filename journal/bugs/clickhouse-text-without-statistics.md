@@ -7,6 +7,6 @@ matched nothing.
 
 **Fix.** Where they do not tell, the values are read until one does.
 
-**Test.** `hex_text_is_found_whatever_the_statistics_say`.
+**Test.** `hex_text_is_found_whatever_the_statistics_say`. On 0.2.0 it already fails at an earlier case than this one.
 
 **Cost.** Such a column of hex text is read in full at import.

@@ -7,6 +7,6 @@ was an Iceberg table's `data` folder.
 
 **Fix.** Every folder above each chosen file is.
 
-**Test.** `no_part_of_a_table_is_imported_unless_it_was_only_appended_to`.
+**Test.** `no_part_of_a_table_is_imported_unless_it_was_only_appended_to`. It fails on 0.2.0.
 
 **Cost.** Two listings for each folder that is no partition.

@@ -7,6 +7,6 @@ imported twice.
 
 **Fix.** Every row of overlapping blocks is ([import](../import.md#copies)).
 
-**Test.** `a_restart_a_repeat_or_a_corrected_column_hides_no_copy`.
+**Test.** `a_restart_a_repeat_or_a_corrected_column_hides_no_copy`. It fails on 0.2.0.
 
 **Cost.** The keys of overlapping files are read in full.

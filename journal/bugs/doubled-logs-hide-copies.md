@@ -8,6 +8,7 @@ twice.
 **Fix.** Keys that two files share are excused only if a like share of keys has different rows inside one file. Equal
 rows of a log never are.
 
-**Test.** `a_restart_a_repeat_or_a_corrected_column_hides_no_copy`.
+**Test.** `a_restart_a_repeat_or_a_corrected_column_hides_no_copy`. On 0.2.0 it already fails at an earlier case than
+this one.
 
 **Cost.** The keys of overlapping files are read in full.

@@ -7,6 +7,6 @@ had become gaps, so every run over the copy was refused.
 
 **Fix.** A file's name also takes in the empty bundles after it, and those before it if no file precedes them.
 
-**Test.** `an_export_keeps_bundles_that_have_no_rows`.
+**Test.** `an_export_keeps_bundles_that_have_no_rows`. Seen to fail without the fix.
 
 **Cost.** None. Empty bundles that touch no file, or that the table is unsure of, still become gaps.

@@ -8,6 +8,6 @@ run emptied its bundles.
 **Fix.** A file gets a range in its name only if the table is known to have all of it. Otherwise the import judges it by
 its rows.
 
-**Test.** `an_export_names_no_blocks_that_its_table_may_lack`.
+**Test.** `an_export_names_no_blocks_that_its_table_may_lack`. It fails on 0.2.0.
 
 **Cost.** Some exported files have only their first block in their names.

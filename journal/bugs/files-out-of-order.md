@@ -7,6 +7,6 @@ its rows shuffled.
 
 **Fix.** The command lists them by name, and a listing keeps that order among files that begin together.
 
-**Test.** `files_that_begin_in_one_block_keep_the_order_of_their_names`.
+**Test.** `files_that_begin_in_one_block_keep_the_order_of_their_names`. Seen to fail with the fix switched off.
 
 **Cost.** A source of an earlier release keeps its order until it is imported again.

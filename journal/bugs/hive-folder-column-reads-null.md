@@ -8,6 +8,7 @@ in their path. It read as null there.
 **Fix.** That mixture is refused without `--allow-missing-columns`. Where no file has the column, a function that names
 it fails, as before.
 
-**Test.** `files_that_would_be_unreadable_or_null_beside_others_are_refused`.
+**Test.** `files_that_would_be_unreadable_or_null_beside_others_are_refused`. On 0.2.0 it already fails at an earlier
+case than this one.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ outside them.
 **Fix.** They replace it. A file whose first or last row lies beyond them is refused, since runs would pass over those
 rows.
 
-**Test.** `blocks_that_are_named_replace_every_guess`.
+**Test.** `blocks_that_are_named_replace_every_guess`. It fails on 0.2.0.
 
 **Cost.** Whoever named only a hole must now name all blocks, or append.

@@ -8,6 +8,6 @@ the day that it began.
 **Fix.** The reader looks at those bytes, and refuses a page that has months. That crate cannot read all three parts, and
 no target can store an interval.
 
-**Test.** `an_interval_does_not_lose_its_months`.
+**Test.** `an_interval_does_not_lose_its_months`. Seen to fail without the fix.
 
 **Cost.** Such a column must be written as integers. Only plain and dictionary pages are checked, as DuckDB writes them.

@@ -7,6 +7,7 @@ emptied a missing month.
 
 **Fix.** Both numbers must stand alone, and not between the parts of a date.
 
-**Test.** `patches_holes_and_dates_erase_nothing` and `dates_and_shard_numbers_give_none`.
+**Test.** `patches_holes_and_dates_erase_nothing` and `dates_and_shard_numbers_give_none`. On 0.2.0 it already fails at
+an earlier case than this one.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ backwards.
 **Fix.** The mark is carried if any old file stays, or ClickHouse wrote the new ones. Otherwise they may have been
 converted, and the import asks.
 
-**Test.** `byte_order_is_carried_to_the_next_version_or_asked_for`.
+**Test.** `byte_order_is_carried_to_the_next_version_or_asked_for`. It fails on 0.2.0.
 
 **Cost.** None.

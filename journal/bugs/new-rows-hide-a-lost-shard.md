@@ -9,7 +9,7 @@ without `--replace`, and a run erased the lost rows.
 would have missed this very case. A shard that was deleted from the store cannot be counted, so it may go from among
 others only if the new files have exactly its number of rows.
 
-**Test.** `new_rows_make_up_for_no_lost_ones`.
+**Test.** `new_rows_make_up_for_no_lost_ones`. It fails on 0.2.0.
 
 **Cost.** The blocks and `log_index` of the files that went and came are read. Without that column, new rows in the very
 same blocks still make up for lost ones.

@@ -7,6 +7,7 @@ that it lacked.
 
 **Fix.** Only the documented forms count. A pair needs Substreams' ten digits.
 
-**Test.** `patches_holes_and_dates_erase_nothing` and `dates_and_shard_numbers_give_none`.
+**Test.** `patches_holes_and_dates_erase_nothing` and `dates_and_shard_numbers_give_none`. On 0.2.0 it already fails at
+an earlier case than this one.
 
 **Cost.** A file such as `logs_0_999.parquet` is judged by its rows, and covers nothing if it is empty.

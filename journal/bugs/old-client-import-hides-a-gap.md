@@ -8,6 +8,6 @@ run erased those blocks.
 **Fix.** Commands of another release are refused. Beside that, the catalog infers for itself which blocks are known,
 unless the caller passes `vouch`.
 
-**Test.** `an_http_import_is_unsure_of_what_its_files_do_not_vouch_for`.
+**Test.** `an_http_import_is_unsure_of_what_its_files_do_not_vouch_for`. Seen to fail with the fix switched off.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ to null.
 **Fix.** An empty bound tells nothing, and the values are read. A column that is hex text in one file and bytes in
 another is refused.
 
-**Test.** `hex_text_is_found_whatever_the_statistics_say`.
+**Test.** `hex_text_is_found_whatever_the_statistics_say`. It fails on 0.2.0.
 
 **Cost.** Such a column is read in full at import.

@@ -7,6 +7,6 @@ range. A run emptied the bundle.
 
 **Fix.** An empty file counts only if its name and columns are like those of the files with rows.
 
-**Test.** `patches_holes_and_dates_erase_nothing`.
+**Test.** `patches_holes_and_dates_erase_nothing`. On 0.2.0 it already fails at an earlier case than this one.
 
 **Cost.** None.

@@ -7,6 +7,6 @@ deleted them.
 
 **Fix.** The command refuses that import. Under another name the files are kept for good, as before.
 
-**Test.** `gc_takes_the_uploads_of_replaced_and_dropped_sources_but_none_imported_in_place`.
+**Test.** `gc_takes_the_uploads_of_replaced_and_dropped_sources_but_none_imported_in_place`. It fails on 0.2.0.
 
 **Cost.** None.

@@ -6,6 +6,7 @@ Found by an independent test of the operator's tools. It exited 0, and mended no
 
 **Fix.** The object is read, and the file is sent again if it differs.
 
-**Test.** `importing_again_mends_a_lost_or_damaged_upload`.
+**Test.** `importing_again_mends_a_lost_or_damaged_upload`. This case was not seen to fail without the fix, but the
+original reproduction, which fails on 0.2.0, now passes.
 
 **Cost.** Importing again downloads each unchanged upload.

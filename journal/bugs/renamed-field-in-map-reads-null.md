@@ -7,6 +7,7 @@ accepted.
 
 **Fix.** It does.
 
-**Test.** `files_that_would_be_unreadable_or_null_beside_others_are_refused`.
+**Test.** `files_that_would_be_unreadable_or_null_beside_others_are_refused`. On 0.2.0 it already fails at an earlier
+case than this one.
 
 **Cost.** None.

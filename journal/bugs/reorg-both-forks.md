@@ -7,6 +7,6 @@ block.
 
 **Fix.** A block must have one hash for each chain, in one file or several.
 
-**Test.** `a_block_has_one_hash`.
+**Test.** `a_block_has_one_hash`. It fails on 0.2.0.
 
 **Cost.** `block_hash` is read in every new file.

@@ -7,6 +7,6 @@ the source could not be read.
 
 **Fix.** The catalog first reads the footers of those that the current version does not list.
 
-**Test.** `an_import_is_not_undone_if_its_earlier_files_are_gone`.
+**Test.** `an_import_is_not_undone_if_its_earlier_files_are_gone`. It fails on 0.2.0.
 
 **Cost.** One request for each such file.

@@ -8,6 +8,6 @@ empty ones.
 
 **Fix.** Unsure blocks never replace rows. A small append is also judged by the kept rows around it.
 
-**Test.** `a_short_tip_erases_nothing_nor_does_a_table_made_from_a_patch`.
+**Test.** `a_short_tip_erases_nothing_nor_does_a_table_made_from_a_patch`. It fails on 0.2.0.
 
 **Cost.** A small append reads the block column of up to 32 neighbouring files.

@@ -8,6 +8,6 @@ no longer be read.
 **Fix.** Each column whose common type may not hold its values is read at import, in kept files too, and refused if one
 does not fit. That covers finer timestamps as well.
 
-**Test.** `files_that_would_be_unreadable_or_null_beside_others_are_refused`.
+**Test.** `files_that_would_be_unreadable_or_null_beside_others_are_refused`. It fails on 0.2.0.
 
 **Cost.** Those columns are read once.

@@ -8,7 +8,7 @@ empty.
 **Fix.** Unsure blocks never replace rows, at submit, at commit or in a publish ([import](../import.md)).
 
 **Test.** `patches_holes_and_dates_erase_nothing` and
-`a_run_that_was_checked_before_the_target_had_rows_does_not_erase_them`.
+`a_run_that_was_checked_before_the_target_had_rows_does_not_erase_them`. The first fails on 0.2.0.
 
 **Cost.** A first rerun from another sparse source, with no ranges in its names, can be refused until `import --blocks`
 vouches for it. Each commit over rows reads its run's list of unsure blocks.

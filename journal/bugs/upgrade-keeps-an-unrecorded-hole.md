@@ -7,7 +7,8 @@ the upgrade, a run erased those blocks.
 
 **Fix.** They are unsure between files, and unsure blocks never replace rows.
 
-**Test.** `what_format_1_imported_is_not_trusted`.
+**Test.** `what_format_1_imported_is_not_trusted`. This case was not seen to fail without the fix, but the original
+reproduction, which fails on 0.2.0, now passes.
 
 **Cost.** A first rerun from another sparse source, with no ranges in its names, can be refused until `import --blocks`
 vouches for it.
