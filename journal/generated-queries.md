@@ -72,11 +72,6 @@ total (0.8% of queries) and a block column that is a decimal, from a signed and 
 
 Each wrong kind showed about once in 100,000, so others as rare are likely. **Not mended:**
 
-- `dense_rank() ... * 0 <> 1`, through a subquery, fails its bundle in Arrow's words: the two sides are
-  decimals of different widths, probably since the product becomes a constant. Eight of the last 100,000
-  failed on such a comparison.
-- `--seed 30016 --only 431` fails its bundle with `UInt32 / Int64`. It has a `LATERAL` subquery that is tied
-  by a quotient, inside `= ALL`.
 - Once, two aggregates that differ only in a subquery or a cast were refused by a bundle, not by the check.
 
 Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, and equal names 3.
@@ -110,6 +105,6 @@ Of 260 variants (windows, frames, `OFFSET`, `DISTINCT`, `unnest`, joins and unio
 
 ## What it does not reach
 
-The second try's plan, spills and more than a few dozen rows; recursion, structs, maps, time zones and
-decoded words; and whether a refusal was needed. About one query in 250 is valid, and refused in
+The second try's plan, spills and more than a few dozen rows; recursion; columns of structs, maps or words; and whether a
+refusal was needed. Seeds from 60000 make structs, maps, 256-bit numbers, local times and spellings of an address inside expressions. About one query in 250 is valid, and refused in
 DataFusion's words or misleadingly. `--error` shrinks those.

@@ -11,6 +11,7 @@ use arrow::array::{
 };
 use arrow::compute::{SortOptions, cast, interleave};
 use arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::utils::list_ndims;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -78,9 +79,10 @@ fn respell(values: &dyn Array) -> Result<ArrayRef> {
     Ok(cast(&respelt, ty)?)
 }
 
-/// The items of all rows, and where each row's start. What is no list has one for each.
-fn items(rows: &ArrayRef) -> Result<(ArrayRef, Vec<usize>)> {
-    let Some(item) = list_item(rows.data_type()) else {
+/// The items of all rows, and where each row's start. What is no list, or `is_one` item, has one
+/// for each.
+fn items(rows: &ArrayRef, is_one: bool) -> Result<(ArrayRef, Vec<usize>)> {
+    let Some(item) = list_item(rows.data_type()).filter(|_| !is_one) else {
         return Ok((Arc::clone(rows), (0..=rows.len()).collect()));
     };
     let lists = cast(rows, &DataType::new_large_list(item.clone(), true))?;
@@ -89,7 +91,9 @@ fn items(rows: &ArrayRef) -> Result<(ArrayRef, Vec<usize>)> {
 }
 
 fn respell_as_in(rows: &ArrayRef, among: &ArrayRef) -> Result<ArrayRef> {
-    let ((wanted, wanted_starts), (among, among_starts)) = (items(rows)?, items(among)?);
+    let is_one = list_ndims(rows.data_type()) < list_ndims(among.data_type()).max(1);
+    let ((wanted, wanted_starts), (among, among_starts)) =
+        (items(rows, is_one)?, items(among, false)?);
     let among = cast(&among, wanted.data_type())?;
     let order = make_comparator(&respell(&wanted)?, &respell(&among)?, SortOptions::default())?;
     let mut picks: Vec<_> = (0..wanted.len()).map(|at| (0, at)).collect();
@@ -100,7 +104,7 @@ fn respell_as_in(rows: &ArrayRef, among: &ArrayRef) -> Result<ArrayRef> {
         }
     }
     let picked = interleave(&[&wanted, &among], &picks)?;
-    if list_item(rows.data_type()).is_none() {
+    if is_one {
         return Ok(picked);
     }
     Ok(make_array(rows.to_data().into_builder().child_data(vec![picked.to_data()]).build()?))

@@ -5,7 +5,20 @@ from collections.abc import Sequence
 from random import Random
 
 from data import Type
-from forms import AGGREGATES, BOOL, CONSTANTS, FORMS, INT, LIST, NAMES, NUMBERS, TEXT, Form, form
+from forms import (
+    AGGREGATES,
+    BOOL,
+    CONSTANTS,
+    FORMS,
+    INT,
+    LIST,
+    NAMES,
+    NUMBERS,
+    TEXT,
+    WIDE_FORMS,
+    Form,
+    form,
+)
 from scope import Column, Scope, Tie
 from tree import NOTHING, Sql, listed, sql
 
@@ -15,8 +28,8 @@ TRUE = sql("true")
 
 
 class Expressions(ABC):
-    def __init__(self, rng: Random) -> None:
-        self.rng = rng
+    def __init__(self, rng: Random, wide: bool) -> None:
+        self.rng, self.wide = rng, wide
         # How often a join, group, window or subquery keeps to one block.
         self.tied = rng.choice([1.0, 1.0, 1.0, 0.85, 0.6, 0.1])
 
@@ -62,7 +75,7 @@ class Expressions(ABC):
             return self.comparison(scope, max(depth - 1, 0), subqueries).or_just(TRUE)
         if depth == 0 or self.chance(0.45 if scope.of(type) else 0.03):
             return self.leaf(scope, type)
-        forms = FORMS.get(type, [])
+        forms = FORMS.get(type, []) + WIDE_FORMS.get(type, []) * self.wide
         if type != LIST and (not forms or self.chance(0.3)):
             forms = self.choices(scope, type)
         present = {it.type for it in scope.columns} | {BOOL}

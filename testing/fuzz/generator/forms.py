@@ -155,6 +155,48 @@ FORMS = {
     LIST: [form("[{}::BIGINT, {}::BIGINT]", INT, INT)],
 }
 
+_PADDED = "'0x' || repeat('0', 24) || substr(hex({}), 3)"
+
+# Lower seeds go without `WIDE_FORMS`, and so keep the queries that tests name by their numbers.
+FIRST_WIDE_SEED = 60_000
+WIDE_FORMS = {
+    INT: [
+        form("ifnull({}, {})", INT, INT),
+        form("nvl2({}, {}, {})", TEXT, INT, INT, duck="if({0} IS NULL, {2}, {1})"),
+        form(
+            "named_struct('a', {}, 'b', {})['a']", INT, TEXT, duck="struct_pack(a := {}, b := {}).a"
+        ),
+        form("map([1, 2], [7, 8])[{}]", INT, duck="CASE {} WHEN 1 THEN 7 WHEN 2 THEN 8 END"),
+        # By way of 256-bit numbers, and of their hex.
+        form("(to_int256({}) * 3 - to_int256({}))::BIGINT", INT, INT, duck="({} * 3 - {})"),
+        form("to_int256(hex(to_int256({})))::BIGINT", INT, duck="({})"),
+        form("decode_abi('int32 v', to_int256({} % 999))['v']", INT, duck="({} % 999)"),
+        form(
+            "extract(hour FROM ({}) AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo')",
+            TIME,
+            duck="extract(hour FROM {} + INTERVAL '9 hours')",
+        ),
+    ],
+    DOUBLE: [
+        form(f"floor({it}({{}}, {{}} + 0)::DOUBLE)", DECIMAL, DOUBLE)
+        for it in ("coalesce", "least")
+    ],
+    TEXT: [
+        form("rpad({}, {} % 4, '0')", TEXT, INT, duck="rpad({}, ({} % 4)::INT, '0')"),
+        form("substr({}, -1 - abs({}::BIGINT % 3))", TEXT, INT, duck="right({}, 1 + abs({} % 3))"),
+    ],
+    # One address in two spellings.
+    BOOL: [
+        form(it, ADDRESS, ADDRESS, duck="({} = {})")
+        for it in (
+            "(upper(hex({})) = hex({}))",
+            f"(hex({{}}) = {_PADDED})",
+            f"({{}} = unhex({_PADDED}))",
+        )
+    ],
+    TIME: [form("({} + INTERVAL '1 hour' * ({} % 9))", TIME, INT)],
+}
+
 # `@` stands for what follows the call: a FILTER, an OVER, or both.
 _COUNTED = (INT, DOUBLE, TEXT, ADDRESS, HASH)
 AGGREGATES = {

@@ -9,7 +9,7 @@ from random import Random
 
 from data import COLUMNS, KEYS, Type
 from expressions import COMPARISONS, TRUE, Expressions
-from forms import BOOL, INT, LIST
+from forms import BOOL, FIRST_WIDE_SEED, INT, LIST
 from scope import TIES, Column, Relation, Scope, Tie
 from tree import NOTHING, Sql, listed, sql
 
@@ -26,12 +26,12 @@ Output = tuple[Sql, Column]
 
 
 def generate(seed: int, number: int) -> Relation:
-    return Queries(Random(f"query {seed} {number}")).whole()
+    return Queries(Random(f"query {seed} {number}"), seed >= FIRST_WIDE_SEED).whole()
 
 
 class Queries(Expressions):
-    def __init__(self, rng: Random) -> None:
-        super().__init__(rng)
+    def __init__(self, rng: Random, wide: bool) -> None:
+        super().__init__(rng, wide)
         # The joins and inner queries that it may still have.
         self.room = rng.choice([0, 1, 1, 2, 2, 2, 3, 3, 4, 5])
         self.subqueries = rng.choice([0.0, 0.2, 0.5])

@@ -26,6 +26,12 @@ fn generated_queries_get_duckdbs_answers() {
     }
 }
 
+#[test]
+fn queries_on_words_maps_and_spellings_get_duckdbs_answers() {
+    let (right, report) = fuzz("--seed 60000 --queries 400 --per-seed 100 --by-commands 0");
+    assert!(right && report.contains("0 wrong of 400 queries"), "{report}");
+}
+
 /// `query` names a seed and a number that `scripts/fuzz --without PATCH` has printed. A change to the
 /// generator may call for new ones.
 fn is_found_only_without(patch: &str, query: &str) {

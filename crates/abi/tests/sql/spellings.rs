@@ -110,6 +110,7 @@ async fn an_address_is_found_in_lists_and_maps() {
         "array_has([word], short)",
         "array_to_string(array_remove(path, mixed), '') = 'x'",
         "array_to_string(array_replace([mixed, bare], '$low', 'y'), '') = 'y' || bare",
+        "array_length(array_remove([[word], [ones]], [short])) = 1",
         "cardinality(array_except(path, [mixed])) = 1",
         "octet_length(array_intersect(topics, [short])[1]) = 32",
         "balances['$mixed'] = 5 AND balances[long] = 5 AND balances['x'] IS NULL",

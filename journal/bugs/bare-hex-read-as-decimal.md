@@ -1,0 +1,15 @@
+# A word as hex text without `0x` was read as decimal
+
+**Found by:** An independent test of SQL.
+
+**How it showed:** `to_uint256` read `00..10` as ten, and `00..1e5` as 100000.
+
+**Cause:** Text without `0x` went to the decimal parser.
+
+**Fix:** 64 hex digits are a word if they start with a zero or have a letter, which no decimal number of that length
+does. A shorter zero-padded run of 8 or more digits could be either, and fails. 64 decimal digits that start with
+another digit stay decimal, since `uint256_to_text` gives those.
+
+**Test:** `hex_text_is_read_as_its_number`. It failed on the code before the fix.
+
+**Cost:** A zero-padded decimal text of an even length from 8 to 62 needs a cast first.
