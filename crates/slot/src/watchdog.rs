@@ -138,8 +138,17 @@ pub fn family(pid: i32) -> Vec<Process> {
         let threads = parent.tasks().into_iter().flatten().flatten();
         let children: Vec<_> = threads.flat_map(|thread| thread.children()).flatten().collect();
         let children = children.into_iter().flat_map(|child| Process::new(child.cast_signed()));
-        found.extend(children.filter(|child| !mirrors_root(child)));
+        found.extend(children.filter(|child| !mirrors_root(child)).map(by_live_thread));
         visited += 1;
     }
     found
+}
+
+/// Once its first thread has ended, a process shows its memory and files only through another.
+fn by_live_thread(process: Process) -> Process {
+    if process.is_alive() {
+        return process;
+    }
+    let threads = process.tasks().into_iter().flatten().flatten();
+    threads.flat_map(|thread| Process::new(thread.tid)).find(Process::is_alive).unwrap_or(process)
 }

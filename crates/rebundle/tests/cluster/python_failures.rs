@@ -69,6 +69,14 @@ fn hoarding_memory() {
 }
 
 #[test]
+fn hoarding_memory_once_the_first_thread_has_ended() {
+    let hoard = "import ctypes, threading
+        threading.Timer(0.5, lambda: [b'x' * (700 << 20), time.sleep(1000)]).start()
+        ctypes.CDLL(None).pthread_exit(None)";
+    fails_alone(hoard, "--task-timeout 30s", &["more than its slot's 512.0 MiB of memory"]);
+}
+
+#[test]
 fn starting_thread_after_thread() {
     let start = "threading.Thread(target=time.sleep, args=[1000]).start()";
     let many = format!("import threading; [{start} for _ in range(1500)]; time.sleep(1000)");
