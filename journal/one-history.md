@@ -52,3 +52,7 @@ every write. Three scenarios in ten have a table with stopped updates, repeats, 
 
 On the earlier logic, 70 of the first 1,500 seeds break it: 55 by a missing mark, 5 by an update applied twice, and 10
 by an undo's outcome. It has no repairs, inherited inputs or changes of columns that it checks; the catalog's own tests hold those.
+
+Seeds 20,600 to 120,599 then broke none of the promises of undo, marks or updates. One found a
+[false refusal by the shrink guard](bugs/sound-run-refused-for-shrinking.md). In six a sound bundle failed, each with a
+task that was taken for hung. That was before the worker stopped charging an upload for the gaps between later tasks.

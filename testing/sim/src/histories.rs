@@ -1,5 +1,7 @@
 //! One table with a tangled past: updates and fixes that stop, repeats, redos and cancelled undos.
 
+use std::time::Duration;
+
 use rebundle_model::{RunId, TableName, UserName};
 
 use crate::dice::Dice;
@@ -13,6 +15,7 @@ pub const HELD_UP: &str = "held-up";
 impl Scenario {
     /// A rollback arrives after a later one has put its run's rows back. Chance seldom brings that.
     pub(crate) fn add_late_rollback(&mut self, dice: &mut Dice) {
+        self.catalog.retention = Duration::from_secs(600);
         let (bundles, into) = (0..self.bundles.min(4), name::<TableName>("overtaken"));
         let mut run = || {
             let function = Behaviour::choose(dice, bundles.end, 20);

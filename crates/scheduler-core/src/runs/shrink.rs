@@ -25,6 +25,8 @@ pub(crate) struct HeldBack {
     rows: u64,
     /// Of those, the rows that the catalog last found to be in newer runs' bundles.
     overtaken_rows: u64,
+    /// How many jobs have left. Another may have come in the place of one, with as many rows.
+    departures: u64,
     /// This scheduler recorded the run, and no other run on its table has ended since.
     pub(super) no_rival_has_ended: bool,
 }
@@ -34,6 +36,7 @@ pub(crate) struct HeldBack {
 pub(crate) struct Offer {
     jobs: u64,
     rows: u64,
+    departures: u64,
 }
 
 impl HeldBack {
@@ -42,7 +45,10 @@ impl HeldBack {
     }
 
     pub fn remove(&mut self, bundle: BundleId) {
-        self.rows -= self.jobs.remove(&bundle).unwrap_or(0);
+        if let Some(rows) = self.jobs.remove(&bundle) {
+            self.rows -= rows;
+            self.departures += 1;
+        }
     }
 
     fn insert(&mut self, bundle: BundleId, job: &Working) {
@@ -53,7 +59,7 @@ impl HeldBack {
     }
 
     pub fn offer(&self) -> Offer {
-        Offer { jobs: self.len(), rows: self.rows }
+        Offer { jobs: self.len(), rows: self.rows, departures: self.departures }
     }
 
     pub fn rows_by_bundle(&self) -> Vec<(BundleId, u64)> {
@@ -191,5 +197,20 @@ impl Scheduler {
         for bundle in std::mem::take(&mut run.held_back).jobs.into_keys() {
             self.seal_results(id, bundle);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_offer_of_one_bundle_is_not_taken_for_that_of_another_with_as_many_rows() {
+        let mut held_back = HeldBack::default();
+        held_back.insert(BundleId(1), &Working::default());
+        let asked = held_back.offer();
+        held_back.remove(BundleId(1));
+        held_back.insert(BundleId(0), &Working::default());
+        assert!(held_back.offer() != asked);
     }
 }
