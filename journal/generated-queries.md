@@ -62,8 +62,11 @@ differed: one for each of the first three faults, and six by dialect. Later ones
 | 21000 to 21059 | 5bb52bb | 30,000 | 0 | 6.5% | 0.8% |
 | 22000 to 22079 | 0109e13 with every mend but the window's | 40,000 | 1, by `query` | 5.9% | 0.9% |
 | 30000 to 30199 | f3ccd8a, with every mend above | 100,000 | 0 | 6.1% | 1.0% |
+| 61000 to 61059, with the wider forms | 5d51334 | 30,000 | 0, and a false report | 6.0% | 0.8% |
 
-Of the last 100,000, DuckDB judged 92,923 answers of a slot alone, 41,151 split, 57,609 shared, 384
+In the false report, DuckDB's spelling of one form was the same as a key beside it in a `CUBE`. It has another now.
+
+Of seeds 30000 to 30199, DuckDB judged 92,923 answers of a slot alone, 41,151 split, 57,609 shared, 384
 through a cluster, and 94,268 of `query`. It could not answer 18 queries. They took 12 minutes with 24 jobs.
 
 A third needed `--per-bundle`. Nearly every failure is a null hash or an overflow. Half of the refusals are
@@ -72,6 +75,7 @@ total (0.8% of queries) and a block column that is a decimal, from a signed and 
 
 Each wrong kind showed about once in 100,000, so others as rare are likely. **Not mended:**
 
+- Once, `OR NOT EXISTS` in a join's `ON`, over a right join that never matches, panicked in DataFusion's planner. It does in 0.2.0 too.
 - Once, two aggregates that differ only in a subquery or a cast were refused by a bundle, not by the check.
 
 Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, and equal names 3.

@@ -167,9 +167,9 @@ WIDE_FORMS = {
             "named_struct('a', {}, 'b', {})['a']", INT, TEXT, duck="struct_pack(a := {}, b := {}).a"
         ),
         form("map([1, 2], [7, 8])[{}]", INT, duck="CASE {} WHEN 1 THEN 7 WHEN 2 THEN 8 END"),
-        # By way of 256-bit numbers, and of their hex.
+        # By way of 256-bit numbers, and of their hex. DuckDB must not take one for a key beside it.
         form("(to_int256({}) * 3 - to_int256({}))::BIGINT", INT, INT, duck="({} * 3 - {})"),
-        form("to_int256(hex(to_int256({})))::BIGINT", INT, duck="({})"),
+        form("to_int256(hex(to_int256({})))::BIGINT", INT, duck="({} * 1)"),
         form("decode_abi('int32 v', to_int256({} % 999))['v']", INT, duck="({} % 999)"),
         form(
             "extract(hour FROM ({}) AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo')",
@@ -187,7 +187,7 @@ WIDE_FORMS = {
     ],
     # One address in two spellings.
     BOOL: [
-        form(it, ADDRESS, ADDRESS, duck="({} = {})")
+        form(it, ADDRESS, ADDRESS, duck="({} = {} AND true)")
         for it in (
             "(upper(hex({})) = hex({}))",
             f"(hex({{}}) = {_PADDED})",
