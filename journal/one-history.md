@@ -56,3 +56,4 @@ by an undo's outcome. It has no repairs, inherited inputs or changes of columns 
 Seeds 20,600 to 120,599 then broke none of the promises of undo, marks or updates. One found a
 [false refusal by the shrink guard](bugs/sound-run-refused-for-shrinking.md). In six a sound bundle failed, each with a
 task that was taken for hung. That was before the worker stopped charging an upload for the gaps between later tasks.
+With both mended, seeds 200,000 to 219,999 had no violation.
