@@ -66,7 +66,6 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     let state = node.take_over().await?;
     let exposed = spares::exposed(&node, &state).await.map_err(|error| state.explain(error))?;
     state.migrate(records::MIGRATIONS).await.map_err(|error| state.explain(error))?;
-    begin_era(&state).await.map_err(|error| state.explain(error))?;
     let bucket = Arc::new(Bucket::new(&node));
     if let Some(exposed) = exposed {
         tokio::spawn(spares::keep(exposed, state.clone(), bucket.clone()));
@@ -88,6 +87,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         imports: Arc::new(FairSemaphore::new("imports", IMPORTS_AT_ONCE.0, IMPORTS_AT_ONCE.1)),
         commands: Arc::new(FairSemaphore::new("changes", COMMANDS_AT_ONCE.0, COMMANDS_AT_ONCE.1)),
     };
+    begin_era(&shared).await.map_err(|error| state.explain(error))?;
     let collector = Arc::new(Collector::new(shared.clone(), node.settings())?);
     node.activate(
         (api::routes(shared.clone(), collector.clone()))
@@ -109,10 +109,19 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     }
 }
 
-async fn begin_era(state: &State) -> Result<()> {
+/// Does nothing unless the state has just been restored.
+async fn begin_era(shared: &Shared) -> Result<()> {
+    let state = &shared.state;
     let (restores, now) = (state.restores(), rebundle_node::now().wall);
     let changes = stored::read(state, move |records| restored::begin_era(records, restores, now));
-    Ok(state.commit(changes.await?).await?)
+    let changes = changes.await?;
+    if changes.is_empty() {
+        return Ok(());
+    }
+    for pin in stored::read(state, restored::pinned).await? {
+        link::store_listing(shared, &pin).await?;
+    }
+    Ok(state.commit(changes).await?)
 }
 
 /// What every handler needs of the active catalog.

@@ -501,3 +501,26 @@ async fn a_record_that_cannot_be_decoded_halts_the_catalog() {
     let halt = ended.downcast::<Halt>().unwrap().to_string();
     assert!(halt.starts_with("the catalog's state is damaged: record `table/odd`"), "{halt}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn metadata_is_written_anew_in_a_bucket_of_another_name() {
+    let (store, _running) = stand_in().await;
+    let mut cluster = Cluster::start(store).await;
+    cluster.write("kept", "swaps").await;
+    cluster.iceberg_runs("swaps").await;
+    cluster.node.stop();
+    let renamed = StoreAccess { bucket: "backup".into(), ..cluster.identity.store.clone() };
+    let copy = rebundle_s3::connect(&renamed).unwrap();
+    for object in cluster.bucket.list(None).try_collect::<Vec<_>>().await.unwrap() {
+        if let Ok(found) = cluster.bucket.get(&object.location).await {
+            copy.put(&object.location, found.bytes().await.unwrap().into()).await.unwrap();
+        }
+    }
+    let settings = Settings { store: renamed, ..cluster.node.settings().clone() };
+    let cluster = Cluster::launch(cluster.identity, settings).await;
+    let url = format!("{}/iceberg/v1/namespaces/default/tables/swaps", cluster.node.url());
+    let load =
+        reqwest::Client::new().get(url).bearer_auth(cluster.identity.operator_token.expose());
+    let loaded = load.send().await.unwrap().text().await.unwrap();
+    assert!(loaded.contains("s3://backup/") && !loaded.contains("s3://rebundle/"), "{loaded}");
+}

@@ -4,7 +4,7 @@
 //! the forms whose rows are the same in every release, and takes any other for changed. A release
 //! that changes some rows raises [`rebundle_model::plan::MEANING`], and takes their forms off.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ops::ControlFlow::{self, Break, Continue};
 
@@ -62,13 +62,30 @@ fn find_changed(function: &plan::Function, sources: &[SchemaRef]) -> ControlFlow
         integers: &named(DataType::is_integer) - &named(|it| !it.is_integer()),
         binaries: &named(DataType::is_binary) - &named(|it| !it.is_binary()),
         others: named(|it| !it.is_integer()),
+        computed: BTreeSet::new(),
         has_doubles: !named(DataType::is_floating).is_empty(),
         has_abis: !function.abis.is_empty(),
+        arguments: decoded_arguments(text),
     };
     let mut aliases = Aliases(Vec::new());
     let _never_breaks = statements.visit(&mut aliases);
     forms.learn(&aliases.0);
     statements.visit(&mut forms)
+}
+
+/// `uint256` or `int256`, for each argument in a signature that is always a number of that kind.
+fn decoded_arguments(text: &str) -> BTreeMap<String, Option<&'static str>> {
+    let mut kinds = BTreeMap::new();
+    for argument in text.split('\'').skip(1).step_by(2).flat_map(|it| it.split([',', '(', ')'])) {
+        let words: Vec<_> = argument.split_whitespace().collect();
+        let [ty, .., name] = words[..] else { continue };
+        let family = ty.trim_end_matches(|it: char| it.is_ascii_digit());
+        let kind =
+            ["uint256", "int256"].into_iter().find(|it| it.strip_suffix("256") == Some(family));
+        let known = kinds.entry(name.to_lowercase().replace('_', "")).or_insert(kind);
+        *known = known.filter(|_| *known == kind);
+    }
+    kinds
 }
 
 struct Aliases(Vec<(String, Expr)>);
@@ -91,14 +108,18 @@ struct Forms {
     integers: BTreeSet<String>,
     binaries: BTreeSet<String>,
     others: BTreeSet<String>,
+    /// Aliases of anything but a column of that name.
+    computed: BTreeSet<String>,
     has_doubles: bool,
     has_abis: bool,
+    arguments: BTreeMap<String, Option<&'static str>>,
 }
 
 impl Forms {
     fn learn(&mut self, aliases: &[(String, Expr)]) {
         for (name, _) in aliases.iter().filter(|(name, expr)| column(expr).as_ref() != Some(name)) {
             self.binaries.remove(name);
+            self.computed.insert(name.clone());
             if !self.others.contains(name) {
                 self.integers.insert(name.clone());
             }
@@ -140,6 +161,24 @@ impl Forms {
 
     fn is_of_integers(&self, name: &str, call: &Function) -> bool {
         OF_INTEGERS.contains(&name) && arguments(call).all(|it| self.is_integer(it))
+    }
+
+    /// A conversion of a binary column, or of a decoded number that has the function's sign.
+    fn converts_word(&self, name: &str, call: &Function) -> bool {
+        let mut arguments = arguments(call);
+        let (Some(word), Some((from, to))) = (arguments.next(), name.split_once("to_")) else {
+            return false;
+        };
+        let is_binary = column(word).is_some_and(|name| self.binaries.contains(&name));
+        let field = column(word).filter(|name| {
+            !self.has_abis && !self.computed.contains(name) && !self.others.contains(name)
+        });
+        let decoded = field.and_then(|name| *self.arguments.get(&name.replace('_', ""))?);
+        let is_number = is_binary && from == "uint256_"
+            || decoded.is_some() && decoded == from.strip_suffix('_');
+        arguments.all(|scale| self.is_integer(scale))
+            && (is_number && ["text", "double", "decimal"].contains(&to)
+                || is_binary && name == "to_address")
     }
 
     /// Integers, a binary column with its namesake, or one with a constant that needs no fitting.
@@ -215,7 +254,9 @@ impl Forms {
                     None => true,
                 };
                 is_ordered_alike
-                    && (OF_ANYTHING.contains(&&*name) || self.is_of_integers(&name, call))
+                    && (OF_ANYTHING.contains(&&*name)
+                        || self.is_of_integers(&name, call)
+                        || self.converts_word(&name, call))
             }
             _ => false,
         }
@@ -342,6 +383,10 @@ mod tests {
         let source =
             [Schema::new(columns.map(|(name, ty)| Field::new(name, ty, true)).to_vec()).into()];
         let (word, address) = ("ab".repeat(32), "ab".repeat(20));
+        let decoding = |columns: &str| {
+            let call = "decode_call('f(int128 signedOne, uint256 plain)', topic1)";
+            format!("b, {columns} from (select *, {call} as e from t) where e is not null")
+        };
         for (rest, goes_on) in [
             ("b * 2 as b, 'fixed' as v from t where b % 2 = 0", true),
             (
@@ -355,6 +400,11 @@ mod tests {
             ),
             ("b, case when b > 1 then b else 0 end from t join t u using (b)", true),
             (&format!("b from t where topic1 = 0x{address}"), false),
+            ("b, to_address(topic1), uint256_to_decimal(topic1, 18) from t", true),
+            (&decoding("int256_to_double(e.signed_one), uint256_to_text(e.plain)"), true),
+            (&decoding("int256_to_text(e.plain)"), false),
+            (&decoding("uint256_to_text(e.signed_one)"), false),
+            ("b, uint256_to_text(text) from t", false),
             ("b, substr(text, -2) from t", false),
             ("b, ifnull(b, 0) from t", false),
             ("b, 1_000 from t", false),

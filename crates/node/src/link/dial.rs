@@ -150,7 +150,8 @@ impl Dialer {
                         return Err(Halt::new(
                             format!("the {peer} at {at} refused this node's token"),
                             "use the file that `rebundle init` wrote for this role and cluster, \
-                             or the token that `rebundle token new` last gave",
+                             or the token that `rebundle token new` last gave. After a restore, make a \
+                             new one",
                         ));
                     }
                     StatusCode::SERVICE_UNAVAILABLE => "it is not active".into(),

@@ -95,7 +95,7 @@ fn after_a_restore_a_rollback_to_collected_files_fails_and_changes_nothing() {
 }
 
 #[test]
-fn after_a_restore_a_run_whose_listing_was_collected_fails_with_the_cause() {
+fn after_a_restore_a_run_gets_its_own_listing_again() {
     let cluster = forgetful();
     cluster.node("worker-1").kill();
     cluster.ok("run first.sql --into t --id r --detach");
@@ -107,10 +107,27 @@ fn after_a_restore_a_run_whose_listing_was_collected_fails_with_the_cause() {
         cluster.ok("gc");
     });
 
+    cluster.ok("wait r");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn a_run_whose_listing_is_lost_fails_with_the_cause() {
+    let cluster = forgetful();
+    cluster.node("worker-1").kill();
+    cluster.ok("run first.sql --into t --id r --detach");
+    let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
+    let objects: Vec<_> = cluster.block_on(store.list(None).try_collect()).unwrap();
+    for listing in objects.iter().filter(|it| it.location.as_ref().contains("/listings/")) {
+        cluster.block_on(store.delete(&listing.location)).unwrap();
+    }
+    NODES.iter().for_each(|name| cluster.node(name).kill());
+    NODES.iter().for_each(|name| cluster.node(name).start());
+
     let failed = cluster.run("wait r --json").exits(1).says("the list of the files of `numbers`");
     assert_eq!(failed.json::<RunStatus>().counts.failed, 3);
 
-    // Its version is the current one again, and a submit stores the listing of that.
+    // A submit stores the listing again.
     cluster.ok("run second.sql --into other");
     cluster.ok("resume r");
     cluster.ok("wait r");
