@@ -79,5 +79,5 @@ So no version is pinned, and collection counts references to the kept files as i
 A bundle records three things that used to be one: who staged its files, for collection; who last made its
 rows, for rollbacks and `table`; and who last changed them, for `stale`.
 
-Kept files are looked up like staged ones. That misses a bit that has flipped under the same ETag, which only
-`verify` finds, so the `redo` that it prints always rewrites. Equal rows still make nothing stale then.
+Kept files were first looked up like staged ones. That missed a bit that had flipped under the same ETag, so the
+catalog [now reads them](bugs/rerun-keeps-damaged-file.md). A `redo` always rewrites, and equal rows make nothing stale.

@@ -1,13 +1,10 @@
-# The import of an old command hid a gap
+# An old command's import hid a gap
 
-Found by an independent test of the operator's tools. The command of 0.1.0 imported a folder that lacked a file, and a
-run erased those blocks.
-
-**Cause.** It sends whole bundles, and the catalog believed them.
-
-**Fix.** Commands of another release are refused. Beside that, the catalog infers for itself which blocks are known,
-unless the caller passes `vouch`.
-
-**Test.** `an_http_import_is_unsure_of_what_its_files_do_not_vouch_for`. Seen to fail with the fix switched off.
-
-**Cost.** None.
+- **Found by:** An independent test of the operator's tools.
+- **How it showed:** A 0.1.0 command imported a folder that lacked a file, and a run then erased those blocks.
+- **Cause:** No request said which release sent it.
+- **Fix:** Every link and request names its release, and both ends refuse another, or none. Plain HTTP callers name none
+  either, so old commands are known by their first request: `GET /api/v1/node` with `Accept: */*` and no `User-Agent`.
+  Changing that answer's shape would have broken monitors instead.
+- **Test:** `releases::only_its_own_release_gets_a_link_or_finds_a_node`. It fails with the fix switched off.
+- **Cost:** A program that asks for `/api/v1/node` with just those headers must add a `User-Agent`.

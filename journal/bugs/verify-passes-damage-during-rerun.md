@@ -1,0 +1,9 @@
+# `verify` passed damage during a rerun
+
+- **Found by:** An independent test of the operator's tools.
+- **How it showed:** It read a damaged file while a rerun committed, and exited 0.
+- **Cause:** It dropped the damage of each bundle whose job had changed, though a new job can keep the files.
+- **Fix:** It asks whether the table still holds the file.
+- **Test:** `unchanged::verify_reports_a_damaged_file_that_gets_another_job_meanwhile`. It fails with the fix switched
+  off.
+- **Cost:** None.
