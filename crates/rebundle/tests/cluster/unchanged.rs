@@ -122,7 +122,9 @@ fn verify_reports_a_damaged_file_that_gets_another_job_meanwhile() {
         fn file_done(&self) {}
     }
 
-    let cluster = with_numbers("", 1);
+    // The rerun must upload no twin of the file, which could be damaged in its place.
+    let shell = Shell::default().env("REBUNDLE_SCHEDULER__COMPARING", "digest_first");
+    let cluster = add_numbers(Cluster::start_in(shell, ""), 1);
     cluster.ok("run double.sql --into t --id first");
     assert_eq!(cluster.json::<RunStatus>("run double.sql --into t --id again").unchanged, 1);
     rot(&cluster, "first.0.0");
