@@ -6,5 +6,5 @@
 - **Fix:** It asks whether the table still holds the file.
 - **Test:** `unchanged::verify_reports_a_damaged_file_that_gets_another_job_meanwhile`. Its first form failed with the
   fix switched off, but also about every second time with it: it could damage the rerun's discarded twin of the file.
-  The present form uploads no twin, and was not run without the fix.
+  The present form uploads no twin, and fails without the fix.
 - **Cost:** None.
