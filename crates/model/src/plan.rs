@@ -22,6 +22,7 @@ pub const MEANING: u32 = 1;
 
 /// A function as the analyst wrote it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Function {
     pub language: Language,
     pub text: String,

@@ -252,6 +252,7 @@ impl Node {
             .route("/metrics", get(metrics))
             .route("/api/v1/node", get(status))
             .fallback(role_routes)
+            .layer(axum::middleware::from_fn(crate::http::options::refuse_unknown))
             .layer(axum::middleware::from_fn(release::refuse_others))
             .layer(axum::middleware::from_fn(Gateway::intercept))
             .layer(Extension(self.clone()))

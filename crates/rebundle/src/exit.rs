@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use console::style;
 use rebundle_model::{Problem, ProblemKind};
 use rebundle_node::Halt;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::{note, printable};
 
@@ -100,15 +101,16 @@ impl From<&rebundle_client::Error> for Exit {
     }
 }
 
-/// Drops `work` at Ctrl-C, so that it removes what it has half made.
+/// Drops `work` at Ctrl-C or SIGTERM, so that it removes what it has half made.
 pub async fn unless_interrupted<T>(
     work: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<T> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let stopped = Exit { code: Code::Interrupted, message: "Stopped.".into(), hint: None };
     tokio::select! {
         biased;
-        _ = tokio::signal::ctrl_c() => {
-            Err(Exit { code: Code::Interrupted, message: "Stopped.".into(), hint: None }.into())
-        }
+        _ = tokio::signal::ctrl_c() => Err(stopped.into()),
+        _ = terminate.recv() => Err(stopped.into()),
         result = work => result,
     }
 }

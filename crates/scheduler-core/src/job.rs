@@ -188,6 +188,7 @@ impl Job {
                 .and_then(Verdict::rows)
                 .filter(|_| state == BundleState::Committed),
             replaced_by: None,
+            replaced_by_unknown: false,
         }
     }
 

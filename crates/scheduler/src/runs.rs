@@ -18,6 +18,9 @@ use tokio::time::timeout;
 
 use crate::driver::{Core, look_up, stopping};
 
+/// How often to read an ended run that is resumed or closed during each read.
+const READS_TO_TRY: usize = 5;
+
 #[derive(Clone)]
 pub struct Runs {
     core: Core,
@@ -67,14 +70,23 @@ impl Runs {
     }
 
     pub async fn status_with_bundles(&self, run: &RunId) -> Result<RunStatus, Problem> {
-        // One query, so that the counts are those of these very bundles.
-        let id = run.clone();
-        let live = self.core.query(move |core, now| core.status(now, &id).zip(core.bundles(&id)));
-        let (status, bundles) = match live.await? {
-            Some(both) => both,
-            None => (self.status(run).await?, self.stored_bundles(run).await?),
-        };
-        Ok(RunStatus { bundles: Some(bundles), ..status })
+        for _ in 0..READS_TO_TRY {
+            // One query, so that the counts are those of these very bundles.
+            let id = run.clone();
+            let live =
+                self.core.query(move |core, now| core.status(now, &id).zip(core.bundles(&id)));
+            if let Some((status, bundles)) = live.await? {
+                return Ok(RunStatus { bundles: Some(bundles), ..status });
+            }
+            // An ended run's records change only after an order, which raises its revision.
+            let status = self.status(run).await?;
+            let bundles = self.stored_bundles(run).await?;
+            if status.state.has_ended() && self.status(run).await?.revision == status.revision {
+                return Ok(RunStatus { bundles: Some(bundles), ..status });
+            }
+        }
+        Err(Problem::unavailable(format!("run `{run}` kept changing while it was read"))
+            .hint("ask again"))
     }
 
     async fn stored_bundles(&self, run: &RunId) -> Result<Vec<BundleStatus>, Problem> {

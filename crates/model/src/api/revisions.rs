@@ -12,6 +12,7 @@ use utoipa::IntoParams;
 use crate::Problem;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub struct RevisionQuery {
     /// As it was read beforehand. The request is refused if its subject has been changed since.
     pub revision: u64,

@@ -36,7 +36,7 @@ pub const MAX_LISTED_RUNS: usize = 1000;
 
 /// The same run ID with an equal body attaches to the run. With another body it is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Submit {
     Function(FunctionRun),
     Rollback(RunId),
@@ -336,6 +336,9 @@ pub struct BundleStatus {
     pub rows: Option<u64>,
     /// A newer run that has since overwritten this committed bundle.
     pub replaced_by: Option<RunId>,
+    /// The catalog did not answer, so `replaced_by` says nothing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replaced_by_unknown: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

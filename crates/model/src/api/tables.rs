@@ -163,6 +163,7 @@ pub struct ImportFlags {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Publish {
     /// The name that the table takes over.
     #[serde(rename = "as")]
@@ -174,6 +175,7 @@ pub struct Publish {
 
 /// Asks where to put local files, so that an analyst needs no key that can write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct UploadRequest {
     pub table: TableName,
     /// Each file's XXH3-128, as 32 hex digits.

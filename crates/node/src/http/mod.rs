@@ -5,6 +5,7 @@ pub(crate) mod body;
 mod catalogs;
 mod extract;
 pub(crate) mod listener;
+pub(crate) mod options;
 pub(crate) mod peer;
 mod probes;
 pub(crate) mod release;

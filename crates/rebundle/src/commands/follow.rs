@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rebundle_client::{Client, Error, Patience};
 use rebundle_model::ProblemKind;
+use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::BundleState::{Committed, Failed, Superseded};
 use rebundle_model::api::runs::{Counts, RunState, RunStatus, StatusQuery, WaitingFor};
 use rebundle_model::list_ranges;
@@ -43,7 +44,14 @@ pub async fn to_the_end(
     let run = status.run.clone();
     let status = tokio::select! {
         status = follow(global, client, status, args) => {
-            status.map_err(|error| Exit::asking(error, &format!("rebundle wait {run}")))?
+            // The run was accepted, so no refusal means that nothing has changed.
+            status.map_err(|error| match error {
+                Error::Refused(problem) => {
+                    let message = format!("cannot follow run {run}, which goes on: {}", problem.message);
+                    Exit::new(Code::Unknown, message, format!("`rebundle wait {run}` follows it again"))
+                }
+                error => Exit::asking(error, &format!("rebundle wait {run}")),
+            })?
         }
         _ = ctrl_c.recv() => {
             let hint = format!("`rebundle wait {run}` follows it, and `rebundle cancel {run}` stops it");
@@ -68,19 +76,26 @@ pub async fn follow(
     let mut silent_since = None;
     loop {
         let (asked, hasty) = (Instant::now(), client.clone().with_patience(PATIENCE));
+        let left = args.give_up_after.saturating_sub(asked - silent_since.unwrap_or(asked));
+        let limit =
+            left.max(PATIENCE.takeover).saturating_add(Duration::from_millis(query.wait_ms));
         let latest = match status.state {
-            RunState::Queued | RunState::Running => hasty.status(&status.run, query).await,
+            RunState::Queued | RunState::Running => {
+                within(limit, Role::Scheduler, hasty.status(&status.run, query)).await
+            }
             // The catalog answers this once it has written the table's Iceberg metadata.
-            RunState::Done => match hasty.table(&status.table).await {
-                Ok(_) => return Ok(status),
-                Err(Error::Refused(busy)) if busy.kind == ProblemKind::Overloaded => {
-                    tokio::time::sleep(RECONNECT_PAUSE).await;
-                    continue;
+            RunState::Done => {
+                match within(limit, Role::Catalog, hasty.table(&status.table)).await {
+                    Ok(_) => return Ok(status),
+                    Err(Error::Refused(busy)) if busy.kind == ProblemKind::Overloaded => {
+                        tokio::time::sleep(RECONNECT_PAUSE).await;
+                        continue;
+                    }
+                    // The table has been dropped since, for instance.
+                    Err(Error::Refused(_)) => return Ok(status),
+                    Err(error) => Err(error),
                 }
-                // The table has been dropped since, for instance.
-                Err(Error::Refused(_)) => return Ok(status),
-                Err(error) => Err(error),
-            },
+            }
             RunState::Failed | RunState::Cancelled => return Ok(status),
         };
         match latest {
@@ -104,6 +119,16 @@ pub async fn follow(
             },
         }
     }
+}
+
+/// A frozen node takes a request, and never answers it.
+async fn within<T>(
+    limit: Duration,
+    role: Role,
+    read: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    let silent = |_| Err(Error::Unreachable { role, cause: "it does not answer".into() });
+    tokio::time::timeout(limit, read).await.unwrap_or_else(silent)
 }
 
 /// A bar on a terminal, and otherwise a line whenever there is news.

@@ -208,6 +208,10 @@ fn bundle_row(bundle: &BundleStatus) -> [String; 6] {
         bundle.job.to_string(),
         bundle.attempts.to_string(),
         or_dash(bundle.rows.map(number)),
-        or_dash(bundle.replaced_by.as_ref()),
+        if bundle.replaced_by_unknown {
+            "(unknown)".into()
+        } else {
+            or_dash(bundle.replaced_by.as_ref())
+        },
     ]
 }

@@ -42,6 +42,7 @@ mod stale_nodes;
 mod store_faults;
 mod store_policy;
 mod stored_words;
+mod strict_requests;
 mod submit_order;
 mod tables;
 mod unchanged;

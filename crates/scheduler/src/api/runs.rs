@@ -102,7 +102,7 @@ async fn list(app: Shared, Query(query): Query<ListQuery>) -> ApiResult<Vec<RunS
 
 /// Show a run, or wait for its end
 ///
-/// A wait is cut to 60 s. `replaced_by` is left empty if the catalog does not answer in 2 s.
+/// A wait is cut to 60 s. `replaced_by_unknown` is set if the catalog does not answer in 2 s.
 #[utoipa::path(get, path = "/api/v1/runs/{run}", tag = "runs",
     params(("run" = RunId, Path), StatusQuery),
     responses((status = OK, body = RunStatus), (status = "default", body = Problem)))]
@@ -312,6 +312,9 @@ async fn name_replacements(
     }
     let Ok(Ok(mut holders)) = timeout(REPLACED_DEADLINE, app.catalogs.replaced(run, caller)).await
     else {
+        for bundle in bundles {
+            bundle.replaced_by_unknown = is_committed(bundle);
+        }
         return;
     };
     holders.retain(|holder| holder.run != *run);

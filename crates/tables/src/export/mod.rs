@@ -1,18 +1,24 @@
 //! Copies one version of a table into a folder: all of it, or nothing.
 
-use std::fs::{self, File};
+mod staging;
+mod widen;
+
+use std::fs::File;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::Context;
 use rebundle_client::Client;
-use rebundle_columnar::Input;
+use rebundle_columnar::{Input, target_schema};
 use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::job::DataFile;
+use rebundle_model::schema::Columns;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BlockSet, Coverage, Problem, ProblemKind, TableName};
 use serde::Serialize;
 
+use self::staging::Staging;
+use self::widen::widen;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::{Content, inputs};
 
@@ -34,9 +40,13 @@ pub async fn export(
     progress: &dyn Progress,
 ) -> anyhow::Result<Exported> {
     let mut version = client.table_files(table).await?;
-    prepare(dir)?;
+    if dir.to_string_lossy().contains("://") {
+        let problem = Problem::invalid(format!("cannot export to the address {}", dir.display()));
+        return Err(problem.hint("name a local folder, and copy the files on from there").into());
+    }
+    let is_new = !dir.exists();
     for _ in 1..VERSIONS_TO_TRY {
-        let error = match copy_version(client, &version, dir, progress).await {
+        let error = match copy_version(client, &version, dir, is_new, progress).await {
             Ok(exported) => return Ok(exported),
             Err(error) => error,
         };
@@ -56,33 +66,17 @@ pub async fn export(
         }
         version = newer;
     }
-    copy_version(client, &version, dir, progress).await
-}
-
-/// Files of another version in the same folder would double rows for whoever reads it.
-fn prepare(dir: &Path) -> Result<(), Problem> {
-    if dir.to_string_lossy().contains("://") {
-        return Err(Problem::invalid(format!("cannot export to the address {}", dir.display()))
-            .hint("name a local folder, and copy the files on from there"));
-    }
-    let unusable = |error| Problem::invalid(format!("cannot write to {}: {error}", dir.display()));
-    fs::create_dir_all(dir).map_err(unusable)?;
-    match fs::read_dir(dir).map_err(unusable)?.next() {
-        None => Ok(()),
-        Some(entry) => {
-            let (dir, name) = (dir.display(), entry.map_err(unusable)?.file_name());
-            Err(Problem::invalid(format!("{dir} is not empty: it holds {}", name.display()))
-                .hint("name a new or empty folder, so that no older file mixes with these"))
-        }
-    }
+    copy_version(client, &version, dir, is_new, progress).await
 }
 
 async fn copy_version(
     client: &Client,
     version: &TableFiles,
     dir: &Path,
+    is_new: bool,
     progress: &dyn Progress,
 ) -> anyhow::Result<Exported> {
+    let staging = Staging::claim(dir)?;
     let access = &client.connection().store;
     let inputs = inputs(access, version.content.source_files(&access.bucket))?;
     let exported = Exported {
@@ -105,19 +99,28 @@ async fn copy_version(
         TableContent::Target(_) => client.coverage(&version.pin.name).await?,
     };
     let empty = coverage.known.difference(&with_rows.widened());
-    let staging = tempfile::Builder::new().prefix(".partial").tempdir_in(dir)?;
+    let schema = match &version.pin.columns {
+        Columns::Target(columns) => Some(target_schema(columns)),
+        Columns::Imported(_) => None,
+    };
     let names = for_each_file("copying", files, progress, |(place, (input, record))| {
         let blocks = match stands_for(input.file.blocks, &coverage, &empty) {
             Some(BlockRange { start, end }) => format!("{start:010}_to_{:010}", end - 1),
             None => format!("{:010}", input.file.blocks.start),
         };
         let name = format!("{blocks}_part{place:06}.parquet");
-        let path = staging.path().join(&name);
-        async move { copy(input, record, path).await.map(|()| name) }
+        let (files, schema) = (staging.files(), schema.clone());
+        async move {
+            let file = files.make(&name, |path| File::create(path))?;
+            copy(input, record, file.with_context(|| format!("cannot create {name}"))?).await?;
+            let Some(schema) = schema else { return Ok(name) };
+            let widened = move || files.make(&name, |path| widen(path, &schema))?.map(|()| name);
+            tokio::task::spawn_blocking(widened).await?
+        }
     });
-    for name in names.await? {
-        fs::rename(staging.path().join(&name), dir.join(name))?;
-    }
+    let names = names.await?;
+    if is_new { staging.swap_in() } else { staging.move_in(&names) }
+        .with_context(|| format!("cannot move the files into {}", dir.display()))?;
     Ok(exported)
 }
 
@@ -139,8 +142,7 @@ fn stands_for(rows: BlockRange, coverage: &Coverage, empty: &BlockSet) -> Option
     is_known.then_some(BlockRange { start, end })
 }
 
-async fn copy(input: Input, record: Option<DataFile>, path: PathBuf) -> anyhow::Result<()> {
-    let mut copy = File::create(&path).with_context(|| format!("cannot create {path:?}"))?;
+async fn copy(input: Input, record: Option<DataFile>, mut copy: File) -> anyhow::Result<()> {
     let Input { store, file } = input;
     let write = |piece: &bytes::Bytes| copy.write_all(piece);
     // A checksum proves more than an ETag does, and outlasts a restore of the bucket.

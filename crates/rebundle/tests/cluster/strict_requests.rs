@@ -1,0 +1,71 @@
+//! A request or a command does what it says, or says that it could not.
+
+use rebundle_model::api::nodes::Role;
+use rebundle_testkit::{Cluster, Signal};
+use reqwest::{Method, StatusCode};
+use serde_json::{Value, json};
+
+use crate::http_api::ask;
+
+fn with_a_table() -> Cluster {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("numbers", 0..2);
+    cluster.write("f.sql", "select block_number, n from numbers");
+    cluster.ok("run f.sql --into t --id first");
+    cluster
+}
+
+#[test]
+fn an_unknown_field_or_option_is_refused_by_name() {
+    let cluster = with_a_table();
+    let sql = json!({"language": "sql", "text": "select block_number, n from numbers"});
+    let submit = json!({"function": {"function": sql, "into": "u"}});
+    let mut misplaced = submit.clone();
+    misplaced["function"]["function"]["blocks"] = json!([]);
+    let restore = json!({"restore": {"table": "t", "to": "first", "blocks": []}});
+    let publish = json!({"as": "u", "dry_run": true});
+    for (method, path, body, name) in [
+        (Method::PUT, "runs/r?dry_run=true", &submit, "dry_run"),
+        (Method::PUT, "runs/r", &misplaced, "blocks"),
+        (Method::PUT, "runs/r", &restore, "blocks"),
+        (Method::POST, "tables/t/publish?revision=0", &publish, "dry_run"),
+        (Method::DELETE, "tables/t?revision=0&blocks=0:1000", &Value::Null, "blocks"),
+        (Method::POST, "gc?dry_run=true", &Value::Null, "dry_run"),
+        (Method::GET, "tables/t/files?version=1", &Value::Null, "version"),
+    ] {
+        let (status, answer) = ask(&cluster, method, &format!("/api/v1/{path}"), body);
+        assert_eq!(status, StatusCode::BAD_REQUEST, "{path}: {answer}");
+        assert!(answer.contains(&format!("`{name}`")), "{path}: {answer}");
+    }
+    assert_eq!(cluster.json::<Vec<Value>>("runs").len(), 1);
+}
+
+#[test]
+fn the_description_puts_a_revision_in_the_query() {
+    let cluster = Cluster::start("--workers 0");
+    let (_, text) = ask(&cluster, Method::GET, "/api/v1/openapi.json", &Value::Null);
+    let api: Value = serde_json::from_str(&text).unwrap();
+    let cancel = api["paths"]["/api/v1/runs/{run}/cancel"]["post"]["parameters"].as_array();
+    assert_eq!(cancel.unwrap().iter().find(|it| it["name"] == "revision").unwrap()["in"], "query");
+}
+
+#[test]
+fn a_status_says_when_it_cannot_tell_what_was_replaced() {
+    let cluster = with_a_table();
+    cluster.signal(cluster.active(Role::Catalog), Signal::STOP);
+    let status: Value = cluster.json("status first --bundles");
+    assert_eq!(status["bundles"][0]["replaced_by_unknown"], true);
+}
+
+#[test]
+fn every_exported_file_has_an_added_column() {
+    let cluster = with_a_table();
+    cluster.write("g.sql", "select block_number, n, n as added from numbers");
+    cluster.ok("run g.sql --into t --blocks 1000:2000 --evolve-schema");
+    cluster.ok("export t out");
+    let script = "import glob, pyarrow.parquet as pq\n\
+                  print([pq.read_schema(f).names[-1] for f in glob.glob('out/*')])";
+    let mut read = std::process::Command::new(rebundle_testkit::python());
+    let output = read.args(["-c", script]).current_dir(cluster.path(".")).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), "['added', 'added']");
+}

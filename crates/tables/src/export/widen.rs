@@ -1,0 +1,47 @@
+//! Gives an exported file the columns that its table has gained since.
+//!
+//! Most readers of a folder take the columns of its first file, and silently drop any others.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use arrow::array::{RecordBatch, new_null_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::SchemaRef;
+use datafusion::parquet::arrow::ArrowWriter;
+use datafusion::parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use datafusion::parquet::arrow::arrow_writer::ArrowWriterOptions;
+use datafusion::parquet::basic::{Compression, ZstdLevel};
+use datafusion::parquet::file::properties::WriterProperties;
+
+const ROW_GROUP_BYTES: usize = 32 << 20;
+
+/// Leaves a file that has them all as it is.
+pub fn widen(path: &Path, schema: &SchemaRef) -> anyhow::Result<()> {
+    let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?;
+    if schema.fields().iter().all(|field| reader.schema().index_of(field.name()).is_ok()) {
+        return Ok(());
+    }
+    let wider = path.with_extension("wider");
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_max_row_group_bytes(Some(ROW_GROUP_BYTES));
+    // As in the files that runs write, so that readers give all of them the same types.
+    let options = ArrowWriterOptions::new()
+        .with_properties(properties.build())
+        .with_skip_arrow_metadata(true);
+    let mut writer =
+        ArrowWriter::try_new_with_options(File::create(&wider)?, schema.clone(), options)?;
+    let exact = CastOptions { safe: false, ..CastOptions::default() };
+    for batch in reader.build()? {
+        let batch = batch?;
+        let columns =
+            schema.fields().iter().map(|field| match batch.column_by_name(field.name()) {
+                Some(column) => cast_with_options(column, field.data_type(), &exact),
+                None => Ok(new_null_array(field.data_type(), batch.num_rows())),
+            });
+        writer.write(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)?;
+    }
+    writer.close()?;
+    Ok(fs::rename(wider, path)?)
+}
