@@ -28,6 +28,10 @@ class Refused(Exception):
     """The cluster said no, and the same request will get the same answer."""
 
 
+class Undone(Exception):
+    """The run has ended, but its table no longer has its rows."""
+
+
 class Cluster:
     """Sends requests to whichever scheduler is active."""
 
@@ -79,6 +83,9 @@ def drive(cluster: Cluster, run: str, function_run: Json) -> Json:
     # However late this submit arrives, it then overwrites no run that was submitted after it.
     seq = cluster.request("POST", f"reservations/{name}")
     status: Json = cluster.request("PUT", f"{path}?seq={seq}", {"function": function_run})
+    has_ended = status["state"] not in ("queued", "running")
+    if has_ended and (undone := cluster.request("GET", f"undone/{name}")):
+        raise Undone(f"run {run} has ended already, and since then {undone['reason']}")
     if status["state"] == "failed" and status["resumable"]:
         # With the revision, the run is resumed once however often the request is repeated.
         status = cluster.request("POST", f"{path}/resume?revision={status['revision']}")
@@ -111,6 +118,9 @@ def main() -> int:
     body = {"function": function, "into": args.into, "from": args.sources, "blocks": args.blocks}
     try:
         status = drive(Cluster(args.cluster), args.run, body)
+    except Undone as undone:
+        print(f"error: {undone}\nhint: choose another run ID", file=sys.stderr)
+        return 1
     except Refused as refusal:
         print(f"error: {refusal}", file=sys.stderr)
         return 2

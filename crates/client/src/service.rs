@@ -205,9 +205,14 @@ impl Service {
                 None => self.find_active(None).await,
             };
             let miss = match found {
+                // A refused look for the active node says nothing about an earlier try.
+                Ok(Err(refusal)) if !unanswered.is_empty() => {
+                    let cause = format!("a second try was refused: {refusal}");
+                    return Err(Error::Unknown { role: self.role, cause });
+                }
                 Ok(found) => {
                     let process = found?;
-                    match self.send(process, &request).await {
+                    match self.send(process, &request, patience, &mut failing_since).await {
                         // A refusal says that nothing has changed, but an earlier try may still
                         // arrive, and find room. One that went to a predecessor can do nothing.
                         Ok(Err(refusal)) if unanswered.contains(&process) => {
@@ -245,28 +250,37 @@ impl Service {
     }
 
     /// Gives up on the node as soon as another is active: a paused one would never say so itself.
+    /// Also gives up once the node has been silent for as long as a takeover may take.
     async fn send<T: DeserializeOwned>(
         &self,
         process: Process,
         request: &Request,
+        patience: Patience,
+        failing_since: &mut Option<Instant>,
     ) -> std::result::Result<Result<T>, Miss> {
         let node = &self.nodes[process.index];
-        let taken_over = async {
+        let lost = async {
+            let mut heard = Instant::now();
             loop {
                 sleep(TAKEOVER_CHECK).await;
                 // Ask both, since a deposed node that has just woken still claims to be active.
-                if matches!(self.find_active(Some(process.index)).await, Ok(Ok(_)))
-                    && !matches!(node.status().await, Ok(Ok(status)) if status.active)
-                {
-                    break;
+                let has_successor =
+                    matches!(self.find_active(Some(process.index)).await, Ok(Ok(_)));
+                let status = node.status().await;
+                if has_successor && !matches!(&status, Ok(Ok(status)) if status.active) {
+                    break "was taken over";
+                }
+                if status.is_ok() {
+                    heard = Instant::now();
+                } else if heard.elapsed() >= patience.takeover {
+                    failing_since.get_or_insert(heard);
+                    break "is silent";
                 }
             }
         };
         let answer = tokio::select! {
             answer = node.send(request) => answer,
-            () = taken_over => {
-                Err(Miss { cause: format!("{} was taken over", node.url), listening: true })
-            }
+            how = lost => Err(Miss { cause: format!("{} {how}", node.url), listening: true }),
         };
         *self.active.lock() = answer.is_ok().then_some(process);
         answer

@@ -17,6 +17,13 @@ use rebundle_model::connection::{Connection, StoreAccess};
 use rebundle_model::{Problem, TableName};
 use tokio::net::{TcpListener, TcpSocket};
 
+/// What becomes of a node once it has received a request.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum OnRequest {
+    RefusesProbes,
+    Freezes,
+}
+
 #[derive(Default)]
 struct Script {
     active: AtomicBool,
@@ -26,6 +33,7 @@ struct Script {
     answers_to_lose: AtomicU32,
     refusal: Option<Problem>,
     received: AtomicU32,
+    on_request: Option<OnRequest>,
 }
 
 impl Script {
@@ -46,11 +54,15 @@ impl Script {
     }
 }
 
-async fn identify(State(script): State<Arc<Script>>) -> Json<NodeStatus> {
+async fn identify(State(script): State<Arc<Script>>) -> Result<Json<NodeStatus>, StatusCode> {
+    let since = script.on_request.filter(|_| script.received.load(SeqCst) > 0);
     if script.paused.load(SeqCst) {
         pending::<()>().await;
     }
-    Json(NodeStatus {
+    if since == Some(OnRequest::RefusesProbes) {
+        return Err(StatusCode::NOT_FOUND);
+    }
+    Ok(Json(NodeStatus {
         role: Role::Catalog,
         release: (!script.is_old).then(|| rebundle_model::release::RELEASE.into()),
         host: "test".into(),
@@ -60,10 +72,11 @@ async fn identify(State(script): State<Arc<Script>>) -> Json<NodeStatus> {
         slots: 0,
         busy_slots: 0,
         jobs: Vec::new(),
-    })
+    }))
 }
 
 async fn answer(State(script): State<Arc<Script>>) -> Response {
+    script.paused.fetch_or(script.on_request == Some(OnRequest::Freezes), SeqCst);
     if script.paused.load(SeqCst) {
         pending::<()>().await;
     }
@@ -174,4 +187,24 @@ async fn a_node_of_another_release_is_sent_nothing() {
     };
     assert!(problem.message.contains("is of release 0.2.0 or earlier"), "{problem}");
     assert_eq!(old.received.load(SeqCst), 0);
+}
+
+#[tokio::test]
+async fn a_refused_probe_does_not_settle_a_try_that_had_no_answer() {
+    let on_request = Some(OnRequest::RefusesProbes);
+    let (_, url) =
+        Script { answers_to_lose: 1.into(), on_request, ..Script::active() }.serve().await;
+    let error = client(&[&url]).gc().await.unwrap_err();
+    assert!(matches!(error, Error::Unknown { .. }), "{error:?}");
+}
+
+#[tokio::test]
+async fn a_request_gives_up_on_the_only_node_when_it_freezes() {
+    let (_, url) =
+        Script { on_request: Some(OnRequest::Freezes), ..Script::active() }.serve().await;
+    let error = client(&[&url]).with_patience(BRIEF).gc().await.unwrap_err();
+    assert!(
+        matches!(&error, Error::Unknown { cause, .. } if cause.ends_with("is silent")),
+        "{error:?}"
+    );
 }

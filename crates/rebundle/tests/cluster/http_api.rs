@@ -69,6 +69,11 @@ fn the_python_example_rides_out_a_takeover_and_is_safe_to_retry() {
     assert_eq!(cluster.json::<Vec<RunStatus>>("runs").len(), 1);
     assert_eq!(drive_run(&cluster, "other.sql").output().unwrap().status.code(), Some(2));
     assert_eq!(cluster.numbers("t"), numbers(1..3, |n| n * 2));
+
+    cluster.ok("rollback nightly");
+    let undone = drive_run(&cluster, "f.sql").output().unwrap();
+    assert!(String::from_utf8_lossy(&undone.stderr).contains("has ended already"));
+    assert_eq!(undone.status.code(), Some(1));
 }
 
 #[test]

@@ -69,3 +69,15 @@ fn every_exported_file_has_an_added_column() {
     let output = read.args(["-c", script]).current_dir(cluster.path(".")).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), "['added', 'added']");
 }
+
+#[test]
+fn a_command_that_may_no_longer_follow_its_run_exits_4() {
+    let cluster = Cluster::start("--workers 0");
+    cluster.import_numbers("numbers", 0..1);
+    cluster.write("f.sql", "select block_number, n from numbers");
+    cluster.ok("user add ann --write t --out ann.json");
+    let following = cluster.spawn("run f.sql --into t --id r --cluster ann.json");
+    following.until_it_says("Run ");
+    cluster.ok("user revoke ann");
+    following.finish().exits(4).says("cannot follow run r");
+}
