@@ -16,6 +16,7 @@ mod iceberg_readers;
 mod iceberg_rows;
 mod imports;
 mod isolation;
+mod known_issues;
 mod late_requests;
 mod limits;
 mod lineage;
