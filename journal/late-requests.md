@@ -86,7 +86,6 @@ These were read, and the simulator drives them all.
 | SlateDB's tables and deletes | Names are never used again | Read, likewise |
 | A worker's file, or multipart completion | Created only if absent, or by one upload ID. If it was collected, a later sweep takes it again | Test, of the PUT |
 | An upload for `import` | Created only if absent | Test |
-| A listing | Its content follows from the table's ID and version | Read |
 | Iceberg manifests and lists | A random name, written once | Read |
 | `vN.metadata.json` | Created only if absent. One that returns after its delete is behind the hint | Read |
 | `version-hint.text` | `If-Match`, on content that only rises | Read |

@@ -101,7 +101,6 @@ pub enum Action {
     Persist(Ticket, Vec<Change>),
     /// Look these files up in the data bucket, then report [`Event::FilesChecked`].
     CheckFiles(CheckId, Vec<Lookup>),
-    /// Before sending a `Described`, store [`crate::read::listing`] of each of its sources.
     Reply(Peer, Reply),
     Answer(Peer, Result<Answer>),
     Note(Note),

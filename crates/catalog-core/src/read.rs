@@ -113,7 +113,7 @@ pub fn files(records: &dyn Records, name: &TableName) -> Result<TableFiles> {
     Ok(TableFiles { pin: table.pin(), content })
 }
 
-/// A version's files as a run's input. Every process derives the same listing, so any may store it.
+/// A version's files as a run's input. Their order must never change: runs record positions in it.
 pub fn listing(
     records: &dyn Records,
     id: TableId,

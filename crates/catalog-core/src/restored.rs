@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use rebundle_model::UnixMillis;
 use rebundle_model::layout::{self, Place};
 use rebundle_model::state::Change;
-use rebundle_model::table::TablePin;
 
 use crate::store::Typed;
 use crate::{Records, Result, keys, read};
@@ -29,18 +28,6 @@ pub fn begin_era(records: &dyn Records, restores: u16, now: UnixMillis) -> Resul
         .into_iter()
         .chain([note(Some(now))])
         .collect())
-}
-
-/// The versions that unclosed runs read. Another state may have stored its own listings of them.
-pub fn pinned(records: &dyn Records) -> Result<Vec<TablePin>> {
-    let mut pins = Vec::new();
-    for table in records.all(keys::tables())? {
-        let uses = records.all(keys::uses(table.id))?;
-        let versions: BTreeSet<_> = uses.iter().filter_map(|it| it.pins).collect();
-        let retained = versions.into_iter().filter(|version| table.retains(*version));
-        pins.extend(retained.map(|version| TablePin { version, ..table.pin() }));
-    }
-    Ok(pins)
 }
 
 /// The lowest revision of the era that `revision` is in.

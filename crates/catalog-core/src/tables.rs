@@ -20,7 +20,7 @@ const FILES_PER_RECORD: usize = 500;
 /// In a refusal to drop or publish.
 const RUNS_NAMED: usize = 10;
 
-/// The listing is kept in the records, not in an object that a deposed process could overwrite.
+/// The listing is kept in the records, not in an object that could be damaged or overwritten.
 pub fn import(
     txn: &mut Txn,
     name: TableName,

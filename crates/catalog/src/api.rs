@@ -23,7 +23,6 @@ use rebundle_node::{ApiResult, Caller};
 use uuid::Uuid;
 
 use crate::collector::{Collector, Reach};
-use crate::link::store_listing;
 use crate::{Shared, bucket, listings, reservations};
 
 /// About half a million files.
@@ -223,12 +222,7 @@ async fn import(
     })??;
     let (new_table, data_bucket) = (TableId(Uuid::new_v4()), shared.bucket.name.clone());
     let edit = Edit::Import { name, import, new_table, data_bucket };
-    let table = change(&shared, edit, revision).await?;
-    // Now, so that a run that is refused leaves no file. After a failure, the first run stores it.
-    if let Err(problem) = store_listing(&shared, &table.0.pin).await {
-        tracing::warn!(%problem, "cannot store the import's listing yet");
-    }
-    Ok(table)
+    change(&shared, edit, revision).await
 }
 
 /// Swap a whole table in under another name

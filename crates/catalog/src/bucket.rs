@@ -97,10 +97,6 @@ impl Bucket {
         }
     }
 
-    pub async fn put(&self, key: &str, body: Vec<u8>) -> Result<()> {
-        self.store.put(&Path::from(key), body.into()).await.map(drop).map_err(failed)
-    }
-
     /// An address that can create the object, with a body of that checksum. It outlives its user's
     /// token, so it must never be able to replace a file.
     pub async fn offer_upload(&self, key: String, checksum: &str) -> Result<Upload> {

@@ -80,7 +80,6 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         state: state.clone(),
         recent,
         inbox,
-        listed: link::listed(),
         bucket,
         metrics,
         warehouse: warehouse.clone(),
@@ -118,9 +117,6 @@ async fn begin_era(shared: &Shared) -> Result<()> {
     if changes.is_empty() {
         return Ok(());
     }
-    for pin in stored::read(state, restored::pinned).await? {
-        link::store_listing(shared, &pin).await?;
-    }
     Ok(state.commit(changes).await?)
 }
 
@@ -131,7 +127,6 @@ struct Shared {
     state: State,
     recent: Arc<Recent>,
     inbox: Inbox,
-    listed: link::Listed,
     bucket: Arc<Bucket>,
     metrics: Metrics,
     warehouse: Warehouse,

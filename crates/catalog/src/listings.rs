@@ -1,10 +1,12 @@
 //! Reads that go through all of a table's files, within the node's budget for answers.
 
+use axum::extract::State;
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Records, Result, read};
-use rebundle_model::{TableName, UserName};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{TableId, TableName, UserName};
 use rebundle_node::Caller;
-use rebundle_node::http::{Credit, Encoded};
+use rebundle_node::http::{Credit, Encoded, EncodedResult, Path};
 use serde::Serialize;
 
 use crate::Shared;
@@ -42,4 +44,25 @@ pub async fn of_version<T: Serialize>(
         Stored::At(snapshot).read(move |records| Ok(credit.encode(question(records, &table)?)))
     };
     shared.node.answers().share(key, &caller.name(), cost, build).await
+}
+
+/// The files of a version that a run reads. A conflict once that is no longer retained.
+pub async fn pinned(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path((id, version)): Path<(TableId, TableVersion)>,
+) -> EncodedResult {
+    caller.require_scheduler()?;
+    let table = shared.read(move |records| read::table_with_id(records, id)).await?;
+    let (key, bucket) = (format!("listing {id} {version:?}"), shared.bucket.name.clone());
+    let build = |credit: Credit| {
+        crate::stored::read(&shared.state, move |records| {
+            Ok(credit.encode(read::listing(records, id, version, &bucket)?))
+        })
+    };
+    Ok(shared
+        .node
+        .answers()
+        .share(key, &caller.name(), table.as_ref().map_or(0, cost), build)
+        .await?)
 }

@@ -51,7 +51,7 @@ pub struct Commit {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
-    /// Changes nothing, but makes sure that each source's listing is in the store.
+    /// Changes nothing.
     Describe {
         sources: Vec<TableName>,
         target: TableName,

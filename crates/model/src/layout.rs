@@ -93,7 +93,7 @@ pub fn listings(table_id: TableId) -> String {
     format!("{}/listings", table(table_id))
 }
 
-/// The [`crate::table::Listing`] of one version.
+/// Where stored formats 1 and 2 kept a copy of a version's list of files. It is only collected.
 pub fn listing(table_id: TableId, version: TableVersion) -> String {
     format!("{}/{}.json", listings(table_id), version.0)
 }

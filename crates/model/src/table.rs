@@ -76,7 +76,7 @@ impl Origin {
     }
 }
 
-/// The content of one table version, stored as JSON at [`crate::layout::listing`].
+/// The content of one table version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Listing {

@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use rebundle_model::api::nodes::Role;
-use rebundle_model::catalog_link::{Reply, Request};
-use rebundle_model::state::Change;
 use rebundle_node::http::{Catalogs, Probes};
-use rebundle_node::link::Dialer;
 use rebundle_node::{Halt, Node, NodeArgs, Settings, State, logs, now};
 use rebundle_scheduler_core::{Config, Scheduler, stored};
 use rebundle_slot::Launcher;
@@ -34,8 +31,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     // Whatever a bad setting can break is made before this process deposes a working one.
     let launcher = Launcher::from_settings(node.settings())?;
     let catalogs = Catalogs::new(node.settings())?;
-    let mut dialer = node.dialer(Role::Catalog)?;
+    let dialer = node.dialer(Role::Catalog)?;
     let targets = Targets::new(node.settings())?;
+    let listings = Listings::new(node.settings())?;
     let sessions = Sessions::new(node.settings().token.as_ref().expect("the dialer needs it too"));
     let probes = Arc::new(Probes::new(node.settings())?);
     // The page is served here too, so that a reload after a takeover finds the active scheduler.
@@ -43,11 +41,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     node.stand_by(api::standby_router(health, sessions.clone()).merge(web::routes()));
 
     let state = node.take_over().await?;
-    after_a_restore_wait_for_catalog(&state, &mut dialer)
-        .await
-        .map_err(|error| state.explain(error))?;
     let scheduler = recover(node.settings(), &state).await.map_err(|error| state.explain(error))?;
-    let listings = Listings::new(Arc::new(node.store().clone()));
     let (core, core_stopped) = Core::start(scheduler, state.clone(), listings.clone())?;
     let runs = Runs::new(core.clone(), state.clone());
     let submitter =
@@ -71,22 +65,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         halt = links::stay_with_catalog(dialer, core) => halt.into(),
         _ = core_stopped => anyhow!("the scheduler stopped on a contradiction in its own state"),
     })
-}
-
-/// Until a catalog has accepted the restore too, the bucket may hold another state's listings.
-async fn after_a_restore_wait_for_catalog(
-    state: &State,
-    dialer: &mut Dialer,
-) -> anyhow::Result<()> {
-    let key = format!("restore/{}", state.restores());
-    if state.restores() > 0 && state.get(&key).await?.is_none() {
-        tokio::select! {
-            ended = state.ended() => return Err(ended),
-            link = dialer.connect::<Request, Reply>() => drop(link?),
-        }
-        state.commit(vec![Change::put(key, &true)]).await?;
-    }
-    Ok(())
 }
 
 async fn recover(settings: &Settings, state: &State) -> anyhow::Result<Scheduler> {

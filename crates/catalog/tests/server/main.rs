@@ -23,8 +23,9 @@ use rebundle_model::connection::{Connection, StoreAccess};
 use rebundle_model::job::Outcome;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::state::Change;
-use rebundle_model::table::{Listing, SourceFile};
+use rebundle_model::table::{Listing, SourceFile, TableVersion};
 use rebundle_model::{BundleId, ProblemKind, TableId, layout};
+use rebundle_node::http::Catalogs;
 use rebundle_node::settings::Settings;
 use rebundle_node::{Halt, Node, init};
 use rebundle_store::{Config, Server};
@@ -65,16 +66,17 @@ impl Cluster {
         table
     }
 
-    /// What a run that reads `source` now would find in the bucket.
+    /// What a run that reads `source` now would be given.
     async fn listing(&mut self, source: &str) -> Listing {
         let describe =
             Call::Describe { sources: vec![id(source)], target: id("other"), redo: None };
         let Ok(CallAnswer::Described { sources, target: None }) = self.call(describe).await else {
             panic!("{source} was not described")
         };
-        let key = layout::listing(sources[0].id, sources[0].version);
-        let json = self.bucket.get(&key.into()).await.unwrap().bytes().await.unwrap();
-        serde_json::from_slice(&json).unwrap()
+        let urls = [self.node.url().to_owned()];
+        let scheduler = self.identity.settings(Role::Scheduler, &urls, &urls);
+        let (catalogs, token) = (Catalogs::new(&scheduler).unwrap(), scheduler.token.unwrap());
+        catalogs.listing(sources[0].id, sources[0].version, &token).await.unwrap()
     }
 
     /// The run of each snapshot that an Iceberg reader is given.
@@ -207,7 +209,7 @@ async fn staged_files_are_checked_in_the_bucket() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn describing_stores_the_listing_of_a_large_import_and_of_a_target() {
+async fn the_scheduler_gets_the_listing_of_a_large_import_and_of_a_target() {
     let (store, _running) = stand_in().await;
     let mut cluster = Cluster::start(store).await;
     let keys = (0..42_000).map(|n| format!("ethereum/logs/ethereum__logs__{n:08}.parquet"));
@@ -372,8 +374,9 @@ async fn collection_happens_in_the_background() {
 
 async fn gc_takes_garbage_and_spares_open_jobs(store: StoreAccess) {
     let mut cluster = Cluster::start(store).await;
-    cluster.write("old", "swaps").await;
-    cluster.listing("swaps").await;
+    let table = cluster.write("old", "swaps").await;
+    let of_format_2 = layout::listing(table, TableVersion(1)).into();
+    cluster.bucket.put(&of_format_2, "{}".into()).await.unwrap();
     let table = cluster.open("new", "swaps", 0..2).await;
     let done = cluster.stage(table, "new.0.0", 1).await;
     let unresolved = cluster.stage(table, "new.1000.0", 1).await;

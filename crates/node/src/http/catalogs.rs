@@ -1,7 +1,7 @@
 //! Requests to the active catalog's HTTP API on a user's behalf.
 //!
-//! They carry the user's token, so the catalog decides what is allowed. Only the check of a submit
-//! reads with the node's.
+//! They carry the user's token, so the catalog decides what is allowed. Only what the scheduler
+//! needs to check or start a run is read with the node's.
 
 use std::time::Duration;
 
@@ -14,14 +14,18 @@ use futures::future::select_ok;
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
 use rebundle_model::connection::Secret;
-use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableName};
+use rebundle_model::table::{Listing, TableVersion};
+use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableId, TableName};
 use serde::de::DeserializeOwned;
 use url::Url;
 
-use super::peer::{Peer, bearer, only};
+use super::peer::{PROBE_DEADLINE, Peer, bearer, only};
 use crate::Settings;
+use crate::link::LISTINGS_PATH;
 
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
+/// For half a million files, behind other large answers.
+const LISTING_DEADLINE: Duration = Duration::from_secs(90);
 /// Collection may walk the whole store.
 const FORWARD_DEADLINE: Duration = Duration::from_secs(15 * 60);
 
@@ -81,6 +85,30 @@ impl Catalogs {
         })
     }
 
+    /// A conflict if the version is no longer retained.
+    pub async fn listing(
+        &self,
+        table: TableId,
+        version: TableVersion,
+        token: &Secret,
+    ) -> Result<Listing, Problem> {
+        let (caller, path) = (bearer(token), format!("{LISTINGS_PATH}/{table}/{}", version.0));
+        let asked = self.active(&caller).await?;
+        // Runs wait for this, so a catalog that is paused meanwhile is not waited out.
+        let replaced = async {
+            loop {
+                tokio::time::sleep(PROBE_DEADLINE).await;
+                if self.active(&caller).await.is_ok_and(|active| active.url != asked.url) {
+                    return Problem::unavailable("another catalog has taken over");
+                }
+            }
+        };
+        tokio::select! {
+            answer = send(asked.request(Method::GET, &path, &caller), LISTING_DEADLINE) => answer,
+            problem = replaced => Err(problem),
+        }
+    }
+
     /// Who now holds what `run` committed.
     pub async fn replaced(&self, run: &RunId, caller: &HeaderMap) -> Result<Vec<Written>, Problem> {
         self.call(Method::GET, &format!("replaced/{run}"), caller).await
@@ -103,12 +131,19 @@ impl Catalogs {
     ) -> Result<T, Problem> {
         let request =
             self.active(caller).await?.request(method, &format!("/api/v1/{path}"), caller);
-        let answer = request.timeout(CALL_DEADLINE).send().await.map_err(no_answer)?;
-        if answer.status().is_success() {
-            answer.json().await.map_err(no_answer)
-        } else {
-            Err(answer.json().await.map_err(no_answer)?)
-        }
+        send(request, CALL_DEADLINE).await
+    }
+}
+
+async fn send<T: DeserializeOwned>(
+    request: reqwest::RequestBuilder,
+    deadline: Duration,
+) -> Result<T, Problem> {
+    let answer = request.timeout(deadline).send().await.map_err(no_answer)?;
+    if answer.status().is_success() {
+        answer.json().await.map_err(no_answer)
+    } else {
+        Err(answer.json().await.map_err(no_answer)?)
     }
 }
 

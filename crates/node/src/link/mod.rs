@@ -20,6 +20,8 @@ use self::pump::Outbox;
 
 /// Where the catalog accepts the scheduler.
 pub const CATALOG_PATH: &str = "/link/v1/catalog";
+/// Where the scheduler asks the catalog for a list of files, which may be too large for a link.
+pub const LISTINGS_PATH: &str = "/link/v1/listings";
 /// Where the scheduler accepts workers.
 pub const WORKER_PATH: &str = "/link/v1/worker";
 

@@ -3,7 +3,8 @@
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
-use rebundle_model::api::runs::RunStatus;
+use rebundle_model::api::tables::TableDetail;
+use rebundle_model::layout;
 use rebundle_node::Settings;
 use rebundle_testkit::{Cluster, Deployment, Layout, Shell, numbers};
 use reqwest::Method;
@@ -112,26 +113,27 @@ fn after_a_restore_a_run_gets_its_own_listing_again() {
 }
 
 #[test]
-fn a_run_whose_listing_is_lost_fails_with_the_cause() {
+fn a_run_needs_nothing_of_the_data_bucket_but_its_sources_files() {
     let cluster = forgetful();
+    cluster.ok("run first.sql --into t");
     cluster.node("worker-1").kill();
-    cluster.ok("run first.sql --into t --id r --detach");
+    cluster.ok("run second.sql --into t --id r --detach");
     let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
-    let objects: Vec<_> = cluster.block_on(store.list(None).try_collect()).unwrap();
-    for listing in objects.iter().filter(|it| it.location.as_ref().contains("/listings/")) {
-        cluster.block_on(store.delete(&listing.location)).unwrap();
+    let source = cluster.json::<TableDetail>("table numbers").summary.pin;
+    let beside = layout::table(source.id).into();
+    let beside: Vec<_> = cluster.block_on(store.list(Some(&beside)).try_collect()).unwrap();
+    assert_eq!(beside, [], "these could be lost or damaged");
+
+    // What an older release stored there has since lost the files, and then its end.
+    let listing = layout::listing(source.id, source.version).into();
+    for (damaged, run) in [(r#"{"covered":[],"files":[]}"#, "wait r"), ("{", "redo r")] {
+        cluster.block_on(store.put(&listing, damaged.into())).unwrap();
+        NODES.iter().for_each(|name| cluster.node(name).kill());
+        NODES.iter().for_each(|name| cluster.node(name).start());
+        cluster.until_whole();
+        cluster.ok(run);
+        assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2));
     }
-    NODES.iter().for_each(|name| cluster.node(name).kill());
-    NODES.iter().for_each(|name| cluster.node(name).start());
-
-    let failed = cluster.run("wait r --json").exits(1).says("the list of the files of `numbers`");
-    assert_eq!(failed.json::<RunStatus>().counts.failed, 3);
-
-    // A submit stores the listing again.
-    cluster.ok("run second.sql --into other");
-    cluster.ok("resume r");
-    cluster.ok("wait r");
-    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
 }
 
 #[test]

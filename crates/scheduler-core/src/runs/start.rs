@@ -73,7 +73,7 @@ impl Scheduler {
                 continue;
             };
             let cause = format!(
-                "the store has lost the list of the files of `{}` that this run pinned; \
+                "the catalog has lost the list of the files of `{}` that this run pinned; \
                  submit the function again",
                 pin.name
             );

@@ -36,6 +36,9 @@ pub(crate) struct Inputs {
     versions: Vec<Version>,
     pub splitting: Splitting,
     sources: Vec<Arc<Source>>,
+    /// Releases before 0.3.0 took files that begin in one block in the order of their keys. Their
+    /// runs keep it, or the spans that they have recorded would stand for other rows.
+    is_by_key: bool,
 }
 
 impl Sources {
@@ -49,7 +52,8 @@ impl Sources {
             });
         }
         let sources = versions.iter().map(|key| self.0[key].clone()).collect::<Option<_>>()?;
-        Some(Inputs { versions, splitting: function.splitting, sources })
+        let is_by_key = function.meaning == 0;
+        Some(Inputs { versions, splitting: function.splitting, sources, is_by_key })
     }
 
     pub fn arrived(&mut self, table: TableId, version: TableVersion, listing: Arc<Listing>) {
@@ -76,7 +80,6 @@ fn is_wide(file: &SourceFile) -> bool {
 }
 
 impl Source {
-    /// In the listing's order, which defines positions.
     fn files(&self, bundle: BundleId) -> impl Iterator<Item = &SourceFile> {
         let (files, blocks) = (&self.listing.files, bundle.blocks());
         let earliest = blocks.start.saturating_sub(WIDE_BLOCKS);
@@ -93,8 +96,16 @@ impl Inputs {
         self.sources.iter().flat_map(move |source| source.files(bundle))
     }
 
+    /// In the order that defines positions.
     pub fn files(&self, bundle: BundleId) -> Vec<Vec<SourceFile>> {
-        self.sources.iter().map(|source| source.files(bundle).cloned().collect()).collect()
+        let in_order = |source: &Arc<Source>| {
+            let mut files = source.files(bundle).cloned().collect_vec();
+            if self.is_by_key {
+                files.sort_by(|a, b| (a.blocks.start, &a.key).cmp(&(b.blocks.start, &b.key)));
+            }
+            files
+        };
+        self.sources.iter().map(in_order).collect()
     }
 
     /// Whether both read the very same files for this bundle, whatever else their versions hold.
@@ -102,7 +113,7 @@ impl Inputs {
         let same = |(ours, theirs): (&Arc<Source>, &Arc<Source>)| {
             Arc::ptr_eq(ours, theirs) || ours.files(bundle).eq(theirs.files(bundle))
         };
-        self.sources.len() == other.sources.len()
+        (self.sources.len(), self.is_by_key) == (other.sources.len(), other.is_by_key)
             && self.sources.iter().zip(&other.sources).all(same)
     }
 

@@ -69,7 +69,7 @@ impl Ask {
 }
 
 impl World {
-    pub(super) fn listing(&self) -> Listing {
+    pub fn listing(&self) -> Listing {
         let file = |(bundle, rows): (u64, &u64)| SourceFile {
             bucket: "chain".into(),
             key: format!("logs/{bundle}.parquet"),
@@ -82,7 +82,7 @@ impl World {
         };
         Listing {
             covered: (0..self.rows.len() as u64).map(BundleId).collect(),
-            files: (0..).zip(&self.rows).map(file).collect(),
+            files: (0..).zip(&self.rows).map(file).chain(self.more_files.clone()).collect(),
             ..Listing::default()
         }
     }

@@ -15,6 +15,7 @@ use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::{Commit, Request, RequestBody};
 use rebundle_model::job::Manifest;
 use rebundle_model::state::{Change, Record, Ticket};
+use rebundle_model::table::SourceFile;
 use rebundle_model::time::Now;
 use rebundle_model::worker_link::{Task, ToWorker};
 use rebundle_model::{Epoch, Problem, Tick, UnixMillis, WorkerId};
@@ -67,6 +68,8 @@ pub struct World {
     pub is_missing: Box<dyn Fn(&str) -> bool>,
     pub lookups_fail: bool,
     pub listing_is_gone: bool,
+    /// Listed after the others, as if `logs` had them.
+    pub more_files: Vec<SourceFile>,
     pub leases: Vec<(u64, Task)>,
     pub alarms: Vec<String>,
     /// Wraps each step of the scheduler, so that a benchmark can time it.
@@ -104,6 +107,7 @@ impl World {
             is_missing: Box::new(|_| false),
             lookups_fail: false,
             listing_is_gone: false,
+            more_files: Vec::new(),
             leases: Vec::new(),
             alarms: Vec::new(),
             around_step: Box::new(|step| step()),
