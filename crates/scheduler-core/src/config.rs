@@ -57,6 +57,7 @@ pub enum Sabotage {
     NoHoldBack,
     GuardLostOnRecovery,
     SealWithoutDigestedRows,
+    AcknowledgeRewriteEarly,
 }
 
 /// Whether this scheduler was told to make that mistake. Constant `false` in a normal build.

@@ -121,6 +121,8 @@ impl<'s> World<'s> {
 
     /// One pass expires versions, and only a later one can delete their files.
     fn collect_everything(&mut self) -> Verdict {
+        // Some land after their file was collected and its run closed. Only a later sweep finds those.
+        self.until("every late copy to land", |world| world.env.bucket.late_copies == 0)?;
         let pass_ms = self.env.scenario.collect_ms + 2000;
         for _ in 0..4 {
             self.env.skipped_ms += LONG_TIME_MS;
@@ -204,6 +206,7 @@ impl<'s> World<'s> {
                     env.post(0, scheduler, scheduler::Input::Stray(reply));
                 }
             }
+            Event::LateCopy(key, rows) => env.land_late_copy(key, *rows),
             Event::Try(deed) => env.try_deed(deed),
             Event::Look => {
                 let wait = env.dice.spread(50..=3000) * (1 + env.scenario.bundles / 200);

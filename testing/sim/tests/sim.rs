@@ -140,6 +140,11 @@ fn sealing_a_changed_bundle_without_its_digested_rows_is_caught() {
 }
 
 #[test]
+fn acknowledging_a_changed_bundles_files_before_they_are_recorded_is_caught() {
+    assert_breaks(Promise::Rule3, in_scheduler(scheduler::Sabotage::AcknowledgeRewriteEarly));
+}
+
+#[test]
 fn holding_nothing_back_is_caught() {
     assert_breaks(Promise::Shrink, in_scheduler(scheduler::Sabotage::NoHoldBack));
 }

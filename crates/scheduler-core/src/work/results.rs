@@ -33,6 +33,13 @@ impl Scheduler {
             run.record.fitness.note_result(worker);
         }
         let acknowledge = Then::Acknowledge(worker, result.attempt.clone(), result.span.start);
+        if sabotaged!(self.config, AcknowledgeRewriteEarly) {
+            let id = &result.attempt.job;
+            let working = self.runs.get(&id.run).and_then(|run| run.working(id));
+            if working.is_some_and(|it| it.must_write) {
+                self.acknowledge(worker, result.attempt.clone(), result.span.start);
+            }
+        }
         self.judge(result);
         // An ignored result waits too: it may be a copy of one that is not durable yet.
         self.out.when_durable(acknowledge);

@@ -1,6 +1,6 @@
 //! The data bucket. A file holds no bytes, only a statement of which rows it would hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rebundle_catalog_core::Sighting;
@@ -8,7 +8,7 @@ use rebundle_model::job::DataFile;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{AttemptId, Span, TableId, layout};
 
-use super::Env;
+use super::{Env, Event};
 use crate::coverage::Seen;
 use crate::function::Behaviour;
 use crate::oracle::Verdict;
@@ -37,8 +37,9 @@ pub enum Object {
 pub struct Bucket {
     pub objects: BTreeMap<String, Object>,
     pub down_until: u64,
-    /// Second copies of uploads that are still on their way, and when each arrives.
-    late_copies: Vec<(u64, String, Rows)>,
+    /// Second copies of uploads that are still on their way.
+    pub late_copies: u64,
+    collected: BTreeSet<String>,
 }
 
 impl Bucket {
@@ -49,16 +50,15 @@ impl Bucket {
 }
 
 impl Env<'_> {
-    /// Each creates its file only if there is none, as after it has been collected.
-    pub fn deliver_late_copies(&mut self) {
-        // Weeks may pass after the storm, which no request outlives.
-        let now = if self.is_stormy() { self.now } else { u64::MAX };
-        let due: Vec<_> = self.bucket.late_copies.extract_if(.., |(at, ..)| *at <= now).collect();
-        for (_, key, rows) in due {
-            if !self.bucket.objects.contains_key(&key) {
-                self.hit(Seen::LateCopyRecreatedFile);
-                self.bucket.objects.insert(key, Object::Rows(rows));
+    /// It creates its file only if there is none, as after it has been collected.
+    pub fn land_late_copy(&mut self, key: String, rows: Rows) {
+        self.bucket.late_copies -= 1;
+        if !self.bucket.objects.contains_key(&key) {
+            self.hit(Seen::LateCopyRecreatedFile);
+            if self.bucket.collected.contains(&key) {
+                self.hit(Seen::LateCopyOutlivedCollection);
             }
+            self.bucket.objects.insert(key, Object::Rows(rows));
         }
     }
 
@@ -81,8 +81,9 @@ impl Env<'_> {
             blocks: rows.attempt.job.bundle.blocks(),
         };
         if self.dice.chance(self.rates.store_error) {
-            let arrives = self.now + self.dice.spread(100..=30_000);
-            self.bucket.late_copies.push((arrives, key.clone(), rows.clone()));
+            let wait = self.dice.spread(100..=30_000);
+            self.bucket.late_copies += 1;
+            self.after(wait, Event::LateCopy(key.clone(), Box::new(rows.clone())));
         }
         let is_acknowledged = self.bucket_answers();
         let object = if !is_acknowledged {
@@ -140,6 +141,7 @@ impl Env<'_> {
     pub fn delete(&mut self, key: &str) -> Verdict {
         self.note(format_args!("    deleted {key}"));
         self.bucket.objects.remove(key);
+        self.bucket.collected.insert(key.into());
         self.oracle.deleted(self.true_wall(), key)
     }
 }

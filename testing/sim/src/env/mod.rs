@@ -22,7 +22,7 @@ use crate::nodes::Input;
 use crate::oracle::Oracle;
 use crate::scenario::{Rates, Scenario};
 use crate::users::Users;
-use bucket::Bucket;
+use bucket::{Bucket, Rows};
 use network::Network;
 use state::StateStore;
 
@@ -65,6 +65,8 @@ pub enum Event {
         to: Pid,
         reply: Reply,
     },
+    /// The second copy of a hedged upload reaches the bucket.
+    LateCopy(String, Box<Rows>),
     /// A user tries this deed, unless it has been answered.
     Try(usize),
     /// A user looks at the runs and the tables.

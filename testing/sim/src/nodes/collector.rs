@@ -25,7 +25,6 @@ const READABLE: &str = "the records can be read";
 
 /// Returns what to tell the core.
 pub fn take(env: &mut Env, pid: Pid, step: Step) -> Verdict<Vec<Command>> {
-    env.deliver_late_copies();
     let config = env.scenario.catalog;
     let records = env.catalog_state.seen_by(pid);
     match step {

@@ -18,7 +18,7 @@ use crate::env::network::{Link, Message};
 use crate::env::state::scan;
 use crate::env::{Env, Pid, Role};
 use crate::nodes;
-use crate::oracle::{Promise, Verdict, ensure};
+use crate::oracle::{Digested, Promise, Verdict, ensure};
 use crate::scenario::Deed;
 
 #[derive(Debug)]
@@ -41,6 +41,7 @@ pub struct Server {
     pub(super) turns: BTreeMap<RunId, VecDeque<Try>>,
     catalog: Option<Link>,
     durable: Ticket,
+    digested: Digested,
 }
 
 const INTACT: &str = "the records are intact";
@@ -57,9 +58,10 @@ impl Server {
         let core = Scheduler::recover(config, state.epoch, env.clock(pid), records).expect(INTACT);
 
         env.post(1, pid, nodes::Input::Dial);
+        let digested = Digested::recovered(&env.oracle, &env.scheduler_state.records);
         let (calls, turns, durable) = Default::default();
         let mut server =
-            Self { pid, core, inbox: Vec::new(), calls, turns, catalog: None, durable };
+            Self { pid, core, inbox: Vec::new(), calls, turns, catalog: None, durable, digested };
         server.step(env)?;
         server.show(env)?;
         Ok((pid, server))
@@ -87,6 +89,7 @@ impl Server {
                 self.inbox.push(Event::FromCatalog(reply));
             }
             nodes::Input::Received(Link(link), Message::ToScheduler(message)) => {
+                self.digested.hear(&message);
                 self.inbox.push(Event::FromWorker { link: LinkId(link), message });
             }
             other => unreachable!("a scheduler got {other:?}"),
@@ -157,11 +160,15 @@ impl Server {
             Action::ToWorker { link: LinkId(link), message } => {
                 let durable = holds_term.then_some(&env.scheduler_state.records);
                 match &message {
-                    ToWorker::Lease(task) => env.oracle.leased(task, durable)?,
+                    ToWorker::Lease(task) => {
+                        self.digested.leased(task.id);
+                        env.oracle.leased(task, durable)?;
+                    }
                     ToWorker::Ack { attempt, start } => env.oracle.acknowledged(
                         attempt,
                         *start,
                         env.scheduler_state.seen_by(self.pid),
+                        &self.digested,
                     )?,
                     _ => {}
                 }

@@ -6,11 +6,10 @@ use rebundle_model::catalog_link::{
     RequestBody,
 };
 use rebundle_model::job::{Manifest, Outcome};
-use rebundle_model::worker_link::{SpanResult, Task};
-use rebundle_model::{AttemptId, JobId, RunId, Span, TaskId};
+use rebundle_model::worker_link::Task;
+use rebundle_model::{JobId, RunId, Span, TaskId};
 use rebundle_scheduler_core::stored;
 use serde::Deserialize;
-use serde_json::Value;
 
 use super::{Oracle, Promise, Verdict, ensure};
 use crate::coverage::Seen;
@@ -48,29 +47,6 @@ impl Oracle {
                 ensure!(!is_over, Promise::Rule7, "{job} was leased after its run was stopped");
             }
         }
-        Ok(())
-    }
-
-    pub fn reported(&mut self, result: &SpanResult) {
-        self.results.insert((result.attempt.clone(), result.span.start), result.span);
-        if result.files.is_empty() && result.digest.is_some_and(|digest| digest.rows > 0) {
-            self.fileless.insert((result.attempt.task, result.attempt.job.clone(), result.span));
-        }
-    }
-
-    /// A worker forgets a result that is acknowledged, so it or a rival must be durable.
-    pub fn acknowledged(&self, attempt: &AttemptId, start: u64, durable: &Records) -> Verdict {
-        let (span, job) = (self.results[&(attempt.clone(), start)], &attempt.job);
-        let told = &self.told[&job.run];
-        let may_have_stopped = told.cancels + told.resumes > 0 || self.cannot_finish(&job.run);
-        let is_kept = |kept: Vec<(_, Span)>| kept.iter().any(|(_, kept)| overlap(*kept, span));
-        let may_be_dropped =
-            (self.fileless.iter()).any(|(_, of, its)| of == job && overlap(*its, span));
-        ensure!(
-            may_have_stopped || may_be_dropped || stored_results(durable, job).is_none_or(is_kept),
-            Promise::Rule3,
-            "{span} of {job} was acknowledged before it was durable"
-        );
         Ok(())
     }
 
@@ -195,22 +171,42 @@ impl Oracle {
     }
 }
 
-fn overlap(a: Span, b: Span) -> bool {
+pub(super) fn overlap(a: Span, b: Span) -> bool {
     a.start < b.end && b.start < a.end
 }
 
 /// The accepted results in a job's stored record. None once that has moved past this job's work.
-fn stored_results(durable: &Records, job: &JobId) -> Option<Vec<(TaskId, Span)>> {
+pub(super) fn stored_results(durable: &Records, job: &JobId) -> Option<Vec<(TaskId, Span)>> {
     let [_, key] = stored::bundle_keys(&job.run, job.bundle);
     let Some(record) = durable.get(&key) else { return Some(Vec::new()) };
-    let record: Value = serde_json::from_slice(record).expect("the scheduler's records are JSON");
-    if record["generation"].as_u64() < Some(job.generation.into()) {
+    let StoredJob { generation, stage } =
+        serde_json::from_slice(record).expect("it is a job's record");
+    if generation < job.generation {
         return Some(Vec::new());
     }
-    let accepted = record["stage"]["working"]["accepted"].as_array();
-    let span = |result: &Value| {
-        let task = TaskId::deserialize(&result["task"]).expect("a result has a task");
-        (task, Span::deserialize(&result["span"]).expect("a result has a span"))
-    };
-    Some(accepted.filter(|_| record["generation"] == job.generation)?.iter().map(span).collect())
+    let accepted = stage.working.filter(|_| generation == job.generation)?.accepted;
+    Some(accepted.into_iter().map(|result| (result.task, result.span)).collect())
+}
+
+/// As much of the scheduler's record as is checked here.
+#[derive(Deserialize)]
+struct StoredJob {
+    generation: u8,
+    stage: Stage,
+}
+
+#[derive(Deserialize)]
+struct Stage {
+    working: Option<Working>,
+}
+
+#[derive(Deserialize)]
+struct Working {
+    accepted: Vec<Accepted>,
+}
+
+#[derive(Deserialize)]
+struct Accepted {
+    task: TaskId,
+    span: Span,
 }

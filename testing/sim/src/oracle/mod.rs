@@ -4,6 +4,7 @@
 //! Everything else is held against that account: each message as it leaves, each answer to a user,
 //! each upload and each delete.
 
+mod acks;
 mod answers;
 mod files;
 mod history;
@@ -23,10 +24,9 @@ use rebundle_model::api::runs::BundleState;
 use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId};
 use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::{Listing, TablePin, TableVersion};
-use rebundle_model::{
-    AttemptId, BundleId, JobId, RunId, RunSeq, Span, TableId, TaskId, UnixMillis,
-};
+use rebundle_model::{BundleId, JobId, RunId, RunSeq, Span, TableId, TaskId, UnixMillis};
 
+pub use self::acks::Digested;
 use crate::coverage::Coverage;
 use crate::function::Behaviour;
 use crate::scenario::{Body, Scenario};
@@ -128,7 +128,8 @@ pub struct Oracle {
     tasks: BTreeSet<TaskId>,
 
     // What slots and the bucket have seen.
-    results: BTreeMap<(AttemptId, u64), Span>,
+    /// Each job's, by task and start.
+    results: BTreeMap<JobId, BTreeMap<(TaskId, u64), Span>>,
     /// Results whose rows were only digested. They are dropped if the bundle has changed.
     fileless: BTreeSet<(TaskId, JobId, Span)>,
     uploads: BTreeSet<String>,
