@@ -16,7 +16,7 @@ const ROWS: usize = 3000;
 const TYPES: [&str; 9] =
     ["address", "uint256", "int256", "uint160", "int24", "uint48", "bool", "bytes32", "bytes4"];
 /// `_` stands for a decoding, `@` for another, and `LOGS` for the source.
-const QUERIES: [&str; 11] = [
+const QUERIES: [&str; 12] = [
     "SELECT block_number, address, e.a AS a, e.b AS b, e.c AS c, e.d AS d \
      FROM (SELECT *, _ AS e FROM LOGS) WHERE e IS NOT NULL",
     "SELECT block_number, topic0, data, e.a AS a, e.c AS c FROM (SELECT *, _ AS e FROM LOGS)",
@@ -36,6 +36,8 @@ const QUERIES: [&str; 11] = [
     "SELECT block_number, e.a = e.a AS same, e.v <> f.v AS other, address IN (CONTRACT1, CONTRACT2) AS known, \
      address NOT IN (CONTRACT1, NULL) AS never, CONTRACT2 <> address AS rest, topic1 = topic3 AS t \
      FROM (SELECT *, _ AS e, @ AS f FROM LOGS)",
+    "SELECT block_number, hex(address) AS a, e.v AS v FROM (SELECT *, _ AS e FROM LOGS) \
+     WHERE e IS NOT NULL AND hex(address) IN ('HEX1', 'HEX2')",
 ];
 
 struct Event {
@@ -150,6 +152,8 @@ fn routed_functions_alone_and_together_equal_the_general_path() {
             (query.replace(" _ ", &format!(" {} ", decode())).replace('@', &decode()))
                 .replace("CONTRACT1", &contract(1))
                 .replace("CONTRACT2", &contract(2))
+                .replace("HEX1", &format!("0x{}", hex(&[1; 20])))
+                .replace("HEX2", &format!("0x{}", hex(&[2; 20])))
         });
         let runs =
             texts.each_ref().map(|text| slot.submit(&text.replace("LOGS", "logs"), &[&logs]));

@@ -111,9 +111,9 @@ fn query_and_the_check_answer_deep_sql_or_name_the_limit() {
 
     let step =
         |n| format!(", a{} as (select * from a{n} where n >= -{n} limit {})", n + 1, 900 - n);
-    let steps = (0..200).map(step).collect::<String>();
+    let steps = (0..600).map(step).collect::<String>();
     let count = format!(
-        "query 'with a0 as (from numbers){steps} select count(*) > 0 as x from a200' --csv"
+        "query 'with a0 as (from numbers){steps} select count(*) > 0 as x from a600' --csv"
     );
     assert_eq!(cluster.ok(&count).stdout, "x\ntrue\n");
 }
