@@ -15,7 +15,7 @@ use crate::iceberg_readers::request;
 use crate::reading::file_of;
 use crate::with_numbers;
 
-fn with_analysts(options: &str) -> Cluster {
+pub fn with_analysts(options: &str) -> Cluster {
     let cluster = with_numbers(options, 2);
     cluster.ok("run double.sql --into t --id first");
     cluster.ok("user add ann --write 'ann_*'");
@@ -23,17 +23,17 @@ fn with_analysts(options: &str) -> Cluster {
     cluster
 }
 
-fn read_json(cluster: &Cluster, file: &str) -> Connection {
+pub fn read_json(cluster: &Cluster, file: &str) -> Connection {
     serde_json::from_slice(&fs::read(cluster.path(file)).unwrap()).unwrap()
 }
 
-fn read(cluster: &Cluster, keys: &StoreAccess) -> object_store::Result<usize> {
+pub fn read(cluster: &Cluster, keys: &StoreAccess) -> object_store::Result<usize> {
     let (store, file) = (rebundle_s3::connect(keys).unwrap(), file_of(cluster, "first.0.0"));
     cluster.block_on(async { Ok(store.get(&file).await?.bytes().await?.len()) })
 }
 
 #[track_caller]
-fn is_refused<T>(outcome: object_store::Result<T>) -> bool {
+pub fn is_refused<T>(outcome: object_store::Result<T>) -> bool {
     match outcome {
         Ok(_) => false,
         Err(Error::PermissionDenied { .. }) => true,

@@ -1,0 +1,34 @@
+use std::fs;
+
+use rebundle_testkit::copy_folder;
+
+use crate::revocation::{is_refused, read, read_json, with_analysts};
+use crate::with_numbers;
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn both_buckets_going_back_together_is_noticed() {
+    let mut cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into t");
+    cluster.kill();
+    let (store, backup) = (cluster.path("cluster/store"), cluster.path("backup"));
+    copy_folder(&store, &backup);
+    cluster.up("");
+    cluster.ok("run triple.sql --into t");
+    let confirmed = cluster.numbers("t");
+    cluster.kill();
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(&backup, &store).unwrap();
+    cluster.up("");
+    assert_eq!(cluster.numbers("t"), confirmed, "known issue: the older rows are served");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn revoking_a_direct_analyst_ends_her_reads() {
+    let cluster = with_analysts("");
+    cluster.ok("user add spark --direct");
+    let keys = read_json(&cluster, "spark.json").store;
+    cluster.ok("user revoke spark");
+    assert!(is_refused(read(&cluster, &keys)), "known issue: the shared key still reads");
+}
