@@ -4,17 +4,21 @@
 //! So its contents are flushed into a table, after which no successor reads the log that far back.
 //! Until then, no write is reported and no read returns.
 
+use object_store::path::Path;
+use parking_lot::Mutex;
 use slatedb::config::{FlushOptions, FlushType};
 use slatedb::{Db, Error};
 use tokio::sync::watch;
 
 use super::VERSION_KEY;
 
-/// Both are numbers of log objects.
 #[derive(Debug, Default)]
 pub(super) struct Doubts {
+    /// These two are numbers of log objects.
     raised: watch::Sender<u64>,
     settled: watch::Sender<u64>,
+    /// The last log object or manifest that was acknowledged, which nothing collects yet.
+    pub last_stored: Mutex<Option<Path>>,
 }
 
 impl Doubts {

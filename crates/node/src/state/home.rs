@@ -24,6 +24,7 @@ use super::clock::Clock;
 use super::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
 use super::doubts::{self, Doubts};
 use super::lease::{LeaderLease, Sighting};
+use super::log::Log;
 use super::migrate::Stamp;
 use super::objects::Objects;
 use super::read::Reader;
@@ -117,10 +118,11 @@ impl Home {
             return Err(Setback::Ended(Ended::Deposed("it did not get the lease".into())));
         };
         // A takeover that is abandoned at any point must stop renewing.
-        let keeper = AbortOnDropHandle::new(tokio::spawn(held.keep(term.clone())));
+        let doubts = Arc::<Doubts>::default();
+        let keeper = AbortOnDropHandle::new(tokio::spawn(held.keep(term.clone(), doubts.clone())));
         let excludes = Bucket::of_state(&*self.store).still_excludes().await;
         excludes.map_err(|halt| Setback::Ended(Ended::Halted(halt)))?;
-        let state = self.open(epoch, &term).await?;
+        let state = self.open(epoch, &term, doubts).await?;
         keeper.detach();
         Ok(state)
     }
@@ -132,11 +134,16 @@ impl Home {
         }
     }
 
-    async fn open(&self, last_epoch: u64, term: &Term) -> Result<State, Setback> {
+    async fn open(
+        &self,
+        last_epoch: u64,
+        term: &Term,
+        doubts: Arc<Doubts>,
+    ) -> Result<State, Setback> {
         // Compaction starts as the state opens, so the clock must be set for it by then.
         let (clock, admin) = (Arc::new(Clock::default()), self.admin());
-        clock.pass_files(&admin).await?;
-        let doubts = Arc::default();
+        let log = Log { store: self.store.clone(), db_path: self.db_path() };
+        tokio::try_join!(clock.pass_files(&admin), log.check(&admin))?;
         let db = self.builder(&doubts).with_system_clock(clock.clone());
         let db = Arc::new(db.with_expected_epoch(last_epoch).build().await?);
         let last_write = async {
@@ -179,6 +186,7 @@ impl Home {
             term.clone(),
             progress.clone(),
             doubts.clone(),
+            log,
             batches,
         ));
         let guard = Arc::new(Guard {

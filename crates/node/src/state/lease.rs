@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
+use super::doubts::Doubts;
 use super::probe::Probe;
 use super::{Ended, Term, home};
 use crate::Halt;
@@ -39,7 +40,8 @@ const LOST_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
-    /// Every write is conditional and adds one, so a lower serial means that writes were lost.
+    /// Every write adds one. A lower serial means that the store has lost writes, or has let a late
+    /// copy pass its condition.
     serial: u64,
     holder: Option<Holder>,
 }
@@ -119,7 +121,9 @@ impl LeaderLease {
                 }
                 continue;
             }
-            let Some(holder) = &seen.record.holder else { return Ok(seen) };
+            let Some(holder) = &seen.record.holder else {
+                return self.setback(&seen).map_or(Ok(seen), |it| Err(Halt::gone_back(it)));
+            };
             let same = last.replace(seen.record.serial) == Some(seen.record.serial);
             unchanged = if same { unchanged + 1 } else { 0 };
             probing.take_if(|probe| probe.url() != holder.url);
@@ -132,6 +136,10 @@ impl LeaderLease {
             let is_gone = holder.url == own_url || probe.is_refused;
             let is_frozen = probe.silent_polls.min(Some(unchanged)) >= Some(POLLS_IF_FROZEN);
             if is_gone || is_frozen || unchanged >= POLLS_IF_SILENT {
+                // A holder that found nothing else amiss would have raised the serial again.
+                if let Some(evidence) = self.setback(&seen) {
+                    return Err(Halt::gone_back(evidence));
+                }
                 tracing::info!(
                     from = holder.url,
                     "the active {} is silent; taking over",
@@ -158,12 +166,14 @@ impl LeaderLease {
             lease: self.clone(),
             holder,
             seen,
+            stored_by_then: None,
         })
     }
 
     /// None if the write lost, failed, or has an unknown fate.
     async fn replace(&mut self, old: &Sighting, holder: &Holder) -> Option<Sighting> {
-        let record = Record { serial: old.record.serial + 1, holder: Some(holder.clone()) };
+        let serial = old.record.serial.max(self.highest_serial) + 1;
+        let record = Record { serial, holder: Some(holder.clone()) };
         let generation = old.generation + u64::from(old.version.is_none());
         let condition = old.version.clone().map_or(PutMode::Create, PutMode::Update);
         match self
@@ -181,6 +191,14 @@ impl LeaderLease {
                 None
             }
         }
+    }
+
+    /// Says how, if the lease is older than one that was stored.
+    fn setback(&self, seen: &Sighting) -> Option<String> {
+        let (highest, now) = (self.highest_serial, seen.record.serial);
+        (seen.version.is_some() && now < highest).then(|| {
+            format!("the {}'s lease was at write {highest} and is now at {now}", self.role)
+        })
     }
 
     /// Moves to the newest generation, and says whether that is another. None when the store
@@ -227,12 +245,6 @@ impl LeaderLease {
                 "stop this role's nodes and replace its contents with {\"serial\": 0}",
             )
         })?;
-        if record.serial < self.highest_serial {
-            return Err(Halt::gone_back(format_args!(
-                "the {}'s lease was at write {} and is now at {}",
-                self.role, self.highest_serial, record.serial
-            )));
-        }
         // What was read may be a write that is cut off, and that the store goes on to undo.
         self.highest_serial = self.highest_serial.max(record.serial.saturating_sub(1));
         Ok(Some(Sighting { generation: self.generation, record, version: Some(version) }))
@@ -243,22 +255,24 @@ pub(super) struct Held {
     lease: LeaderLease,
     holder: Holder,
     seen: Sighting,
+    /// An object that the state had at the last renewal.
+    stored_by_then: Option<Path>,
 }
 
 impl Held {
     /// Renews for as long as the term lasts, and ends it if another process claims the lease.
-    pub async fn keep(mut self, term: Term) {
+    pub async fn keep(mut self, term: Term, doubts: Arc<Doubts>) {
         tokio::select! {
             _ = term.over() => {}
-            reason = self.renew_until_lost() => term.end(reason),
+            reason = self.renew_until_lost(&doubts) => term.end(reason),
         }
     }
 
-    async fn renew_until_lost(&mut self) -> Ended {
+    async fn renew_until_lost(&mut self, doubts: &Doubts) -> Ended {
         let mut patience = FIRST_RENEWAL_TIMEOUT;
         sleep(RENEW_EVERY).await;
         loop {
-            match timeout(patience, self.renew()).await {
+            match timeout(patience, self.renew(doubts)).await {
                 Ok(Err(ended)) => return ended,
                 Ok(Ok(())) => {
                     patience = FIRST_RENEWAL_TIMEOUT;
@@ -270,12 +284,25 @@ impl Held {
         }
     }
 
-    async fn renew(&mut self) -> Result<(), Ended> {
-        let seen = match self.lease.replace(&self.seen, &self.holder).await {
-            Some(seen) => Some(seen),
-            None => self.lease.look().await.map_err(Ended::Halted)?,
-        };
-        let Some(seen) = seen else { return Ok(()) };
+    async fn renew(&mut self, doubts: &Doubts) -> Result<(), Ended> {
+        let last_stored = doubts.last_stored.lock().clone();
+        if let Some(seen) = self.lease.replace(&self.seen, &self.holder).await {
+            (self.seen, self.stored_by_then) = (seen, last_stored);
+            return Ok(());
+        }
+        let Some(seen) = self.lease.look().await.map_err(Ended::Halted)? else { return Ok(()) };
+        if let Some(evidence) = self.lease.setback(&seen) {
+            for path in self.stored_by_then.iter().chain(&last_stored) {
+                match rebundle_s3::is_listed(&*self.lease.store, path).await {
+                    Ok(true) => {}
+                    Ok(false) => return Err(Ended::Halted(Halt::gone_back(evidence))),
+                    Err(_) => return Ok(()),
+                }
+            }
+            // Only the lease has gone back, and the next renewal mends it.
+            self.seen = seen;
+            return Ok(());
+        }
         match &seen.record.holder {
             Some(other) if *other != self.holder => {
                 Err(Ended::Deposed(format!("{} has taken over", other.url)))
@@ -303,6 +330,6 @@ mod tests {
         let vacancy = lease.wait_for_vacancy("here").await.unwrap();
         let mut held = lease.claim(vacancy, Uuid::nil(), "here").await.unwrap();
         lease.create().await.unwrap();
-        assert!(held.renew().await.is_ok());
+        assert!(held.renew(&Doubts::default()).await.is_ok());
     }
 }

@@ -15,6 +15,7 @@ mod damage;
 mod doubts;
 mod home;
 mod lease;
+mod log;
 mod migrate;
 mod objects;
 mod probe;

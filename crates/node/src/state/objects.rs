@@ -129,7 +129,7 @@ impl Objects {
         let mut next = path.clone();
         loop {
             match create_marked(&*self.store, &next, body.clone(), mark.clone()).await? {
-                Creation::Stored(stored) => return Ok(stored),
+                Creation::Stored(stored) => return Ok(self.note(&next, stored)),
                 Creation::Taken if next == *path => return Err(taken(path)),
                 // It was built on ours, and may not have been acknowledged either.
                 Creation::Taken => body = self.store.get(&next).await?.bytes().await?.into(),
@@ -151,7 +151,7 @@ impl Objects {
     ) -> Result<PutResult> {
         let is_fence = body.content_length() == 0;
         match create_marked(&*self.store, path, body, mark).await? {
-            Creation::Stored(stored) => Ok(stored),
+            Creation::Stored(stored) => Ok(self.note(path, stored)),
             Creation::Unsure if !is_fence => {
                 tracing::warn!(%path, "the store did not acknowledge a write; flushing the state");
                 self.doubts.raise(number);
@@ -159,6 +159,11 @@ impl Objects {
             }
             Creation::Taken | Creation::Unsure => Err(taken(path)),
         }
+    }
+
+    fn note(&self, path: &Path, stored: PutResult) -> PutResult {
+        *self.doubts.last_stored.lock() = Some(path.clone());
+        stored
     }
 
     fn boundary(&self, path: &Path) -> Register<'_> {

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::anchor::Marks;
 use super::doubts::Doubts;
+use super::log::Log;
 use super::migrate::Stamp;
 use super::{Ended, Term, VERSION_KEY, stored_key, term_key};
 
@@ -53,6 +54,7 @@ pub(super) async fn run(
     term: Term,
     progress: Arc<Progress>,
     doubts: Arc<Doubts>,
+    log: Log,
     mut queue: mpsc::UnboundedReceiver<Batch>,
 ) {
     let flush_due = Notify::new();
@@ -61,7 +63,7 @@ pub(super) async fn run(
     let mut waiting = Vec::new();
     let work = async {
         tokio::select! {
-            outcome = write_groups(&db, &term, &progress, &doubts, &mut queue, &mut waiting, &flush_due) => outcome,
+            outcome = write_groups(&db, &term, &progress, (&doubts, &log), &mut queue, &mut waiting, &flush_due) => outcome,
             outcome = flush_when_due(&db, &flush_due) => outcome,
             // A database that closed by itself, as when fenced, says why on the next call.
             () = async { drop(status.wait_for(|it| it.close_reason.is_some()).await) } => {
@@ -86,7 +88,7 @@ async fn write_groups(
     db: &Db,
     term: &Term,
     progress: &Progress,
-    doubts: &Doubts,
+    (doubts, log): (&Doubts, &Log),
     queue: &mut mpsc::UnboundedReceiver<Batch>,
     waiting: &mut Vec<oneshot::Sender<()>>,
     flush_due: &Notify,
@@ -120,6 +122,7 @@ async fn write_groups(
         db.flush().await?;
         written.await_durable().await?;
         doubts.settle(db).await?;
+        log.is_still_ours(db).await?;
         if let Some(marks) = marks {
             marks.make(term).await;
         }

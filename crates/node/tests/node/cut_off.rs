@@ -184,3 +184,21 @@ async fn a_register_refuses_a_writer_whose_number_has_been_pruned() {
     assert!(register.write(&stale, "stale".into()).await.unwrap().is_none());
     assert_eq!(register.read().await.unwrap().value.unwrap(), "new");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_writer_acknowledges_nothing_even_if_the_store_lets_it_past_the_fence() {
+    let world = World::new().await;
+    let (store, old) = world.active("a").await;
+    old.confirm().await.unwrap();
+    store.set(Fault::HANG);
+    let (before, commit) = (world.paths("/wal/").await, old.commit(vec![put("k", 1)]));
+    let (_, _new) = world.active("b").await;
+    for fence in world.paths("/wal/").await.iter().filter(|path| !before.contains(path)) {
+        world.0.delete(fence).await.unwrap();
+    }
+    store.set(Fault::HangExcept("/wal/"));
+    let mut commit = Box::pin(commit);
+    assert!(timeout(Duration::from_secs(5), &mut commit).await.is_err());
+    store.set(Fault::None);
+    assert!(commit.await.is_err());
+}

@@ -223,3 +223,26 @@ async fn a_deposed_process_does_not_take_its_successors_tidying_for_damage() {
     assert!(!old.ended().await.is::<Halt>());
     assert_eq!(new.scan("old/").await.unwrap().len(), 5000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_object_that_is_missing_or_emptied_halts_a_standby_wherever_it_is() {
+    for (place, is_emptied) in (0..9).flat_map(|place| [(place, false), (place, true)]) {
+        let world = World::new().await;
+        let (store, state) = world.active("a").await;
+        let before = world.paths("/wal/").await.len();
+        for n in 0..10 {
+            state.commit(vec![put(&n.to_string(), n)]).await.unwrap();
+        }
+        store.set(Fault::HANG);
+        let victim = world.paths("/wal/").await.remove(before + place);
+        match is_emptied {
+            true => drop(world.0.put(&victim, "".into()).await.unwrap()),
+            false => world.0.delete(&victim).await.unwrap(),
+        }
+        let log = world.paths("/wal/").await;
+        let standby = timeout(LONG, world.standby("b", Fault::None).1).await.unwrap();
+        let halt = standby.unwrap().err().expect("it took over").to_string();
+        assert!(halt.contains("state is damaged") && halt.contains(victim.as_ref()), "{halt}");
+        assert_eq!(world.paths("/wal/").await, log);
+    }
+}

@@ -249,10 +249,23 @@ async fn a_store_that_goes_back_under_running_nodes_halts_them() {
     let (_, state) = world.active("a").await;
     let (_, standby) = world.standby("b", Fault::None);
     let backup = world.0.fork();
-    sleep(Duration::from_secs(30)).await;
     let lease = &world.paths("lease").await[0];
     let old = backup.get(lease).await.unwrap().bytes().await.unwrap();
+    state.commit(vec![put("k", 1)]).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+
+    // A late copy of a renewal that the store lets pass is not that.
+    world.0.put(lease, old.clone().into()).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    state.confirm().await.unwrap();
+    assert!(!standby.is_finished());
+
     world.0.put(lease, old.into()).await.unwrap();
+    for path in world.paths("/db/").await {
+        if backup.head(&path).await.is_err() {
+            world.0.delete(&path).await.unwrap();
+        }
+    }
 
     let halt = state.ended().await.downcast::<Halt>().unwrap();
     assert!(halt.to_string().starts_with("the store has gone back in time"), "{halt}");
