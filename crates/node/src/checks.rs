@@ -159,7 +159,7 @@ impl<'a> Bucket<'a> {
                 other => other.ok(),
             };
             match (self.register().read().await.map(|it| it.value), prompt) {
-                (Ok(Some(bytes)), _) => Ok(Some(bytes)),
+                (Ok(Some(bytes)), _) if !bytes.is_empty() => Ok(Some(bytes)),
                 (Err(error), Some(Ok(None))) if is_passing(&error) => Err(error),
                 (_, Some(outcome)) => outcome,
                 (_, None) => object.await,

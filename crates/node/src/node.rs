@@ -139,9 +139,10 @@ impl Node {
 
     /// Waits until no other process is active, and takes its place. A node does this once.
     pub async fn take_over(&self) -> anyhow::Result<State> {
-        let mut state = self.0.home.take_over(self.url()).await?;
         let store = Arc::new(self.store().clone());
         let anchor = Anchor { store, settings: self.settings(), role: self.0.role };
+        anchor.knock().await.map_err(Ended::into_error)?;
+        let mut state = self.0.home.take_over(self.url()).await?;
         anchor.claim(&mut state).await.map_err(Ended::into_error)?;
         self.0.witness.answer_for(self.0.role, state.clone()).await.map_err(Ended::into_error)?;
         let settings = self.settings();

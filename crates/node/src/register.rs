@@ -1,8 +1,8 @@
 //! A small value on the store that is changed without overwriting its only copy.
 //!
 //! It is a folder of numbered objects, each created once. A write takes the next number for its
-//! value and, once the store has acknowledged that, the one after for an empty seal. The last value
-//! before the last seal counts. So a write that is cut off harms nothing, and a listing alone tells
+//! value and, once the store has acknowledged that, the one after for an empty seal. The value
+//! just before the last seal counts. So a write that is cut off harms nothing, and a listing alone tells
 //! a reader which object is whole. Two writers that race want the same number, and one loses.
 
 use std::ops::Range;
@@ -11,8 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, Result};
-use rebundle_s3::Creation;
+use object_store::{Error, GetOptions, ObjectStore, Result};
+use rebundle_s3::{Creation, ErrorKind, Missing};
 use tokio::time::{Instant, sleep};
 
 /// How many numbers before its own a write leaves, for readers who have just listed them.
@@ -28,7 +28,7 @@ pub struct Register<'a> {
 /// A register as it was at one moment.
 #[derive(Clone, Debug, Default)]
 pub struct Reading {
-    /// None until a write has counted.
+    /// None until a write has counted. Empty, as no value is, if the store has lost it.
     pub value: Option<Bytes>,
     highest: u64,
 }
@@ -39,16 +39,26 @@ impl<'a> Register<'a> {
     }
 
     pub async fn read(&self) -> Result<Reading> {
-        let entries = self.entries().await?;
-        let mut sealed = entries.iter().rev().skip_while(|entry| !entry.is_seal);
-        let value = match sealed.find(|entry| !entry.is_seal) {
-            Some(entry) => {
-                let path = self.path(entry.number);
-                Some(rebundle_s3::get(self.store, &path, GetOptions::new()).await?.bytes().await?)
-            }
-            None => None,
-        };
-        Ok(Reading { value, highest: entries.last().map_or(0, |entry| entry.number) })
+        let mut missed = None;
+        loop {
+            let entries = self.entries().await?;
+            let highest = entries.last().map_or(0, |entry| entry.number);
+            let Some(seal) = entries.iter().rfind(|entry| entry.is_seal) else {
+                return Ok(Reading { value: None, highest });
+            };
+            let path = self.path(seal.number.saturating_sub(1));
+            let value = match rebundle_s3::get(self.store, &path, GetOptions::new()).await {
+                Err(error) if is_missing(&error) => {
+                    // It may have been pruned since the listing.
+                    if missed.replace(seal.number) != Some(seal.number) {
+                        continue;
+                    }
+                    Bytes::new()
+                }
+                found => found?.bytes().await?,
+            };
+            return Ok(Reading { value: Some(value), highest });
+        }
     }
 
     /// Makes `value` the successor of `seen`, and returns the new reading. After None, as after an
@@ -71,17 +81,9 @@ impl<'a> Register<'a> {
         };
         let own = seen.highest + 1;
         let Creation::Stored(_) = create(own, value.clone()).await? else { return Ok(None) };
-        for number in own + 1..own + KEPT {
-            match create(number, Bytes::new()).await? {
-                Creation::Stored(_) => {
-                    let reading = Reading { value: Some(value), highest: number };
-                    return Ok(self.prune_before(own).await?.then_some(reading));
-                }
-                Creation::Taken => break,
-                Creation::Unsure => {}
-            }
-        }
-        Ok(None)
+        let Creation::Stored(_) = create(own + 1, Bytes::new()).await? else { return Ok(None) };
+        let reading = Reading { value: Some(value), highest: own + 1 };
+        Ok(self.prune_before(own).await?.then_some(reading))
     }
 
     /// Writes what `change` makes of the value, unless that is None. It may be given its own result.
@@ -117,7 +119,13 @@ impl<'a> Register<'a> {
             let number = object.location.filename().and_then(|name| name.parse().ok());
             Ok(number.map(|number| Entry { number, is_seal: object.size == 0 }))
         });
-        let mut entries: Vec<Entry> = entries.try_collect().await?;
+        let mut entries: Vec<Entry> = entries.try_collect().await.map_err(|error| {
+            // As from a gateway whose store is down. It must not pass for a lost object.
+            if is_missing(&error) {
+                return Error::Generic { store: "S3", source: error.to_string().into() };
+            }
+            error
+        })?;
         entries.sort_by_key(|entry| entry.number);
         Ok(entries)
     }
@@ -125,6 +133,10 @@ impl<'a> Register<'a> {
     fn path(&self, number: u64) -> Path {
         self.folder.clone().join(format!("{number:020}"))
     }
+}
+
+fn is_missing(error: &Error) -> bool {
+    ErrorKind::of(error) == ErrorKind::Missing(Missing::Object)
 }
 
 struct Entry {

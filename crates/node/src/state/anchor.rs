@@ -1,12 +1,13 @@
 //! Ties a role's state to the data bucket, so that an older state or a copy is never served.
 //!
 //! Under `anchor/<role>/` the data bucket has a register that names the last term, and a folder for
-//! each term. The catalog counts its groups of changes in the state, and acknowledges the nth only
+//! each term. A process counts its groups of changes in the state, and acknowledges the nth only
 //! once it has created an empty mark `n` in that folder. A successor must know that term, and have
 //! counted as far as its marks go. It then fills the next number with a fence. So of two copies of
 //! one state, only one can ever acknowledge a change.
 //!
-//! The scheduler makes no marks, since all that it does to a table is a change at the catalog.
+//! A process that starts knocks, and the active one answers with a change. So a copy of a state that
+//! is in use lacks one by the time that its lease has run out, and the original goes on.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use uuid::Uuid;
 
+use super::writer::Batch;
 use super::{Ended, State, Term};
 use crate::checks::{Bucket, json};
 use crate::register::{Reading, Register};
@@ -35,8 +37,11 @@ const EPOCHS_PER_RESTORE: u64 = 1_000_000;
 /// Marks are deleted this many at a time.
 const MARKS_KEPT: u64 = 100;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// How long a process that changes nothing may go on reading after a copy has taken its place.
-const WATCH_EVERY: Duration = Duration::from_secs(2);
+/// How long a process that changes nothing takes to notice a fence or a knock. A standby waits
+/// longer for its lease.
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+/// The number of a knock among the marks, which count from 1.
+const KNOCK: u64 = 0;
 
 #[derive(Serialize, Deserialize)]
 struct Holder {
@@ -56,6 +61,14 @@ pub(crate) struct Anchor<'a> {
 }
 
 impl Anchor<'_> {
+    /// Call it before waiting for the lease.
+    pub async fn knock(&self) -> Result<(), Ended> {
+        let (_, Some(holder)) = self.holder(self.role).await? else { return Ok(()) };
+        let path = self.marks_of(holder.term).path(KNOCK);
+        let knock = || rebundle_s3::create(&*self.store, &path, "".into());
+        self.bucket().patiently(knock).await.map(drop).map_err(Ended::Halted)
+    }
+
     /// Makes `state` the one that the data bucket belongs to, or ends its term.
     pub async fn claim(&self, state: &mut State) -> Result<(), Ended> {
         let term = state.term.clone();
@@ -67,10 +80,15 @@ impl Anchor<'_> {
         state.restores = restores;
         state.epoch = Epoch(state.epoch.0 + u64::from(restores) * EPOCHS_PER_RESTORE);
         let marks = Arc::new(self.marks_of(term.id));
-        tokio::spawn(marks.clone().watch(term));
-        if self.role == Role::Catalog {
-            assert!(state.progress.marks.set(marks).is_ok(), "a term claims the data bucket once");
-        }
+        assert!(state.progress.marks.set(marks.clone()).is_ok(), "a term claims the bucket once");
+        // A handle on the state would keep the term from ending with its owner.
+        let queue = state.queue.downgrade();
+        tokio::spawn(marks.watch(term, move || {
+            let changes = vec![Change::put(RESTORES_KEY.into(), &restores)];
+            if let Some(queue) = queue.upgrade() {
+                let _fails_once_ended = queue.send(Batch { changes, ticket: None, done: None });
+            }
+        }));
         Ok(())
     }
 
@@ -230,10 +248,14 @@ impl Marks {
         }
     }
 
-    async fn watch(self: Arc<Self>, term: Term) {
+    async fn watch(self: Arc<Self>, term: Term, answer: impl Fn()) {
+        let knock = self.path(KNOCK);
         while tokio::time::timeout(WATCH_EVERY, term.over()).await.is_err() {
             if self.store.head(&self.path(self.next())).await.is_ok_and(|found| found.size > 0) {
                 term.end(fenced());
+            }
+            if self.store.head(&knock).await.is_ok() && self.store.delete(&knock).await.is_ok() {
+                answer();
             }
         }
     }

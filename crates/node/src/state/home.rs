@@ -143,7 +143,7 @@ impl Home {
         // Compaction starts as the state opens, so the clock must be set for it by then.
         let (clock, admin) = (Arc::new(Clock::default()), self.admin());
         let log = Log { store: self.store.clone(), db_path: self.db_path() };
-        tokio::try_join!(clock.pass_files(&admin), log.check(&admin))?;
+        tokio::try_join!(clock.pass_files(&admin), log.check_and_mend(&admin))?;
         let db = self.builder(&doubts).with_system_clock(clock.clone());
         let db = Arc::new(db.with_expected_epoch(last_epoch).build().await?);
         let last_write = async {

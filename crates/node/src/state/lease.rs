@@ -6,7 +6,8 @@
 //! is down, slow or full, or a machine that stalls as a whole, deposes nobody.
 //!
 //! A rewrite that is cut off can destroy the object. That is only silence, and the lease then moves
-//! on to a new key, the next generation.
+//! on to a new key, the next generation. A store may also serve an old version of it. That too is
+//! only silence, unless the state has lost an object as well.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,10 +41,11 @@ const LOST_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
-    /// Every write adds one. A lower serial means that the store has lost writes, or has let a late
-    /// copy pass its condition.
+    /// Every write adds one.
     serial: u64,
     holder: Option<Holder>,
+    /// The key of the state's newest object at the time.
+    stored: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,8 +68,10 @@ pub(super) struct LeaderLease {
     folder: Path,
     role: Role,
     generation: u64,
-    /// The highest that the store is known to have acknowledged in this generation.
+    /// The highest that has been seen in this generation.
     highest_serial: u64,
+    /// An object that the state had when the lease was at its highest.
+    stored_by_then: Option<Path>,
     /// How long a read may take. It grows on a slow store.
     patience: Duration,
 }
@@ -80,6 +84,7 @@ impl LeaderLease {
             role,
             generation: 0,
             highest_serial: 0,
+            stored_by_then: None,
             patience: FIRST_RENEWAL_TIMEOUT,
         }
     }
@@ -91,7 +96,7 @@ impl LeaderLease {
         }
     }
 
-    /// Only if absent, or a late copy would take the serial back and halt every node.
+    /// Only if absent, or a late copy would vacate the lease.
     pub async fn create(&self) -> object_store::Result<()> {
         let vacant = json(&Record::default());
         rebundle_s3::create(&*self.store, &self.path(0), vacant.into()).await.map(drop)
@@ -122,7 +127,10 @@ impl LeaderLease {
                 continue;
             }
             let Some(holder) = &seen.record.holder else {
-                return self.setback(&seen).map_or(Ok(seen), |it| Err(Halt::gone_back(it)));
+                if self.state_is_whole(&seen, None).await? {
+                    return Ok(seen);
+                }
+                continue;
             };
             let same = last.replace(seen.record.serial) == Some(seen.record.serial);
             unchanged = if same { unchanged + 1 } else { 0 };
@@ -136,9 +144,8 @@ impl LeaderLease {
             let is_gone = holder.url == own_url || probe.is_refused;
             let is_frozen = probe.silent_polls.min(Some(unchanged)) >= Some(POLLS_IF_FROZEN);
             if is_gone || is_frozen || unchanged >= POLLS_IF_SILENT {
-                // A holder that found nothing else amiss would have raised the serial again.
-                if let Some(evidence) = self.setback(&seen) {
-                    return Err(Halt::gone_back(evidence));
+                if !self.state_is_whole(&seen, None).await? {
+                    continue;
                 }
                 tracing::info!(
                     from = holder.url,
@@ -157,7 +164,7 @@ impl LeaderLease {
     /// Of all who saw the same vacancy, at most one gets the lease.
     pub async fn claim(&mut self, vacancy: Sighting, term: Uuid, url: &str) -> Option<Held> {
         let holder = Holder { term, url: url.into() };
-        let seen = match self.replace(&vacancy, &holder).await {
+        let seen = match self.replace(&vacancy, &holder, None).await {
             Some(seen) => seen,
             // It may have been written all the same. A halt will show again at the next poll.
             None => self.look().await.ok()??,
@@ -166,14 +173,19 @@ impl LeaderLease {
             lease: self.clone(),
             holder,
             seen,
-            stored_by_then: None,
         })
     }
 
     /// None if the write lost, failed, or has an unknown fate.
-    async fn replace(&mut self, old: &Sighting, holder: &Holder) -> Option<Sighting> {
+    async fn replace(
+        &mut self,
+        old: &Sighting,
+        holder: &Holder,
+        stored: Option<&Path>,
+    ) -> Option<Sighting> {
         let serial = old.record.serial.max(self.highest_serial) + 1;
-        let record = Record { serial, holder: Some(holder.clone()) };
+        let record =
+            Record { serial, holder: Some(holder.clone()), stored: stored.map(Path::to_string) };
         let generation = old.generation + u64::from(old.version.is_none());
         let condition = old.version.clone().map_or(PutMode::Create, PutMode::Update);
         match self
@@ -183,6 +195,7 @@ impl LeaderLease {
         {
             Ok(written) => {
                 (self.generation, self.highest_serial) = (generation, record.serial);
+                self.stored_by_then = stored.cloned();
                 Some(Sighting { generation, record, version: Some(written.into()) })
             }
             Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => None,
@@ -193,12 +206,29 @@ impl LeaderLease {
         }
     }
 
-    /// Says how, if the lease is older than one that was stored.
-    fn setback(&self, seen: &Sighting) -> Option<String> {
-        let (highest, now) = (self.highest_serial, seen.record.serial);
-        (seen.version.is_some() && now < highest).then(|| {
-            format!("the {}'s lease was at write {highest} and is now at {now}", self.role)
-        })
+    /// Whether the lease is older than one that was stored.
+    fn is_set_back(&self, seen: &Sighting) -> bool {
+        seen.version.is_some() && seen.record.serial < self.highest_serial
+    }
+
+    /// Halts if the state has gone back with the lease. False when the store cannot say.
+    async fn state_is_whole(&self, seen: &Sighting, newest: Option<&Path>) -> Result<bool, Halt> {
+        if !self.is_set_back(seen) {
+            return Ok(true);
+        }
+        for path in self.stored_by_then.iter().chain(newest) {
+            match rebundle_s3::is_listed(&*self.store, path).await {
+                Ok(true) => {}
+                Ok(false) => {
+                    return Err(Halt::gone_back(format_args!(
+                        "the {}'s lease was at write {} and is now at {}, and {path} is missing",
+                        self.role, self.highest_serial, seen.record.serial
+                    )));
+                }
+                Err(_) => return Ok(false),
+            }
+        }
+        Ok(true)
     }
 
     /// Moves to the newest generation, and says whether that is another. None when the store
@@ -245,8 +275,10 @@ impl LeaderLease {
                 "stop this role's nodes and replace its contents with {\"serial\": 0}",
             )
         })?;
-        // What was read may be a write that is cut off, and that the store goes on to undo.
-        self.highest_serial = self.highest_serial.max(record.serial.saturating_sub(1));
+        if record.serial > self.highest_serial {
+            self.highest_serial = record.serial;
+            self.stored_by_then = record.stored.as_deref().map(Path::from);
+        }
         Ok(Some(Sighting { generation: self.generation, record, version: Some(version) }))
     }
 }
@@ -255,8 +287,6 @@ pub(super) struct Held {
     lease: LeaderLease,
     holder: Holder,
     seen: Sighting,
-    /// An object that the state had at the last renewal.
-    stored_by_then: Option<Path>,
 }
 
 impl Held {
@@ -286,21 +316,17 @@ impl Held {
 
     async fn renew(&mut self, doubts: &Doubts) -> Result<(), Ended> {
         let last_stored = doubts.last_stored.lock().clone();
-        if let Some(seen) = self.lease.replace(&self.seen, &self.holder).await {
-            (self.seen, self.stored_by_then) = (seen, last_stored);
+        let newest = last_stored.as_ref();
+        if let Some(seen) = self.lease.replace(&self.seen, &self.holder, newest).await {
+            self.seen = seen;
             return Ok(());
         }
         let Some(seen) = self.lease.look().await.map_err(Ended::Halted)? else { return Ok(()) };
-        if let Some(evidence) = self.lease.setback(&seen) {
-            for path in self.stored_by_then.iter().chain(&last_stored) {
-                match rebundle_s3::is_listed(&*self.lease.store, path).await {
-                    Ok(true) => {}
-                    Ok(false) => return Err(Ended::Halted(Halt::gone_back(evidence))),
-                    Err(_) => return Ok(()),
-                }
+        if self.lease.is_set_back(&seen) {
+            if self.lease.state_is_whole(&seen, newest).await.map_err(Ended::Halted)? {
+                // The next renewal mends the lease.
+                self.seen = seen;
             }
-            // Only the lease has gone back, and the next renewal mends it.
-            self.seen = seen;
             return Ok(());
         }
         match &seen.record.holder {

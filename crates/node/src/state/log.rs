@@ -1,5 +1,6 @@
 //! What SlateDB takes on trust about its log, and must not.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -19,39 +20,49 @@ pub(super) struct Log {
 impl Log {
     /// Refuses a log that has lost a write from its middle. SlateDB may take a missing object for
     /// the log's end and write its fence there, and takes an emptied one for a fence.
-    pub async fn check(&self, admin: &Admin) -> Result<(), Error> {
+    ///
+    /// A hole that no later write shows to have held one is filled: a PUT that was cut off can be
+    /// seen by a successor, and be gone once that has written its fence behind it. A loss from the
+    /// log's end shows in the anchor instead.
+    pub async fn check_and_mend(&self, admin: &Admin) -> Result<(), Error> {
         let listing = self.store.list(Some(&self.db_path.clone().join("wal")));
         let listing = listing.try_filter_map(async |object| {
             let name = object.location.filename().and_then(|name| name.strip_suffix(".sst"));
             Ok(name.and_then(|name| name.parse::<u64>().ok()).map(|it| (it, object.size == 0)))
         });
-        let listed = listing.try_collect::<Vec<_>>().await;
-        let mut objects = listed.map_err(|error| Error::unavailable(error.to_string()))?;
+        let listed = listing.try_collect().await;
+        let is_empty: BTreeMap<u64, bool> = listed.map_err(unavailable)?;
         // What a flush has covered may be collected, so this is read after the listing.
         let Some(manifest) = admin.read_manifest(None).await? else { return Ok(()) };
-        let flushed = manifest.replay_after_wal_id();
-        objects.retain(|(number, _)| *number > flushed);
-        objects.sort_unstable();
+        let numbers =
+            manifest.replay_after_wal_id() + 1..=is_empty.keys().max().map_or(0, |it| *it);
 
-        let (mut last_write, mut first_empty) = (None, None);
-        for (expected, (number, is_empty)) in (flushed + 1..).zip(objects) {
-            if number != expected {
-                return Err(Error::data(format!("{} is missing", self.path(expected))));
-            }
-            if is_empty {
-                first_empty.get_or_insert(number);
+        let (mut last_write, mut first_blank) = (None, None);
+        for number in numbers.clone() {
+            if is_empty.get(&number) != Some(&false) {
+                first_blank.get_or_insert(number);
                 continue;
             }
-            if let Some(empty) = first_empty.take() {
+            if let Some(blank) = first_blank.take() {
                 let before = match last_write {
                     Some(last_write) => self.sequence_numbers(last_write).await?.1,
                     None => 0,
                 };
                 if self.sequence_numbers(number).await?.0 > before.max(manifest.last_l0_seq()) + 1 {
-                    return Err(Error::data(format!("{} has been emptied", self.path(empty))));
+                    return Err(Error::data(
+                        match (blank..number).find(|it| !is_empty.contains_key(it)) {
+                            Some(hole) => format!("{} is missing", self.path(hole)),
+                            None => format!("{} has been emptied", self.path(blank)),
+                        },
+                    ));
                 }
             }
             last_write = Some(number);
+        }
+        for hole in numbers.filter(|number| !is_empty.contains_key(number)) {
+            let _any = rebundle_s3::create(&*self.store, &self.path(hole).into(), "".into())
+                .await
+                .map_err(unavailable)?;
         }
         Ok(())
     }
@@ -83,4 +94,8 @@ impl Log {
     fn path(&self, object: u64) -> String {
         format!("{}/wal/{object:020}.sst", self.db_path)
     }
+}
+
+fn unavailable(error: object_store::Error) -> Error {
+    Error::unavailable(error.to_string())
 }

@@ -179,7 +179,7 @@ impl Objects {
     }
 
     async fn get_boundary(&self, path: &Path) -> Result<GetResult> {
-        match self.boundary(path).read().await?.value {
+        match self.boundary(path).read().await?.value.filter(|value| !value.is_empty()) {
             Some(value) => Ok(reply(path, value)),
             // Where formats 1 and 2 kept it.
             None => self.store.get(path).await,

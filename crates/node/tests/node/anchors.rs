@@ -8,6 +8,7 @@ use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::state::Change;
 use rebundle_node::{Halt, Node, Settings, State};
+use rebundle_testkit::{Condition, Proxy};
 
 use crate::cluster::{Fixture, empty_store, soon};
 
@@ -25,9 +26,10 @@ async fn back_up(access: &StoreAccess) -> Backup {
     backup
 }
 
-/// Starts a catalog whose state is a copy of `backup`, and whose data bucket is the cluster's.
+/// Starts a node whose state is a copy of `backup`, and whose data bucket is the cluster's.
 async fn on_copy(
     fixture: &Fixture,
+    role: Role,
     backup: &Backup,
     accept_older_state: u16,
 ) -> anyhow::Result<(State, impl Sized + use<>)> {
@@ -37,8 +39,8 @@ async fn on_copy(
         store.put(key, bytes.clone().into()).await.unwrap();
     }
     let state_store = Some(server.access());
-    let settings = Settings { state_store, accept_older_state, ..fixture.settings(Role::Catalog) };
-    let node = Node::start(Role::Catalog, settings).await?;
+    let settings = Settings { state_store, accept_older_state, ..fixture.settings(role) };
+    let node = Node::start(role, settings).await?;
     Ok((soon(node.take_over()).await?, (node, server, dir)))
 }
 
@@ -54,34 +56,57 @@ fn change(key: &str) -> Vec<Change> {
 
 #[tokio::test]
 async fn a_state_that_lacks_one_change_halts_until_it_is_accepted_and_that_works_once() {
+    let trial = async |role| {
+        let fixture = Fixture::new().await;
+        let (_node, real) = fixture.active(role).await;
+        // Enough that the first marks have been deleted.
+        for _ in 0..210 {
+            real.commit(change("kept")).await.unwrap();
+        }
+        let backup = back_up(&fixture.store.access()).await;
+        real.commit(change("lost")).await.unwrap();
+        let on_copy = |accepted| on_copy(&fixture, role, &backup, accepted);
+
+        assert!(refusal(on_copy(0).await).contains("`accept_older_state = 1`"));
+        real.commit(change("unharmed")).await.unwrap();
+
+        let (restored, _running) = on_copy(1).await.unwrap();
+        assert!(restored.epoch().0 > real.epoch().0 + 1000 && restored.restores() == 1);
+        assert!(real.commit(change("late")).await.is_err());
+        assert!(refusal(on_copy(1).await).contains("`accept_older_state = 2`"));
+    };
+    tokio::join!(trial(Role::Catalog), trial(Role::Scheduler));
+}
+
+#[tokio::test]
+async fn a_copy_that_lacks_nothing_leaves_a_running_original_alone() {
     let fixture = Fixture::new().await;
     let (_node, real) = fixture.active(Role::Catalog).await;
-    // Enough that the first marks have been deleted.
-    for _ in 0..210 {
-        real.commit(change("kept")).await.unwrap();
-    }
+    real.commit(change("shared")).await.unwrap();
     let backup = back_up(&fixture.store.access()).await;
-    real.commit(change("lost")).await.unwrap();
-
-    assert!(refusal(on_copy(&fixture, &backup, 0).await).contains("`accept_older_state = 1`"));
+    refusal(on_copy(&fixture, Role::Catalog, &backup, 0).await);
     real.commit(change("unharmed")).await.unwrap();
-
-    let (restored, _running) = on_copy(&fixture, &backup, 1).await.unwrap();
-    assert!(restored.epoch().0 > real.epoch().0 + 1000 && restored.restores() == 1);
-    assert!(real.commit(change("late")).await.is_err());
-    assert!(refusal(on_copy(&fixture, &backup, 1).await).contains("`accept_older_state = 2`"));
 }
 
 #[tokio::test]
 async fn of_two_equal_copies_only_one_goes_on() {
     let fixture = Fixture::new().await;
-    let (_node, first) = fixture.active(Role::Catalog).await;
+    let mut settings = fixture.settings(Role::Catalog);
+    let address = settings.store.endpoint.trim_start_matches("http://").parse().unwrap();
+    let to_data = Proxy::start(address).await;
+    settings.state_store = Some(fixture.store.access());
+    settings.store.endpoint = to_data.url();
+    let node = Node::start(Role::Catalog, settings).await.unwrap();
+    let first = soon(node.take_over()).await.unwrap();
     first.commit(change("shared")).await.unwrap();
     let backup = back_up(&fixture.store.access()).await;
-    let (second, _running) = on_copy(&fixture, &backup, 0).await.unwrap();
-    second.commit(change("second")).await.unwrap();
 
-    // It notices even though it changes nothing.
+    to_data.set(Condition::Reset);
+    let (second, _running) = on_copy(&fixture, Role::Catalog, &backup, 0).await.unwrap();
+    second.commit(change("second")).await.unwrap();
+    to_data.set(Condition::Healthy);
+
+    // It notices even though nobody asks it for a change.
     soon(first.ended()).await;
     refusal(soon(fixture.standby(Role::Catalog).await.take_over()).await);
     second.commit(change("unharmed")).await.unwrap();

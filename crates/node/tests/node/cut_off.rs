@@ -202,3 +202,54 @@ async fn a_deposed_writer_acknowledges_nothing_even_if_the_store_lets_it_past_th
     store.set(Fault::None);
     assert!(commit.await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_half_kept_fence_that_is_lost_behind_the_next_one_halts_nobody() {
+    let world = World::new().await;
+    let (store, state) = world.active("a").await;
+    state.commit(vec![put("k", 1)]).await.unwrap();
+    store.set(Fault::HANG);
+    let last = world.paths("/wal/").await.pop().unwrap();
+    let number: u64 = last.filename().unwrap().strip_suffix(".sst").unwrap().parse().unwrap();
+    let beyond_a_hole = last.parent().unwrap().join(format!("{:020}.sst", number + 2));
+    world.0.put(&beyond_a_hole, "".into()).await.unwrap();
+
+    let (_, successor) = world.active("b").await;
+    assert_eq!(successor.get("k").await.unwrap().unwrap(), b"1");
+    successor.commit(vec![put("k", 2)]).await.unwrap();
+    drop(successor);
+    assert_eq!(world.active("b").await.1.get("k").await.unwrap().unwrap(), b"2");
+}
+
+/// As a versioned MinIO does for a while after one of its machines has restarted.
+#[tokio::test(start_paused = true)]
+async fn an_old_version_of_the_lease_halts_no_standby_while_the_state_is_whole() {
+    for has_a_holder in [false, true] {
+        let world = World::new().await;
+        let lease = &world.paths("lease").await[0];
+        let read = async || world.0.get(lease).await.unwrap().bytes().await.unwrap();
+        let vacant = read().await;
+        let (store, state) = world.active("a").await;
+        let old = if has_a_holder { read().await } else { vacant };
+        let (_, standby) = world.standby("b", Fault::None);
+        state.commit(vec![put("k", 1)]).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+
+        store.set(Fault::HANG);
+        world.0.put(lease, old.into()).await.unwrap();
+        let successor = timeout(LONG, standby).await.unwrap().unwrap().unwrap();
+        assert_eq!(successor.get("k").await.unwrap().unwrap(), b"1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_register_that_has_lost_its_value_gives_no_older_one() {
+    let world = World(Arc::default());
+    let register = Register::new(&*world.0, "register".into());
+    for value in ["old", "new"] {
+        register.update(|_| Some(value.into())).await.unwrap();
+    }
+    let newest_value = world.paths("register").await.into_iter().nth_back(1).unwrap();
+    world.0.delete(&newest_value).await.unwrap();
+    assert_eq!(register.read().await.unwrap().value.unwrap(), "");
+}
