@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use rebundle_model::schema::{Column, ColumnType, PARTITION_FIELD};
-use rebundle_model::{Problem, TableName};
+use rebundle_model::{Problem, TableName, size};
 
 use crate::Result;
 
@@ -18,6 +18,7 @@ const MAX_DEPTH: usize = 32;
 
 /// Refuses output that no target could hold.
 pub fn check(columns: &[Column], block_column: &str) -> Result<()> {
+    size::check_columns("the output's", &columns, size::MAX_TABLE_COLUMN_BYTES)?;
     if let Some(name) = columns.iter().map(|column| column.name.to_lowercase()).duplicates().next()
     {
         return Err(Problem::invalid(format!("the output has two columns named `{name}`"))

@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::{
-    Call, Commit, FILES_PER_REQUEST, JobAnswer, MAX_CALLS_PER_REQUEST, Reply, ReplyBody, Request,
-    RequestBody, RequestId,
+    CONTROL_BYTES, Call, Commit, FILES_PER_REQUEST, JobAnswer, MAX_CALLS_PER_REQUEST, Reply,
+    ReplyBody, Request, RequestBody, RequestId,
 };
 use rebundle_model::digest::DigestKey;
 use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
-use rebundle_model::{JobId, Problem, Tick};
+use rebundle_model::{JobId, Problem, Tick, size};
 
 use crate::commit::CommitTxn;
 use crate::faults::{self, Fate, FaultPlayer};
@@ -186,7 +186,13 @@ impl Catalog {
     fn control(&mut self, at: Moment, peer: Peer, id: RequestId, calls: &[Call]) {
         let config = self.config;
         self.reply_after(at, peer, id, 0, |txn| {
-            let answers = calls.iter().map(|call| runs::call(txn, call, config));
+            let mut bytes = 0;
+            let answers = calls.iter().map(|call| {
+                if bytes >= CONTROL_BYTES {
+                    return Ok(Err(Problem::unavailable("the reply is full")));
+                }
+                runs::call(txn, call, config).inspect(|answer| bytes += size::bytes(answer))
+            });
             answers.collect::<Result<_>>().map(ReplyBody::Control)
         });
     }

@@ -8,7 +8,7 @@ use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened};
 use rebundle_model::schema::Column;
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName};
+use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
 use crate::records::{
     Area, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
@@ -60,8 +60,10 @@ fn describe(
         Some(redo) => redo::source(txn, redo, name),
         None => Ok(read::table(txn, name)?.pin()),
     });
+    let sources: Vec<_> = sources.collect::<Result<_>>()?;
+    size::check_columns("the sources'", &sources, size::MAX_SOURCE_COLUMN_BYTES)?;
     Ok(CallAnswer::Described {
-        sources: sources.collect::<Result<_>>()?,
+        sources,
         target: read::find_table(txn, target)?.map(|table| table.pin()),
     })
 }

@@ -6,7 +6,7 @@
 use rebundle_catalog_core::{Result, read, restore};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::connection::StoreAccess;
-use rebundle_model::{Problem, ProblemKind, TableName, layout};
+use rebundle_model::{Problem, ProblemKind, TableName, layout, size};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
 use rebundle_sources::steps::concurrently;
@@ -42,6 +42,7 @@ pub async fn check(
     if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
         import = rebundle_sources::with_previous(import, previous)?;
     }
+    size::check_columns("the files'", &import.columns, size::MAX_TABLE_COLUMN_BYTES)?;
     let keys = keys_of(caller, shared.node.settings())?;
     let checked = rebundle_sources::check_listing(&keys, &import, previous.as_ref(), flags).await;
     Ok(Import { listing: checked.map_err(problem_of)?, ..import })

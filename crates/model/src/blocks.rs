@@ -60,6 +60,7 @@ impl BundleId {
     ToSchema,
 )]
 #[display("{start}:{end}")]
+#[serde(deny_unknown_fields)]
 pub struct BlockRange {
     pub start: u64,
     pub end: u64,

@@ -17,6 +17,8 @@ use crate::{
 
 /// The most commits and asks, or control calls, in one request.
 pub const MAX_CALLS_PER_REQUEST: usize = 500;
+/// The control call, or the answer, that brings a message to this many bytes is the last in it.
+pub const CONTROL_BYTES: usize = 4 << 20;
 /// The commits that bring a request to this many files are the last to be sent in it, and the last
 /// whose files are checked. A slow job has a file for each checkpoint.
 pub const FILES_PER_REQUEST: usize = 10_000;

@@ -16,6 +16,7 @@ pub mod layout;
 pub mod plan;
 pub mod release;
 pub mod schema;
+pub mod size;
 pub mod slot_link;
 pub mod state;
 pub mod table;

@@ -31,6 +31,8 @@ const INBOX: usize = 8192;
 const BATCH: usize = 1000;
 /// A listener that falls further behind than this is told so, and looks for itself.
 const ENDINGS_KEPT: usize = 1024;
+/// On the link to the catalog. One more is dropped, as if it were lost.
+const MAX_WAITING_REQUESTS: usize = 32;
 /// How long a call may wait for the catalog and the store.
 const CALL_DEADLINE: Duration = Duration::from_secs(60);
 
@@ -245,7 +247,10 @@ impl Driver {
                 }
             }
             Action::ToCatalog(request) => {
-                if let Some(catalog) = &self.catalog {
+                // The core asks again for whatever is not answered, so copies must not pile up.
+                if let Some(catalog) = &self.catalog
+                    && catalog.waiting() < MAX_WAITING_REQUESTS
+                {
                     catalog.send(request);
                 }
             }

@@ -12,6 +12,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt};
 use rebundle_model::Problem;
 use rebundle_model::release::{RELEASE, RELEASE_HEADER, require_same};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::pump::{self, CHUNK_BYTES, SOCKET_BUFFER_BYTES};
@@ -57,6 +58,7 @@ impl Upgrade {
         serve: impl FnOnce(Link<Out, In>) -> F + Send + 'static,
     ) -> Response
     where
+        Out: Serialize + Send + 'static,
         In: DeserializeOwned + Send + 'static,
         F: Future<Output = ()> + Send + 'static,
     {

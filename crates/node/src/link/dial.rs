@@ -11,6 +11,7 @@ use futures::future::select_all;
 use futures::{FutureExt, SinkExt, TryStreamExt};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::release::{RELEASE, RELEASE_HEADER, require_same};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, sleep_until, timeout};
@@ -100,6 +101,7 @@ impl Dialer {
     /// Waits for as long as it takes. Fails only if the active node refuses this one's token.
     pub async fn connect<Out, In>(&mut self) -> Result<Link<Out, In>, Halt>
     where
+        Out: Serialize + Send + 'static,
         In: DeserializeOwned + Send + 'static,
     {
         sleep_until(self.not_before).await;

@@ -1,22 +1,20 @@
 //! Typed, two-way streams between nodes, over WebSocket.
 //!
 //! Messages arrive whole and in order for as long as a link lasts. Any trouble closes it, and what
-//! was in flight may be lost: a peer that is silent or too slow, a message over the limit, or the
-//! end of this process's term. The protocols above start afresh on the next link.
+//! was in flight may be lost: a peer that is silent or takes nothing, or the end of this process's
+//! term. The protocols above start afresh on the next link, and say the same again. So a burst of
+//! large messages must not close it: each waits its turn, and is encoded only then.
 
 mod accept;
 mod dial;
 mod pump;
 
-use std::marker::PhantomData;
-use std::sync::Arc;
-
-use serde::Serialize;
 use tokio::sync::mpsc;
+use tokio::sync::mpsc::error::TrySendError;
+use tokio_util::sync::CancellationToken;
 
 pub use self::accept::Upgrade;
 pub use self::dial::Dialer;
-use self::pump::Outbox;
 
 /// Where the catalog accepts the scheduler.
 pub const CATALOG_PATH: &str = "/link/v1/catalog";
@@ -25,9 +23,10 @@ pub const LISTINGS_PATH: &str = "/link/v1/listings";
 /// Where the scheduler accepts workers.
 pub const WORKER_PATH: &str = "/link/v1/worker";
 
-pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
-/// A link closes when this much waits to be sent.
-const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// Only against a length that makes no sense. What is sent has far lower limits of its own.
+const MAX_MESSAGE_BYTES: usize = 1 << 30;
+/// A link closes when this many wait to be sent.
+const MAX_QUEUED_MESSAGES: usize = 1 << 20;
 
 /// Carries the dialling node's [`crate::witness::Seen`], so that it is checked before any message.
 const SEEN_HEADER: &str = "rebundle-seen";
@@ -38,34 +37,45 @@ pub struct Link<Out, In> {
 }
 
 pub struct Sender<T> {
-    outbox: Arc<Outbox>,
-    message: PhantomData<fn(T)>,
-}
-
-impl<T: Serialize> Sender<T> {
-    /// Queues a message without waiting. False if the link is closed.
-    pub fn send(&self, message: T) -> bool {
-        self.outbox.push(&message)
-    }
+    queue: mpsc::Sender<T>,
+    closed: CancellationToken,
 }
 
 impl<T> Sender<T> {
+    /// Queues a message without waiting. False if the link is closed.
+    pub fn send(&self, message: T) -> bool {
+        if !self.closed.is_cancelled()
+            && let Err(error) = self.queue.try_send(message)
+        {
+            if matches!(error, TrySendError::Full(_)) {
+                tracing::error!("closing a link whose peer does not keep up");
+            }
+            self.close();
+        }
+        !self.closed.is_cancelled()
+    }
+
+    /// The messages that wait behind the one that is being sent.
+    pub fn waiting(&self) -> usize {
+        self.queue.max_capacity() - self.queue.capacity()
+    }
+
     /// Closes the link, after a short try at sending what is queued.
     pub fn close(&self) {
-        self.outbox.close();
+        self.closed.cancel();
     }
 }
 
 impl<T> Clone for Sender<T> {
     fn clone(&self) -> Self {
-        Self { outbox: self.outbox.clone(), message: PhantomData }
+        Self { queue: self.queue.clone(), closed: self.closed.clone() }
     }
 }
 
 /// Dropping it closes the link.
 pub struct Receiver<T> {
     inbox: mpsc::Receiver<T>,
-    outbox: Arc<Outbox>,
+    closed: CancellationToken,
 }
 
 impl<T> Receiver<T> {
@@ -77,6 +87,6 @@ impl<T> Receiver<T> {
 
 impl<T> Drop for Receiver<T> {
     fn drop(&mut self) {
-        self.outbox.close();
+        self.closed.cancel();
     }
 }

@@ -4,23 +4,21 @@
 //! messages without regard to them: small ones share a write, and a large one neither swells the
 //! socket's buffers nor looks like silence while it crosses a slow network.
 
-use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
 use futures::{Sink, SinkExt, Stream, StreamExt};
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Decoder, LengthDelimitedCodec};
 use tokio_util::sync::CancellationToken;
 
-use super::{Link, MAX_MESSAGE_BYTES, MAX_QUEUED_BYTES, Receiver, Sender};
+use super::{Link, MAX_MESSAGE_BYTES, MAX_QUEUED_MESSAGES, Receiver, Sender};
 use crate::witness::{Seen, Witness};
 
 /// The largest WebSocket message.
@@ -33,6 +31,8 @@ const BEAT: Duration = Duration::from_millis(1500);
 const SILENT_BEATS: u32 = 5;
 /// After this many, the calling end starts to look for a successor of its peer.
 const QUIET_BEATS: u32 = 2;
+/// A peer that takes no byte for this long is given up, even if it goes on sending.
+const STALL: Duration = Duration::from_secs(60);
 /// Messages received but not yet taken. Beyond it, TCP holds the peer back.
 const INBOX_MESSAGES: usize = 64;
 
@@ -42,47 +42,14 @@ enum Frame<T> {
     Message(T),
 }
 
-fn encode<T: Serialize>(frame: &Frame<T>, into: &mut Vec<u8>) -> usize {
+fn encode<T: Serialize>(frame: &Frame<T>, into: &mut Vec<u8>) -> anyhow::Result<()> {
     let start = into.len();
     into.extend([0; 4]);
     rmp_serde::encode::write_named(into, frame).expect("messages have a MessagePack form");
     let length = into.len() - start - 4;
+    ensure!(length <= MAX_MESSAGE_BYTES, "a message has {length} bytes");
     into[start..start + 4].copy_from_slice(&(length as u32).to_be_bytes());
-    length
-}
-
-/// Encoded frames that wait for the socket.
-#[derive(Default)]
-pub(super) struct Outbox {
-    bytes: Mutex<Vec<u8>>,
-    filled: Notify,
-    closed: CancellationToken,
-}
-
-impl Outbox {
-    pub fn push(&self, message: &impl Serialize) -> bool {
-        let mut bytes = self.bytes.lock();
-        if self.is_closed() {
-            return false;
-        }
-        let length = encode(&Frame::Message(message), &mut bytes);
-        if length > MAX_MESSAGE_BYTES || bytes.len() > MAX_QUEUED_BYTES {
-            tracing::error!(length, queued = bytes.len(), "closing a link that is over its limits");
-            *bytes = Vec::new();
-            self.close();
-            return false;
-        }
-        self.filled.notify_one();
-        true
-    }
-
-    pub fn close(&self) {
-        self.closed.cancel();
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.closed.is_cancelled()
-    }
+    Ok(())
 }
 
 /// Starts a task that serves the link until it closes. While the peer is quiet it awaits
@@ -93,25 +60,27 @@ pub(super) fn spawn<Out, In, S, E>(
     replaced: impl Fn() -> BoxFuture<'static, ()> + Send + Sync + 'static,
 ) -> Link<Out, In>
 where
+    Out: Serialize + Send + 'static,
     In: DeserializeOwned + Send + 'static,
     S: Stream<Item = Result<Bytes, E>> + Sink<Bytes, Error = E> + Send + 'static,
     E: std::error::Error + Send + Sync + 'static,
 {
-    let outbox = Arc::new(Outbox::default());
+    let closed = CancellationToken::new();
+    let (queue, outbox) = mpsc::channel(MAX_QUEUED_MESSAGES);
     let (deliver, inbox) = mpsc::channel(INBOX_MESSAGES);
     let link = Link {
-        tx: Sender { outbox: outbox.clone(), message: PhantomData },
-        rx: Receiver { inbox, outbox: outbox.clone() },
+        tx: Sender { queue, closed: closed.clone() },
+        rx: Receiver { inbox, closed: closed.clone() },
     };
     tokio::spawn(async move {
         let (sink, stream) = socket.split();
         let outcome = tokio::select! {
-            outcome = write(sink, &outbox, &witness) => outcome,
+            outcome = write(sink, outbox, &closed, &witness) => outcome,
             outcome = read(stream, &deliver, &witness, replaced) => outcome,
             () = witness.term_over() => Ok(()),
-            () = async { outbox.closed.cancelled().await; sleep(BEAT).await } => Ok(()),
+            () = async { closed.cancelled().await; sleep(BEAT).await } => Ok(()),
         };
-        outbox.close();
+        closed.cancel();
         if let Err(error) = outcome {
             tracing::info!("a link closed: {error:#}");
         }
@@ -119,35 +88,45 @@ where
     link
 }
 
-async fn write<E>(
+async fn write<Out: Serialize, E>(
     mut sink: impl Sink<Bytes, Error = E> + Unpin,
-    outbox: &Outbox,
+    mut outbox: mpsc::Receiver<Out>,
+    closed: &CancellationToken,
     witness: &Witness,
 ) -> anyhow::Result<()>
 where
     E: std::error::Error + Send + Sync + 'static,
 {
+    const STALLED: &str = "the peer takes nothing";
     let mut told = None;
     loop {
-        tokio::select! {
-            () = outbox.filled.notified() => {}
-            () = outbox.closed.cancelled() => {}
-            () = sleep(BEAT) => told = None,
+        let mut next = tokio::select! {
+            Some(message) = outbox.recv() => Some(message),
+            () = closed.cancelled() => None,
+            () = sleep(BEAT) => {
+                told = None;
+                None
+            }
+        };
+        let mut messages = Vec::new();
+        while let Some(message) = next {
+            encode(&Frame::Message(message), &mut messages)?;
+            next = if messages.len() < CHUNK_BYTES { outbox.try_recv().ok() } else { None };
         }
-        let last = outbox.is_closed();
-        let messages = std::mem::take(&mut *outbox.bytes.lock());
+        let last = closed.is_cancelled() && outbox.is_empty();
         // Read after the messages were taken, so that it covers every write that they report.
         let seen = witness.seen();
         let mut bytes = Vec::new();
         if told.replace(seen) != Some(seen) {
-            encode(&Frame::<()>::Seen(seen), &mut bytes);
+            encode(&Frame::<()>::Seen(seen), &mut bytes)?;
         }
         bytes.extend(messages);
         let mut bytes = Bytes::from(bytes);
         while !bytes.is_empty() {
-            sink.feed(bytes.split_to(bytes.len().min(CHUNK_BYTES))).await?;
+            let chunk = bytes.split_to(bytes.len().min(CHUNK_BYTES));
+            timeout(STALL, sink.feed(chunk)).await.context(STALLED)??;
         }
-        sink.flush().await?;
+        timeout(STALL, sink.flush()).await.context(STALLED)??;
         if last {
             sink.close().await?;
             // Closing a socket with unread data resets it, and the peer could lose our last words.
@@ -194,5 +173,20 @@ where
                 pending = BytesMut::from(&pending[..]);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_takes_nothing_is_given_up() {
+        let stuck = |(), _: Bytes| std::future::pending::<std::io::Result<()>>();
+        let (queue, outbox) = mpsc::channel(1);
+        queue.try_send("hello").unwrap();
+        let sink = Box::pin(futures::sink::unfold((), stuck));
+        let error = write(sink, outbox, &CancellationToken::new(), &Witness::default()).await;
+        assert_eq!(error.unwrap_err().to_string(), "the peer takes nothing");
     }
 }

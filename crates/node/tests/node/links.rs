@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
-use rebundle_node::link::{Dialer, MAX_MESSAGE_BYTES};
+use rebundle_node::link::Dialer;
 use rebundle_node::{Halt, Link, Node};
 use rebundle_testkit::{Condition, Proxy};
 use tokio::net::TcpListener;
@@ -31,8 +31,18 @@ async fn messages_of_any_allowed_size_arrive_in_order() {
     for n in 0..5000 {
         assert!(soon(rx.recv()).await.unwrap() == message(n), "message {n}");
     }
-    assert!(!tx.send("x".repeat(MAX_MESSAGE_BYTES)));
-    assert_eq!(soon(rx.recv()).await, None);
+}
+
+#[tokio::test]
+async fn a_burst_of_large_messages_waits_its_turn() {
+    let fixture = Fixture::new().await;
+    let (node, _state) = fixture.active(Role::Scheduler).await;
+    let Link { tx, mut rx } = connect(&mut fixture.worker_dialer(&[node.url()])).await;
+    let sizes = [65 << 20, 40 << 20, 40 << 20, 1];
+    assert!(sizes.iter().all(|size| tx.send("x".repeat(*size))));
+    for size in sizes {
+        assert_eq!(rx.recv().await.unwrap().len(), size);
+    }
 }
 
 #[tokio::test]

@@ -24,7 +24,11 @@ fn an_unknown_field_or_option_is_refused_by_name() {
     misplaced["function"]["function"]["blocks"] = json!([]);
     let restore = json!({"restore": {"table": "t", "to": "first", "blocks": []}});
     let publish = json!({"as": "u", "dry_run": true});
+    let covered = json!([{"start": 0, "end": 1000, "inclusive": true}]);
+    let listing = json!({"covered": covered, "files": []});
+    let import = json!({"columns": [], "block_column": "block_number", "listing": listing});
     for (method, path, body, name) in [
+        (Method::PUT, "tables/s/import?revision=0", &import, "inclusive"),
         (Method::PUT, "runs/r?dry_run=true", &submit, "dry_run"),
         (Method::PUT, "runs/r", &misplaced, "blocks"),
         (Method::PUT, "runs/r", &restore, "blocks"),

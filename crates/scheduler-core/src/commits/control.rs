@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{
-    Call, CallAnswer, MAX_CALLS_PER_REQUEST, RequestBody, RequestId,
+    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, RequestBody, RequestId,
 };
-use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick};
+use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick, size};
 
 use crate::runs::Offer;
 use crate::stored::Header;
@@ -30,7 +31,10 @@ const DESCRIBE_DEADLINE: Duration = Duration::from_secs(60);
 const MAX_PAGES_PER_REQUEST: usize = 16;
 /// Each may count the rows of every bundle of its run.
 const MAX_RELEASES_PER_REQUEST: usize = 16;
-const REMEMBERED_REQUESTS: usize = 16;
+/// Every request is remembered while this many more are sent, every second one for twice as long,
+/// every fourth for four times, and so on. So few are kept, and however late all replies are, some
+/// are heard.
+const REMEMBERED_FOR: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct Control {
@@ -39,8 +43,10 @@ pub(crate) struct Control {
     releases: BTreeSet<RunId>,
     closes: BTreeSet<RunId>,
     digests: BTreeMap<RunId, BundleId>,
-    /// What recent requests were about, since an answer to any copy will do.
-    sent: BTreeMap<RequestId, Vec<Subject>>,
+    /// What recent requests were about, since an answer to any copy will do. Each has the
+    /// count of requests at which it is forgotten.
+    sent: BTreeMap<RequestId, (u64, Vec<Subject>)>,
+    requests: u64,
     pub(super) awaited: Option<RequestId>,
     last_sent: Tick,
     not_before: Tick,
@@ -159,9 +165,14 @@ impl Scheduler {
             (Subject::Digests(run.clone(), from), Call::Digests { run: run.clone(), from })
         });
         let share = (MAX_CALLS_PER_REQUEST - MAX_PAGES_PER_REQUEST) / 4;
+        let mut bytes = 0;
         let (subjects, calls) = (closes.take(share).chain(opens.take(share)))
             .chain(describes.take(share).chain(releases.take(MAX_RELEASES_PER_REQUEST)))
             .chain(pages.take(MAX_PAGES_PER_REQUEST))
+            .take_while_inclusive(|(_, call)| {
+                bytes += size::bytes(call);
+                bytes < CONTROL_BYTES
+            })
             .unzip();
 
         let control = &mut self.catalog.control;
@@ -169,10 +180,10 @@ impl Scheduler {
         if !control.describes.is_empty() || !control.opens.is_empty() {
             control.last_submit = Some(self.now.tick);
         }
-        control.sent.insert(id, subjects);
-        if control.sent.len() > REMEMBERED_REQUESTS {
-            control.sent.pop_first();
-        }
+        control.requests += 1;
+        let count = control.requests;
+        control.sent.retain(|_, (until, _)| *until > count);
+        control.sent.insert(id, (count + (REMEMBERED_FOR << count.trailing_zeros()), subjects));
         RequestBody::Control(calls)
     }
 
@@ -190,7 +201,7 @@ impl Scheduler {
     ) {
         let control = &mut self.catalog.control;
         control.stop_awaiting(request);
-        let subjects = control.sent.remove(&request).unwrap_or_default();
+        let (_, subjects) = control.sent.remove(&request).unwrap_or_default();
         for (subject, answer) in subjects.into_iter().zip(answers) {
             let control = &mut self.catalog.control;
             match (subject, answer) {

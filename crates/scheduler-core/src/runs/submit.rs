@@ -10,7 +10,7 @@ use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId, Undoing};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, Tick};
+use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, Tick, size};
 
 use crate::outbox::Then;
 use crate::run::{Phase, Run};
@@ -127,6 +127,8 @@ impl Scheduler {
             Some(Columns::Target(columns)) => request.left_null(columns, &checked.columns),
             Some(Columns::Imported(_)) | None => Vec::new(),
         };
+        let columns: Vec<_> = checked.columns.iter().chain(&left_null).collect();
+        size::check_columns("the target's", &columns, size::MAX_TABLE_COLUMN_BYTES)?;
         let function = FunctionSpec {
             function: request.function,
             meaning: rebundle_model::plan::MEANING,

@@ -7,6 +7,7 @@ mod failures;
 mod fairness;
 mod harness;
 mod leases;
+mod messages;
 mod pacing;
 #[cfg(feature = "sabotage")]
 mod sabotage;

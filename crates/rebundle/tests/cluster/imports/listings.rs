@@ -112,3 +112,11 @@ fn an_analyst_imports_no_file_that_their_own_keys_cannot_read() {
     assert_eq!(refusals[0].kind, ProblemKind::Forbidden);
     assert_eq!(refusals[0], refusals[1], "the answer tells which files exist");
 }
+
+#[test]
+fn columns_past_the_limit_are_refused_with_the_limit() {
+    let (cluster, mut import) = cluster();
+    import.columns.push(SourceColumn::new("x".repeat(4 << 20), "Int64"));
+    let refusal = put((&cluster, cluster.client()), "wide", &import, ImportFlags::default());
+    assert!(refusal.unwrap_err().message.ends_with("the limit is 4 MiB"));
+}

@@ -18,7 +18,7 @@ use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::SourceFile;
 use rebundle_model::time::Now;
 use rebundle_model::worker_link::{Task, ToWorker};
-use rebundle_model::{Epoch, Problem, Tick, UnixMillis, WorkerId};
+use rebundle_model::{Epoch, Problem, Tick, UnixMillis, WorkerId, size};
 use rebundle_scheduler_core::{
     Action, Answer, CallId, Config, Event, LinkId, Lookup, Rare, Scheduler, stored,
 };
@@ -63,6 +63,10 @@ pub struct World {
     /// Decides whether a request is lost on its way, and whether a reply is.
     pub lose_request: Box<dyn FnMut(&Request) -> bool>,
     pub lose_replies: u32,
+    /// How long the catalog's replies travel.
+    pub reply_ms: u64,
+    /// In bytes, of all between the scheduler and the catalog.
+    pub largest_message: usize,
     /// How long the catalog takes to look up some files, given the time and their number.
     pub lookup_ms: Box<dyn FnMut(u64, u64) -> u64>,
     pub is_missing: Box<dyn Fn(&str) -> bool>,
@@ -103,6 +107,8 @@ impl World {
             write_ms: WRITE_MS,
             lose_request: Box::new(|_| false),
             lose_replies: 0,
+            reply_ms: HOP_MS,
+            largest_message: 0,
             lookup_ms: Box::new(|_, files| 2 + files / 8),
             is_missing: Box::new(|_| false),
             lookups_fail: false,
@@ -329,6 +335,7 @@ impl World {
                 }
             }
             Action::ToCatalog(request) => {
+                self.largest_message = self.largest_message.max(size::bytes(&request));
                 if let RequestBody::Jobs { commits, .. } = &request.body {
                     commits.iter().for_each(|commit| self.check(commit));
                 }
@@ -391,7 +398,11 @@ impl World {
                 }
                 catalog::Action::Reply(..) if self.lose_replies > 0 => self.lose_replies -= 1,
                 catalog::Action::Reply(Peer(epoch), reply) => {
-                    self.after(HOP_MS, Due::Scheduler(Epoch(epoch), Event::FromCatalog(reply)));
+                    self.largest_message = self.largest_message.max(size::bytes(&reply));
+                    self.after(
+                        self.reply_ms,
+                        Due::Scheduler(Epoch(epoch), Event::FromCatalog(reply)),
+                    );
                 }
                 catalog::Action::Answer(MAY_BE_REFUSED, _) => {}
                 catalog::Action::Answer(_, answer) => drop(answer.unwrap()),
