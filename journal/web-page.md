@@ -14,6 +14,8 @@ Every API needs a token, keys must never reach the page, and local use should ne
 
 The link grew from 32 characters of session to 220. A browser keeps storage for each address, so the session alone would not have followed a takeover. The page learns the schedulers' addresses while it can, and links to them during an outage.
 
+Clearing one address's storage is therefore no sign-out. [The scheduler records those](bugs/sign-out-does-not-hold.md), and nothing else of a session.
+
 ## Showing an outage
 
 A trial with frozen processes found the page looking healthy with no catalog, and blaming the scheduler for a frozen store. All that it knew came from the active scheduler's memory, through requests that wait for the store.

@@ -7,7 +7,7 @@ Found by an independent test of the clients.
 **Cause.** Null meant both "not replaced" and "unknown".
 
 **Fix.** Such a bundle has `replaced_by_unknown`, and the command prints `(unknown)`. An error would have hidden the
-bundles just when the catalog is down. The web page does not show the new field yet.
+bundles just when the catalog is down. The web page says that it is not known.
 
 **Test.** `a_status_says_when_it_cannot_tell_what_was_replaced` in `crates/rebundle/tests/cluster/strict_requests.rs`.
 

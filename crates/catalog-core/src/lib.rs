@@ -12,6 +12,7 @@ mod commit;
 pub mod coverage;
 mod evolution;
 mod expire;
+pub mod fates;
 pub mod faults;
 mod history;
 mod keys;
@@ -36,7 +37,7 @@ mod store;
 mod tables;
 mod txn;
 mod unchanged;
-pub mod undo;
+mod undo;
 mod uploads;
 pub mod writers;
 

@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 
 use itertools::Itertools;
-use rebundle_model::api::undo::Undone;
 use rebundle_model::catalog_link::{Open, Undoing};
 use rebundle_model::job::Outcome;
 use rebundle_model::table::TableVersion;
@@ -366,19 +365,4 @@ pub(crate) fn outcome_of_late_rollback(
         },
         Err(obstacle) => obstacle.outcome(),
     })
-}
-
-/// Whether a run has been rolled back, or its table has lost its name.
-pub fn undone(records: &dyn Records, id: &RunId) -> Result<Option<Undone>> {
-    let run = read::run(records, id)?;
-    let reason = match read::table_with_id(records, run.opened.table)? {
-        None => Some("its table has been dropped or replaced".to_owned()),
-        Some(Table { name, retired: Some(retired), .. }) => Some(match retired.successor {
-            Some(_) => format!("another table has been published as `{name}`"),
-            None => format!("`{name}` has been dropped"),
-        }),
-        Some(table) => (History::load(records, table.id)?.undoer(run.opened.seq))
-            .map(|by| format!("run `{}` has rolled it back", by.run)),
-    };
-    Ok(reason.map(|reason| Undone { reason }))
 }

@@ -50,6 +50,8 @@ const PUBLISH_LOOKUPS_AT_ONCE: usize = 256;
     crate::undo::restore_table,
     crate::undo::undone,
     crate::undo::target,
+    crate::undo::fates_of_runs,
+    crate::undo::remains,
     uploads,
     reservations::reserve,
     reservations::withdraw,
@@ -74,6 +76,8 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/restore", post(crate::undo::restore_table))
         .route("/api/v1/undone/{run}", get(crate::undo::undone))
         .route("/api/v1/target/{run}", get(crate::undo::target))
+        .route("/api/v1/fates", get(crate::undo::fates_of_runs))
+        .route("/api/v1/remains/{run}", get(crate::undo::remains))
         .route("/api/v1/uploads", post(uploads))
         .route(
             "/api/v1/reservations/{run}",

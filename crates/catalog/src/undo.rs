@@ -1,11 +1,13 @@
 //! The part of the users' API that `rebundle_model::api::undo` lists.
 
+use std::collections::BTreeMap;
+
 use axum::extract::State;
-use rebundle_catalog_core::{Answer, Command, Edit, redo, restore, undo};
+use rebundle_catalog_core::{Answer, Command, Edit, fates, redo, restore};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
-use rebundle_model::api::undo::{Restored, Undone};
+use rebundle_model::api::undo::{Fate, FatesQuery, MAX_FATES, Remains, Restored, Undone};
 use rebundle_model::{Problem, RunId, TableName};
-use rebundle_node::http::{Json, Path, Revision};
+use rebundle_node::http::{Json, Path, Query, Revision};
 use rebundle_node::{ApiResult, Caller};
 
 use crate::Shared;
@@ -43,7 +45,7 @@ pub async fn undone(
     caller: Caller,
     Path(run): Path<RunId>,
 ) -> ApiResult<Option<Undone>> {
-    answer(&shared, &caller, move |records| undo::undone(records, &run)).await
+    answer(&shared, &caller, move |records| fates::undone(records, &run)).await
 }
 
 /// Ask what name a run's table has now
@@ -56,4 +58,32 @@ pub async fn target(
     Path(run): Path<RunId>,
 ) -> ApiResult<TableName> {
     answer(&shared, &caller, move |records| redo::target(records, &run)).await
+}
+
+/// Ask what has become of several runs
+#[utoipa::path(get, path = "/api/v1/fates", params(FatesQuery),
+    responses((status = OK, body = BTreeMap<String, Fate>), (status = "default", body = Problem)))]
+pub async fn fates_of_runs(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Query(FatesQuery { runs }): Query<FatesQuery>,
+) -> ApiResult<BTreeMap<RunId, Fate>> {
+    let runs: Vec<RunId> = runs.split(',').map(str::parse).collect::<Result<_, _>>()?;
+    if runs.len() > MAX_FATES {
+        let message = format!("`runs` names {} runs, and the limit is {MAX_FATES}", runs.len());
+        return Err(Problem::invalid(message).hint("ask in several requests").into());
+    }
+    answer(&shared, &caller, move |records| fates::fates(records, &runs)).await
+}
+
+/// Ask where a stopped run can be finished without replacing a newer run's rows
+#[utoipa::path(get, path = "/api/v1/remains/{run}",
+    params(("run" = String, Path)),
+    responses((status = OK, body = Option<Remains>), (status = "default", body = Problem)))]
+pub async fn remains(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(run): Path<RunId>,
+) -> ApiResult<Option<Remains>> {
+    answer(&shared, &caller, move |records| fates::remains(records, &run)).await
 }

@@ -23,7 +23,7 @@ use rebundle_model::api::tables::{
     Collected, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles, TableSummary,
     Upload, UploadRequest,
 };
-use rebundle_model::api::undo::{Restored, Undone};
+use rebundle_model::api::undo::{Fate, Restored, Undone};
 use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
 use rebundle_model::connection::Connection;
 use rebundle_model::schema::Column;
@@ -265,6 +265,12 @@ impl Client {
 
     pub async fn undone(&self, run: &RunId) -> Result<Option<Undone>> {
         self.catalog(Request::get(format!("undone/{run}"))).await
+    }
+
+    /// Of at most [`rebundle_model::api::undo::MAX_FATES`] runs.
+    pub async fn fates(&self, runs: &[RunId]) -> Result<BTreeMap<RunId, Fate>> {
+        let runs: Vec<_> = runs.iter().map(RunId::as_str).collect();
+        self.catalog(Request::get(format!("fates?runs={}", runs.join(",")))).await
     }
 
     /// The name that a run's table has now.

@@ -284,6 +284,7 @@ async fn status(
         host: crate::host_name(),
         pid: std::process::id(),
         active: node.active_routes().is_ok(),
+        silent: false,
         url: Some(node.url().to_owned()),
         slots: 0,
         busy_slots: 0,

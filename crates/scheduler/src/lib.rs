@@ -16,3 +16,4 @@ mod submit;
 mod web;
 
 pub use server::{Args, run};
+pub use web::sessions::Sessions;

@@ -15,6 +15,7 @@ use crate::listings::Listings;
 use crate::runs::Runs;
 use crate::submit::{Checker, Submitter, Targets};
 use crate::web::sessions::Sessions;
+use crate::web::sign_outs::SignOuts;
 use crate::{links, metrics, web};
 
 #[derive(Debug, clap::Args)]
@@ -42,6 +43,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let state = node.take_over().await?;
     let scheduler = recover(node.settings(), &state).await.map_err(|error| state.explain(error))?;
+    let sign_outs = SignOuts::load(&state).await.map_err(|error| state.explain(error))?;
     let (core, core_stopped) = Core::start(scheduler, state.clone(), listings.clone())?;
     let runs = Runs::new(core.clone(), state.clone());
     let submitter =
@@ -54,6 +56,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         submitter,
         catalogs,
         sessions,
+        sign_outs,
         url: node.url().into(),
         schedulers: node.settings().schedulers.clone(),
     });

@@ -1,51 +1,116 @@
 // What to do about a run that failed or was cancelled.
+//
+// A command names only blocks that the catalog has just said no newer run has taken. Without that
+// answer there is no command.
 
-import { command, h } from "./dom.js";
+import { aside, get } from "./api.js";
+import { command, h, prose } from "./dom.js";
 import { blocks, counted, number } from "./format.js";
+import { isActive } from "./health.js";
 
-const p = (...text) => h("p", {}, text);
+const p = (text) => h("p", {}, prose(text));
 
-// The `--blocks` of all that the run has not written, whether it failed there or never got there.
-function remaining(stretches) {
-  const ranges = [];
-  for (const { blocks, state } of stretches) {
-    if (state === "committed" || state === "superseded") continue;
-    if (ranges.at(-1)?.end === blocks.start) ranges.at(-1).end = blocks.end;
-    else ranges.push({ ...blocks });
-  }
-  return ranges.map((range) => `--blocks ${blocks(range)}`).join(" ");
+// A name may begin with `-`, and an ABI file's may hold anything.
+const quoted = (text) => (/^[\w.:-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
+const option = (name, value) => `--${name}${value.startsWith("-") ? "=" : " "}${quoted(value)}`;
+const over = (ranges) => ranges.map((range) => option("blocks", blocks(range)));
+
+function onRun(verb, { run }, ...options) {
+  const words = run.startsWith("-") ? [...options, "--", run] : [run, ...options];
+  return command(["rebundle", verb, words].flat(Infinity).filter(Boolean).join(" "));
 }
 
-function steps(run, stretches) {
-  if (run.rows_refused != null) {
+const evolving = (remains) => remains.adds_columns && "--evolve-schema";
+
+const redo = (run, remains, ...options) =>
+  onRun("redo", run, "--spare-newer", over(remains.left), evolving(remains), options);
+
+function mended({ remains, request }, ranges) {
+  if (!remains.has_its_sources) {
+    return p("A table that it read has since been renamed, replaced or dropped, so choose its sources with care.");
+  }
+  const { language, abis = {} } = request.function;
+  const options = [
+    option("into", remains.table),
+    language === "python" && request.from.map((source) => option("from", source)),
+    Object.keys(abis).map((name) => option("abi", `${name}.json`)),
+    request.per_bundle && "--per-bundle",
+    evolving(remains),
+    option("task-timeout", request.task_timeout.replaceAll(" ", "")),
+    over(ranges),
+  ];
+  return command(["rebundle run FILE", options].flat(Infinity).filter(Boolean).join(" "));
+}
+
+function afterFailure(run, known) {
+  const { is_update, is_repair, left, own, table } = known.remains;
+  const committed = counted(run.counts.committed, "committed bundle");
+  if (is_repair) return p(`\`rebundle verify ${table}\` says what is still damaged, and what repairs it.`);
+  if (is_update && run.counts.committed > 0) {
     return [
-      p(`It would have left ${number(run.rows_refused)} of the ${counted(run.rows_before, "row")} in its blocks, so ${run.table} is as it was.`),
-      p("Check the function's filters and signatures. If the loss is meant:"),
-      command(`rebundle redo ${run.run} --allow-shrink`),
+      p(`It updates ${table} in place, so a fixed function would change its ${committed} a second time.`),
+      p("If the function is at fault, roll this run back first. This page then gives the next command."),
+      onRun("rollback", run),
     ];
+  }
+  return [
+    p("If the function is at fault, fix it, and run it on the blocks that remain:"),
+    mended(known, left),
+    run.counts.committed > 0 && [
+      p(`If the fix also changes the ${committed}, use this command instead:`),
+      mended(known, own),
+      p("Or put the old rows back:"),
+      onRun("rollback", run),
+    ],
+  ];
+}
+
+function steps(run, known) {
+  if (!known) return p("The catalog does not answer, so it is not known what other runs have done since, nor what is safe to do.");
+  const { remains } = known;
+  if (!remains) return p("Nothing: its table has been dropped or replaced.");
+  if (remains.is_undone) {
+    const isToMend = run.state === "failed" && !run.restores && !remains.is_repair && remains.own.length > 0;
+    return isToMend ? [p("To run a fixed function in its place:"), mended(known, remains.own)] : p("Nothing: it has been undone.");
   }
   const closed = p("It was closed or has expired, so it cannot be resumed.");
   const resume = p("Resume goes on with the bundles that are not committed.");
   if (run.restores) {
-    return [run.resumable ? resume : closed, p(`\`rebundle table ${run.table}\` says which blocks are left, and what mends them.`)];
+    return [run.resumable ? resume : closed, p(`\`rebundle table ${remains.table}\` says which blocks are left, and what mends them.`)];
+  }
+  if (remains.left.length === 0) {
+    return p(`Nothing remains: newer runs have taken over the blocks that it left. \`rebundle table ${remains.table}\` says if they have left any.`);
+  }
+  if (run.rows_refused != null) {
+    return [
+      p(`It would have left ${number(run.rows_refused)} of the ${counted(run.rows_before, "row")} in its blocks, so it has not changed ${remains.table}.`),
+      p("Check the function's filters and signatures. If the loss is meant:"),
+      redo(run, remains, "--allow-shrink"),
+    ];
   }
   if (run.state === "cancelled") {
-    const redo = [p("To run its function on the blocks that remain:"), command(`rebundle redo ${run.run} --spare-newer ${remaining(stretches)}`)];
-    return run.resumable ? resume : [closed, redo];
+    return run.resumable ? resume : [closed, p("To run its function on the blocks that remain:"), redo(run, remains)];
   }
   return [
     run.resumable
       ? p("Resume tries the same function on the same sources. That helps only if the cause lay elsewhere, as with the store, and has been put right.")
       : closed,
-    p("If the function is at fault, fix it, and run it on the blocks that remain, with the options that you gave before:"),
-    command(`rebundle run FILE --into ${run.table} ${remaining(stretches)}`),
-    run.counts.committed > 0 && [
-      p(`If the fix also changes the ${counted(run.counts.committed, "committed bundle")}, run it on all the blocks. Or put the old rows back:`),
-      command(`rebundle rollback ${run.run}`),
-    ],
+    afterFailure(run, known),
   ];
 }
 
-export const advice = (run, stretches) =>
-  ["failed", "cancelled"].includes(run.state) &&
-  h("section", { id: "advice", className: "panel" }, h("h2", {}, "What to do"), steps(run, stretches));
+// A function never changes, and may have megabytes.
+let last;
+
+async function requestOf({ run, seq, digest, restores }) {
+  const key = `${run} ${seq} ${digest}`;
+  if (last?.key !== key) last = { key, request: !restores && (await get("runs", run, "function")) };
+  return last.request;
+}
+
+export async function advice(run) {
+  if (!["failed", "cancelled"].includes(run.state)) return null;
+  const [remains, request] = await Promise.all([isActive("catalog") ? aside(["remains", run.run]) : undefined, requestOf(run)]);
+  const known = remains !== undefined && { remains, request };
+  return h("section", { id: "advice", className: "panel" }, h("h2", {}, "What to do"), steps(run, known));
+}

@@ -1,23 +1,26 @@
 // The users' API, called with this browser's session. A token is never kept.
 
 const SESSION = "rebundle-session";
+const PATIENCE_MILLIS = 15_000;
+// Less than it takes for a view to be called out of date.
+const ASIDE_MILLIS = 4000;
 
 export class Problem extends Error {
-  constructor({ kind, message, hint }) {
+  constructor({ kind, message, hint, isUnanswered }) {
     super(hint ? `${message} (${hint})` : message);
-    this.kind = kind;
+    Object.assign(this, { kind, isUnanswered });
   }
 }
 
-async function request(method, path, authorization, query = "") {
+async function request(method, path, authorization, query = "", patience = PATIENCE_MILLIS) {
   const url = `/api/v1/${path.map(encodeURIComponent).join("/")}${query}`;
-  const signal = AbortSignal.timeout(15_000);
+  const signal = AbortSignal.timeout(patience);
   let response, body;
   try {
     response = await fetch(url, { method, headers: { authorization }, signal });
     body = await response.json();
   } catch {
-    throw new Problem({ kind: "unavailable", message: "the scheduler does not answer" });
+    throw new Problem({ kind: "unavailable", message: "the scheduler does not answer", isUnanswered: true });
   }
   if (!response.ok) throw new Problem(body);
   return body;
@@ -27,16 +30,20 @@ const session = (id = localStorage.getItem(SESSION)) => `Session ${id}`;
 
 export const get = (...path) => request("GET", path, session());
 
+// For what a view can do without. Undefined if there is no answer soon.
+export const aside = (path, query) => request("GET", path, session(), query, ASIDE_MILLIS).catch(() => undefined);
+
 export const newestRuns = (count) => request("GET", ["runs"], session(), `?newest=${count}`);
 
 // The revision keeps a request that arrives late from undoing a later one.
 export async function order({ run, revision }, verb) {
-  try {
-    await request("POST", ["runs", run, verb], session(), `?revision=${revision}`);
-  } catch (problem) {
+  const { state } = await request("POST", ["runs", run, verb], session(), `?revision=${revision}`).catch((problem) => {
     if (problem.kind !== "unavailable") throw problem;
     const message = `It is not known whether the ${verb} of ${run} took effect: ${problem.message}`;
     throw new Problem({ message, hint: "the run's state will tell, and it is safe to ask again" });
+  });
+  if (verb === "cancel" && ["done", "failed"].includes(state)) {
+    throw new Problem({ message: `The cancel came too late: ${run} ${state === "done" ? "was done" : "had failed"} already.` });
   }
 }
 
@@ -51,7 +58,19 @@ export const linkTo = (scheduler) =>
   new URL(`/#session=${localStorage.getItem(SESSION)}${location.hash.slice(1)}`, scheduler).href;
 
 export async function signIn(token) {
+  // A browser refuses to send some of these, which would look like an outage.
+  const [stray] = token.match(/[^!-~]/u) ?? [];
+  if (stray) throw new Problem({ message: `That is not a whole token, since it has "${stray}" in it.` });
   localStorage.setItem(SESSION, (await request("POST", ["sessions"], `Bearer ${token}`)).session);
 }
 
-export const signOut = () => localStorage.removeItem(SESSION);
+// The link and other schedulers' addresses hold copies, so the scheduler must end the session too.
+export async function signOut() {
+  const authorization = session();
+  localStorage.removeItem(SESSION);
+  await request("DELETE", ["sessions"], authorization).catch((problem) => {
+    if (problem.kind === "unauthenticated") return;
+    const message = `You are signed out at this address, but the link may still work: ${problem.message}`;
+    throw new Problem({ message, hint: "open it later, and sign out again" });
+  });
+}

@@ -2,8 +2,8 @@
 
 import { adoptSession, get, linkTo, signIn, signOut } from "./api.js";
 import { clusterView } from "./cluster.js";
-import { h, link, update } from "./dom.js";
-import { alarms, isActive, otherSchedulers, watchHealth } from "./health.js";
+import { h, link, prose, update } from "./dom.js";
+import { alarms, isActive, mayHaveSuccessor, otherSchedulers, watchHealth } from "./health.js";
 import { runView, runsView } from "./runs.js";
 import { tableView, tablesView } from "./tables.js";
 
@@ -36,15 +36,17 @@ function show(id, ...content) {
 // Carries out what a button asks for. What went wrong stays until the next click or view.
 async function act(request) {
   show("outcome");
-  await request.catch((problem) => show("outcome", problem.message));
+  await request.catch((problem) => show("outcome", prose(problem.message)));
   refresh();
 }
 
 function showUser(name) {
   user = name;
-  const onclick = () => {
-    signOut();
-    refresh();
+  const onclick = (event) => {
+    // A change of address would clear what went wrong.
+    event.preventDefault();
+    history.replaceState(null, "", "#/runs");
+    act(signOut());
   };
   show("user", ...(name ? [`${name} · `, h("a", { href: "#/runs", onclick }, "Sign out")] : []));
 }
@@ -65,12 +67,15 @@ function signInView() {
   );
 }
 
-function showOutOfDate(cause) {
+function showOutOfDate({ message, isUnanswered }) {
   if (shown !== location.hash) main.replaceChildren();
+  // It may no longer be safe.
+  document.getElementById("advice")?.remove();
   const what = main.hasChildNodes() ? "is out of date" : "cannot be loaded";
   const links = otherSchedulers().map(({ url }) => [" ", h("a", { href: linkTo(url) }, url)]);
-  if (!isActive("store")) cause = "the store did not answer the scheduler";
-  show("trouble", `This page ${what}: ${cause}.`, links.length > 0 && [" After a takeover, try", links]);
+  const cause = isUnanswered && !isActive("store") ? "the store did not answer the scheduler" : message;
+  const way = mayHaveSuccessor() && links.length > 0 && [" After a takeover, try", links];
+  show("trouble", prose(`This page ${what}: ${cause}.`), way);
 }
 
 // Takes the session out of an address like `#session=ID/runs/fix`. A link that is bad signs nobody out.
@@ -83,7 +88,7 @@ async function openLink() {
   if (offered == null) return;
   await adoptSession(offered).catch((problem) => {
     if (problem.kind === "unavailable") throw problem;
-    show("outcome", "This link does not work: it is cut short, has expired or was revoked. `rebundle web` prints a new one.");
+    show("outcome", prose("This link does not work: it is cut short, has expired, or was signed out or revoked. `rebundle web` prints a new one."));
   });
   user = offered = undefined;
 }
@@ -101,7 +106,7 @@ async function load() {
 async function refresh() {
   clearTimeout(timer);
   const turn = ++latest;
-  timer = setTimeout(showOutOfDate, LATE_MILLIS, "the scheduler or its store is slow to answer");
+  timer = setTimeout(showOutOfDate, LATE_MILLIS, { message: "the scheduler or its store is slow to answer", isUnanswered: true });
   let content, problem;
   try {
     content = await load();
@@ -115,7 +120,7 @@ async function refresh() {
     // During an outage the last answer stays, marked as old. With none to lose, go where there is one.
     const active = otherSchedulers().find(({ state }) => state === "active");
     if (active && user && !shown) return location.replace(linkTo(active.url));
-    showOutOfDate(problem.message);
+    showOutOfDate(problem);
   } else if (problem?.kind === "unauthenticated") {
     show("trouble");
     showUser(undefined);
@@ -124,7 +129,7 @@ async function refresh() {
   } else {
     show("trouble");
     shown = location.hash;
-    update(main, [content ?? h("p", { role: "alert" }, problem.message)]);
+    update(main, [content ?? h("p", { role: "alert" }, prose(problem.message))]);
   }
   if (!document.hidden) timer = setTimeout(refresh, REFRESH_MILLIS);
 }

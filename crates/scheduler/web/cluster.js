@@ -46,11 +46,13 @@ const catalog = (pressure) => [
 ];
 
 function fleet(workers) {
-  const sum = (field) => number(workers.reduce((sum, worker) => sum + worker[field], 0));
+  const answering = workers.filter(({ silent }) => !silent);
+  const sum = (field) => number(answering.reduce((sum, worker) => sum + worker[field], 0));
   const columns = {
     Host: ({ host }) => host,
     PID: ({ pid }) => String(pid),
-    State: ({ active }) => (active ? badge("active") : badge("unresolved", "draining or silent")),
+    State: ({ active, silent }) =>
+      silent ? badge("silent", "does not answer") : active ? badge("active") : badge("unresolved", "draining or reconnecting"),
     "Busy slots": ({ busy_slots, slots }) => `${busy_slots} of ${slots}`,
     Jobs: ({ jobs }) => [
       h("code", {}, jobs.slice(0, JOBS_SHOWN).join(" ")),
@@ -58,7 +60,7 @@ function fleet(workers) {
     ],
   };
   return [
-    h("h2", {}, `Workers: ${number(workers.length)}, with ${sum("busy_slots")} of ${sum("slots")} slots busy`),
+    h("h2", {}, `Workers: ${number(answering.length)}, with ${sum("busy_slots")} of ${sum("slots")} slots busy`),
     table(workers, columns, "No worker is connected."),
   ];
 }

@@ -8,6 +8,15 @@ export function h(tag, properties, ...children) {
   return element;
 }
 
+// What a function prints for a terminal, without its colours and other control sequences.
+export const plain = (text) => text.replace(/\x1b(\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b\n]*(\x07|\x1b\\))/g, "");
+
+// A message, with what it has between backticks set as code.
+export const prose = (text) =>
+  plain(text)
+    .split(/`([^`\n]+)`/)
+    .map((part, place) => (place % 2 ? h("code", {}, part) : part));
+
 export const faint = (text) => h("span", { className: "faint" }, text);
 
 export const badge = (state, label = state) => h("span", { className: `state ${state}` }, label);
@@ -27,7 +36,7 @@ const ROWS_SHOWN = 500;
 // `columns` maps a heading to a function from an item to its cell. `idOf` lets a row keep the focus
 // as others come and go.
 export function table(items, columns, whenEmpty, idOf) {
-  if (items.length === 0) return h("p", {}, faint(whenEmpty));
+  if (items.length === 0) return h("p", {}, faint(prose(whenEmpty)));
   const headings = Object.keys(columns).map((name) => h("th", {}, name));
   const cells = (item) => Object.values(columns).map((cell) => h("td", {}, cell(item)));
   const row = (item) => h("tr", idOf ? { id: idOf(item) } : {}, cells(item));

@@ -4,16 +4,24 @@ import { get } from "./api.js";
 import { counted } from "./format.js";
 
 const REFRESH_MILLIS = 2000;
+const WORKERS_NAMED = 5;
 
 // The last answer. It outlasts the scheduler that gave it, and may tell why that one has gone.
 export let health;
 
+let isUnanswered = false;
+
 export async function watchHealth(onChange) {
-  const before = JSON.stringify(health);
+  const before = JSON.stringify([health, isUnanswered]);
   if (!document.hidden || !health) {
-    health = await get("health").catch(({ kind }) => (kind === "unavailable" ? health : undefined));
+    try {
+      [health, isUnanswered] = [await get("health"), false];
+    } catch (problem) {
+      isUnanswered = problem.isUnanswered;
+      if (problem.kind !== "unavailable") health = undefined;
+    }
   }
-  if (JSON.stringify(health) !== before) onChange();
+  if (JSON.stringify([health, isUnanswered]) !== before) onChange();
   setTimeout(watchHealth, health ? REFRESH_MILLIS : REFRESH_MILLIS / 4, onChange);
 }
 
@@ -27,6 +35,11 @@ export function isActive(role) {
 }
 
 export const otherSchedulers = () => servers("scheduler").filter(({ url }) => new URL(url).origin !== location.origin);
+
+// Another scheduler is of no use while this one serves, or while none has a store.
+export const mayHaveSuccessor = () => isActive("store") && (isUnanswered || health?.active_workers === null);
+
+export const silentWorkers = () => health?.silent_workers ?? [];
 
 // What keeps a run from going on, if anything does.
 export function outage({ needsWorkers }) {
@@ -42,9 +55,12 @@ export function alarms() {
     const count = servers(role).filter(({ state }) => state === "silent").length;
     return count > 0 && `${counted(count, role)} of ${servers(role).length} ${count === 1 ? "does" : "do"} not answer.`;
   };
+  const names = silentWorkers().map(({ host, pid }) => `${pid} on ${host}`);
+  const rest = names.splice(WORKERS_NAMED).length;
   return [
     isActive("catalog") ? silent("catalog") : "No catalog is active, so nothing can be submitted or committed.",
     silent("scheduler"),
+    names.length > 0 && `${names.length === 1 ? "This worker does" : "These workers do"} not answer: ${names.join(", ")}${rest > 0 ? ` and ${rest} more` : ""}.`,
     health?.active_workers === 0 && "No worker is connected and taking work, so nothing can be computed.",
   ].filter(Boolean);
 }

@@ -2,7 +2,7 @@
 
 import { badge, h } from "./dom.js";
 import { counted, duration, number } from "./format.js";
-import { outage } from "./health.js";
+import { outage, silentWorkers } from "./health.js";
 
 export const STATES = ["committed", "superseded", "committing", "unresolved", "running", "failed", "pending"];
 
@@ -22,7 +22,7 @@ function stall({ state, stopping, restores, counts, held_back }) {
   return state === "running" && outage({ needsWorkers });
 }
 
-export const stateOf = (run) => badge(stall(run) ? "stalled" : run.state);
+export const stateOf = (run) => badge(stall(run) ? "stalled" : run.undone ? "undone" : run.state);
 
 export const settled = ({ counts }) => `${number(counts.committed + counts.superseded)} of ${number(counts.total)}`;
 
@@ -35,6 +35,8 @@ export function waiting(run) {
   if (stall(run)) return stall(run);
   if (run.stopping) return "stopping once its commits are settled";
   if (run.queue_position) return `place ${run.queue_position} in the queue`;
+  const silent = silentWorkers().length;
+  if (run.waiting_for === "slots" && silent > 0) return `${WAITS.slots}, with ${counted(silent, "worker")} silent`;
   return WAITS[run.waiting_for];
 }
 

@@ -2,9 +2,9 @@
 
 import { advice } from "./advice.js";
 import { get, newestRuns, order } from "./api.js";
-import { badge, facts, faint, h, link, table } from "./dom.js";
+import { badge, facts, faint, h, link, plain, prose, table } from "./dom.js";
+import { addFates } from "./fates.js";
 import { blocks, bundleOf, counted, duration, number, size, time } from "./format.js";
-import { isActive } from "./health.js";
 import { bundleMap } from "./map.js";
 import { STATES, attention, bar, hasEnded, left, rate, rowChange, settled, stateOf, waiting } from "./progress.js";
 
@@ -15,14 +15,17 @@ const RUNS_SHOWN = 200;
 const elapsed = (run) => (run.ended_at == null ? null : duration(run.ended_at - run.submitted_at));
 const lines = (...each) => each.map((line) => h("div", { className: "line" }, line));
 const named = (name, section) => Object.assign(link(name, section, name), { title: name });
+const tableOf = (run) => (run.is_gone ? run.table : named(run.table, "tables"));
+const unknown = (what) => h("p", { id: "unknown" }, faint(`The catalog does not answer, so it is not known ${what}.`));
 
 export async function runsView() {
   const runs = await newestRuns(RUNS_SHOWN);
+  const isKnown = await addFates(runs);
   const timing = (run) => elapsed(run) ?? (left(run) && `${left(run)} left`);
   const columns = {
     Run: (run) => lines(named(run.run, "runs"), faint(run.user)),
     State: (run) => lines(stateOf(run), faint(timing(run))),
-    Table: (run) => lines(named(run.table, "tables"), faint(rowChange(run))),
+    Table: (run) => lines(tableOf(run), faint(rowChange(run))),
     Progress: (run) =>
       lines(
         h("div", { className: "progress" }, bar(run), h("span", {}, settled(run))),
@@ -31,9 +34,9 @@ export async function runsView() {
   };
   // A long run must not slip off the list behind newer, finished ones.
   runs.sort((a, b) => hasEnded(a) - hasEnded(b));
-  const older = runs.length >= RUNS_SHOWN && h("p", {}, faint("`rebundle runs --all` lists older ones too."));
+  const older = runs.length >= RUNS_SHOWN && h("p", {}, faint(prose("`rebundle runs --all` lists older ones too.")));
   const list = table(runs, columns, "No runs yet. `rebundle run` starts one.", ({ run }) => `run-${run}`);
-  return h("div", { id: "runs" }, h("h1", {}, "Runs"), list, older);
+  return h("div", { id: "runs" }, h("h1", {}, "Runs"), list, older, !isKnown && unknown("which runs have just been rolled back"));
 }
 
 function bundleLinks(id, ranges) {
@@ -42,10 +45,10 @@ function bundleLinks(id, ranges) {
   return [links, rest.length > 0 && h("details", {}, h("summary", {}, `and ${number(rest.length)} more`), rest)];
 }
 
-const failure = ({ cause, detail }) => [h("strong", {}, cause), detail && h("pre", {}, detail)];
+const failure = ({ cause, detail }) => [h("strong", {}, prose(cause)), detail && h("pre", {}, plain(detail))];
 
 function bundlePanel(bundle) {
-  if (bundle.refusal) return h("p", { id: "bundle", role: "alert" }, bundle.refusal);
+  if (bundle.refusal) return h("p", { id: "bundle", role: "alert" }, prose(bundle.refusal));
   return h(
     "section",
     { className: "panel", id: "bundle", ariaLive: "polite" },
@@ -57,14 +60,16 @@ function bundlePanel(bundle) {
       "Commits sent": number(bundle.commits_sent),
       "Asks sent": number(bundle.asks_sent),
       Rows: bundle.rows == null ? null : number(bundle.rows),
-      "Replaced by": bundle.replaced_by && link(bundle.replaced_by, "runs", bundle.replaced_by),
+      "Replaced by": bundle.replaced_by_unknown
+        ? "not known, since the catalog does not answer"
+        : bundle.replaced_by && link(bundle.replaced_by, "runs", bundle.replaced_by),
     }),
     bundle.error && h("p", {}, failure(bundle.error)),
   );
 }
 
 function printed({ entries, dropped_bytes }) {
-  const lines = entries.map(({ job, text }) => text.trimEnd().replace(/^/gm, `${job}  `));
+  const lines = entries.map(({ job, text }) => plain(text).trimEnd().replace(/^/gm, `${job}  `));
   const dropped = dropped_bytes > 0 && h("p", {}, faint(`${size(dropped_bytes)} more was printed, and not kept.`));
   return [h("pre", {}, lines.join("\n")), dropped];
 }
@@ -95,7 +100,7 @@ export async function runView(id, block, act) {
     get("runs", id, "logs"),
     block && bundleWith(id, block),
   ]);
-  const undone = hasEnded(run) && isActive("catalog") && (await get("undone", id).catch(() => null));
+  const [isKnown, whatToDo] = await Promise.all([addFates([run]), advice(run)]);
   const choose = (block) => location.replace(link("", "runs", id, block).href);
   const seek = h("input", { id: "seek", placeholder: "Open a block's bundle", ariaLabel: "Block", inputMode: "numeric" });
   seek.onkeydown = ({ key, target }) => {
@@ -113,7 +118,7 @@ export async function runView(id, block, act) {
     h("div", { className: "title" }, h("h1", {}, id), stateOf(run), faint(waiting(run)), control(run, act)),
     facts({
       Owner: run.user,
-      Table: link(run.table, "tables", run.table),
+      Table: tableOf(run),
       Bundles: settled(run),
       Rows: rowChange(run),
       Unchanged: ifAny(run.unchanged, "kept the old files"),
@@ -128,9 +133,10 @@ export async function runView(id, block, act) {
       "Longest unresolved": duration(run.work.longest_unresolved_ms),
       Function: makesRows ? h("code", { title: run.digest }, run.digest.slice(0, 12)) : null,
     }),
-    undone && h("p", { id: "undone", className: "panel" }, h("strong", {}, "Undone: "), undone.reason),
+    run.undone && h("p", { id: "undone", className: "panel" }, h("strong", {}, "Undone: "), prose(run.undone.reason)),
+    !isKnown && unknown("whether this run still stands"),
     run.errors.length > 0 && section("errors", "Errors", run.errors.map(errorPanel)),
-    !undone && advice(run, stretches),
+    whatToDo,
     section("bundles", "Bundles", [
       h("div", { className: "legend" }, STATES.map((state) => badge(state, `${number(run.counts[state])} ${state}`))),
       bundleMap(stretches, bundle?.first_block, choose),

@@ -1,7 +1,7 @@
 // The list of tables, and which run wrote each range of one.
 
 import { get } from "./api.js";
-import { facts, faint, h, link, table } from "./dom.js";
+import { facts, faint, h, link, prose, table } from "./dom.js";
 import { blocks, bundleOf, bundlesIn, number, size, typeName } from "./format.js";
 
 const kind = ({ columns }) => (columns.imported ? "imported" : "target");
@@ -45,7 +45,7 @@ export async function tableView(name) {
     detail.columns.target && [h("h2", {}, "Written by"), table(detail.written, writers, "Nothing yet.")],
     detail.stale.length > 0 && [
       h("h2", {}, "Stale"),
-      table(detail.stale, { Blocks: (stale) => blocks(stale.blocks), Because: ({ reason }) => reason }),
+      table(detail.stale, { Blocks: (stale) => blocks(stale.blocks), Because: ({ reason }) => prose(reason) }),
     ],
     detail.partial.length > 0 && [
       h("h2", {}, "Partial bundles"),

@@ -169,6 +169,7 @@ fn routes(config: &Config, backend: Backend) -> Router {
         host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
         pid: std::process::id(),
         active: true,
+        silent: false,
         url: Some(config.access().endpoint),
         slots: 0,
         busy_slots: 0,

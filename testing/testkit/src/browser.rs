@@ -114,6 +114,13 @@ impl Browser {
         self.insist("goog/cdp/execute", command);
     }
 
+    /// For a test's own HTTPS server, whose certificate no authority has signed.
+    pub fn accept_any_certificate(&self) {
+        let ignore = json!({ "ignore": true });
+        let command = json!({ "cmd": "Security.setIgnoreCertificateErrors", "params": ignore });
+        self.insist("goog/cdp/execute", command);
+    }
+
     pub fn reload(&self) {
         self.insist("refresh", json!({}));
     }

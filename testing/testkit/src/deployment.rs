@@ -158,7 +158,8 @@ impl Deployment {
     pub fn until_whole(&self) {
         eventually("every worker has joined", || {
             let joined = self.block_on(self.client.workers()).map_err(|error| error.to_string())?;
-            let has_joined = |node: &Node| joined.iter().any(|it| Some(it.pid) == node.pid());
+            let has_joined =
+                |node: &Node| joined.iter().any(|it| Some(it.pid) == node.pid() && !it.silent);
             let missing = self.of(Role::Worker).find(|node| !has_joined(node));
             missing.map_or(Ok(()), |node| Err(node.name.clone()))
         });

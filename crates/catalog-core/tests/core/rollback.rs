@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use rebundle_catalog_core::{Result, Sighting, read, undo};
+use rebundle_catalog_core::{Result, Sighting, fates, read};
 use rebundle_model::catalog_link::{Commit, JobAnswer, Open, OpenKind, Opened};
 use rebundle_model::job::{Manifest, Outcome};
 
@@ -178,7 +178,7 @@ fn a_restore_goes_back_over_runs_and_rollbacks_and_can_be_rolled_back() {
     catalog.undo("back", OpenKind::Restore(id("kept"))).unwrap();
     assert_eq!(catalog.rows("swaps"), [(0, 1), (1, 3), (2, 1)]);
     let is_undone =
-        |catalog: &Harness, run| undo::undone(&catalog.state, &id(run)).unwrap().is_some();
+        |catalog: &Harness, run| fates::undone(&catalog.state, &id(run)).unwrap().is_some();
     let runs = ["first", "mistake", "later", "undo-first", "back"];
     assert_eq!(runs.map(|run| is_undone(&catalog, run)), [false, true, true, true, false]);
     catalog.roll_back("back");

@@ -35,6 +35,10 @@ pub struct NodeStatus {
     pub pid: u32,
     /// False for a standby, and for a worker that is draining or silent.
     pub active: bool,
+    /// A worker that has stopped answering. It is listed until it is back, another has joined from
+    /// its host, a day has passed, or another scheduler takes over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub silent: bool,
     pub url: Option<String>,
     pub slots: u32,
     pub busy_slots: u32,
@@ -48,6 +52,8 @@ pub struct ClusterHealth {
     pub servers: Vec<ServerHealth>,
     /// Those that are neither draining nor silent. Null from a standby.
     pub active_workers: Option<u64>,
+    #[serde(default)]
+    pub silent_workers: Vec<NodeStatus>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

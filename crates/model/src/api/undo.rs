@@ -5,14 +5,16 @@
 //! | `POST /api/v1/tables/{table}/restore` | a [revision](super::revisions) | [`Restored`] |
 //! | `GET /api/v1/undone/{run}` | | [`Undone`], or null |
 //! | `GET /api/v1/target/{run}` | | the name that the run's table has now |
+//! | `GET /api/v1/fates` | [`FatesQuery`] | from each known run to its [`Fate`] |
+//! | `GET /api/v1/remains/{run}` | | [`Remains`], or null if its table was dropped or replaced |
 
 use serde::{Deserialize, Serialize};
 use strum::Display;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::tables::TableSummary;
 use crate::table::TableVersion;
-use crate::{BlockRange, TableName};
+use crate::{BlockRange, BundleSet, TableName};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Restored {
@@ -36,6 +38,43 @@ pub enum TableEdit {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Undone {
     pub reason: String,
+}
+
+/// The most runs in one [`FatesQuery`], so that its address stays short enough for any proxy.
+pub const MAX_FATES: usize = 50;
+
+#[derive(Clone, Debug, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FatesQuery {
+    /// Up to 50 IDs, with commas between them.
+    pub runs: String,
+}
+
+/// What has become of a run's work.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Fate {
+    /// The name that its table has now. Null if that was dropped or replaced.
+    pub table: Option<TableName>,
+    pub undone: Option<Undone>,
+}
+
+/// Where a run can be finished or mended without replacing a newer run's rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Remains {
+    /// The name that its table has now.
+    pub table: TableName,
+    pub is_undone: bool,
+    /// It reads its own target.
+    pub is_update: bool,
+    pub is_repair: bool,
+    /// It returns columns that the table lacks.
+    pub adds_columns: bool,
+    /// Each table that it read still has the name by which it did.
+    pub has_its_sources: bool,
+    /// Its bundles, but for those that a newer run has written or is to write.
+    pub own: BundleSet,
+    /// Those of `own` that it has not written.
+    pub left: BundleSet,
 }
 
 /// The version of a source that a run read.

@@ -9,6 +9,7 @@ use rebundle_model::api::reservations::{ReserveQuery, SubmitQuery};
 use rebundle_model::api::revisions::RevisionQuery;
 use rebundle_model::api::runs::{ListQuery, StatusQuery};
 use rebundle_model::api::tables::ImportFlags;
+use rebundle_model::api::undo::FatesQuery;
 use rebundle_model::api::users::NewUserFlags;
 use utoipa::IntoParams;
 
@@ -36,6 +37,7 @@ fn options(method: &str, path: &str) -> Vec<String> {
     match (method, segments.as_slice()) {
         ("GET" | "HEAD", ["runs"]) => names::<ListQuery>(),
         ("GET" | "HEAD", ["runs", _]) => names::<StatusQuery>(),
+        ("GET" | "HEAD", ["fates"]) => names::<FatesQuery>(),
         ("PUT", ["runs", _]) => names::<SubmitQuery>(),
         ("POST", ["reservations", _]) => names::<ReserveQuery>(),
         ("POST", ["users"]) => [names::<RevisionQuery>(), names::<NewUserFlags>()].concat(),

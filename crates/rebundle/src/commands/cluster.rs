@@ -123,6 +123,7 @@ pub async fn nodes(global: &Global) -> anyhow::Result<()> {
 fn node_row(node: &NodeStatus) -> [String; 7] {
     let state = match (node.active, node.role) {
         (true, _) => "active",
+        (false, Role::Worker) if node.silent => "silent",
         (false, Role::Worker) => "inactive",
         (false, _) => "standby",
     };

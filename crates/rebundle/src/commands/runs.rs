@@ -1,11 +1,15 @@
 //! The commands that look at a run or steer it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rebundle_client::{Client, Patience};
 use rebundle_model::api::runs::{
     BundleStatus, Cancelled, Counts, ListQuery, RunState, RunStatus, StatusQuery,
 };
+use rebundle_model::api::undo::{MAX_FATES, Undone};
 use rebundle_model::{JobId, RunId};
+use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
@@ -39,11 +43,43 @@ pub struct WaitArgs {
     follow: FollowArgs,
 }
 
+/// A run, with what only the catalog knows of it.
+#[derive(Serialize)]
+struct Shown {
+    #[serde(flatten)]
+    status: RunStatus,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    undone: Option<Undone>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    undone_unknown: bool,
+}
+
+/// Runs can still be looked at while the catalog is down.
+async fn with_fates(client: Client, runs: Vec<RunStatus>) -> Vec<Shown> {
+    let client = client.with_patience(Patience { down: Duration::ZERO, takeover: Duration::ZERO });
+    let ended = runs.iter().filter(|it| it.state.has_ended()).map(|it| it.run.clone());
+    let (ended, mut fates) = (ended.collect::<Vec<_>>(), BTreeMap::new());
+    for runs in ended.chunks(MAX_FATES) {
+        let Ok(Ok(more)) = timeout(UNDONE_PATIENCE, client.fates(runs)).await else {
+            note("warning: the catalog does not answer, so it is not known what was rolled back");
+            break;
+        };
+        fates.extend(more);
+    }
+    let show = |status: RunStatus| {
+        let fate = fates.remove(&status.run);
+        let undone_unknown = fate.is_none() && status.state.has_ended();
+        Shown { status, undone: fate.and_then(|it| it.undone), undone_unknown }
+    };
+    runs.into_iter().map(show).collect()
+}
+
 pub async fn status(global: &Global, args: StatusArgs) -> anyhow::Result<()> {
     let query = StatusQuery { bundles: args.bundles, wait_ms: 0 };
-    let status = (global.client()?.status(&args.run, query).await)
+    let client = global.client()?;
+    let status = (client.status(&args.run, query).await)
         .map_err(|error| Exit::asking(error, &format!("rebundle status {}", args.run)))?;
-    global.show(&status, describe)
+    global.show(&with_fates(client, vec![status]).await[0], describe)
 }
 
 const UNDONE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
@@ -101,11 +137,11 @@ pub async fn close(global: &Global, run: &RunId) -> anyhow::Result<()> {
 }
 
 pub async fn list(global: &Global, all: bool) -> anyhow::Result<()> {
-    let row = |status: &RunStatus| {
+    let row = |Shown { status, undone, .. }: &Shown| {
         let Counts { total, committed, superseded, .. } = status.counts;
         [
             status.run.to_string(),
-            status.state.to_string(),
+            undone.as_ref().map_or(status.state.to_string(), |_| "undone".into()),
             status.table.to_string(),
             status.user.to_string(),
             format!("{}/{}", number(committed + superseded), number(total)),
@@ -116,8 +152,10 @@ pub async fn list(global: &Global, all: bool) -> anyhow::Result<()> {
     let heading = ["RUN", "STATE", "TABLE", "USER", "BUNDLES", "ROWS", "SUBMITTED"];
     let (client, first) = (global.client()?, ListQuery::default());
     let runs = if all { client.runs().await? } else { client.page_of_runs(first).await? };
+    let has_more = !all && first.next(&runs).is_some();
+    let runs = with_fates(client, runs).await;
     global.show(&runs, |runs| output::table(heading, runs.iter().map(row)))?;
-    if !all && first.next(&runs).is_some() {
+    if has_more {
         note("Older runs that have ended are left out; `rebundle runs --all` lists them too");
     }
     Ok(())
@@ -158,7 +196,7 @@ pub async fn job(global: &Global, job: &JobId) -> anyhow::Result<()> {
     })
 }
 
-fn describe(status: &RunStatus) -> String {
+fn describe(Shown { status, undone, .. }: &Shown) -> String {
     let time = |ms| output::duration(Duration::from_millis(ms));
     let work = status.work;
     let mut facts = vec![
@@ -182,6 +220,9 @@ fn describe(status: &RunStatus) -> String {
         ("read", output::size(work.bytes_read)),
         ("written", output::size(work.bytes_written)),
     ];
+    if let Some(undone) = undone {
+        facts.insert(2, ("undone", undone.reason.clone()));
+    }
     if status.unchanged > 0 {
         facts.push(("unchanged", output::counted(status.unchanged, "bundle")));
     }

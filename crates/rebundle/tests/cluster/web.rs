@@ -1,7 +1,9 @@
 //! The web page, in a real browser.
 
+mod advice;
 mod outages;
 mod reading;
+mod sessions;
 
 use std::sync::Arc;
 

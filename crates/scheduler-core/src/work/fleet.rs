@@ -9,6 +9,7 @@ use rebundle_model::api::nodes::{NodeStatus, Role};
 use rebundle_model::time::millis;
 use rebundle_model::{BundleId, JobId, RunId, Span, TaskId, Tick, WorkerId};
 
+use super::missing::Missing;
 use crate::LinkId;
 use crate::job::WHOLE_SLOT;
 use crate::run::Run;
@@ -21,6 +22,7 @@ pub(crate) struct Fleet {
     pub(super) workers: BTreeMap<WorkerId, Worker>,
     pub(super) links: BTreeMap<LinkId, WorkerId>,
     pub(super) tasks: BTreeMap<TaskId, Task>,
+    pub(super) missing: Missing,
     /// The last scheduler's workers, while they may yet come back with its leases.
     pub(super) expected: BTreeSet<WorkerId>,
     pub(super) expected_until: Tick,
@@ -57,6 +59,8 @@ pub(super) struct Worker {
     /// The time between heartbeats that it was last told, on this connection.
     pub pace: Option<Duration>,
     pub silent: bool,
+    /// It closed its connection, or another has taken its place, so nobody will miss it.
+    pub has_gone: bool,
     pub draining: bool,
     /// It gave work back unasked, so more would probably come back too.
     pub resting_until: Option<Tick>,
@@ -315,12 +319,17 @@ impl Fleet {
     }
 
     pub fn statuses(&self) -> Vec<NodeStatus> {
-        let status = |worker: &Worker| NodeStatus {
+        self.workers.values().map(|it| self.status(it)).chain(self.missing.statuses()).collect()
+    }
+
+    pub(super) fn status(&self, worker: &Worker) -> NodeStatus {
+        NodeStatus {
             role: Role::Worker,
             release: Some(rebundle_model::release::RELEASE.into()),
             host: worker.host.clone(),
             pid: worker.pid,
             active: worker.link.is_some() && !worker.silent && !worker.draining,
+            silent: worker.silent,
             url: None,
             slots: worker.slots,
             busy_slots: worker.slots.min(worker.tasks.len() as u32),
@@ -328,7 +337,6 @@ impl Fleet {
                 .filter(|task| !task.waiting)
                 .flat_map(|task| task.jobs.iter().cloned())
                 .collect(),
-        };
-        self.workers.values().map(status).collect()
+        }
     }
 }

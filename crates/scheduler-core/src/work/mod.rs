@@ -10,6 +10,7 @@ mod fitness;
 mod fleet;
 mod heat;
 mod leases;
+mod missing;
 mod outlook;
 mod preempt;
 mod rebalance;

@@ -93,11 +93,18 @@ impl Scheduler {
             self.fleet.expected_until = self.fleet.expected_until.max(patience);
         } else {
             self.out.write(stored::put(stored::worker_key(id), &id));
+            if !self.fleet.missing.relieve(id, &host) {
+                let mut unlinked = self.fleet.workers.values_mut().filter(|it| it.link.is_none());
+                if let Some(replaced) = unlinked.find(|it| !it.has_gone && it.host == host) {
+                    replaced.has_gone = true;
+                }
+            }
         }
         self.fleet.links.insert(link, id);
         self.fleet.change(id, |worker| {
             (worker.link, worker.last_link, worker.pace) = (Some(link), Some(link), None);
             (worker.host, worker.pid, worker.slots) = (host, pid, slots);
+            worker.has_gone = false;
         });
         self.hear_from(id);
         self.tell(id, ToWorker::Welcome { epoch: self.epoch, lease: self.config.lease });
@@ -183,8 +190,11 @@ impl Scheduler {
 
     pub(crate) fn on_link_closed(&mut self, link: LinkId) {
         let Some(id) = self.fleet.links.remove(&link) else { return };
-        let soon = self.awake + RECONNECT_WITHIN;
+        let (awake, soon) = (self.awake, self.awake + RECONNECT_WITHIN);
+        // The link to a silent worker is closed too, long after its last heartbeat was due.
+        let overdue = self.config.lease / 5 + SILENT_AFTER;
         let has_left = self.fleet.change(id, |worker| {
+            worker.has_gone = !worker.silent && awake - worker.heard < overdue;
             (worker.link, worker.expires) = (None, worker.expires.min(soon));
             worker.draining && worker.tasks.is_empty()
         });
@@ -211,6 +221,7 @@ impl Scheduler {
 
     pub(crate) fn sweep_workers(&mut self) {
         let awake = self.awake;
+        self.fleet.missing.expire(awake);
         if awake >= self.fleet.expected_until {
             for id in std::mem::take(&mut self.fleet.expected) {
                 self.out.write(Change::delete(stored::worker_key(id)));
@@ -226,6 +237,10 @@ impl Scheduler {
         for (id, expired, rested, silent) in due.collect_vec() {
             if expired {
                 self.out.count(Rare::WorkerExpired);
+                let worker = &self.fleet.workers[&id];
+                if !worker.has_gone {
+                    self.fleet.missing.add(id, self.fleet.status(worker), awake);
+                }
                 self.remove_worker(id);
             } else {
                 self.fleet.change(id, |worker| {

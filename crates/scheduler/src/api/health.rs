@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use moka::future::Cache;
-use rebundle_model::api::nodes::ClusterHealth;
+use rebundle_model::api::nodes::{ClusterHealth, NodeStatus};
 use rebundle_model::api::users::WhoAmI;
 use rebundle_node::Caller;
 use rebundle_node::http::{Json, Probes};
@@ -33,14 +33,16 @@ impl Health {
     }
 
     async fn look(&self) -> ClusterHealth {
-        let (servers, active_workers) = tokio::join!(self.probes.ask_all(), self.active_workers());
-        ClusterHealth { servers, active_workers }
+        let (servers, workers) = tokio::join!(self.probes.ask_all(), self.workers());
+        let active = |all: &Vec<NodeStatus>| all.iter().filter(|it| it.active).count() as u64;
+        let active_workers = workers.as_ref().map(active);
+        let silent_workers = workers.into_iter().flatten().filter(|it| it.silent).collect();
+        ClusterHealth { servers, active_workers, silent_workers }
     }
 
-    async fn active_workers(&self) -> Option<u64> {
+    async fn workers(&self) -> Option<Vec<NodeStatus>> {
         let workers = self.core.as_ref()?.query(|core, _| core.workers());
-        let workers = timeout(CORE_DEADLINE, workers).await.ok()?.ok()?;
-        Some(workers.iter().filter(|worker| worker.active).count() as u64)
+        timeout(CORE_DEADLINE, workers).await.ok()?.ok()
     }
 }
 

@@ -14,10 +14,10 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
-use axum::middleware::{Next, from_fn, from_fn_with_state};
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{any, get};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use rebundle_model::Problem;
 use rebundle_model::api::users::WebSession;
 use rebundle_node::http::Catalogs;
@@ -30,15 +30,19 @@ pub use self::health::Health;
 use crate::driver::Core;
 use crate::runs::Runs;
 use crate::submit::Submitter;
-use crate::web::sessions::{self, Sessions};
+use crate::web::sessions::{self, SessionEnd, Sessions};
+use crate::web::sign_outs::SignOuts;
 
 /// The catalog's part of the users' API, which is passed on so that users need one address.
-const CATALOG_COLLECTIONS: [&str; 10] = [
+const CATALOG_COLLECTIONS: [&str; 13] = [
     "tables",
     "uploads",
     "jobs",
     "replaced",
     "undone",
+    "target",
+    "fates",
+    "remains",
     "gc",
     "faults",
     "users",
@@ -53,6 +57,7 @@ pub struct App {
     pub submitter: Arc<Submitter>,
     pub catalogs: Catalogs,
     pub sessions: Sessions,
+    pub sign_outs: SignOuts,
     /// Where users reach this scheduler.
     pub url: String,
     /// Where they reach each scheduler.
@@ -94,18 +99,22 @@ pub fn router(app: Arc<App>, health: Health) -> Router {
             .route(&format!("/api/v1/{collection}"), any(forward))
             .route(&format!("/api/v1/{collection}/{{*rest}}"), any(forward));
     }
-    let sessions = app.sessions.clone();
-    for_users(router.with_state(app), sessions.clone()).merge(standby_router(health, sessions))
+    let (sessions, sign_outs) = (app.sessions.clone(), app.sign_outs.clone());
+    for_users(
+        router.with_state(app).merge(health::routes().with_state(health)),
+        sessions,
+        sign_outs,
+    )
 }
 
 /// The part that every scheduler serves.
 pub fn standby_router(health: Health, sessions: Sessions) -> Router {
-    for_users(health::routes().with_state(health).into(), sessions)
+    for_users(health::routes().with_state(health).into(), sessions, SignOuts::default())
 }
 
-fn for_users(router: Router, sessions: Sessions) -> Router {
+fn for_users(router: Router, sessions: Sessions, sign_outs: SignOuts) -> Router {
     router
-        .route_layer(from_fn(only_users))
+        .route_layer(from_fn_with_state(sign_outs, only_users))
         .route_layer(from_fn_with_state(sessions, sessions::resolve))
 }
 
@@ -115,7 +124,7 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
     OpenApiRouter::with_openapi(Description::openapi().merge_from(passed_on))
         .merge(runs::routes())
         .merge(nodes::routes())
-        .routes(utoipa_axum::routes!(begin_session))
+        .routes(utoipa_axum::routes!(begin_session, end_session))
 }
 
 /// Begin a session for the web page
@@ -129,8 +138,33 @@ async fn begin_session(app: Shared, headers: HeaderMap) -> Json<WebSession> {
     Json(WebSession { link: format!("{}/#session={}", app.url, session.expose()).into(), session })
 }
 
-async fn only_users(caller: Caller, request: Request, next: Next) -> Result<Response, ApiError> {
+/// End the session that this request comes with, at every scheduler
+#[utoipa::path(delete, path = "/api/v1/sessions", tag = "users",
+    responses((status = OK, description = "It has ended"), (status = "default", body = Problem)))]
+async fn end_session(
+    app: Shared,
+    caller: Caller,
+    session: Option<Extension<SessionEnd>>,
+) -> Result<Json<()>, ApiError> {
+    let Extension(SessionEnd(end)) = session.ok_or_else(|| {
+        Problem::invalid("this request has no session to end")
+            .hint("send it with `Authorization: Session ID`")
+    })?;
+    Ok(Json(app.state.commit(app.sign_outs.add(&caller.name(), end)).await?))
+}
+
+async fn only_users(
+    State(sign_outs): State<SignOuts>,
+    caller: Caller,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
     caller.require_user()?;
+    if let Some(SessionEnd(end)) = request.extensions().get()
+        && sign_outs.cover(&caller.name(), *end)
+    {
+        return Err(sessions::has_ended().into());
+    }
     Ok(next.run(request).await)
 }
 

@@ -1,6 +1,7 @@
 //! The web page: a few static files, built into the binary, that call the users' API.
 
 pub mod sessions;
+pub mod sign_outs;
 
 use axum::Router;
 use axum::http::header::{
@@ -28,6 +29,7 @@ pub fn routes() -> Router {
         "/web/app.js" => "app.js" as "text/javascript",
         "/web/cluster.js" => "cluster.js" as "text/javascript",
         "/web/dom.js" => "dom.js" as "text/javascript",
+        "/web/fates.js" => "fates.js" as "text/javascript",
         "/web/format.js" => "format.js" as "text/javascript",
         "/web/health.js" => "health.js" as "text/javascript",
         "/web/map.js" => "map.js" as "text/javascript",

@@ -1,8 +1,8 @@
 //! Lets a browser act for a user without holding the user's token.
 //!
 //! A session can look, cancel and resume, and nothing else. It is the token that made it, sealed
-//! with a key that only schedulers have. So nothing is stored, and any scheduler can open it. The
-//! token is checked on every request as usual, so revoking the user ends the session too.
+//! with a key that only schedulers have. So only sign-outs are stored, and any scheduler can open it.
+//! The token is checked on every request as usual, so revoking the user ends the session too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +24,15 @@ const LIFETIME: Duration = Duration::from_hours(12);
 #[derive(Clone)]
 pub struct Sessions(Arc<RandomizedNonceKey>);
 
+/// Marks a request that came with a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SessionEnd(pub UnixMillis);
+
+pub fn has_ended() -> Problem {
+    Problem::new(ProblemKind::Unauthenticated, "this session has ended")
+        .hint("`rebundle web` prints a new link")
+}
+
 impl Sessions {
     /// Replacing the schedulers' token therefore ends every session.
     pub fn new(schedulers_token: &Secret) -> Self {
@@ -40,12 +49,13 @@ impl Sessions {
     }
 
     /// None if the session has run out, or no scheduler of this cluster began it.
-    fn authorization(&self, session: &[u8], now: UnixMillis) -> Option<HeaderValue> {
+    fn open(&self, session: &[u8], now: UnixMillis) -> Option<(HeaderValue, SessionEnd)> {
         let mut session = const_hex::decode(session).ok()?;
         let (sealed, nonce) = session.split_last_chunk_mut::<NONCE_LEN>()?;
         let opened = self.0.open_in_place(Nonce::from(&*nonce), Aad::empty(), sealed).ok()?;
         let (end, authorization) = opened.split_first_chunk()?;
-        HeaderValue::from_bytes(authorization).ok().filter(|_| now.0 < u64::from_be_bytes(*end))
+        let end = UnixMillis(u64::from_be_bytes(*end));
+        HeaderValue::from_bytes(authorization).ok().zip((now < end).then_some(SessionEnd(end)))
     }
 }
 
@@ -57,18 +67,17 @@ pub async fn resolve(
 ) -> Result<Response, ApiError> {
     let given = request.headers().get(AUTHORIZATION).map(HeaderValue::as_bytes);
     if let Some(session) = given.and_then(|given| given.strip_prefix(SCHEME)) {
-        let authorization = sessions.authorization(session, now().wall).ok_or_else(|| {
-            Problem::new(ProblemKind::Unauthenticated, "this session has ended")
-                .hint("`rebundle web` prints a new link")
-        })?;
+        let (authorization, end) = sessions.open(session, now().wall).ok_or_else(has_ended)?;
         let path: Vec<_> = request.uri().path().split('/').collect();
         let allowed = request.method() == Method::GET
+            || (request.method() == Method::DELETE && path == ["", "api", "v1", "sessions"])
             || matches!(path[..], ["", "api", "v1", "runs", _, "cancel" | "resume"]);
         if !allowed {
             let refusal = "a session can only look, cancel and resume";
             return Err(Problem::new(ProblemKind::Forbidden, refusal).hint("use a token").into());
         }
         request.headers_mut().insert(AUTHORIZATION, authorization);
+        request.extensions_mut().insert(end);
     }
     Ok(next.run(request).await)
 }
@@ -84,9 +93,10 @@ mod tests {
         let session = scheduler("rb_ours").begin(&bearer, began);
         let session = session.expose();
         assert!(!session.contains(&const_hex::encode("rb_analyst")));
-        let open = |token, text: &str, now| scheduler(token).authorization(text.as_bytes(), now);
+        let open = |token, text: &str, now| scheduler(token).open(text.as_bytes(), now);
 
-        assert_eq!(open("rb_ours", session, began + LIFETIME / 2), Some(bearer));
+        let end = SessionEnd(began + LIFETIME);
+        assert_eq!(open("rb_ours", session, began + LIFETIME / 2), Some((bearer, end)));
         assert_eq!(open("rb_ours", session, began + LIFETIME), None);
         assert_eq!(open("rb_theirs", session, began), None);
         for length in 0..session.len() {

@@ -2,8 +2,10 @@
 
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::RunState;
-use rebundle_testkit::Signal;
+use rebundle_testkit::{Signal, eventually};
+use serde_json::Value;
 
+use super::advice::advised;
 use super::signed_in;
 use crate::with_numbers;
 
@@ -127,4 +129,73 @@ fn a_browser_says_that_a_cancel_with_no_reply_may_have_worked() {
         browser.until_it_shows("Resume");
         assert_eq!(cluster.status("r").state, RunState::Cancelled);
     });
+}
+
+#[test]
+fn a_browser_and_nodes_name_a_worker_for_as_long_as_it_is_silent() {
+    // Under the longer lease, the link to the worker closes first.
+    for lease in ["3s", "10s"] {
+        let cluster = with_numbers(&format!("--lease {lease}"), 1);
+        let (browser, worker) = (signed_in(&cluster), cluster.node(Role::Worker, |it| it.active));
+        cluster.signal(worker.pid, Signal::STOP);
+        // An idle worker counts as silent only once its lease has ended.
+        cluster.node(Role::Worker, |it| it.pid == worker.pid && it.silent);
+        let nodes = cluster.ok("nodes").stdout;
+        let line = nodes.lines().find(|it| it.contains(&format!(" {} ", worker.pid)));
+        assert!(line.is_some_and(|it| it.contains(" silent ")), "{nodes}");
+        browser.until_it_shows(&format!("does not answer: {} on {}.", worker.pid, worker.host));
+        browser.click("a[href='#/cluster']");
+        browser.until_it_shows(&format!("{}\tdoes not answer", worker.pid));
+
+        cluster.signal(worker.pid, if lease == "3s" { Signal::CONT } else { Signal::KILL });
+        browser.until_it_shows("Workers: 2");
+        browser.until("document.querySelector('#health').hidden");
+    }
+}
+
+#[test]
+fn an_undone_run_looks_undone_in_runs_and_in_a_browser_that_has_lost_the_catalog() {
+    let cluster = with_numbers("", 2);
+    cluster.write("bug.sql", "select block_number, n + 0 / (n - 15) as n from numbers");
+    cluster.ok("run double.sql --into t --id kept");
+    cluster.ok("run triple.sql --into t --id done");
+    cluster.run("run bug.sql --into t --id failed").exits(1);
+    cluster.ok("restore t --to kept --id undo");
+    eventually("the command lists them as undone", || {
+        let (list, status) = (cluster.ok("runs").stdout, cluster.json::<Value>("status done"));
+        let states: Vec<_> = list.lines().filter_map(|it| it.split_whitespace().nth(1)).collect();
+        let is_right = states == ["STATE", "done", "undone", "undone", "done"]
+            && status["undone"]["reason"] == "run `undo` has rolled it back";
+        is_right.then_some(()).ok_or((list.clone(), status))
+    });
+    let browser = signed_in(&cluster);
+    let states = "[...document.querySelectorAll('td:nth-child(2) .state')].map(it => it.innerText)";
+    browser.until(&format!("{states}.join() == 'done,undone,undone,done'"));
+    browser.click("a[href='#/runs/failed']");
+    assert!(advised(&browser).iter().all(|it| !it.contains("rollback")));
+
+    let catalog = cluster.active(Role::Catalog);
+    cluster.signal(catalog, Signal::STOP);
+    browser.until_it_shows("nor what is safe to do");
+    browser.until_it_shows("Undone: ");
+    assert!(browser.evaluate("document.querySelector('#advice pre')").is_null());
+    browser.evaluate("location.hash = '#/runs/failed/0'");
+    browser.until_it_shows("Replaced by\nnot known");
+    assert_eq!(cluster.json::<Value>("status done")["undone_unknown"], true);
+    cluster.signal(catalog, Signal::CONT);
+}
+
+#[test]
+fn a_browser_does_not_advise_a_standby_when_the_catalog_is_at_fault() {
+    let cluster = with_numbers("--schedulers 2", 1);
+    let browser = signed_in(&cluster);
+    browser.click("a[href='#/cluster']");
+    browser.until_it_shows("scheduler\tstandby");
+    let catalog = cluster.active(Role::Catalog);
+    cluster.signal(catalog, Signal::STOP);
+    browser.click("a[href='#/tables']");
+    let trouble = "document.querySelector('#trouble').innerText";
+    browser
+        .until(&format!("/no catalog is active/.test({trouble}) && !/takeover/.test({trouble})"));
+    cluster.signal(catalog, Signal::CONT);
 }

@@ -2,6 +2,7 @@
 
 use rebundle_testkit::{Browser, numbers, python};
 
+use super::advice::advised;
 use super::signed_in;
 use crate::with_numbers;
 
@@ -9,13 +10,6 @@ const TAB: &str = "\u{e004}";
 const ENTER: &str = "\u{e007}";
 const END: &str = "\u{e010}";
 const LEFT: &str = "\u{e012}";
-
-/// The first command under "What to do", without the program's name.
-fn advised(browser: &Browser) -> String {
-    browser.until_it_shows("What to do");
-    let command = browser.evaluate("document.querySelector('#advice pre').innerText");
-    command.as_str().unwrap().strip_prefix("rebundle ").unwrap().to_owned()
-}
 
 #[test]
 fn a_browser_gives_the_command_that_mends_a_failed_run() {
@@ -36,7 +30,7 @@ fn a_browser_gives_the_command_that_mends_a_failed_run() {
 
     cluster.ok("close r");
     browser.until_it_shows("It was closed or has expired, so it cannot be resumed");
-    cluster.ok(&advised(&browser).replace("FILE", "double.sql"));
+    cluster.ok(&advised(&browser)[0].replace("FILE", "double.sql"));
     assert_eq!(cluster.numbers("t"), numbers(0..80, |n| n * 2));
 }
 
@@ -54,7 +48,7 @@ fn a_browser_shows_rows_before_and_after_a_refusal_to_shrink_and_a_rollback() {
     browser.click("a[href='#/runs']");
     browser.click("a[href='#/runs/few']");
     browser.until_it_shows("It would have left 1 of the 20 rows");
-    cluster.ok(&format!("{} --id meant", advised(&browser)));
+    cluster.ok(&format!("{} --id meant", advised(&browser)[0]));
     cluster.ok("rollback meant");
 
     browser.click("a[href='#/runs']");
@@ -210,4 +204,47 @@ fn a_browser_shows_stale_blocks() {
     let browser = signed_in(&cluster);
     browser.click("a[href='#/tables/u']");
     browser.until_it_shows("Because\n1000:2000\t");
+}
+
+#[test]
+fn a_browser_follows_a_runs_table_to_its_new_name() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into t --id old");
+    cluster.ok("run triple.sql --into next --id new");
+    cluster.ok("publish next --as t");
+    let browser = signed_in(&cluster);
+    browser.until("document.querySelector('#run-old .state')?.innerText == 'undone'");
+    assert_eq!(browser.evaluate("document.querySelectorAll('#run-old a').length"), 1);
+    browser.click("a[href='#/runs/new']");
+    browser.click("dd a[href='#/tables/t']");
+    browser.until_it_shows("0:1000\t1\tnew");
+}
+
+#[test]
+fn a_browser_shows_neither_backticks_nor_colour_codes() {
+    let cluster = with_numbers(&format!("--python {}", python()), 1);
+    let browser = signed_in(&cluster);
+    browser.until_it_shows("No runs yet. rebundle run starts one.");
+    let function =
+        "def transform(batch):\n    print('\\x1b[1;31mred\\x1b[0m!')\n    return batch\n";
+    cluster.write("f.py", function);
+    cluster.ok("run f.py --from numbers --into t --id r");
+    cluster.ok("rollback r --id undo");
+    browser.click("a[href='#/runs/r']");
+    browser.until_it_shows("r.0.0  red!");
+    browser.until_it_shows("Undone: run undo has rolled it back");
+}
+
+#[test]
+fn a_browser_says_that_a_cancel_came_too_late() {
+    let cluster = with_numbers("", 1);
+    let browser = signed_in(&cluster);
+    cluster.with_workers_paused(|| {
+        cluster.ok("run double.sql --into t --id r --detach");
+        browser.click("a[href='#/runs/r']");
+        browser.click("#control");
+    });
+    cluster.ok("wait r");
+    browser.accept_dialog();
+    browser.until_it_shows("The cancel came too late: r was done already.");
 }

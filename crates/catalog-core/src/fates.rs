@@ -1,0 +1,85 @@
+//! What has become of a run's work, and what is left of it to do.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use rebundle_model::api::undo::{Fate, Remains, Undone};
+use rebundle_model::{BundleSet, Problem, RunId, RunSeq};
+
+use crate::history::History;
+use crate::records::{Table, TableKind};
+use crate::{Records, Result, columns, read, runs, undo};
+
+/// Leaves out the runs that were never opened.
+pub fn fates(records: &dyn Records, ids: &[RunId]) -> Result<BTreeMap<RunId, Fate>> {
+    let (mut tables, mut fates) = (BTreeMap::new(), BTreeMap::new());
+    for (id, (run, _)) in runs::load_many(records, ids.iter())? {
+        let known = match tables.entry(run.opened.table) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                let table = read::table_with_id(records, run.opened.table)?;
+                let history = table.as_ref().map(|it| History::load(records, it.id)).transpose()?;
+                place.insert(table.zip(history))
+            }
+        };
+        fates.insert(id, fate(known.as_ref(), run.opened.seq));
+    }
+    Ok(fates)
+}
+
+fn fate(table: Option<&(Table, History)>, run: RunSeq) -> Fate {
+    let gone = |reason| Fate { table: None, undone: Some(Undone { reason }) };
+    match table {
+        None => gone("its table has been dropped or replaced".to_owned()),
+        Some((Table { name, retired: Some(retired), .. }, _)) => gone(match retired.successor {
+            Some(_) => format!("another table has been published as `{name}`"),
+            None => format!("`{name}` has been dropped"),
+        }),
+        Some((table, history)) => Fate {
+            table: Some(table.name.clone()),
+            undone: (history.undoer(run))
+                .map(|by| Undone { reason: format!("run `{}` has rolled it back", by.run) }),
+        },
+    }
+}
+
+/// Whether a run has been rolled back, or its table has lost its name.
+pub fn undone(records: &dyn Records, id: &RunId) -> Result<Option<Undone>> {
+    let fate = fates(records, std::slice::from_ref(id))?.remove(id);
+    Ok(fate.ok_or_else(|| Problem::unknown_run(id))?.undone)
+}
+
+/// None if its table has been dropped or replaced.
+pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
+    let (run, progress) = runs::load(records, id)?;
+    let table = read::table_with_id(records, run.opened.table)?;
+    let Some(table) = table.filter(|it| it.retired.is_none()) else { return Ok(None) };
+    let TableKind::Target(target) = &table.kind else { panic!("a run wrote to a source") };
+    let (history, seq) = (History::load(records, table.id)?, run.opened.seq);
+
+    let newer = history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(seq));
+    let newer = newer.filter(|(it, _)| it.bundles.intersects(&run.bundles));
+    let newer = runs::load_many(records, newer.map(|(it, _)| &it.run))?;
+    // One that has stopped part way has its own remains, which say how to finish it.
+    let takers = newer.values().filter(|(_, its)| !its.closed || its.first_swap.is_some());
+    let taken = BundleSet::covering(takers.flat_map(|(it, _)| it.bundles.ranges()).copied());
+    let own = run.bundles.difference(&taken);
+
+    let recipe = history.get(seq).recipe();
+    let mut has_its_sources = true;
+    for input in recipe.iter().flat_map(|it| &it.inputs) {
+        let named = read::find_table(records, &input.name)?;
+        has_its_sources &= named.is_some_and(|it| it.id == input.id);
+    }
+    let lacks = |name| columns::named(target.columns(), name).is_none();
+    Ok(Some(Remains {
+        is_undone: history.undoer(seq).is_some(),
+        is_update: recipe.is_some_and(|it| it.is_update),
+        is_repair: recipe.is_some_and(|it| it.is_repair),
+        adds_columns: run.opened.columns.iter().any(|it| lacks(&it.name)),
+        has_its_sources,
+        left: own.difference(&undo::reach(records, id, &run, &progress)?),
+        own,
+        table: table.name,
+    }))
+}

@@ -1,0 +1,92 @@
+//! What the page advises overwrites no fix and repeats no update, and its commands work as given.
+
+use rebundle_testkit::{Browser, Cluster, eventually, numbers, python};
+
+use super::signed_in;
+use crate::with_numbers;
+
+/// The commands under "What to do", without the program's name, once there are any.
+pub fn advised(browser: &Browser) -> Vec<String> {
+    let shown = "[...document.querySelectorAll('#advice pre')].map((it) => it.innerText)";
+    let commands = eventually("the page gives a command", || {
+        let commands: Vec<String> = serde_json::from_value(browser.evaluate(shown)).unwrap();
+        if commands.is_empty() {
+            Err(browser.evaluate("document.body.innerText"))
+        } else {
+            Ok(commands)
+        }
+    });
+    commands.iter().map(|it| it.strip_prefix("rebundle ").unwrap().to_owned()).collect()
+}
+
+fn showing(cluster: &Cluster, run: &str) -> Browser {
+    let browser = signed_in(cluster);
+    browser.click(&format!("a[href='#/runs/{run}']"));
+    browser
+}
+
+fn until_it_advises(browser: &Browser, command: &str) -> Vec<String> {
+    eventually(command, || {
+        let commands = advised(browser);
+        if commands[0].ends_with(command) { Ok(commands) } else { Err(commands) }
+    })
+}
+
+#[test]
+fn a_browser_advises_nothing_over_a_newer_fix() {
+    let cluster = with_numbers("", 4);
+    cluster.with_workers_paused(|| {
+        cluster.ok("run double.sql --into t --id=-r --detach");
+        cluster.ok("cancel -- -r");
+        cluster.run("wait -- -r").exits(1);
+    });
+    cluster.ok("close -- -r");
+    let browser = showing(&cluster, "-r");
+    let before = advised(&browser).remove(0);
+    cluster.ok("run triple.sql --into t --blocks 1000:2000");
+    cluster.run(&before).exits(2).says("rows of newer runs");
+
+    cluster.ok(&until_it_advises(&browser, "--blocks 0:1000 --blocks 2000:4000 -- -r")[0]);
+    let mixed = [numbers([0], |n| n * 2), numbers([1], |n| n * 3), numbers(2..4, |n| n * 2)];
+    assert_eq!(cluster.numbers("t"), mixed.concat());
+    browser.until_it_shows("Nothing remains");
+    assert!(browser.evaluate("document.querySelector('#advice pre')").is_null());
+}
+
+#[test]
+fn a_browser_has_a_failed_update_rolled_back_before_it_is_mended() {
+    let cluster = with_numbers("", 3);
+    cluster.write("bug.sql", "select block_number, n * 100 + 0 / (n - 30) as n from t");
+    cluster.write("fix.sql", "select block_number, n * 1000 as n from t");
+    cluster.ok("run double.sql --into t");
+    cluster.run("run bug.sql --into t --id r").exits(1);
+    let browser = showing(&cluster, "r");
+    assert_eq!(advised(&browser), ["rollback r"]);
+    cluster.ok("rollback r");
+    cluster.ok(&until_it_advises(&browser, "--blocks 0:3000")[0].replace("FILE", "fix.sql"));
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2000));
+    browser.until_it_shows("Nothing: it has been undone");
+}
+
+#[test]
+fn a_browser_gives_a_python_run_its_sources_and_keeps_to_its_blocks() {
+    let cluster = with_numbers(&format!("--python {}", python()), 9);
+    let function = |factor, bad_block| {
+        format!(
+            "import pyarrow.compute as pc\ndef transform(batch):\n    \
+             assert {bad_block} not in batch['block_number'].to_pylist()\n    \
+             return batch.select(['block_number']).append_column('n', pc.multiply(batch['n'], {factor}))\n"
+        )
+    };
+    cluster.write("bug.py", function(4, 4999));
+    cluster.write("fix.py", function(5, -1));
+    cluster.ok("run double.sql --into t");
+    cluster.run("run bug.py --from numbers --into t --id r --blocks 2000:6000").exits(1);
+    cluster.ok("run triple.sql --into t --blocks 2000:3000");
+    let commands = advised(&showing(&cluster, "r"));
+    assert!(commands[0].ends_with(" --blocks 4000:5000"), "{commands:?}");
+    cluster.ok(&commands[1].replace("FILE", "fix.py"));
+    let factors = [2, 2, 3, 5, 5, 5, 2, 2, 2];
+    let rows = (0..).zip(factors).flat_map(|(bundle, factor)| numbers([bundle], |n| n * factor));
+    assert_eq!(cluster.numbers("t"), rows.collect::<Vec<_>>());
+}
