@@ -7,8 +7,8 @@ converted rows.
 
 **Cause:** The source's name had come to mean the target, and the check compared names.
 
-**Fix:** A redo is refused if one of its sources is now the table that its run made. Such a bundle needs a function that
-makes its rows anew.
+**Fix:** A redo is refused if one of its sources is now the table that its run made. A repair
+[reads the original](published-copy-cannot-be-repaired.md) instead.
 
 **Test:** `an_update_is_redone_only_where_its_change_is_not_in_the_rows`. It failed on the earlier logic.
 

@@ -12,4 +12,4 @@ update is. `a_repair_is_rolled_back_with_its_run_and_comes_back_with_it` holds t
 
 **Test:** `a_run_is_not_rolled_back_from_under_its_redo`.
 
-**Cost:** A plain redo must be rolled back first. Redos that 0.2.0 made name no origin.
+**Cost:** A plain redo must be rolled back first. For those of 0.2.0, [the origin is presumed](older-redos-name-no-origin.md).

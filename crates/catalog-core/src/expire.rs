@@ -11,7 +11,7 @@ use rebundle_model::table::TableVersion;
 use crate::records::{Area, Content, Step, StepKind, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Answer, Rare, Result, collect, keys, uploads};
+use crate::{Answer, Rare, Result, collect, keys, stale, uploads};
 
 /// Keeps one transaction short, since commits wait behind it.
 const RECORDS_AT_ONCE: usize = 1000;
@@ -27,6 +27,7 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
     let uses = txn.all(keys::uses(id))?;
     let is_over = table.retired.as_ref().is_some_and(|it| it.at + retention <= txn.now);
     if is_over && uses.is_empty() {
+        stale::bequeath(txn, &table)?;
         return purge(txn, table);
     }
 

@@ -16,7 +16,7 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, RunId, RunSeq, TableId};
 use crate::lineage::{self, MarkMap};
 use crate::records::{Content, Held, Table};
 use crate::store::Typed;
-use crate::writers::{Act, Recipe, Writer};
+use crate::writers::{Act, Recipe, Writer, presume_origins};
 use crate::{Records, Result, keys, read, runs, undo};
 
 #[derive(Clone)]
@@ -45,7 +45,8 @@ impl History {
         let progress = records.find_many(undos().map(|it| keys::progress(&it.run)))?;
         let idle = undos().zip(progress).filter(|(_, its)| its.is_none_or(|it| it.settled == 0));
         let idle = idle.map(|(undo, _)| undo.seq).collect();
-        let writers: BTreeMap<_, _> = writers.into_iter().map(|it| (it.seq, it)).collect();
+        let mut writers: BTreeMap<_, _> = writers.into_iter().map(|it| (it.seq, it)).collect();
+        presume_origins(&mut writers);
         let mut beneath = BTreeMap::new();
         for writer in writers.values() {
             let Some(recipe) = writer.recipe().filter(|it| it.is_update) else { continue };
@@ -109,6 +110,11 @@ impl History {
     pub fn standing(&self) -> impl Iterator<Item = (&Writer, &Recipe)> {
         let standing = self.functions.iter().filter(|it| !self.undoers.contains_key(it));
         standing.map(|it| (self.get(*it), self.recipe(*it)))
+    }
+
+    /// Undone ones too.
+    pub(crate) fn updates(&self) -> impl Iterator<Item = &Writer> {
+        self.beneath.keys().map(|it| self.get(*it))
     }
 
     pub fn standing_in(&self, bundle: BundleId) -> impl Iterator<Item = (&Writer, &Recipe)> {
@@ -223,14 +229,16 @@ pub(crate) fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
 }
 
 /// A run stands unless a standing undo covers it. A rollback covers its subject, and a restore all
-/// that came after its subject. A repair goes with its origin. `writers` are oldest first.
+/// that came after its subject. A repair goes with its origin instead, since the rows beneath it are
+/// damaged. `writers` are oldest first.
 fn undoers<'a>(
     writers: impl DoubleEndedIterator<Item = &'a Writer> + Clone,
     idle: &BTreeSet<RunSeq>,
 ) -> BTreeMap<RunSeq, RunSeq> {
     let (mut undoers, mut restore) = (BTreeMap::new(), None::<(RunSeq, RunSeq)>);
     for &Writer { seq, ref act, .. } in writers.clone().rev() {
-        if let Some((_, by)) = restore.filter(|(to, _)| *to < seq) {
+        let is_repair = matches!(act, Act::Function(recipe) if recipe.is_repair);
+        if let Some((_, by)) = restore.filter(|(to, _)| *to < seq && !is_repair) {
             let undoer = undoers.entry(seq).or_insert(by);
             *undoer = by.max(*undoer);
         }

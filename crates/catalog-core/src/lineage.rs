@@ -70,6 +70,11 @@ impl Input {
         (next.blocks.start <= block).then_some(next.mark)
     }
 
+    /// Whether `other`, which was read over `bundles`, found the same rows there.
+    pub(crate) fn has_same_rows(&self, other: &Self, bundles: &BundleSet) -> bool {
+        self.id == other.id && within(&self.marks.map(), bundles) == other.marks.map()
+    }
+
     pub fn shown(&self) -> InputVersion {
         InputVersion { table: self.name.clone(), version: self.version }
     }
@@ -181,7 +186,8 @@ pub(crate) fn input(
     let marks = if matches!(source.kind, TableKind::Imported(_)) {
         import_marks(records, pin.id, pin.version)?
     } else {
-        let (history, is_update) = (History::load(records, pin.id)?, source.name == *target);
+        let history = History::load(records, pin.id)?;
+        let is_update = source.name == *target && source.retired.is_none();
         // The inner error is the refusal.
         let read = |version| -> Result<Result<MarkMap>> {
             let held = read::partitions_in(records, &source, version, bundles)?;

@@ -2,6 +2,8 @@
 //!
 //! None may change rows twice, or put an older function's rows in the place of a newer one's unasked.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::Open;
@@ -12,7 +14,7 @@ use crate::history::{Bases, History};
 use crate::records::{Run, Table};
 use crate::store::Typed;
 use crate::writers::{Recipe, Writer};
-use crate::{Records, Result, keys, mixtures, read, runs};
+use crate::{Records, Result, keys, mixtures, read, runs, undo};
 
 const ANOTHER_RUN: &str = "give `rebundle run` a function that makes the rows which you want";
 
@@ -32,8 +34,12 @@ pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Re
     let inputs = writer.as_ref().and_then(Writer::recipe).map_or(&[][..], |it| &it.inputs);
     let mut table = None;
     if let Some(input) = inputs.iter().find(|it| it.name == *name) {
-        let read = read::table_with_id(records, input.id)?.filter(|it| it.retired.is_none());
-        table = match (read, input.table_now(records)?) {
+        let read = read::table_with_id(records, input.id)?.filter(|it| it.retains(it.version));
+        let now = input.table_now(records)?;
+        // A copy that has taken its original's name can be repaired only from that original.
+        let is_heir = now.as_ref().is_some_and(|it| it.id == origin.opened.table);
+        let read = read.filter(|it| it.retired.is_none() || (is_heir && redo.repair.is_some()));
+        table = match (read, now) {
             (Some(read), Some(now)) if read.id != now.id && redo.repair.is_none() => {
                 return Err(Problem::conflict(format!(
                     "the `{name}` that run `{id}` read is `{}` now, and another table has its name",
@@ -50,7 +56,10 @@ pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Re
             "the table that run `{id}` made has replaced its source `{name}`, so a redo would apply \
              its function twice"
         ))
-        .hint(ANOTHER_RUN));
+        .hint(match redo.repair {
+            Some(_) => format!("that source is no longer retained; {ANOTHER_RUN}"),
+            None => ANOTHER_RUN.into(),
+        }));
     }
     Ok(TablePin { name: name.clone(), ..table.pin() })
 }
@@ -206,22 +215,23 @@ impl Newcomer<'_> {
         let mut updates = bases.by_run();
         updates.retain(|run, _| history.recipe(*run).is_update);
         let loaded = runs::load_many(records, updates.keys().map(|it| &history.get(*it).run))?;
+        let parts = self.parts_of_stopped_updates(history)?;
         for (seq, bundles) in updates.iter().rev() {
             let id = &history.get(*seq).run;
             let (run, progress) = &loaded[id];
             let has_stopped = progress.settled < run.bundles.len();
             let is_redone = recipe.redo_of.is_some_and(|it| history.have_one_origin(it, *seq));
-            let is_repeated = run.digest == recipe.digest
-                && !recipe.is_repair
-                && (has_stopped || recipe.redo_of.is_some());
+            let is_repeated = !recipe.is_repair
+                && (parts.contains(seq)
+                    || (run.digest == recipe.digest && recipe.redo_of.is_some()));
             if is_redone || is_repeated {
                 let hint = match recipe.redo_of {
                     Some(_) => {
                         "leave those `--blocks` out, or use `rebundle run` if twice is meant"
                     }
                     None => {
-                        "run it on just the `--blocks` that it left. If twice is meant, finish it \
-                         first, and then change the function's text, if only by a comment"
+                        "leave those `--blocks` out, or roll that run back first. If twice is meant, \
+                         finish the update, and then change the function's text, if only by a comment"
                     }
                 };
                 let (name, blocks) = (&table.name, list_ranges(bundles.ranges()));
@@ -236,6 +246,35 @@ impl Newcomer<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A stopped update and those that were run on just what it left are one update, whatever their
+    /// texts. Of any that this function was a part of, these are the first part and its own. Another
+    /// function's part may be an unrelated update, under which the first has yet to be applied.
+    fn parts_of_stopped_updates(&self, history: &History) -> Result<BTreeSet<RunSeq>> {
+        let is_own = |it: &&Writer| history.recipe(it.seq).digest == self.recipe.digest;
+        let mut found = BTreeSet::new();
+        if !history.updates().any(|it| is_own(&it)) {
+            return Ok(found);
+        }
+        let loaded = runs::load_many(self.records, history.updates().map(|it| &it.run))?;
+        for (id, (run, progress)) in &loaded {
+            if progress.first_swap.is_none() || progress.settled == run.bundles.len() {
+                continue;
+            }
+            let (seq, written) = (run.opened.seq, undo::reach(self.records, id, run, progress)?);
+            let finishes = |it: &Writer| {
+                it.seq > seq
+                    && it.bundles.intersects(&run.bundles)
+                    && !it.bundles.intersects(&written)
+            };
+            let parts = history.updates().filter(|it| it.seq == seq || finishes(it)).collect_vec();
+            if parts.iter().any(is_own) {
+                found
+                    .extend(parts.iter().filter(|it| it.seq == seq || is_own(it)).map(|it| it.seq));
+            }
+        }
+        Ok(found)
     }
 
     /// A mended function has another digest, so nothing may build on a part of an update.

@@ -118,21 +118,20 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             redo,
             new_table,
         } => {
-            let mut inputs = Vec::new();
+            let (mut inputs, redo) = (Vec::new(), redo.as_ref());
+            let is_repair = redo.is_some_and(|it| it.repair.is_some());
             for source in sources {
-                check_pin(txn, source)?;
+                check_pin(txn, source, is_repair)?;
                 inputs.push(lineage::input(txn, source, &request.bundles, &request.target)?);
                 pins.insert(source.id, source.version);
             }
             columns::check(columns, block_column)?;
             let is_update = existing.as_ref().is_some_and(|it| pins.contains_key(&it.id));
-            let redo = redo.as_ref();
             let origin =
                 redo.map(|it| redo::origin(txn, it, request, existing.as_ref(), is_update));
             let redo_of = origin.transpose()?.flatten();
-            let is_repair = redo.is_some_and(|it| it.repair.is_some());
-            let recipe =
-                Recipe { digest: request.digest.clone(), is_update, inputs, redo_of, is_repair };
+            let (digest, tells_origin) = (request.digest.clone(), true);
+            let recipe = Recipe { digest, is_update, inputs, redo_of, tells_origin, is_repair };
             let table = match existing {
                 Some(mut table) => {
                     undo::refuse_if_undone(txn, &table, own)?;
@@ -213,9 +212,10 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     Ok(opened)
 }
 
-fn check_pin(txn: &Txn, pin: &TablePin) -> Result<()> {
+/// A repair may read the table that its own has replaced.
+fn check_pin(txn: &Txn, pin: &TablePin, is_repair: bool) -> Result<()> {
     let table = txn.find(&keys::table(pin.id))?;
-    if table.is_some_and(|table| table.retired.is_none() && table.retains(pin.version)) {
+    if table.is_some_and(|it| (it.retired.is_none() || is_repair) && it.retains(pin.version)) {
         return Ok(());
     }
     Err(Problem::outdated(&pin.name))

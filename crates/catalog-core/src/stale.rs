@@ -100,6 +100,23 @@ pub(crate) fn inherit(txn: &mut Txn, heir: &Table) -> Result<()> {
     Ok(())
 }
 
+/// For a table that is about to be purged. Format 2 kept nothing of it at a publish.
+pub(crate) fn bequeath(txn: &mut Txn, old: &Table) -> Result<()> {
+    let heir = match old.retired.as_ref().and_then(|it| it.successor.as_ref()) {
+        Some(run) => read::table_with_id(txn, read::run(txn, run)?.opened.table)?,
+        None => read::find_table(txn, &old.name)?,
+    };
+    let is_whole = |it: &Table| matches!(it.kind, TableKind::Target(_)) && it.retains(it.version);
+    if let Some(heir) = heir.filter(is_whole)
+        && txn.find(&keys::inherited(heir.id, old.id))?.is_none()
+        && direct_of(txn, &heir)?.iter().any(|it| it.input.id == old.id)
+    {
+        let inherited = bequest(txn, old)?;
+        txn.put(keys::inherited(heir.id, old.id), &inherited);
+    }
+    Ok(())
+}
+
 /// A copy that is older than a change to its original would take that change away.
 pub(crate) fn refuse_to_publish(records: &dyn Records, new: &Table, old: &Table) -> Result<()> {
     let mut sources = Sources::new(records);
@@ -143,7 +160,7 @@ pub(crate) fn stale(
         if pending.len() < own {
             own = pending.len();
             let is_known = inherited.iter().any(|it| it.table == input.id);
-            // Format 2 kept nothing at a publish, so this lasts while the old table does.
+            // Format 2 kept nothing at a publish, and `bequeath` waits for the purge.
             if !is_known && now.as_ref().is_some_and(|it| it.id == table.id) {
                 let old = retired(records, input)?;
                 inherited.extend(old.map(|old| bequest(records, &old)).transpose()?);

@@ -170,9 +170,9 @@ pub(crate) fn plan_restore(
     };
     let seq = run.opened.seq;
     let mut later = records.all(keys::writers_after(table.id, seq))?;
-    later.retain(|writer| writer.seq < own);
-    let later = runs::load_many(records, later.iter().map(|writer| &writer.run))?;
     let (history, mut ranges) = (History::load(records, table.id)?, Vec::new());
+    later.retain(|writer| writer.seq < own && history.age(writer.seq) > seq);
+    let later = runs::load_many(records, later.iter().map(|writer| &writer.run))?;
     for (id, (run, progress)) in &later {
         let is_moot = history.undoer(run.opened.seq).is_some() || progress.settled == 0;
         if run.user != *user && user.as_str() != UserName::OPERATOR && !(is_moot && progress.closed)

@@ -1,5 +1,8 @@
 //! The record of each run that has written a target. [`crate::history`] says what they add up to.
 
+use std::collections::BTreeMap;
+
+use rangemap::RangeMap;
 use rebundle_model::state::{Change, Record};
 use rebundle_model::{BundleSet, RunId, RunSeq};
 use serde::{Deserialize, Serialize};
@@ -29,7 +32,7 @@ pub enum Act {
 }
 
 /// What a function run makes its rows with.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Recipe {
     pub digest: String,
     /// It reads its own target, so its rows rest on those that they replace.
@@ -39,6 +42,9 @@ pub struct Recipe {
     /// The run of this table whose function it applies again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redo_of: Option<RunSeq>,
+    /// False under formats 1 and 2, which did not tell a redo from another run of its function.
+    #[serde(default)]
+    pub tells_origin: bool,
     /// It makes that run's damaged rows again, and so its own are no newer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_repair: bool,
@@ -53,6 +59,29 @@ impl Writer {
     }
 }
 
+/// Takes a run that may have been a redo for one: it applies the function of an earlier run to the same
+/// rows, within that run's blocks. To miss one would leave rows behind that a rollback is to undo.
+pub(crate) fn presume_origins(writers: &mut BTreeMap<RunSeq, Writer>) {
+    // For each function, the last run that applied it to each block.
+    let mut last = BTreeMap::<String, RangeMap<u64, RunSeq>>::new();
+    let is_unsure = |it: &&Writer| it.recipe().is_some_and(|it| !it.tells_origin && !it.is_update);
+    for seq in writers.values().filter(is_unsure).map(|it| it.seq).collect::<Vec<_>>() {
+        let recipe = |seq: &RunSeq| writers[seq].recipe().expect("it has a function");
+        let (bundles, own) = (&writers[&seq].bundles, recipe(&seq));
+        let last = last.entry(own.digest.clone()).or_default();
+        let beneath = bundles.ranges().first().and_then(|it| last.get(&it.start)).copied();
+        let origin = std::iter::successors(beneath, |it| recipe(it).redo_of).find(|it| {
+            let mut sources = recipe(it).inputs.iter().zip(&own.inputs);
+            bundles.difference(&writers[it].bundles).is_empty()
+                && sources.all(|(earlier, own)| earlier.has_same_rows(own, bundles))
+        });
+        last.extend(bundles.ranges().iter().map(|it| (it.start..it.end, seq)));
+        if let Some(Writer { act: Act::Function(recipe), .. }) = writers.get_mut(&seq) {
+            recipe.redo_of = origin;
+        }
+    }
+}
+
 /// Format 1 had only the runs' own records.
 pub fn from_format_1((key, value): &Record) -> Result<Vec<Change>, String> {
     let run: Run = serde_json::from_slice(value).map_err(|error| error.to_string())?;
@@ -62,8 +91,7 @@ pub fn from_format_1((key, value): &Record) -> Result<Vec<Change>, String> {
         Some((_, undone)) => Act::Rollback(undone),
         None => {
             let is_update = run.sources.contains(&table);
-            let (inputs, redo_of, is_repair) = Default::default();
-            Act::Function(Recipe { digest: run.digest, is_update, inputs, redo_of, is_repair })
+            Act::Function(Recipe { digest: run.digest, is_update, ..Recipe::default() })
         }
     };
     let writer = Writer { run: id, seq, bundles: run.bundles, act };

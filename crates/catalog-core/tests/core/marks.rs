@@ -5,6 +5,7 @@ use std::ops::Range;
 use rebundle_catalog_core::{Edit, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::Open;
+use serde_json::Value;
 
 use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, committed, id};
 use crate::lineage::NONE;
@@ -23,6 +24,19 @@ impl Harness {
         self.open_over(run, from, "swaps", 0..3).unwrap();
         assert_eq!([0, 1].map(|it| self.land(run, it)), [committed(7), committed(7)]);
         self.close(run);
+    }
+
+    /// Forgets what format 2 did not record: the origins of redos, and what published copies inherit.
+    pub fn as_in_format_2(&mut self) {
+        self.state.records.retain(|_, value| {
+            let mut record: Value = serde_json::from_slice(value).unwrap();
+            if let Some(Value::Object(recipe)) = record.pointer_mut("/act/function") {
+                recipe.retain(|field, _| ["digest", "is_update", "inputs"].contains(&&field[..]));
+                *value = serde_json::to_vec(&record).unwrap();
+            }
+            record.get("marks").and(record.get("inputs")).is_none()
+        });
+        self.restart();
     }
 
     fn import_again(&mut self, change: impl FnOnce(&mut Import)) {
@@ -153,4 +167,44 @@ fn a_half_rewritten_table_takes_no_free_name_either() {
     catalog.stop("fix", "logs");
     let problem = catalog.publish("swaps", "live").unwrap_err();
     assert!(problem.message.contains("half rewritten"), "{problem}");
+}
+
+#[test]
+fn a_function_that_has_finished_a_stopped_update_is_applied_to_none_of_its_blocks_again() {
+    let mut catalog = decoded();
+    catalog.stop("add", "swaps");
+    catalog.derive("mended", "swaps", "swaps", 2..3);
+    for (like, bundles) in [("mended", 0..3), ("mended", 0..2), ("mended", 2..3)] {
+        assert!(!catalog.open_like("twice", like, "swaps", bundles), "{like}");
+    }
+    catalog.derive("next", "swaps", "swaps", 0..3);
+    assert!(catalog.open_like("meant", "next", "swaps", 0..3));
+}
+
+/// Two copies of `swaps` have been published over it in turn, and the tables before them are purged.
+fn stale_after_copies(copied: impl Fn(&mut Harness), purged: impl Fn(&mut Harness)) -> Vec<String> {
+    let mut catalog = decoded();
+    for copy in ["copy", "copy-of-copy"] {
+        catalog.derive(copy, "swaps", "next", 0..3);
+        catalog.publish("next", "swaps").unwrap();
+    }
+    copied(&mut catalog);
+    catalog.wait(RETENTION);
+    catalog.collect();
+    purged(&mut catalog);
+    catalog.import_again(|it| it.listing.files[1].etag = "new".into());
+    catalog.stale("swaps")
+}
+
+#[test]
+fn a_copy_that_format_2_published_keeps_its_sources_when_its_original_is_purged() {
+    let stale = stale_after_copies(Harness::as_in_format_2, |_| ());
+    assert_eq!(stale, ["1000:2000 the source `logs` has changed"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_whose_original_was_purged_under_format_2_is_marked_stale() {
+    let stale = stale_after_copies(|_| (), Harness::as_in_format_2);
+    assert!(!stale.is_empty(), "known issue: nothing records the copy's sources");
 }

@@ -5,7 +5,7 @@ use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
 use rebundle_model::schema::ColumnType;
 
-use crate::harness::{Harness, column, columns, committed, id};
+use crate::harness::{Harness, RETENTION, column, columns, committed, id};
 use crate::lineage::NONE;
 use crate::marks::decoded;
 use crate::rollback::assert_conflict;
@@ -181,4 +181,66 @@ fn an_undo_goes_back_to_the_repairs_of_updated_rows() {
     catalog.derive("mended", "swaps", "swaps", 1..2);
     catalog.write("worse", "swaps", 1..2, 2);
     assert_eq!(catalog.roll_back("worse"), [committed(7)]);
+}
+
+#[test]
+fn a_restore_keeps_the_repairs_of_the_rows_that_it_goes_back_to() {
+    let mut catalog = decoded();
+    catalog.bucket.retain(|key, _| !key.contains("/bug.2000."));
+    catalog.redo("mend", repair("bug", "bug"), "logs", 2..3).unwrap();
+    let problem = catalog.undo("idle", OpenKind::Restore(id("bug"))).unwrap_err();
+    assert!(problem.message.contains("no later run has changed it"), "{problem}");
+    catalog.write("bad", "swaps", 0..3, 2);
+    catalog.redo("mend-bad", repair("bad", "bad"), "logs", 0..1).unwrap();
+    assert_eq!(catalog.undo("back", OpenKind::Restore(id("bug"))).unwrap(), vec![committed(7); 3]);
+    let written = read::detail(&catalog.state, &id("swaps")).unwrap().written;
+    assert!(written.iter().map(|it| it.run.as_str()).eq(["bug", "mend"]));
+    assert_eq!((catalog.rows("swaps").len(), catalog.stale("swaps").len()), (3, 0));
+}
+
+/// `copy` has made `swaps` from the table that had that name.
+fn converted() -> Harness {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.publish("next", "swaps").unwrap();
+    catalog
+}
+
+#[test]
+fn a_copy_is_repaired_from_the_original_that_it_has_replaced() {
+    let mut catalog = converted();
+    for (run, made_by) in [("mend", "copy"), ("again", "mend")] {
+        catalog.redo(run, repair(made_by, made_by), "swaps", 1..2).unwrap();
+        let original = read::run(&catalog.state, &id("bug")).unwrap().opened.table;
+        assert_eq!(read::run(&catalog.state, &id(run)).unwrap().sources, [original]);
+    }
+    assert_eq!(catalog.stale("swaps"), NONE);
+    catalog.wait(RETENTION);
+    catalog.collect();
+    catalog.refuses(repair("copy", "copy"), "swaps", 0..1, "apply its function twice");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_is_repaired_after_its_original_has_expired() {
+    let mut catalog = converted();
+    catalog.wait(RETENTION);
+    catalog.collect();
+    let repaired = catalog.redo("mend", repair("copy", "copy"), "swaps", 1..2);
+    assert!(repaired.is_ok(), "known issue: the repair has no source left: {repaired:?}");
+}
+
+#[test]
+fn a_run_is_not_rolled_back_from_under_a_redo_of_format_2() {
+    let mut catalog = decoded();
+    catalog.derive("bad", "logs", "swaps", 0..3);
+    catalog.redo("one", of("bad"), "logs", 1..2).unwrap();
+    catalog.redo("two", of("bad"), "logs", 1..3).unwrap();
+    catalog.derive("fix", "logs", "swaps", 1..2);
+    catalog.as_in_format_2();
+    let problem = catalog.open_rollback("undo", "bad").unwrap_err();
+    assert!(problem.message.contains("blocks 2000:3000: run `two` has made"), "{problem}");
+    catalog.roll_back("two");
+    catalog.roll_back("bad");
+    assert_eq!(catalog.stale("swaps"), NONE);
 }

@@ -68,3 +68,23 @@ fn an_update_is_neither_lost_to_another_nor_applied_twice() {
     let once = [numbers([0], |n| n * 2 + 1), numbers([1], |n| n * 20 + 1)].concat();
     assert_eq!(cluster.numbers("t"), once);
 }
+
+#[test]
+fn a_published_copy_is_repaired_from_its_original_and_a_restore_keeps_the_repair() {
+    let cluster = crate::with_numbers("", 3);
+    cluster.write("convert.sql", "select block_number, n * 10 as n from t");
+    cluster.ok("run double.sql --into t");
+    cluster.ok("run convert.sql --into next --id copy");
+    cluster.ok("publish next --as t");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let lost = crate::reading::file_of(&cluster, "copy.1000.0");
+    cluster.block_on(object_store::ObjectStoreExt::delete(&store, &lost)).unwrap();
+
+    let said = cluster.run("verify t").exits(1).stderr;
+    cluster.ok(said.lines().last().unwrap().trim().strip_prefix("rebundle ").unwrap());
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 20));
+    cluster.ok("run triple.sql --into t");
+    cluster.ok("restore t --to copy");
+    cluster.ok("verify t");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 20));
+}
