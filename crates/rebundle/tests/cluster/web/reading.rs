@@ -1,6 +1,6 @@
 //! The page says what a run did and what to do next, on a phone and by keyboard too.
 
-use rebundle_testkit::{Browser, numbers, python};
+use rebundle_testkit::{numbers, python};
 
 use super::advice::advised;
 use super::signed_in;
