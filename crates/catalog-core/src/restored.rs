@@ -7,14 +7,12 @@
 use std::collections::BTreeSet;
 
 use rebundle_model::UnixMillis;
+use rebundle_model::api::revisions::ERA;
 use rebundle_model::layout::{self, Place};
 use rebundle_model::state::Change;
 
 use crate::store::Typed;
 use crate::{Records, Result, keys, read};
-
-/// More than a cluster ever uses, and every era's numbers still fit in a double.
-const ERA: u64 = 100_000_000_000;
 
 /// What to write before serving a state that has been restored this many times.
 pub fn begin_era(records: &dyn Records, restores: u16, now: UnixMillis) -> Result<Vec<Change>> {

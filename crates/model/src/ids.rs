@@ -101,6 +101,21 @@ pub struct RunSeq(pub u64);
 )]
 pub struct Epoch(pub u64);
 
+impl Epoch {
+    /// Tasks and their files are named by epoch, so a restored state must not reach a lost one again.
+    const PER_RESTORE: u64 = 1_000_000;
+
+    #[must_use]
+    pub fn after_restores(self, restores: u16) -> Self {
+        Self(self.0 + u64::from(restores) * Self::PER_RESTORE)
+    }
+
+    /// The lowest revision that is given out in this epoch.
+    pub fn first_revision(self) -> u64 {
+        self.0 / Self::PER_RESTORE * crate::api::revisions::ERA
+    }
+}
+
 /// A table's identity, which outlives its name.
 #[derive(
     Clone,

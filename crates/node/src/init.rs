@@ -19,6 +19,7 @@ use crate::checks::Bucket;
 use crate::isolation::Isolation;
 use crate::settings::{KeyPair, Layers, Log, Tls, base_url};
 use crate::state::Home;
+use crate::users::rotation::Holder;
 use crate::users::{Caller, Directory, new_token};
 use crate::{Halt, Settings, write_private};
 
@@ -108,6 +109,14 @@ async fn require_isolation(settings: &Settings) -> Result<(), Halt> {
 }
 
 impl Cluster {
+    pub fn token_mut(&mut self, holder: Holder) -> &mut Secret {
+        match holder {
+            Holder::Operator => &mut self.operator_token,
+            Holder::Scheduler => &mut self.scheduler_token,
+            Holder::Worker => &mut self.worker_token,
+        }
+    }
+
     fn new(new: NewCluster, Secrets { id, tokens }: Secrets) -> Self {
         let NewCluster { store, state_store, read_only_store } = new;
         let [operator_token, scheduler_token, worker_token] = tokens;

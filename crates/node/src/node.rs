@@ -40,6 +40,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// A standby keeps a node that dials it waiting this long for a takeover. Refused at once, 10,000
 /// workers would redial it 16,000 times a second just as it recovers.
 const LINK_HELD: Duration = Duration::from_secs(4);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub struct Node(Arc<Inner>);
@@ -149,6 +150,10 @@ impl Node {
         // The data bucket keeps its format, so that a backup of the state is a way back.
         let state_bucket = Bucket::new(&self.0.state_store, settings.state_access());
         state_bucket.raise_format(settings.cluster).await?;
+        let first_revision = state.epoch().first_revision();
+        while first_revision > 0 && self.directory().raise_revision(first_revision).await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
         self.metrics(|registry| state.register_metrics(registry));
         tracing::info!(epoch = state.epoch().0, version = state.version().0, "took over the state");
         Ok(state)

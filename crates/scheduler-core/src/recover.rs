@@ -46,7 +46,8 @@ impl Scheduler {
             catalog: CatalogLink::new(now.tick),
             config,
         };
-        for header in stored::decode_under::<Header>(stored::LIVE_RUNS, live)? {
+        for mut header in stored::decode_under::<Header>(stored::LIVE_RUNS, live)? {
+            header.revision = header.revision.max(epoch.first_revision());
             if header.summary.is_some() {
                 scheduler.recover_ended(header);
             } else {

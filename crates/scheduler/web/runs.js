@@ -126,7 +126,8 @@ export async function runView(id, block, act) {
       "Held back": ifAny(run.held_back, "until it has made a tenth of the old rows"),
       Rate: rate(run),
       Left: left(run),
-      [run.revision > 0 ? "Submit to end, with stops" : "Took"]: elapsed(run),
+      // Each restore of the state moves revisions up by 1e11.
+      [run.revision % 1e11 > 0 ? "Submit to end, with stops" : "Took"]: elapsed(run),
       Submitted: time(run.submitted_at),
       Written: makesRows ? size(run.work.bytes_written) : null,
       "Work redone": makesRows ? duration(run.work.redone_ms) : null,

@@ -6,6 +6,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, new_null_array};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use rebundle_model::api::revisions::ERA;
 use rebundle_model::api::runs::RunStatus;
 use rebundle_model::api::tables::JobStatus;
 use rebundle_model::{BUNDLE_BLOCKS, JobId, RunId, TableId};
@@ -344,4 +345,9 @@ impl Call {
             _ => None,
         }
     }
+}
+
+/// How many orders a run's revision has counted since the last restore of the state.
+pub fn orders(status: &RunStatus) -> u64 {
+    status.revision % ERA
 }

@@ -11,6 +11,10 @@ use utoipa::IntoParams;
 
 use crate::Problem;
 
+/// Each restore of the state moves revisions up by this, so that none is given out twice. It is
+/// more than a cluster ever uses, and every era's numbers still fit in a double.
+pub const ERA: u64 = 100_000_000_000;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct RevisionQuery {

@@ -6,23 +6,25 @@
 //! counted as far as its marks go. It then fills the next number with a fence. So of two copies of
 //! one state, only one can ever acknowledge a change.
 //!
+//! A data bucket that is full or down must not stop `drop`, `gc` or `status`. Changes then go on
+//! unmarked, and the last is marked as soon as it can be.
+//!
 //! A process that starts knocks, and the active one answers with a change. So a copy of a state that
 //! is in use lacks one by the time that its lease has run out, and the original goes on.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use rebundle_model::Epoch;
+use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::state::Change;
 use rebundle_s3::{Creation, create_marked};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::timeout;
 use uuid::Uuid;
 
 use super::writer::Batch;
@@ -32,11 +34,10 @@ use crate::register::{Reading, Register};
 use crate::{Halt, Settings};
 
 const RESTORES_KEY: &str = "anchor/restores";
-/// Tasks and their files are named by epoch, so a restored state must not reach a lost one again.
-const EPOCHS_PER_RESTORE: u64 = 1_000_000;
 /// Marks are deleted this many at a time.
 const MARKS_KEPT: u64 = 100;
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// How long a change waits for its mark. Enough for a request that is lost to be sent again.
+const MARK_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a process that changes nothing takes to notice a fence or a knock. A standby waits
 /// longer for its lease.
 const WATCH_EVERY: Duration = Duration::from_secs(1);
@@ -78,7 +79,7 @@ impl Anchor<'_> {
         };
         let restores = claimed.inspect_err(|ended| term.end(ended.clone()))?;
         state.restores = restores;
-        state.epoch = Epoch(state.epoch.0 + u64::from(restores) * EPOCHS_PER_RESTORE);
+        state.epoch = state.epoch.after_restores(restores);
         let marks = Arc::new(self.marks_of(term.id));
         assert!(state.progress.marks.set(marks.clone()).is_ok(), "a term claims the bucket once");
         // A handle on the state would keep the term from ending with its owner.
@@ -95,11 +96,11 @@ impl Anchor<'_> {
     /// Returns how often the state has been restored.
     async fn take_from_holder(&self, state: &State) -> Result<u16, Ended> {
         let (own, accepted) = (state.term.id, self.settings.accept_older_state);
-        let recorded: u16 = record(state, RESTORES_KEY).await?.unwrap_or_default();
+        let recorded: Option<u16> = record(state, RESTORES_KEY).await?;
         loop {
             let (seen, holder) = self.holder(self.role).await?;
             let used = holder.as_ref().map_or(0, |holder| holder.restores);
-            let restores = recorded.max(used).max(accepted);
+            let restores = recorded.unwrap_or(0).max(used).max(accepted);
             let previous = holder.map(|it| it.term).filter(|term| *term != own);
             if let Some(previous) = previous {
                 let counted = record(state, &count_key(previous)).await?;
@@ -148,7 +149,16 @@ impl Anchor<'_> {
         Ok((seen, holder))
     }
 
-    async fn refusal(&self, mut used: u16) -> Result<Halt, Ended> {
+    /// A state has `recorded` nothing until this release has served it.
+    async fn refusal(&self, recorded: Option<u16>) -> Result<Halt, Ended> {
+        let mut used = recorded.unwrap_or(0);
+        let advice = match recorded {
+            Some(_) => "check `state_store`, and bring back the state's latest contents",
+            None => {
+                "this state is from before an upgrade. If you went back to it on purpose, accept it. \
+                 If not, bring back the upgraded state"
+            }
+        };
         // One number serves both roles.
         for role in [Role::Catalog, Role::Scheduler] {
             used = self.holder(role).await?.1.map_or(used, |holder| used.max(holder.restores));
@@ -160,9 +170,9 @@ impl Anchor<'_> {
                 self.role
             ),
             format!(
-                "check `state_store`, and bring back the state's latest contents. Or, to accept the \
-                 loss, as after restoring a backup, stop every node and start the catalogs and \
-                 schedulers with `accept_older_state = {0}`, or REBUNDLE_ACCEPT_OLDER_STATE={0}",
+                "{advice}. To accept the loss, as after restoring a backup, stop every node and \
+                 start the catalogs and schedulers \
+                 with `accept_older_state = {0}`, or REBUNDLE_ACCEPT_OLDER_STATE={0}",
                 used.saturating_add(1)
             ),
         ))
@@ -178,7 +188,7 @@ impl Anchor<'_> {
 
     fn marks_of(&self, term: Uuid) -> Marks {
         let folder = format!("anchor/{}/marks/{term}", self.role).into();
-        Marks { store: self.store.clone(), folder, term, made: Arc::default() }
+        Marks { store: self.store.clone(), folder, term, tally: Arc::default() }
     }
 }
 
@@ -193,7 +203,16 @@ pub(super) struct Marks {
     store: Arc<dyn ObjectStore>,
     folder: Path,
     term: Uuid,
-    made: Arc<AtomicU64>,
+    tally: Arc<Tally>,
+}
+
+#[derive(Default)]
+struct Tally {
+    /// The groups that are durable in the state.
+    counted: AtomicU64,
+    made: AtomicU64,
+    /// While set, no change waits for its mark.
+    is_refused: AtomicBool,
 }
 
 impl Marks {
@@ -202,27 +221,54 @@ impl Marks {
         Change::put(count_key(self.term), &self.next())
     }
 
-    /// Waits for as long as the data bucket is down. Never returns if the term has been fenced.
+    /// Never returns if the term has been fenced.
     pub async fn make(&self, term: &Term) {
-        let (number, writer) = (self.next(), self.term.to_string());
-        loop {
-            match create_marked(&*self.store, &self.path(number), "".into(), writer.clone().into())
-                .await
-            {
-                // A listing shows even a mark that was cut off, and it has no content to lose.
-                Ok(Creation::Stored(_) | Creation::Unsure) => break,
-                Ok(Creation::Taken) => {
-                    term.end(fenced());
-                    return std::future::pending().await;
+        let number = self.tally.counted.fetch_add(1, Ordering::Relaxed) + 1;
+        if !self.tally.is_refused.load(Ordering::Relaxed) {
+            self.mark(number, term).await;
+        }
+        if term.is_over() {
+            std::future::pending().await
+        }
+    }
+
+    /// Ends the term if it has been fenced.
+    async fn mark(&self, number: u64, term: &Term) {
+        let outcome = match timeout(MARK_PATIENCE, self.try_mark(number)).await {
+            Ok(outcome) => outcome.map_err(|error| error.to_string()),
+            Err(late) => Err(late.to_string()),
+        };
+        let was_refused = self.tally.is_refused.swap(outcome.is_err(), Ordering::Relaxed);
+        match outcome {
+            Ok(true) => {
+                let before = self.tally.made.fetch_max(number, Ordering::Relaxed);
+                if number / MARKS_KEPT > before / MARKS_KEPT {
+                    tokio::spawn(self.clone().delete_before(number - 1));
                 }
-                Err(error) => tracing::warn!(%error, "changes wait for the data bucket"),
             }
-            sleep(RETRY_PAUSE).await;
+            Ok(false) => term.end(fenced()),
+            Err(_) if was_refused => {}
+            Err(error) => {
+                tracing::warn!(error, "changes go unmarked until the data bucket is back")
+            }
         }
-        self.made.store(number, Ordering::Relaxed);
-        if number.is_multiple_of(MARKS_KEPT) {
-            tokio::spawn(self.clone().delete_before(number - 1));
-        }
+    }
+
+    /// False if there is a fence.
+    async fn try_mark(&self, number: u64) -> object_store::Result<bool> {
+        let (path, writer) = (self.path(number), self.term.to_string().into());
+        let has_skipped = self.tally.made.load(Ordering::Relaxed) + 1 < number;
+        // A fence may be at any number that was skipped. The first look keeps a fenced term from
+        // marking, and the second finds a fence whose writer has not seen this mark.
+        let is_clear = async || Ok::<_, Error>(!has_skipped || !self.has_fence().await?);
+        Ok(is_clear().await?
+            // A listing shows even a mark that was cut off, and it has no content to lose.
+            && !matches!(create_marked(&*self.store, &path, "".into(), writer).await?, Creation::Taken)
+            && is_clear().await?)
+    }
+
+    async fn has_fence(&self) -> object_store::Result<bool> {
+        self.store.list(Some(&self.folder)).try_any(async |object| object.size > 0).await
     }
 
     /// Keeps the term from making another mark. False if it has made more than are `allowed`, and
@@ -250,7 +296,12 @@ impl Marks {
 
     async fn watch(self: Arc<Self>, term: Term, answer: impl Fn()) {
         let knock = self.path(KNOCK);
-        while tokio::time::timeout(WATCH_EVERY, term.over()).await.is_err() {
+        let mut due = 0;
+        while timeout(WATCH_EVERY, term.over()).await.is_err() {
+            let counted = self.tally.counted.load(Ordering::Relaxed);
+            if self.tally.made.load(Ordering::Relaxed) < std::mem::replace(&mut due, counted) {
+                self.mark(counted, &term).await;
+            }
             if self.store.head(&self.path(self.next())).await.is_ok_and(|found| found.size > 0) {
                 term.end(fenced());
             }
@@ -281,7 +332,7 @@ impl Marks {
     }
 
     fn next(&self) -> u64 {
-        self.made.load(Ordering::Relaxed) + 1
+        self.tally.counted.load(Ordering::Relaxed) + 1
     }
 
     fn path(&self, number: u64) -> Path {

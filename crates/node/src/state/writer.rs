@@ -33,7 +33,7 @@ pub(super) struct Progress {
     pub ticket: watch::Sender<Ticket>,
     pub version: watch::Sender<StateVersion>,
     pub write_seconds: Histogram,
-    /// Once set, changes count as durable only when the data bucket has their mark.
+    /// Once set, changes are marked in the data bucket before they count as durable.
     pub marks: OnceLock<Arc<Marks>>,
 }
 

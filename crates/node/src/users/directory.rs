@@ -4,7 +4,7 @@
 //! once. An analyst's is accepted only on a recent reading, so a revoked one soon stops working.
 //! The others are accepted on any reading, so that nodes get in even while the store is down.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -72,13 +72,16 @@ fn creations(accounts: &Accounts, caller: &Caller) -> impl Iterator<Item = UnixM
     accounts.values().filter(move |account| account.caller == *caller).map(|it| it.created)
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Stored {
     /// Rises with each change.
     serial: u64,
     accounts: Accounts,
     /// The serial of the last write to each analyst who was added or revoked lately.
     changed: BTreeMap<UserName, u64>,
+    /// The IDs of tokens that were revoked while the data bucket could not record it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    unrecorded: BTreeSet<String>,
 }
 
 impl Stored {
@@ -200,8 +203,30 @@ impl Directory {
     pub async fn follow_changes(&self) {
         loop {
             tokio::time::sleep(READ_EVERY).await;
-            let _logged = self.read().await;
+            let _logged = self.record_revocations().await;
         }
+    }
+
+    async fn record_revocations(&self) -> Result<(), Problem> {
+        let unrecorded = self.read().await?.stored.unrecorded.clone();
+        let recorded = self.revocations.add(&unrecorded).await;
+        if recorded.is_empty() {
+            return Ok(());
+        }
+        self.update(|stored| {
+            stored.unrecorded.retain(|id| !recorded.contains(id));
+            Ok(())
+        })
+        .await
+    }
+
+    /// Makes every lower revision too old.
+    pub async fn raise_revision(&self, lowest: u64) -> Result<(), Problem> {
+        self.update(|stored| {
+            stored.serial = stored.serial.max(lowest);
+            Ok(())
+        })
+        .await
     }
 
     /// Adds a token for the operator or a kind of node, beside those that it has.
@@ -325,14 +350,14 @@ impl Directory {
             change(&mut stored)?;
             if stored.accounts != reading.stored.accounts {
                 stored.serial += 1;
-            } else if !has_tried {
+            } else if stored == reading.stored && !has_tried {
                 return Ok(());
             }
-            // First, so that no revocation is acknowledged that a restore would undo.
+            // First, so that a restore undoes no revocation. But a full bucket must not prevent one.
             let before = reading.stored.accounts.keys();
-            for gone in before.filter(|hash| !stored.accounts.contains_key(*hash)) {
-                self.revocations.add(id(gone)).await.map_err(|it| unavailable(it.into()))?;
-            }
+            let gone = before.filter(|hash| !stored.accounts.contains_key(*hash));
+            let gone: BTreeSet<_> = gone.map(|hash| id(hash).to_owned()).collect();
+            stored.unrecorded.extend(&gone - &self.revocations.add(&gone).await);
             match self.register().write(&reading.seen, json(&stored)).await {
                 // This brings the node's own copy up to date.
                 Ok(Some(_)) => return self.read().await.map(drop),
@@ -372,14 +397,15 @@ impl Directory {
         Ok((seen, bytes))
     }
 
-    /// Tokens that differ from the `known` ones may come from a backup, and are rid of revoked ones.
+    /// Tokens that are not among the `known` ones may come from a backup, and are rid of revoked ones.
     async fn fetch(&self, known: Option<&Reading>) -> anyhow::Result<Reading> {
         loop {
             let began = Instant::now();
             let (seen, bytes) = self.stored_bytes().await?;
             let mut stored: Stored = serde_json::from_slice(&bytes)?;
             let tokens = stored.accounts.len();
-            if known.is_none_or(|known| known.stored.accounts != stored.accounts) {
+            let is_known = |hash| known.is_some_and(|it| it.stored.accounts.contains_key(hash));
+            if !stored.accounts.keys().all(is_known) {
                 let revoked = self.revocations.token_ids().await?;
                 stored.accounts.retain(|hash, _| !revoked.contains(id(hash)));
             }

@@ -46,14 +46,40 @@ pub async fn revoke_old(settings: &Settings, holder: Holder) -> anyhow::Result<u
     }
 }
 
+/// A new token, if the state does not know `token`, as after a restore. No node may be running.
+pub async fn replace_if_unknown(
+    settings: &Settings,
+    holder: Holder,
+    token: &Secret,
+) -> anyhow::Result<Option<Secret>> {
+    let directory = connect(settings)?;
+    if directory.account(token.expose()).await?.is_some() {
+        return Ok(None);
+    }
+    Ok(Some(directory.issue(&holder.into()).await?))
+}
+
 async fn directory(settings: &Settings) -> anyhow::Result<Directory> {
-    let store = Arc::new(rebundle_s3::connect(settings.state_access())?);
-    Bucket::new(&store, settings.state_access()).belongs_to(settings.cluster).await?;
-    let data = Arc::new(rebundle_s3::connect(&settings.store)?);
-    let directory = Directory::new(store, data, settings.cluster);
+    let store = rebundle_s3::connect(settings.state_access())?;
+    let bucket = Bucket::new(&store, settings.state_access());
+    bucket.belongs_to(settings.cluster).await?;
+    let is_upgraded = bucket.has_this_format().await?;
+    let directory = connect(settings)?;
     let hint = "give `--config` a catalog's or a scheduler's settings, which name the state store";
     directory.analysts().await.map_err(|_| {
         Problem::invalid("cannot read the cluster's tokens with these settings").hint(hint)
     })?;
+    if !is_upgraded {
+        // Its nodes would never read what this release writes.
+        return Err(Problem::conflict("the cluster's state is still that of an older release")
+            .hint("use that release's `rebundle token`, or start a catalog of this one first")
+            .into());
+    }
     Ok(directory)
+}
+
+fn connect(settings: &Settings) -> anyhow::Result<Directory> {
+    let store = Arc::new(rebundle_s3::connect(settings.state_access())?);
+    let data = Arc::new(rebundle_s3::connect(&settings.store)?);
+    Ok(Directory::new(store, data, settings.cluster))
 }

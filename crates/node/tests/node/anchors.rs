@@ -8,7 +8,7 @@ use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::state::Change;
 use rebundle_node::{Halt, Node, Settings, State};
-use rebundle_testkit::{Condition, Proxy};
+use rebundle_testkit::Condition;
 
 use crate::cluster::{Fixture, empty_store, soon};
 
@@ -91,11 +91,7 @@ async fn a_copy_that_lacks_nothing_leaves_a_running_original_alone() {
 #[tokio::test]
 async fn of_two_equal_copies_only_one_goes_on() {
     let fixture = Fixture::new().await;
-    let mut settings = fixture.settings(Role::Catalog);
-    let address = settings.store.endpoint.trim_start_matches("http://").parse().unwrap();
-    let to_data = Proxy::start(address).await;
-    settings.state_store = Some(fixture.store.access());
-    settings.store.endpoint = to_data.url();
+    let (settings, to_data) = fixture.with_a_link_to_data(Role::Catalog).await;
     let node = Node::start(Role::Catalog, settings).await.unwrap();
     let first = soon(node.take_over()).await.unwrap();
     first.commit(change("shared")).await.unwrap();
@@ -110,6 +106,40 @@ async fn of_two_equal_copies_only_one_goes_on() {
     soon(first.ended()).await;
     refusal(soon(fixture.standby(Role::Catalog).await.take_over()).await);
     second.commit(change("unharmed")).await.unwrap();
+}
+
+#[tokio::test]
+async fn changes_go_on_while_the_data_bucket_is_full_or_down_and_are_marked_later() {
+    let trial = async |trouble| {
+        let fixture = Fixture::new().await;
+        let (settings, to_data) = fixture.with_a_link_to_data(Role::Catalog).await;
+        let node = Node::start(Role::Catalog, settings).await.unwrap();
+        let state = soon(node.take_over()).await.unwrap();
+        to_data.set(trouble);
+        for _ in 0..3 {
+            soon(state.commit(change("unmarked"))).await.unwrap();
+        }
+        to_data.set(Condition::Healthy);
+        fixture.until_stored("anchor/catalog/marks", "00000000000000000003").await;
+        state.commit(change("marked")).await.unwrap();
+    };
+    tokio::join!(trial(Condition::Full), trial(Condition::Cut));
+}
+
+#[tokio::test]
+async fn a_fence_is_found_though_unmarked_changes_have_passed_its_number() {
+    let fixture = Fixture::new().await;
+    let (settings, to_data) = fixture.with_a_link_to_data(Role::Catalog).await;
+    let node = Node::start(Role::Catalog, settings).await.unwrap();
+    let first = soon(node.take_over()).await.unwrap();
+    let backup = back_up(&fixture.store.access()).await;
+    to_data.set(Condition::Reset);
+    for _ in 0..3 {
+        soon(first.commit(change("unmarked"))).await.unwrap();
+    }
+    let _second = on_copy(&fixture, Role::Catalog, &backup, 0).await.unwrap();
+    to_data.set(Condition::Healthy);
+    soon(first.ended()).await;
 }
 
 #[tokio::test]

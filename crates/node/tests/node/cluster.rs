@@ -5,11 +5,14 @@ use std::time::Duration;
 use axum::Router;
 use axum::response::Response;
 use axum::routing::get;
+use futures::TryStreamExt;
+use object_store::ObjectStore;
 use rebundle_model::api::nodes::Role;
 use rebundle_node::init::{self, Cluster, NewCluster};
 use rebundle_node::link::{self, Dialer};
 use rebundle_node::{ApiError, Caller, Link, Node, Settings, State};
 use rebundle_store::{Config, Server};
+use rebundle_testkit::Proxy;
 use tempfile::TempDir;
 
 pub struct Fixture {
@@ -34,6 +37,30 @@ impl Fixture {
 
     pub fn settings(&self, role: Role) -> Settings {
         Settings { allow_shared_state: true, ..self.cluster.settings(role, &[], &[]) }
+    }
+
+    /// Settings that reach the state directly, and the data bucket through the proxy.
+    pub async fn with_a_link_to_data(&self, role: Role) -> (Settings, Proxy) {
+        let mut settings = self.settings(role);
+        let address = settings.store.endpoint.trim_start_matches("http://").parse().unwrap();
+        let proxy = Proxy::start(address).await;
+        settings.state_store = Some(self.store.access());
+        settings.store.endpoint = proxy.url();
+        (settings, proxy)
+    }
+
+    /// Waits for an object in `folder` whose key has `part`.
+    pub async fn until_stored(&self, folder: &str, part: &str) {
+        let store = rebundle_s3::connect(&self.store.access()).unwrap();
+        let is_stored = || {
+            store.list(Some(&folder.into())).try_any(async |it| it.location.as_ref().contains(part))
+        };
+        soon(async {
+            while !is_stored().await.unwrap() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        })
+        .await;
     }
 
     pub async fn standby(&self, role: Role) -> Node {

@@ -11,6 +11,7 @@ use rebundle_model::connection::{Connection, Secret};
 use rebundle_node::link::Dialer;
 use rebundle_node::users::rotation::{self, Holder};
 use rebundle_node::{Caller, Link, Node, Settings};
+use rebundle_testkit::Condition;
 use reqwest::{Method, Response};
 use serde_json::json;
 
@@ -164,4 +165,34 @@ async fn a_direct_analyst_gets_just_the_read_only_keys() {
     let spark = NewUser { name: "spark".parse().unwrap(), writable: Vec::new() };
     let spark = operator.add_user(&spark, NewUserFlags { direct: true }).await.unwrap();
     assert_eq!(spark.store, fixture.store.read_only_access());
+}
+
+#[tokio::test]
+async fn a_token_is_revoked_while_the_data_bucket_is_full_or_down_and_that_is_recorded_later() {
+    let trial = async |trouble| {
+        let fixture = Fixture::new().await;
+        let operator = &fixture.cluster.operator_token;
+        let (settings, to_data) = fixture.with_a_link_to_data(Role::Catalog).await;
+        let node = Node::start(Role::Catalog, settings).await.unwrap();
+        let _state = crate::cluster::activate(&node).await;
+        let ada: Connection = add(&node, operator, "ada").await.json().await.unwrap();
+
+        to_data.set(trouble);
+        let revoke = call(&node, operator, Method::DELETE, "/api/v1/users/ada?revision=1");
+        assert_eq!(soon(revoke).await.status(), 200);
+        assert_eq!(call(&node, &ada.token, Method::GET, "/whoami").await.status(), 401);
+        to_data.set(Condition::Healthy);
+        fixture.until_stored("revoked", "").await;
+    };
+    tokio::join!(trial(Condition::Full), trial(Condition::Reset));
+}
+
+#[tokio::test]
+async fn the_tokens_of_a_cluster_that_is_not_upgraded_yet_are_left_alone() {
+    let fixture = Fixture::new().await;
+    let identity = json!({"format": 2, "cluster": fixture.cluster.id}).to_string();
+    let store = rebundle_s3::connect(&fixture.store.access()).unwrap();
+    store.put(&"identity.json".into(), identity.into()).await.unwrap();
+    let refusal = rotation::issue(&fixture.settings(Role::Catalog), Holder::Worker).await;
+    assert!(refusal.unwrap_err().to_string().contains("an older release"));
 }

@@ -141,6 +141,10 @@ impl Folder {
         })
     }
 
+    pub fn remember_token(&self, holder: Holder, token: &Secret) -> anyhow::Result<()> {
+        save_token(&self.root, holder, token)
+    }
+
     /// Keeps the tokens that the file has: `token new` may have replaced one since it was loaded.
     pub fn save(&self, saved: &Saved) -> anyhow::Result<()> {
         self.is_in_place()?;
@@ -207,14 +211,12 @@ pub fn left_behind(file: &Path) -> Option<PathBuf> {
 /// If `config` is a node's file in a local cluster's folder, the next `up` there will use `token`.
 /// It could not start with the old one, once that is revoked.
 pub fn remember_token(config: &Path, holder: Holder, token: &Secret) -> anyhow::Result<()> {
-    let Some(root) = folder_of(config) else { return Ok(()) };
-    edit_saved(&root, |mut saved| {
-        let cluster = saved.as_mut()?.cluster.as_mut()?;
-        *match holder {
-            Holder::Operator => &mut cluster.operator_token,
-            Holder::Scheduler => &mut cluster.scheduler_token,
-            Holder::Worker => &mut cluster.worker_token,
-        } = token.clone();
+    folder_of(config).map_or(Ok(()), |root| save_token(&root, holder, token))
+}
+
+fn save_token(root: &Path, holder: Holder, token: &Secret) -> anyhow::Result<()> {
+    edit_saved(root, |mut saved| {
+        *saved.as_mut()?.cluster.as_mut()?.token_mut(holder) = token.clone();
         saved
     })
 }

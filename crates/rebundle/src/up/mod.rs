@@ -15,6 +15,7 @@ use rebundle_client::{Client, http_client};
 use rebundle_model::api::nodes::{NodeStatus, Role};
 use rebundle_model::connection::Connection;
 use rebundle_node::init::{self, Cluster, NewCluster};
+use rebundle_node::users::rotation::{self, Holder};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
@@ -82,7 +83,8 @@ struct LocalCluster {
 impl LocalCluster {
     async fn serve(&mut self, global: &Global) -> anyhow::Result<()> {
         let began = Instant::now();
-        let cluster = self.start_store().await?;
+        let mut cluster = self.start_store().await?;
+        self.replace_unknown_tokens(&mut cluster).await?;
         let connection = self.start_nodes(&cluster)?;
         self.wait_until_ready(&connection).await?;
         self.supervisor.started = true;
@@ -150,6 +152,21 @@ impl LocalCluster {
         self.saved.cluster = Some(cluster.clone());
         self.folder.save(&self.saved)?;
         Ok(cluster)
+    }
+
+    /// A state that was restored lacks the tokens that were made after its backup.
+    async fn replace_unknown_tokens(&self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        let settings = cluster.settings(Role::Catalog, &[], &[]);
+        for holder in [Holder::Operator, Holder::Scheduler, Holder::Worker] {
+            let token = cluster.token_mut(holder);
+            // If the tokens cannot be read, the nodes halt and say why.
+            if let Ok(Some(new)) = rotation::replace_if_unknown(&settings, holder, token).await {
+                self.folder.remember_token(holder, &new)?;
+                note("The state did not know one of this folder's tokens, so that was replaced.");
+                *token = new;
+            }
+        }
+        Ok(())
     }
 
     fn start_nodes(&mut self, cluster: &Cluster) -> anyhow::Result<Connection> {

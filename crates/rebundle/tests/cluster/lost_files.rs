@@ -3,6 +3,8 @@
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
+use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::runs::RunStatus;
 use rebundle_model::api::tables::TableDetail;
 use rebundle_model::layout;
 use rebundle_node::Settings;
@@ -169,6 +171,29 @@ fn after_a_restore_a_late_drop_is_refused_and_forgotten_files_are_collected() {
     assert_eq!(data_files(), needed);
     cluster.ok("verify t");
     cluster.ok("drop t");
+}
+
+#[test]
+fn after_a_restore_no_revision_of_a_run_or_of_the_users_is_given_out_again() {
+    let cluster = forgetful();
+    cluster.node("worker-1").pause();
+    cluster.ok("run first.sql --into t --id kept --detach");
+    cluster.ok("cancel kept");
+    let revisions = || {
+        let of_run = |run| cluster.json::<RunStatus>(&format!("status {run}")).revision;
+        let of_users = cluster.block_on(cluster.client().revision(Collection::Users)).unwrap();
+        [of_run("kept"), of_run("again"), of_users]
+    };
+    let mut forgotten = [0; 3];
+    forget(&cluster, || {
+        cluster.ok("run first.sql --into u --id again --detach");
+        cluster.ok("resume kept");
+        forgotten = revisions();
+    });
+    cluster.ok("run second.sql --into u --id again");
+    let now = revisions();
+    assert!(now.iter().zip(forgotten).all(|(now, old)| *now > old), "{now:?} after {forgotten:?}");
+    cluster.ok("resume kept");
 }
 
 #[test]

@@ -210,3 +210,22 @@ fn restoring_a_backup_of_the_state_revives_no_token() {
     assert!(!cluster.ok("user list").stdout.contains("ann"));
     cluster.ok("user add ann --out again.json");
 }
+
+#[test]
+fn up_starts_on_a_backup_from_before_its_tokens_were_replaced() {
+    let mut cluster = crate::with_numbers("", 1);
+    cluster.kill();
+    let (state, backup) = (cluster.path("cluster/store/rebundle-state"), cluster.path("backup"));
+    copy(&state, &backup);
+    cluster.up("");
+    for holder in ["operator", "scheduler", "worker"] {
+        cluster.ok(&format!("token new {holder} --config cluster/nodes/catalog-1.toml"));
+    }
+    cluster.kill();
+    fs::remove_dir_all(&state).unwrap();
+    copy(&backup, &state);
+    let accepting = Shell::default().env("REBUNDLE_ACCEPT_OLDER_STATE", "1");
+    let up = accepting.spawn(&format!("up --dir '{}'", cluster.path("cluster").display()));
+    up.until_it_says("Ready in");
+    cluster.ok("run double.sql --into t");
+}

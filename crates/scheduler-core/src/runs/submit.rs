@@ -82,7 +82,7 @@ impl Scheduler {
             opened: None,
             started: false,
             stop: None,
-            revision: 0,
+            revision: self.epoch.first_revision(),
             last_order: None,
             overtaken: BundleSet::default(),
             guarded,

@@ -4,7 +4,7 @@ use rebundle_model::api::runs::{BundleState, Counts, RunState, RunStatus};
 
 use super::{Found, History, at, bundles, bundles_in, require};
 use crate::record::{
-    Answer, Call, DONE, INTERRUPTED, INVALID, NOT_DONE, OVERLOADED, Request, UNKNOWN, Work,
+    Answer, Call, DONE, INTERRUPTED, INVALID, NOT_DONE, OVERLOADED, Request, UNKNOWN, Work, orders,
 };
 
 pub(super) fn check(history: &History<'_>, found: &mut Found) {
@@ -38,7 +38,7 @@ fn may_be_stopping(history: &History<'_>, run: &RunStatus, seen: &Call) -> bool 
         resumes.any(|it| it.code == DONE && cancel.end < it.begin && it.end < seen.begin)
     };
     let mut cancels = history.calls(|it| matches!(it, Request::Cancel(id) if *id == run.run));
-    run.revision > 0
+    orders(run) > 0
         && cancels
             .any(|it| matches!(it.code, DONE | UNKNOWN) && it.begin < seen.end && !is_undone(it))
 }

@@ -6,7 +6,7 @@ use rebundle_model::api::runs::{BundleState, RunState, RunStatus};
 
 use super::repairs::damage;
 use super::{Found, History, Promise, Run, at, bundles, bundles_in, in_order, require};
-use crate::record::{Call, DONE, INTERRUPTED, Request, UNKNOWN, Work};
+use crate::record::{Call, DONE, INTERRUPTED, Request, UNKNOWN, Work, orders};
 
 pub(super) fn check(history: &History<'_>, found: &mut Found) {
     lists_newest_first(history, found);
@@ -142,7 +142,7 @@ fn moves_only_as_asked(history: &History<'_>, run: &Run<'_>, found: &mut Found) 
         let may_have_acted = |it: &&&Call| it.begin < call.end && matches!(it.code, DONE | UNKNOWN);
         let most = cancels.iter().chain(&resumes).filter(may_have_acted).count() as u64;
         let least = u64::from(status.state == RunState::Cancelled);
-        let (revision, shown) = (status.revision, at(call));
+        let (revision, shown) = (orders(status), at(call));
         let fits = (least..=most).contains(&revision);
         require!(found, Revisions, fits, "{shown}: {id} is at {revision}, not {least} to {most}");
     }

@@ -9,7 +9,7 @@ use rebundle_testkit::Condition;
 
 use super::{Clients, SHARED};
 use crate::function::Function;
-use crate::record::{INVALID, Request, Work};
+use crate::record::{INVALID, Request, Work, orders};
 use crate::source::SPARSE;
 
 const INVALID_RUNS: [&str; 9] = [
@@ -107,10 +107,10 @@ impl Clients<'_> {
     /// Sends a cancel, a resume and a close for revisions that have passed.
     fn come_late(&self, rng: &mut ChaCha8Rng, run: RunId) {
         let call = self.recorder.send(Request::Status(run.clone()));
-        let Some(status) = call.statuses().first().filter(|it| it.revision > 0) else { return };
+        let Some(status) = call.statuses().first().filter(|it| orders(it) > 0) else { return };
         for verb in ["cancel", "resume", "close"] {
             for scheduler in self.recorder.cluster.of(Role::Scheduler) {
-                let revision = rng.random_range(0..status.revision);
+                let revision = rng.random_range(status.revision - orders(status)..status.revision);
                 self.recorder.send_outdated(scheduler, &run, verb, revision);
             }
         }

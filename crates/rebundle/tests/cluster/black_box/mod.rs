@@ -10,7 +10,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use rebundle_blackbox::record::{
     Answer, Call, DONE, INVALID, Inventory, NOT_DONE, OVERLOADED, Part, Record, Request, UNKNOWN,
-    Work,
+    Work, orders,
 };
 use rebundle_blackbox::{GAP, Options, Promise, SPARSE, check, report, run};
 use rebundle_model::RunId;
@@ -307,10 +307,10 @@ fn outlive_a_drop(record: &mut Record) {
 fn resume_without_a_place(record: &mut Record) {
     let mut list = last(record, |it| matches!(it, Request::Runs)).clone();
     let Answer::Runs(statuses) = &mut list.answer else { panic!("the last list failed") };
-    let untouched = statuses.iter_mut().filter(|it| it.revision == 0);
+    let untouched = statuses.iter_mut().filter(|it| orders(it) == 0);
     let mut running: Vec<_> = untouched.take(record.max_active + 1).collect();
     running.iter_mut().for_each(|it| it.state = RunState::Running);
-    running[0].revision = 2;
+    running[0].revision += 2;
     let orders = [Request::Cancel, Request::Resume].map(|order| order(running[0].run.clone()));
     let orders = orders.map(|request| Call { request, answer: Answer::Nothing, ..list.clone() });
     for call in orders.into_iter().chain([list]) {
@@ -320,7 +320,7 @@ fn resume_without_a_place(record: &mut Record) {
 }
 
 fn take_back_a_revision(record: &mut Record) {
-    let is_revised = |it: &RunStatus| it.revision > 0 && it.bundles.is_some();
+    let is_revised = |it: &RunStatus| orders(it) > 0 && it.bundles.is_some();
     repeat_at_the_end(record, |call| call.statuses().iter().any(is_revised));
     statuses(record).next_back().unwrap().revision -= 1;
 }
