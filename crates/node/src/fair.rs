@@ -4,12 +4,15 @@
 //! thousand requests is ahead of the next user by one share at most.
 
 use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rebundle_model::{Problem, ProblemKind, UserName};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
 /// One user's requests that hold a permit or wait for one. More are refused at once.
 pub const MAX_REQUESTS_PER_USER: usize = 1000;
@@ -19,6 +22,8 @@ pub struct FairSemaphore {
     what: &'static str,
     all: Arc<Semaphore>,
     share: u32,
+    /// How many permits it has given.
+    given: AtomicU64,
     users: Mutex<HashMap<UserName, Weak<Semaphore>>>,
 }
 
@@ -32,15 +37,35 @@ impl FairSemaphore {
     pub fn new(what: &'static str, capacity: u32, share: u32) -> Self {
         assert!(share < capacity, "one user must leave something for the others");
         let all = Arc::new(Semaphore::new(capacity as usize));
-        Self { what, all, share, users: Mutex::default() }
+        Self { what, all, share, given: AtomicU64::new(0), users: Mutex::default() }
     }
 
     /// Whoever wants more than a share gets a whole one.
     pub async fn acquire(&self, user: &UserName, units: u64) -> Result<FairPermit, Problem> {
+        self.acquire_unless_stuck(user, units, Duration::MAX).await
+    }
+
+    /// Waits behind the user's own for any time, and behind others' while any of them get through.
+    pub async fn acquire_unless_stuck(
+        &self,
+        user: &UserName,
+        units: u64,
+        patience: Duration,
+    ) -> Result<FairPermit, Problem> {
         let units = units.min(self.share.into()) as u32;
         let own = self.queue_of(user)?.acquire_many_owned(units).await.expect("it never closes");
-        let all = self.all.clone().acquire_many_owned(units).await.expect("it never closes");
-        Ok(FairPermit { own, all })
+        let mut turn = pin!(self.all.clone().acquire_many_owned(units));
+        loop {
+            let before = self.given.load(Ordering::Relaxed);
+            match timeout(patience, &mut turn).await {
+                Ok(all) => {
+                    self.given.fetch_add(1, Ordering::Relaxed);
+                    return Ok(FairPermit { own, all: all.expect("it never closes") });
+                }
+                Err(_) if self.given.load(Ordering::Relaxed) > before => {}
+                Err(_) => return Err(self.waited(patience)),
+            }
+        }
     }
 
     pub async fn acquire_within(
@@ -49,10 +74,12 @@ impl FairSemaphore {
         units: u64,
         patience: Duration,
     ) -> Result<FairPermit, Problem> {
-        tokio::time::timeout(patience, self.acquire(user, units)).await.map_err(|_| {
-            let (what, seconds) = (self.what, patience.as_secs());
-            overloaded(format!("this request waited {seconds} s behind others for {what}"))
-        })?
+        timeout(patience, self.acquire(user, units)).await.map_err(|_| self.waited(patience))?
+    }
+
+    fn waited(&self, time: Duration) -> Problem {
+        let (what, seconds) = (self.what, time.as_secs());
+        overloaded(format!("this request waited {seconds} s behind others for {what}"))
     }
 
     /// Each waiter and each permit holds one reference to it.
@@ -113,6 +140,21 @@ mod tests {
         held.pop();
         assert!((&mut backlog[0]).now_or_never().is_none());
         assert!(cys.now_or_never().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_is_given_up_only_behind_others_who_are_stuck() {
+        let (places, patience) = (FairSemaphore::new("x", 2, 1), Duration::from_secs(30));
+        let hold = async |name: &str, seconds| {
+            let _place = places.acquire_unless_stuck(&user(name), 1, patience).await?;
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            Ok::<_, Problem>(())
+        };
+        let moving =
+            ["a", "a", "b", "c", "d", "e"].map(|it| hold(it, if it == "a" { 99 } else { 20 }));
+        futures::future::try_join_all(moving).await.unwrap();
+        let (_, _, third) = tokio::join!(hold("a", 99), hold("b", 99), hold("c", 1));
+        assert_eq!(third.unwrap_err().kind, ProblemKind::Overloaded);
     }
 
     #[tokio::test(start_paused = true)]

@@ -12,20 +12,22 @@ use crate::http_api::send;
 use crate::with_numbers;
 
 #[test]
-fn one_users_endless_checks_leave_a_place_for_the_next_user() {
+fn two_users_endless_checks_leave_a_place_for_the_next_user() {
     let cluster = with_numbers("", 1);
     cluster.ok("user add ann --write a");
+    cluster.ok("user add bob --write a");
     cluster.write("endless.py", "import time\ntime.sleep(3600)\n");
     cluster.write("same.py", "def transform(batch):\n    return batch\n");
-    let endless = "run endless.py --from numbers --into a --dry-run --cluster ann.json";
-    let mut hers = (0..8).map(|_| cluster.spawn(endless)).collect::<Vec<_>>();
+    let endless = "run endless.py --from numbers --into a --dry-run --cluster";
+    let spawn = |user| cluster.spawn(&format!("{endless} {user}.json"));
+    let mut theirs: Vec<_> = ["ann", "bob"].repeat(4).into_iter().map(spawn).collect();
     eventually("all of them are in", || {
         let count = cluster.log("scheduler-1").matches("trying a function").count();
-        if count == hers.len() { Ok(()) } else { Err(count) }
+        if count == theirs.len() { Ok(()) } else { Err(count) }
     });
     cluster.ok("run same.py --from numbers --into t");
     assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n));
-    assert!(!hers.iter_mut().any(|check| check.has_ended()));
+    assert!(!theirs.iter_mut().any(|check| check.has_ended()));
 }
 
 #[test]

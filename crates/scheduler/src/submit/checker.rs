@@ -7,14 +7,16 @@ use parking_lot::Mutex;
 use rebundle_model::plan::{Function, Language};
 use rebundle_model::slot_link::{Check, Checked, FromSlot, SAMPLE_TIME, ToSlot};
 use rebundle_model::{Problem, TableName, UserName};
-use rebundle_node::FairSemaphore;
+use rebundle_node::{FairPermit, FairSemaphore};
 use rebundle_slot::{Exit, Launcher, Slot};
 use tokio::time::timeout;
 
-/// Checks at once, for each language. Python's may wait minutes for dependencies, and SQL's
-/// should not wait behind them.
-const CHECKS_AT_ONCE: u32 = 4;
-const CHECKS_PER_USER: u32 = 3;
+/// How many users can each have one check under way, whatever the others send.
+const FIRST_CHECKS: u32 = 5;
+/// The further checks at once, in all and of one user.
+const FURTHER_CHECKS: (u32, u32) = (3, 2);
+/// How long a user waits for a first check, while none of the others' ends.
+const PATIENCE: Duration = Duration::from_secs(30);
 const SQL_DEADLINE: Duration = Duration::from_secs(2 * 60);
 const PYTHON_DEADLINE: Duration = Duration::from_secs(10 * 60);
 
@@ -22,16 +24,38 @@ pub struct Checker {
     launcher: Launcher,
     /// Started children with nothing to do. There are never more than could be busy at once.
     warm: Mutex<Vec<Slot>>,
-    sql: FairSemaphore,
-    python: FairSemaphore,
+    /// Python's checks may wait minutes for dependencies, and SQL's should not wait behind them.
+    sql: Places,
+    python: Places,
+}
+
+struct Places {
+    first: FairSemaphore,
+    further: FairSemaphore,
+}
+
+impl Places {
+    fn new() -> Self {
+        Self {
+            first: FairSemaphore::new("checks", FIRST_CHECKS, 1),
+            further: FairSemaphore::new("checks", FURTHER_CHECKS.0, FURTHER_CHECKS.1),
+        }
+    }
+
+    async fn take(&self, user: &UserName) -> Result<FairPermit, Problem> {
+        tokio::select! {
+            biased;
+            place = self.first.acquire_unless_stuck(user, 1, PATIENCE) => place,
+            place = self.further.acquire(user, 1) => place,
+        }
+    }
 }
 
 impl Checker {
     pub fn new(launcher: Launcher) -> Self {
         // If it cannot start now, the first check says why.
         let warm = Mutex::new(launcher.start().into_iter().collect());
-        let places = || FairSemaphore::new("checks", CHECKS_AT_ONCE, CHECKS_PER_USER);
-        Self { launcher, warm, sql: places(), python: places() }
+        Self { launcher, warm, sql: Places::new(), python: Places::new() }
     }
 
     pub async fn sources(
@@ -62,7 +86,7 @@ impl Checker {
             Language::Sql => (&self.sql, SQL_DEADLINE),
             Language::Python => (&self.python, PYTHON_DEADLINE),
         };
-        let _turn = turns.acquire(user, 1).await?;
+        let _turn = turns.take(user).await?;
         let mut slot = self.slot()?;
         let asked = Instant::now();
         slot.control().send(question);
