@@ -7,7 +7,7 @@
 **Cause:** Any binary but a number was read as UTF-8.
 
 **Fix:** A cast to text is refused for what is known to be an address, a topic or a hash, also in a list or a struct.
-Other binary may hold UTF-8, as a token's symbol does, and is cast as before.
+Other binary may hold UTF-8, as a token's symbol does, and `CAST` reads it as before. [`TRY_CAST`](try-cast-of-an-address-is-null.md) was mended later.
 
 **Test:** `no_cast_takes_bytes_for_text_or_text_for_bytes`. It failed on the code before the fix.
 

@@ -8,8 +8,11 @@
 
 **Fix:** 64 hex digits are a word if they start with a zero or have a letter, which no decimal number of that length
 does. A shorter zero-padded run of 8 or more digits could be either, and fails. 64 decimal digits that start with
-another digit stay decimal, since `uint256_to_text` gives those.
+another digit stay decimal, since `uint256_to_text` gives those. They fail if a word of bare hex is in the same batch.
 
-**Test:** `hex_text_is_read_as_its_number`. It failed on the code before the fix.
+**What is left:** Such a word in a batch without others. Failing on all of them would fail columns of decimal amounts, which do reach
+10^63. `known_issue_bare_hex_of_decimal_digits_alone_is_read_as_decimal` shows it.
+
+**Test:** `hex_text_is_read_as_its_number` and `decimal_digits_among_words_of_bare_hex_are_not_read_as_decimal`. Each failed on the code before the fix.
 
 **Cost:** A zero-padded decimal text of an even length from 8 to 62 needs a cast first.

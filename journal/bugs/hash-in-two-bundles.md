@@ -24,5 +24,6 @@ checked too. It fails even if no other bundle has one, since a bundle cannot kno
 | Keep an index of hashes with each table | Right, and the only one that scales. It needs a new kind of stored file, for imports and for every commit |
 
 **Test:** `a_zero_hash_that_is_a_rows_only_tie_fails_its_bundle`. It failed on the code before the fix.
+`known_issue_a_hash_in_two_bundles_is_a_group_in_each` shows what is left.
 
 **Cost:** A pass over the keys of each such join. A table with a zero hash needs the block among its keys, or a filter.

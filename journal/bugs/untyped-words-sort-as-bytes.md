@@ -7,10 +7,15 @@
 **Cause:** Some names of column were spared the guard on negative-looking words.
 
 **Fix:** No name is. The guard also fails on two widths of up to 32 bytes, which sort otherwise as numbers. Refusing
-every untyped order would have refused `ORDER BY transaction_hash`. A negative word below -2^208 that looks random still
-passes, since it cannot be told from a hash.
+every untyped order would have refused `ORDER BY transaction_hash`.
 
-**Test:** `no_name_lets_untyped_numbers_be_ordered_as_bytes`. It failed on the code before the fix.
+A negative word below -2^208 may look like a hash. It fails too once the same order has met a small number, unless the column is named as
+a hash or a topic, where the two rightly mix.
+
+**What is left:** Such words among others that all look random. The same bytes as hashes must sort the other way, so no check of
+values can tell. `known_issue_untyped_words_that_all_look_like_hashes_sort_as_bytes` shows it.
+
+**Test:** `no_name_lets_untyped_numbers_be_ordered_as_bytes` and `a_small_number_shows_that_an_untyped_word_may_be_negative`. Each failed on the code before the fix.
 
 **Cost:** `ORDER BY data` fails on an unlimited approval, and needs `hex(data)` or `to_uint256(data)`. `<` on untyped
 words skips no row groups, so the test of skipping compares with 33 bytes.

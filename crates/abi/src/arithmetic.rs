@@ -160,8 +160,8 @@ impl Arithmetic {
                 self.words(sums, |(high, low)| total(high, low), |_| "a sum".into())
             }
             Operation::Digits => {
-                let text = cast(&columns[0], &DataType::Utf8View)?;
-                let digits = text.as_string_view().iter().map(|text| {
+                let texts = texts(&columns[0])?;
+                let digits = texts.iter().map(|text| {
                     let number =
                         hex_number(text?).and_then(|digits| Integer::parse(&format!("0x{digits}")));
                     Some(number.map_or(text?.into(), |it| std::borrow::Cow::from(it.to_string())))
@@ -241,18 +241,32 @@ fn hex_number(text: &str) -> Option<&str> {
 fn decimal_number<'a>(text: &'a str, column: &dyn Array) -> Result<&'a str> {
     let is_cut = (8..2 * WORD).contains(&text.len()) && text.len().is_multiple_of(2);
     if is_text(column.data_type()) && is_cut && text.starts_with("00") && is_hex(text) {
-        return exec_err!(
-            "the text '{text}' may be a decimal or a hex number\n\
-             hint: write `'0x' || x` for hex, or cast a decimal number to DECIMAL(38, 0)"
-        );
+        return two_bases(text);
     }
     Ok(text)
+}
+
+/// Fails where a word of bare hex stands beside one that would be read as a decimal number.
+fn check_one_base(texts: &StringViewArray) -> Result<()> {
+    let words = || texts.iter().flatten().filter(|it| it.len() == 2 * WORD && is_hex(it));
+    match words().find(|it| hex_number(it).is_none()) {
+        Some(text) if words().any(|it| hex_number(it).is_some()) => two_bases(text),
+        _ => Ok(()),
+    }
+}
+
+fn two_bases<T>(text: &str) -> Result<T> {
+    exec_err!(
+        "the text '{text}' may be a decimal or a hex number\n\
+         hint: write `'0x' || x` for hex, or cast a decimal number to DECIMAL(38, 0)"
+    )
 }
 
 /// Numbers as the text of their values.
 fn texts(column: &dyn Array) -> Result<StringViewArray> {
     if !column.data_type().is_floating() {
-        return Ok(cast(column, &DataType::Utf8View)?.as_string_view().clone());
+        let texts = cast(column, &DataType::Utf8View)?.as_string_view().clone();
+        return check_one_base(&texts).map(|()| texts);
     }
     let doubles = cast(column, &DataType::Float64)?;
     Ok(doubles.as_primitive::<Float64Type>().iter().map(|it| it.map(double_text)).collect())
@@ -286,10 +300,12 @@ fn sort_keys(column: &dyn Array, signed: bool) -> Result<ArrayRef> {
         })
     };
     let key = |text: &str| match floor(text)? {
-        // One more byte puts a fraction between two integers.
-        Some((value, inexact)) => Ok([&key(value)[..], &[0][..inexact.into()]].concat()),
+        Some((value, fraction)) => Ok([&key(value)[..], &fraction].concat()),
         None => match text.parse::<f64>() {
-            Ok(beyond) => Ok(vec![if beyond < 0.0 { 0 } else { 3 }]),
+            Ok(beyond) if beyond < 0.0 => {
+                Ok([&[0][..], &(!beyond.to_bits()).to_be_bytes()].concat())
+            }
+            Ok(beyond) => Ok([&[3][..], &beyond.abs().to_bits().to_be_bytes()].concat()),
             Err(_) => Err(exec_datafusion_err!("the text '{text:.100}' is not a number")),
         },
     };

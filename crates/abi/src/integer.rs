@@ -45,20 +45,21 @@ impl Integer {
         Some(Self::from_word(&word, signed))
     }
 
-    /// The greatest integer that is not above the number in `text`, and whether it is below it.
-    pub fn floor(text: &str) -> Option<(Self, bool)> {
+    /// The greatest integer that is not above the number in `text`, and the digits of what is
+    /// left over, without zeros at their end.
+    pub fn floor(text: &str) -> Option<(Self, Vec<u8>)> {
         let text = text.trim();
         let digits = |text: &str, radix| {
             let valid = !text.is_empty() && text.chars().all(|c| c.is_digit(radix));
             U256::from_str_radix(text, radix.into()).ok().filter(|_| valid)
         };
         if let Some(hex) = after_prefix(text) {
-            return Some((Self::new(false, digits(hex, 16)?), false));
+            return Some((Self::new(false, digits(hex, 16)?), Vec::new()));
         }
         let (negative, text) =
             (text.starts_with('-'), text.strip_prefix(['-', '+']).unwrap_or(text));
         if let Some(magnitude) = digits(text, 10) {
-            return Some((Self::new(negative, magnitude), false));
+            return Some((Self::new(negative, magnitude), Vec::new()));
         }
         let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
         let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
@@ -66,19 +67,22 @@ impl Integer {
         if all.is_empty() || !all.bytes().all(|byte| byte.is_ascii_digit()) {
             return None;
         }
-        let point = whole.len().saturating_add_signed(exponent.parse::<i16>().ok()?.into());
+        let point = whole.len() as isize + isize::from(exponent.parse::<i16>().ok()?);
+        let all = "0".repeat(point.min(0).unsigned_abs()) + &all;
+        let point = point.max(0) as usize;
         let all = format!("{all:0<point$}", point = point.min(u16::MAX.into()));
         let (whole, fraction) = all.split_at_checked(point)?;
-        let inexact = fraction.bytes().any(|digit| digit != b'0');
-        let magnitude = digits(&format!("0{whole}"), 10)?;
-        Some((
-            Self::new(negative, magnitude.checked_add(U256::from(negative && inexact))?),
-            inexact,
-        ))
+        let mut magnitude = digits(&format!("0{whole}"), 10)?;
+        let mut rest: Vec<_> = fraction.trim_end_matches('0').bytes().map(|it| it - b'0').collect();
+        if let (true, [first @ .., last]) = (negative, &mut rest[..]) {
+            first.iter_mut().for_each(|digit| *digit = 9 - *digit);
+            (*last, magnitude) = (10 - *last, magnitude.checked_add(U256::ONE)?);
+        }
+        Some((Self::new(negative, magnitude), rest))
     }
 
     pub fn parse(text: &str) -> Option<Self> {
-        Self::floor(text).and_then(|(value, inexact)| (!inexact).then_some(value))
+        Self::floor(text).and_then(|(value, rest)| rest.is_empty().then_some(value))
     }
 
     /// `None` if it is out of that type's range.

@@ -12,13 +12,13 @@ use datafusion::error::Result;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, cast, lit,
+    Signature, cast, lit, when,
 };
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator};
 
 use crate::arithmetic::{Arithmetic, Operation};
-use crate::bytes::{describe, is_bytes, list_item};
+use crate::bytes::{describe, is_bytes, is_text, list_item};
 use crate::decode::any_arguments;
 use crate::integer::type_name;
 use crate::numbers::{Convert, DEFAULT_DIGITS, Target};
@@ -166,6 +166,9 @@ impl ExprPlanner for WordPlanner {
                     DataType::BinaryView,
                 )));
             }
+            ("nullif", [value, other]) if let Some(exact) = types.nullif(value, other)? => {
+                return Ok(PlannerResult::Planned(exact));
+            }
             ("starts_with", _) if has_bytes() => Slice::StartsWith.function(),
             ("ends_with", _) if has_bytes() => Slice::EndsWith.function(),
             (name, _) => {
@@ -257,6 +260,20 @@ impl Types<'_> {
         };
         let halves = vec![sum(Operation::HighHalf), sum(Operation::LowHalf)];
         Ok(Pending::Operation(Operation::Total).call(halves))
+    }
+
+    /// Beside a double, an amount gives a double, but is compared before it is rounded.
+    fn nullif(&self, value: &Expr, other: &Expr) -> Result<Option<Expr>> {
+        let any = |test: fn(&DataType) -> bool| [value, other].iter().any(|it| self.is(it, test));
+        let has_amount = any(is_bytes) || any(is_text);
+        if !(has_amount && any(|ty| *ty == DataType::Float64)) || value.is_volatile() {
+            return Ok(None);
+        }
+        let [mut left, mut right, mut result] = [value, other, value].map(Expr::clone);
+        self.numbers_as_words(vec![&mut left, &mut right]);
+        self.as_double(&mut result);
+        let result = cast(result, DataType::Float64);
+        when(left.eq(right), lit(ScalarValue::Float64(None))).otherwise(result).map(Some)
     }
 
     fn unify(&self, mut operands: Vec<&mut Expr>) {

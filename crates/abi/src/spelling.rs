@@ -24,14 +24,36 @@ use crate::types::{ADDRESS, WORD};
 /// The name of the function that [`canonical`] calls.
 pub const CANONICAL_HEX: &str = "canonical_hex";
 
+/// Fewer digits without `0x` are more likely a word than a selector or part of an address.
+const MIN_BARE_DIGITS: usize = 8;
+
 /// `value` in its one spelling, at any depth.
 pub fn canonical(value: Expr) -> Expr {
-    ScalarUDF::from(Respell { as_in: false, signature: any_arguments() }).call(vec![value])
+    Way::Canonical.call(vec![value])
 }
 
 /// `wanted` as `among` spells it, if it is there. Either may be a list.
 pub fn spelt_as_in(wanted: Expr, among: Expr) -> Expr {
-    ScalarUDF::from(Respell { as_in: true, signature: any_arguments() }).call(vec![wanted, among])
+    Way::AsIn.call(vec![wanted, among])
+}
+
+/// Puts both in lower case, in the rows where `pattern` is a piece of hex.
+pub fn ignore_case_of_hex(text: &mut Expr, pattern: &mut Expr) {
+    *text = Way::LowerBesideHex.call(vec![std::mem::take(text), pattern.clone()]);
+    *pattern = Way::LowerBesideHex.call(vec![std::mem::take(pattern)]);
+}
+
+/// Whether `text` is hex that has letters, and is long enough to be known for that or says so.
+pub fn is_hex_piece(text: &str) -> bool {
+    let is_bare = || text.len() >= MIN_BARE_DIGITS && text.contains(|c: char| c.is_ascii_digit());
+    let digits = after_prefix(text);
+    let letters = digits.unwrap_or(text);
+    is_hex(letters) && (digits.is_some() || is_bare()) && letters.contains(char::is_alphabetic)
+}
+
+/// The same, perhaps with wildcards.
+pub fn is_hex_pattern(pattern: &str) -> bool {
+    is_hex_piece(&pattern.replace(['%', '_'], ""))
 }
 
 /// The address in `word`, if it holds no more than that.
@@ -46,7 +68,9 @@ pub fn hex_digits(text: &str) -> Option<&str> {
 }
 
 fn canonical_text(text: &str) -> Cow<'_, str> {
-    let Some(digits) = hex_digits(text) else { return text.into() };
+    let Some(digits) = hex_digits(text) else {
+        return if is_hex_piece(text) { text.to_ascii_lowercase().into() } else { text.into() };
+    };
     let (padding, address) = digits.split_at(digits.len().saturating_sub(2 * ADDRESS));
     let is_padded = digits.len() == 2 * WORD && padding.bytes().all(|digit| digit == b'0');
     if !is_padded && text.starts_with("0x") && !text.bytes().any(|it| it.is_ascii_uppercase()) {
@@ -110,15 +134,43 @@ fn respell_as_in(rows: &ArrayRef, among: &ArrayRef) -> Result<ArrayRef> {
     Ok(make_array(rows.to_data().into_builder().child_data(vec![picked.to_data()]).build()?))
 }
 
+fn lower_beside_hex(texts: &ArrayRef, patterns: &ArrayRef) -> Result<ArrayRef> {
+    let (views, patterns) =
+        (cast(texts, &DataType::Utf8View)?, cast(patterns, &DataType::Utf8View)?);
+    let rows = views.as_string_view().iter().zip(patterns.as_string_view());
+    let lowered = rows.map(|(text, pattern)| match pattern.is_some_and(is_hex_pattern) {
+        true => text.map(|text| Cow::from(text.to_ascii_lowercase())),
+        false => text.map(Cow::from),
+    });
+    Ok(cast(&lowered.collect::<StringViewArray>(), texts.data_type())?)
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+enum Way {
+    Canonical,
+    AsIn,
+    LowerBesideHex,
+}
+
+impl Way {
+    fn call(self, arguments: Vec<Expr>) -> Expr {
+        ScalarUDF::from(Respell { way: self, signature: any_arguments() }).call(arguments)
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Respell {
-    as_in: bool,
+    way: Way,
     signature: Signature,
 }
 
 impl ScalarUDFImpl for Respell {
     fn name(&self) -> &str {
-        if self.as_in { "spelt_as_in" } else { CANONICAL_HEX }
+        match self.way {
+            Way::Canonical => CANONICAL_HEX,
+            Way::AsIn => "spelt_as_in",
+            Way::LowerBesideHex => "lower_beside_hex",
+        }
     }
 
     fn signature(&self) -> &Signature {
@@ -126,7 +178,7 @@ impl ScalarUDFImpl for Respell {
     }
 
     fn is_strict(&self) -> bool {
-        !self.as_in
+        self.way == Way::Canonical
     }
 
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
@@ -139,9 +191,10 @@ impl ScalarUDFImpl for Respell {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let column = |at: usize| call.args[at].to_array(call.number_rows);
-        Ok(ColumnarValue::Array(match self.as_in {
-            true => respell_as_in(&column(0)?, &column(1)?)?,
-            false => respell(&column(0)?)?,
+        Ok(ColumnarValue::Array(match self.way {
+            Way::Canonical => respell(&column(0)?)?,
+            Way::AsIn => respell_as_in(&column(0)?, &column(1)?)?,
+            Way::LowerBesideHex => lower_beside_hex(&column(0)?, &column(call.args.len() - 1)?)?,
         }))
     }
 }

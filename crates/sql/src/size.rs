@@ -227,6 +227,7 @@ impl VisitorMut for Measure {
 
 /// How many more terms planning makes of `expr`'s operands, given the terms of those.
 fn copied(expr: &Expr, first: u64, but_last: u64, all: u64) -> u64 {
+    const SEARCHING: [&str; 5] = ["contains", "ends_with", "instr", "starts_with", "strpos"];
     match expr {
         Expr::Function(call) => {
             let name = call.name.0.last().and_then(|part| part.as_ident());
@@ -239,9 +240,13 @@ fn copied(expr: &Expr, first: u64, but_last: u64, all: u64) -> u64 {
             match ["coalesce", "ifnull", "nvl"].into_iter().any(is) {
                 true => but_last,
                 false if name.is_some_and(|name| picks(&name.value)) => first,
+                // These see whether what they look for is hex.
+                false if SEARCHING.into_iter().any(is) => all - first,
                 false => 0,
             }
         }
+        Expr::Like { .. } => all - first,
+        Expr::Position { .. } => first,
         Expr::Between { expr, .. } if is_tuple(expr) => 3 * all,
         Expr::Between { .. } => first,
         Expr::InList { expr, list, .. } if list.len() <= 3 || is_tuple(expr) => {

@@ -13,7 +13,7 @@ use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{after_prefix, has_leaf, is_bytes, is_text, list_item};
 use crate::integer::is_whole;
 use crate::refusal;
-use crate::spelling::{canonical, hex_digits, spelt_as_in, unpadded};
+use crate::spelling::{canonical, hex_digits, is_hex_piece, spelt_as_in, unpadded};
 use crate::types::{ADDRESS, WORD};
 
 /// A constant that is shorter than a selector is no slip of the hand. It says that a column's name
@@ -50,12 +50,8 @@ pub fn compare(operands: &mut [Operand], test: Test) -> Result<()> {
 fn may_differ_in_spelling(operands: &[Operand]) -> bool {
     let present = || operands.iter().filter(|it| it.kind != Kind::Null && !it.ty.is_null());
     let all = |test: fn(&DataType) -> bool| present().all(|it| has_leaf(&it.ty, test));
-    let is_hash = |it: &Operand| {
-        it.kind == Kind::Named(Convention::Hash)
-            || it.expr.try_as_col().is_some_and(|it| it.name.to_lowercase().ends_with("hash"))
-    };
     let may_be_hex = |it: &&Operand| match (constant_text(it.expr), constant_bytes(it.expr)) {
-        (Some(text), _) => hex_digits(text).is_some(),
+        (Some(text), _) => hex_digits(text).is_some() || is_hex_piece(text),
         (_, Some(bytes)) => bytes.len() == ADDRESS || unpadded(bytes).is_some(),
         _ => it.kind.width().is_none_or(|width| [ADDRESS, WORD].contains(&width)),
     };
@@ -67,7 +63,7 @@ fn may_differ_in_spelling(operands: &[Operand]) -> bool {
     }
     let width = present().next().and_then(|it| it.kind.width());
     all(is_bytes)
-        && !present().any(|it| is_hash(it) || it.kind.sign().is_some())
+        && !present().any(|it| it.is_hash() || it.kind.sign().is_some())
         && !present().all(|it| width.is_some() && it.kind.width() == width)
 }
 
@@ -87,22 +83,23 @@ fn align(operands: &mut [Operand], test: Test) -> Result<()> {
         };
     }
     let is_variable_text = |it: &Operand| is_text(&it.ty) && constant_text(it.expr).is_none();
-    // DataFusion would cast the text to the integer's type, which an amount soon outgrows.
-    if operands.iter().any(is_variable_text) && operands.iter().any(|it| is_whole(&it.ty)) {
-        operands.iter_mut().for_each(|it| it.make_sort_key(false));
+    // DataFusion would cast the text to the number's type, which an amount soon outgrows.
+    let has_key = |it: &Operand| is_whole(&it.ty) || it.ty == DataType::Float64;
+    if operands.iter().any(is_variable_text) && operands.iter().any(has_key) {
+        for operand in operands {
+            // A long constant counts by all of its digits.
+            if let Expr::Cast(cast) = &*operand.expr
+                && operand.ty == DataType::Float64
+                && constant_text(&cast.expr).is_some()
+            {
+                *operand.expr = (*cast.expr).clone();
+            }
+            operand.make_sort_key(false);
+        }
     } else if operands.iter().any(|it| it.ty.is_numeric()) {
         operands.iter_mut().filter(|it| is_text(&it.ty)).for_each(|it| as_digits(it.expr));
     } else if test == Test::Equality {
         hex_text::check_constants(operands)?;
-        // Too short to be known for hex wherever it stands, as a selector without its `0x` is.
-        let is_piece = |it: &Operand| {
-            hex_text::has_hex_letters(it.expr)
-                && constant_text(it.expr).and_then(hex_digits).is_none()
-        };
-        let others = operands.iter().filter(|it| !is_piece(it)).count();
-        if others <= 1 && operands.iter().all(|it| is_text(&it.ty)) {
-            operands.iter_mut().for_each(|it| hex_text::ignore_case(it.expr));
-        }
     }
     Ok(())
 }

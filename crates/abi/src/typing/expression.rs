@@ -59,7 +59,9 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
         Expr::SetComparison(SetComparison { expr: value, subquery, op, .. }) => {
             compare_with_rows(value, subquery, test(*op).unwrap_or(Test::Equality), scope)?;
         }
-        Expr::Like(it) => it.case_insensitive |= hex_text::has_hex_letters(&it.pattern),
+        Expr::Like(it) if !it.case_insensitive => {
+            hex_text::search(&mut it.expr, &mut it.pattern, scope)
+        }
         Expr::Case(case) => {
             let (tests, results): (Vec<_>, Vec<_>) = case
                 .when_then_expr
@@ -71,8 +73,10 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
             }
             unify(&mut operands(results.into_iter().chain(case.else_expr.as_deref_mut()), scope))?;
         }
-        Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
+        Expr::Cast(Cast { expr: value, field }) => cast(value, field.data_type(), scope)?,
+        Expr::TryCast(TryCast { expr: value, field }) => {
             cast(value, field.data_type(), scope)?;
+            check_try_cast(value, field.data_type(), scope)?;
         }
         Expr::AggregateFunction(call) => {
             // With `DISTINCT`, a sort key must stay one of the arguments.
@@ -225,7 +229,7 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
         match operand.kind.sign().filter(|_| is_bytes(&from)) {
             Some(signed) => operand.wrap(|word| conversion(signed, target).call(vec![word])),
             None if to.is_numeric() => return operand.not_a_number(),
-            None if garbles(&operand.kind, &from, to) => {
+            None if garbles(&operand.kind, &from, to, holds_no_text) => {
                 let cause =
                     format!("a cast of `{}` would take its bytes for text", operand.shown());
                 return refusal(cause, "write `hex(x)`, or `unnest` its numbers and cast each");
@@ -236,23 +240,42 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
     Ok(())
 }
 
-/// Whether a cast makes text of bytes that are known to hold none.
-fn garbles(kind: &Kind, from: &DataType, to: &DataType) -> bool {
+/// A table's binary may be addresses under any name. A `CAST` then fails, but this would give nulls.
+fn check_try_cast(value: &Expr, to: &DataType, scope: &Scope) -> Result<()> {
+    let is_meant = matches!(value, Expr::ScalarFunction(call) if call.name() == "unhex");
+    if is_meant || !garbles(&scope.kind(value), &scope.data_type(value), to, Kind::may_hide_sign) {
+        return Ok(());
+    }
+    refusal(
+        format!(
+            "a TRY_CAST of `{}` would be null for an address, a hash or a number",
+            shown(value)
+        ),
+        "write `hex(x)` for those; for UTF-8, `CAST(x AS TEXT)`, or `TRY_CAST(unhex(hex(x)) AS TEXT)` \
+         to get null where it is invalid",
+    )
+}
+
+fn holds_no_text(kind: &Kind) -> bool {
+    kind.has_number() || matches!(kind, Kind::Address | Kind::Named(_))
+}
+
+/// Whether a cast makes text of bytes whose kind `is_unfit`.
+fn garbles(kind: &Kind, from: &DataType, to: &DataType, is_unfit: fn(&Kind) -> bool) -> bool {
     match (from, to) {
         (DataType::Struct(from), DataType::Struct(to)) => {
             from.iter().enumerate().any(|(at, it)| {
-                let to = to.find(it.name()).map(|found| found.1).or(to.get(at));
-                to.is_some_and(|to| garbles(&kind.field(it.name()), it.data_type(), to.data_type()))
+                let (kind, to) =
+                    (kind.field(it.name()), to.find(it.name()).map(|found| found.1).or(to.get(at)));
+                to.is_some_and(|to| garbles(&kind, it.data_type(), to.data_type(), is_unfit))
             })
         }
-        _ if let Some(to) = list_item(to) => garbles(kind, list_item(from).unwrap_or(from), to),
+        _ if let Some(to) = list_item(to) => {
+            garbles(kind, list_item(from).unwrap_or(from), to, is_unfit)
+        }
         // A whole list or struct is shown with its bytes in hex.
         _ if from.is_nested() => is_text(to) && kind.has_number(),
-        _ => {
-            is_bytes(from)
-                && is_text(to)
-                && (kind.has_number() || matches!(kind, Kind::Address | Kind::Named(_)))
-        }
+        _ => is_bytes(from) && is_text(to) && is_unfit(kind),
     }
 }
 
@@ -355,10 +378,8 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
             return refusal(cause, format!("the first item is `{list}[1]`"));
         }
         ("concat", parts) => hex_text::check_prefixes(&parts.iter().collect::<Vec<_>>(), scope)?,
-        ("starts_with" | "ends_with" | "contains" | "strpos", [text, part])
-            if hex_text::has_hex_letters(part) && is_text(&scope.data_type(text)) =>
-        {
-            [text, part].into_iter().for_each(hex_text::ignore_case);
+        ("starts_with" | "ends_with" | "contains" | "strpos", [text, part]) => {
+            hex_text::search(text, part, scope);
         }
         (name @ ("unhex" | "hex" | "to_address"), [text])
             if let Some(text) = constant_text(text) =>

@@ -1,5 +1,6 @@
 //! Addresses and hashes as text. Explorers show them with capitals, and most extractors without.
 
+use std::mem::take;
 use std::ops::RangeInclusive;
 
 use datafusion::error::Result;
@@ -9,11 +10,10 @@ use datafusion::logical_expr::Expr;
 use super::kind::Kind;
 use super::operand::Operand;
 use super::scope::{Scope, constant_text};
-use crate::bytes::{after_prefix, is_hex};
+use crate::bytes::{after_prefix, is_hex, is_text};
 use crate::refusal;
+use crate::spelling::{ignore_case_of_hex, is_hex_pattern};
 
-/// Fewer digits without `0x` are more likely a word than a selector or part of an address.
-const MIN_BARE_DIGITS: usize = 8;
 /// The digits of an address and of a hash, and the counts that are a slip away from them.
 const LENGTHS: [(usize, RangeInclusive<usize>); 2] = [(40, 38..=42), (64, 62..=65)];
 
@@ -49,18 +49,16 @@ pub fn check_constants(operands: &[Operand]) -> Result<()> {
     Ok(())
 }
 
-/// Whether `pattern` is a constant piece of hex, perhaps with wildcards, that has letters.
-pub fn has_hex_letters(pattern: &Expr) -> bool {
-    let Some(text) = constant_text(pattern).map(|it| it.replace(['%', '_'], "")) else {
-        return false;
-    };
-    let is_bare = text.len() >= MIN_BARE_DIGITS && text.contains(|c: char| c.is_ascii_digit());
-    let digits = after_prefix(&text).or(is_bare.then_some(&text));
-    digits.is_some_and(|it| is_hex(it) && it.contains(char::is_alphabetic))
-}
-
-pub fn ignore_case(text: &mut Expr) {
-    *text = lower().call(vec![std::mem::take(text)]);
+/// Makes a search of `text` ignore case wherever `pattern` is a piece of hex.
+pub fn search(text: &mut Expr, pattern: &mut Expr, scope: &Scope) {
+    if ![&*text, pattern].iter().all(|it| is_text(&scope.data_type(it))) {
+        return;
+    }
+    match constant_text(pattern).map(is_hex_pattern) {
+        Some(true) => [text, pattern].into_iter().for_each(|it| *it = lower().call(vec![take(it)])),
+        Some(false) => {}
+        None => ignore_case_of_hex(text, pattern),
+    }
 }
 
 /// Takes the parts of a concatenation.

@@ -5,7 +5,7 @@ use datafusion::common::ScalarValue;
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, lit};
 
-use super::kind::Kind;
+use super::kind::{Convention, Kind};
 use super::scope::{Scope, constant_bytes, constant_text};
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{describe, is_bytes};
@@ -55,6 +55,11 @@ impl<'a> Operand<'a> {
             Some(bytes) => Integer::from_bytes(bytes, signed && bytes.len() == WORD),
             None => constant_number(self.expr),
         }
+    }
+
+    pub fn is_hash(&self) -> bool {
+        self.kind == Kind::Named(Convention::Hash)
+            || self.expr.try_as_col().is_some_and(|it| it.name.to_lowercase().ends_with("hash"))
     }
 
     /// Whether it can stand beside a number without being told what it is.

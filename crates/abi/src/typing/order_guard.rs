@@ -4,6 +4,7 @@
 //! to say so.
 
 use std::hash::{Hash, Hasher};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, make_array};
@@ -14,6 +15,7 @@ use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
+use super::kind::Kind;
 use super::operand::Operand;
 use super::scope::constant_bytes;
 use crate::bytes::{self, is_bytes};
@@ -28,25 +30,37 @@ const ADVICE: &str = "order by `to_int256(x)` or `to_uint256(x)`, or by `hex(x)`
 pub struct OrderGuard {
     /// All that is ordered together, so that the optimiser merges only the guards of one order.
     shown: String,
-    widths: Widths,
+    /// Whether no name says that these are hashes or topics, among which any word may occur.
+    may_be_amounts: bool,
+    met: Met,
     signature: Signature,
 }
 
-/// The first width that was met in each binary field. It lasts as long as the plan, since any two
-/// batches may meet in one order.
+/// For each binary field. It lasts as long as the plan, since any two batches may meet in one order.
 #[derive(Debug)]
-struct Widths(Vec<OnceLock<usize>>);
+struct Met(Vec<Field>);
+
+#[derive(Debug)]
+struct Field {
+    first_width: OnceLock<usize>,
+    /// [`SMALL`] and [`TOP_BIT`], once such a word has been met.
+    words: AtomicU8,
+}
+
+/// Not zero, yet with six zeros first, as hardly any hash has. It shows that the others are numbers.
+const SMALL: u8 = 1;
+const TOP_BIT: u8 = 2;
 
 /// What a guard has met is no part of the plan.
-impl PartialEq for Widths {
+impl PartialEq for Met {
     fn eq(&self, _: &Self) -> bool {
         true
     }
 }
 
-impl Eq for Widths {}
+impl Eq for Met {}
 
-impl Hash for Widths {
+impl Hash for Met {
     fn hash<H: Hasher>(&self, _: &mut H) {}
 }
 
@@ -62,8 +76,11 @@ pub fn guard(operands: &mut [Operand]) {
     let known = operands.iter().filter(|it| !is_unclear(it)).filter_map(width);
     let first = known.filter(|it| [ADDRESS, WORD].contains(it)).max();
     let first = first.map_or_else(OnceLock::new, OnceLock::from);
-    let widths = Widths(vec![first; fields]);
-    let guard = ScalarUDF::from(OrderGuard { shown, widths, signature: any_arguments() });
+    let field = |_| Field { first_width: first.clone(), words: AtomicU8::new(0) };
+    let met = Met((0..fields).map(field).collect());
+    let is_named = |it: &Operand| it.is_hash() || it.kind.has(|it| matches!(it, Kind::Named(_)));
+    let (may_be_amounts, signature) = (!unclear().any(is_named), any_arguments());
+    let guard = ScalarUDF::from(OrderGuard { shown, may_be_amounts, met, signature });
     for operand in operands.iter_mut().filter(|it| is_unclear(it)) {
         operand.wrap(|value| guard.call(vec![value]));
     }
@@ -88,26 +105,39 @@ fn looks_negative(value: &[u8]) -> bool {
 }
 
 impl OrderGuard {
-    fn check(
-        &self,
-        values: &dyn Array,
-        widths: &mut std::slice::Iter<OnceLock<usize>>,
-    ) -> Result<()> {
+    /// Notes `value`. Whether there are now both small numbers and words that may be negative.
+    fn mixes_signs(&self, value: &[u8], field: &Field) -> bool {
+        let word = match value {
+            _ if !self.may_be_amounts || value.len() != WORD => return false,
+            [0x80..=0xff, ..] => TOP_BIT,
+            [0, 0, 0, 0, 0, 0, rest @ ..] if rest.iter().any(|byte| *byte != 0) => SMALL,
+            _ => return false,
+        };
+        field.words.fetch_or(word, Ordering::Relaxed) | word == SMALL | TOP_BIT
+    }
+
+    fn check(&self, values: &dyn Array, fields: &mut std::slice::Iter<Field>) -> Result<()> {
         if !is_bytes(values.data_type()) {
             let data = values.to_data();
             let mut children = data.child_data().iter();
-            return children.try_for_each(|it| self.check(&make_array(it.clone()), widths));
+            return children.try_for_each(|it| self.check(&make_array(it.clone()), fields));
         }
-        let (shown, width) = (&self.shown, widths.next().expect("each field has one"));
+        let (shown, field) = (&self.shown, fields.next().expect("each field has one"));
         let values = bytes::convert(values, None)?;
         // Other lengths are no numbers, and so have only the order of their bytes.
         for value in values.iter().flatten().filter(|it| (1..=WORD).contains(&it.len())) {
-            let (len, first) = (value.len(), *width.get_or_init(|| value.len()));
+            let (len, first) = (value.len(), *field.first_width.get_or_init(|| value.len()));
             if looks_negative(value) {
                 let value = const_hex::encode_prefixed(value);
                 return exec_err!(
                     "the order of `{shown}` is unclear: its table does not say whether {value} is \
                      negative; {ADVICE}"
+                );
+            }
+            if self.mixes_signs(value, field) {
+                return exec_err!(
+                    "the order of `{shown}` is unclear: it has small numbers, and its table does not \
+                     say whether those with the top bit are negative; {ADVICE}"
                 );
             }
             if len != first {
@@ -139,10 +169,10 @@ impl ScalarUDFImpl for OrderGuard {
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let (values, widths) = (call.args.remove(0), &mut self.widths.0.iter());
+        let (values, fields) = (call.args.remove(0), &mut self.met.0.iter());
         match &values {
-            ColumnarValue::Array(values) => self.check(values, widths)?,
-            ColumnarValue::Scalar(value) => self.check(&value.to_array()?, widths)?,
+            ColumnarValue::Array(values) => self.check(values, fields)?,
+            ColumnarValue::Scalar(value) => self.check(&value.to_array()?, fields)?,
         }
         Ok(values)
     }

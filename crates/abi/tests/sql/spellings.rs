@@ -188,3 +188,61 @@ async fn no_cast_takes_bytes_for_text_or_text_for_bytes() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn an_amount_is_compared_with_a_double_by_its_exact_value() {
+    let (above, text) = ("'1000000000000000001' || substr(label, 9)", "substr(label, 9) || ");
+    expect(&[
+        (&format!("{above} > 1e18 AND {above} <> 1e18"), "true"),
+        (&format!("{above} = '1000000000000000001'::DOUBLE AND {above} < 2e18"), "true"),
+        (&format!("{text}'0.2' BETWEEN 0.5 AND 10"), "false"),
+        (&format!("{text}'-0.25' BETWEEN -0.3 AND -0.2 AND {text}'-0.25' > -0.251"), "true"),
+        (&format!("{text}'1e-3' = 0.001 AND {text}'0.10' = 0.1 AND {text}'2e-3' < 0.01"), "true"),
+        (&format!("{text}'1e100' < 1e200 AND {text}'-1e100' > -1e200"), "true"),
+        (&format!("nullif(to_uint256({above}), 1e18) IS NULL"), "false"),
+        (&format!("nullif({above}, 1e18) IS NULL"), "false"),
+        ("nullif(to_uint256(n), 1e3)", "null"),
+        ("1 / nullif(to_uint256(n), 0.0)", "0.001"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_piece_of_hex_is_found_in_any_case_however_it_is_made() {
+    expect(&[
+        ("low LIKE '%' || '$digits' || '%'", "true"),
+        ("contains(low, substr('$mixed', 3)) AND ends_with(low, substr(mixed, 9))", "true"),
+        ("substr(low, 3, 8) IN ('C02AAA39', '70876543', NULL)", "true"),
+        ("CASE substr(low, 3, 8) WHEN 'Swap' THEN 1 WHEN 'C02AAA39' THEN 2 END", "2"),
+        ("substr(low, 3, 8) = substr(mixed, 3, 8)", "true"),
+        ("label IN ('C02AAA39', 'swap') OR label LIKE lower(label) || '%'", "false"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_try_cast_gives_no_nulls_for_an_address_under_any_name() {
+    expect(&[
+        ("TRY_CAST(short AS TEXT)", "would be null"),
+        ("TRY_CAST([substr(word, 1, 32)] AS TEXT[])", "would be null"),
+        ("TRY_CAST(unhex(hex(short)) AS TEXT)", "null"),
+    ])
+    .await;
+}
+
+/// The last of these words, as bare hex, read beside the others.
+async fn read_bare(words: &str) -> String {
+    let sql = format!("SELECT to_int256(x) < 0 FROM (SELECT unnest([{words}]) AS x)");
+    answer(&session(), &sql.replace("$least", &format!("'{:0<64}'", 8))).await
+}
+
+#[tokio::test]
+async fn decimal_digits_among_words_of_bare_hex_are_not_read_as_decimal() {
+    assert!(read_bare("lpad('1', 64, '0'), $least").await.contains("a decimal or a hex"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_bare_hex_of_decimal_digits_alone_is_read_as_decimal() {
+    assert_ne!(read_bare("$least").await, "false", "known issue: the least word is not negative");
+}

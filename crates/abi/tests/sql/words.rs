@@ -309,3 +309,24 @@ async fn an_address_is_not_ordered_against_words() {
     let sql = format!("SELECT decode_abi('bytes32 b', data)['b'] > {address} FROM t");
     assert!(refusal(&with_data(&[word(1)]), &sql).await.contains("ordered against 20"));
 }
+
+/// The greatest of `other` and a negative word that looks like a hash, or the error.
+async fn greatest_beside_a_huge_negative(other: Vec<u8>) -> String {
+    let session = with_data(&[other, vec![0x9c; 32]]);
+    match frame(&session, "SELECT max(data) FROM t").await.unwrap().collect().await {
+        Ok(_) => rows(&session, "SELECT max(data) FROM t").await.remove(0),
+        Err(error) => error.to_string(),
+    }
+}
+
+#[tokio::test]
+async fn a_small_number_shows_that_an_untyped_word_may_be_negative() {
+    assert!(greatest_beside_a_huge_negative(word(3)).await.contains("is unclear"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_untyped_words_that_all_look_like_hashes_sort_as_bytes() {
+    let greatest = greatest_beside_a_huge_negative(vec![0x1c; 32]).await;
+    assert_ne!(greatest, "9c".repeat(32), "known issue: a negative word is the greatest");
+}

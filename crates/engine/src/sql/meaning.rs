@@ -10,10 +10,10 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator as Op, CastKind, Distinct, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Ident, JoinConstraint, JoinOperator, Query, Select, SelectFlavor,
-    SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, Value, Visit, Visitor,
-    WindowType,
+    self, AccessExpr, BinaryOperator as Op, CastKind, Distinct, Expr, Function, FunctionArg,
+    FunctionArgExpr, FunctionArguments, Ident, JoinConstraint, JoinOperator, OrderByKind, Query,
+    Select, SelectFlavor, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, Value,
+    Visit, Visitor, WindowType, visit_expressions,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -51,6 +51,10 @@ pub fn require_unchanged(function: &plan::Function, sources: &[SchemaRef]) -> Re
 
 fn find_changed(function: &plan::Function, sources: &[SchemaRef]) -> ControlFlow<String> {
     let text = function.text.trim_start_matches('\u{feff}');
+    // A comment once ran on past a lone CR.
+    if let Some(line) = text.split('\n').find(|line| line.trim_end().contains('\r')) {
+        return Break(line.replace('\r', "\\r"));
+    }
     let Ok(statements) = Parser::parse_sql(&GenericDialect, text) else {
         return Break(text.into());
     };
@@ -58,7 +62,11 @@ fn find_changed(function: &plan::Function, sources: &[SchemaRef]) -> ControlFlow
     let named = |wanted: fn(&DataType) -> bool| -> BTreeSet<_> {
         fields().filter(|it| wanted(it.data_type())).map(|it| it.name().to_lowercase()).collect()
     };
+    let mut names = Names::default();
+    let _never_breaks = statements.visit(&mut names);
     let mut forms = Forms {
+        tables: names.tables,
+        has_maps: !named(has_map).is_empty(),
         integers: &named(DataType::is_integer) - &named(|it| !it.is_integer()),
         binaries: &named(DataType::is_binary) - &named(|it| !it.is_binary()),
         others: named(|it| !it.is_integer()),
@@ -67,10 +75,16 @@ fn find_changed(function: &plan::Function, sources: &[SchemaRef]) -> ControlFlow
         has_abis: !function.abis.is_empty(),
         arguments: decoded_arguments(text),
     };
-    let mut aliases = Aliases(Vec::new());
-    let _never_breaks = statements.visit(&mut aliases);
-    forms.learn(&aliases.0);
+    forms.learn(&names.aliases);
     statements.visit(&mut forms)
+}
+
+fn has_map(ty: &DataType) -> bool {
+    match ty {
+        DataType::Struct(fields) => fields.iter().any(|it| has_map(it.data_type())),
+        DataType::List(item) => has_map(item.data_type()),
+        other => matches!(other, DataType::Map(..)),
+    }
 }
 
 /// `uint256` or `int256`, for each argument in a signature that is always a number of that kind.
@@ -88,15 +102,31 @@ fn decoded_arguments(text: &str) -> BTreeMap<String, Option<&'static str>> {
     kinds
 }
 
-struct Aliases(Vec<(String, Expr)>);
+/// Those that a query gives, anywhere in it.
+#[derive(Default)]
+struct Names {
+    aliases: Vec<(String, Expr)>,
+    tables: BTreeSet<String>,
+}
 
-impl Visitor for Aliases {
+impl Visitor for Names {
     type Break = ();
+
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
+        let name = match table {
+            TableFactor::Table { alias: Some(alias), .. }
+            | TableFactor::Derived { alias: Some(alias), .. } => Some(&alias.name),
+            TableFactor::Table { name, .. } => name.0.last().and_then(|it| it.as_ident()),
+            _ => None,
+        };
+        self.tables.extend(name.map(lower));
+        Continue(())
+    }
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
         for item in &select.projection {
             if let SelectItem::ExprWithAlias { expr, alias } = item {
-                self.0.push((alias.value.to_lowercase(), expr.clone()));
+                self.aliases.push((lower(alias), expr.clone()));
             }
         }
         Continue(())
@@ -105,10 +135,12 @@ impl Visitor for Aliases {
 
 /// A name counts as of one type only if it has that type wherever it is defined.
 struct Forms {
+    tables: BTreeSet<String>,
+    has_maps: bool,
     integers: BTreeSet<String>,
     binaries: BTreeSet<String>,
     others: BTreeSet<String>,
-    /// Aliases of anything but a column of that name.
+    /// Aliases of anything but a column or a field of that name.
     computed: BTreeSet<String>,
     has_doubles: bool,
     has_abis: bool,
@@ -117,9 +149,12 @@ struct Forms {
 
 impl Forms {
     fn learn(&mut self, aliases: &[(String, Expr)]) {
-        for (name, _) in aliases.iter().filter(|(name, expr)| column(expr).as_ref() != Some(name)) {
+        for (name, expr) in aliases {
+            if self.column(expr).as_ref() == Some(name) {
+                continue;
+            }
             self.binaries.remove(name);
-            self.computed.insert(name.clone());
+            self.computed.extend((last_name(expr).as_ref() != Some(name)).then(|| name.clone()));
             if !self.others.contains(name) {
                 self.integers.insert(name.clone());
             }
@@ -130,6 +165,20 @@ impl Forms {
         {
             self.integers.remove(name);
         }
+    }
+
+    /// Not a field, which may have a column's name and another type.
+    fn column(&self, expr: &Expr) -> Option<String> {
+        match expr {
+            Expr::CompoundIdentifier(parts) if parts.len() > 2 => None,
+            Expr::CompoundIdentifier(parts) if !self.tables.contains(&lower(&parts[0])) => None,
+            _ => last_name(expr),
+        }
+    }
+
+    /// A map's key is now found in any spelling. In `l.tx.value`, `tx` was once a table if it could be.
+    fn is_plain_path(&self, second: Option<&Ident>) -> bool {
+        !self.has_maps && second.is_none_or(|name| !self.tables.contains(&lower(name)))
     }
 
     fn is_integer(&self, expr: &Expr) -> bool {
@@ -155,7 +204,7 @@ impl Forms {
                 let name = call.name.to_string().to_lowercase();
                 COUNTS.contains(&&*name) || name != "avg" && self.is_of_integers(&name, call)
             }
-            _ => column(expr).is_some_and(|name| self.integers.contains(&name)),
+            _ => self.column(expr).is_some_and(|name| self.integers.contains(&name)),
         }
     }
 
@@ -169,8 +218,8 @@ impl Forms {
         let (Some(word), Some((from, to))) = (arguments.next(), name.split_once("to_")) else {
             return false;
         };
-        let is_binary = column(word).is_some_and(|name| self.binaries.contains(&name));
-        let field = column(word).filter(|name| {
+        let is_binary = self.column(word).is_some_and(|name| self.binaries.contains(&name));
+        let field = last_name(word).filter(|name| {
             !self.has_abis && !self.computed.contains(name) && !self.others.contains(name)
         });
         let decoded = field.and_then(|name| *self.arguments.get(&name.replace('_', ""))?);
@@ -181,29 +230,30 @@ impl Forms {
                 || is_binary && name == "to_address")
     }
 
-    /// Integers, a binary column with its namesake, or one with a constant that needs no fitting.
+    /// Integers; or an address, a topic or a hash with its namesake, or with a constant that needs no
+    /// fitting. Under any other name, an address now equals itself in a word.
     fn compare_alike(&self, left: &Expr, right: &Expr) -> bool {
         let is_whole = |name: &str, other: &Expr| {
-            let digits = if name == "address" { 40 } else { 64 };
-            let is_word = name.starts_with("topic") || name.ends_with("hash");
+            let Some(digits) = hex_digits(name) else { return false };
+            let fits = |hex: &str| {
+                let may_be_address = name.ends_with("hash") && hex.starts_with(&"0".repeat(24));
+                hex.len() == digits && !may_be_address
+            };
             match other {
                 Expr::Value(it) => match &it.value {
-                    Value::HexStringLiteral(hex) => {
-                        hex.len() == digits && (is_word || digits == 40)
-                    }
-                    Value::SingleQuotedString(text) => text
-                        .strip_prefix("0x")
-                        .is_some_and(|hex| hex.len() == digits && (is_word || digits == 40)),
+                    Value::HexStringLiteral(hex) => fits(hex),
+                    Value::SingleQuotedString(text) => text.strip_prefix("0x").is_some_and(fits),
                     _ => false,
                 },
                 Expr::Function(call) => {
-                    is_word && call.name.to_string().eq_ignore_ascii_case("event_topic")
+                    digits == 64 && call.name.to_string().eq_ignore_ascii_case("event_topic")
                 }
-                _ => column(other).is_some_and(|other| other == name),
+                _ => self.column(other).is_some_and(|other| other == name),
             }
         };
         let is_binary = |one, other| {
-            column(one).is_some_and(|name| self.binaries.contains(&name) && is_whole(&name, other))
+            self.column(one)
+                .is_some_and(|name| self.binaries.contains(&name) && is_whole(&name, other))
         };
         self.is_integer(left) && self.is_integer(right)
             || is_binary(left, right)
@@ -213,14 +263,19 @@ impl Forms {
     fn is_listed(&self, expr: &Expr) -> bool {
         match expr {
             Expr::Identifier(_)
-            | Expr::CompoundIdentifier(_)
             | Expr::Nested(_)
             | Expr::UnaryOp { .. }
             | Expr::IsNull(_)
             | Expr::IsNotNull(_) => true,
-            Expr::CompoundFieldAccess { root, .. } => {
-                // A field of what was decoded, and not a key of a source's map.
-                column(root).is_none_or(|name| !self.others.contains(&name))
+            Expr::CompoundIdentifier(parts) => {
+                self.column(expr).is_some()
+                    || self.is_plain_path(parts.get(1).filter(|_| parts.len() > 2))
+            }
+            Expr::CompoundFieldAccess { access_chain, .. } => {
+                self.is_plain_path(match access_chain.first() {
+                    Some(AccessExpr::Dot(Expr::Identifier(second))) => Some(second),
+                    _ => None,
+                })
             }
             Expr::Value(it) => match &it.value {
                 Value::Number(..) => self.is_integer(expr),
@@ -284,10 +339,12 @@ impl Forms {
         };
         match on {
             JoinConstraint::On(_) => true,
-            JoinConstraint::Using(names) => names
-                .iter()
-                .map(|it| it.to_string().to_lowercase())
-                .all(|name| self.integers.contains(&name) || self.binaries.contains(&name)),
+            JoinConstraint::Using(names) => {
+                names.iter().map(|it| it.to_string().to_lowercase()).all(|name| {
+                    self.integers.contains(&name)
+                        || self.binaries.contains(&name) && hex_digits(&name).is_some()
+                })
+            }
             JoinConstraint::Natural | JoinConstraint::None => false,
         }
     }
@@ -299,6 +356,14 @@ impl Visitor for Forms {
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<String> {
         let renames =
             query.with.iter().flat_map(|it| &it.cte_tables).any(|it| !it.alias.columns.is_empty());
+        // Inside an expression, a name was once an output's before an input's.
+        if let Some(OrderByKind::Expressions(keys)) = query.order_by.as_ref().map(|it| &it.kind) {
+            for key in keys.iter().filter(|key| last_name(&key.expr).is_none()) {
+                visit_expressions(&key.expr, |part| {
+                    require(last_name(part).is_none_or(|it| !self.computed.contains(&it)), key)
+                })?;
+            }
+        }
         let is_whole = query.limit_clause.is_none() && query.fetch.is_none();
         require(
             is_whole && !renames && query.pipe_operators.is_empty() && self.is_plain(&query.body),
@@ -345,13 +410,25 @@ fn require(is_listed: bool, form: &impl Display) -> ControlFlow<String> {
     if is_listed { Continue(()) } else { Break(form.to_string()) }
 }
 
-fn column(expr: &Expr) -> Option<String> {
-    let name: &Ident = match expr {
-        Expr::Identifier(name) => name,
-        Expr::CompoundIdentifier(parts) => parts.last()?,
-        _ => return None,
-    };
-    Some(name.value.to_lowercase())
+fn last_name(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Identifier(name) => Some(lower(name)),
+        Expr::CompoundIdentifier(parts) => parts.last().map(lower),
+        _ => None,
+    }
+}
+
+fn lower(name: &Ident) -> String {
+    name.value.to_lowercase()
+}
+
+/// Of a binary column whose name has always said its width.
+fn hex_digits(name: &str) -> Option<usize> {
+    match name {
+        "address" => Some(40),
+        "topic0" | "topic1" | "topic2" | "topic3" => Some(64),
+        _ => name.ends_with("hash").then_some(64),
+    }
 }
 
 fn arguments(call: &Function) -> impl Iterator<Item = &Expr> {
@@ -378,10 +455,11 @@ mod tests {
 
     #[test]
     fn only_listed_forms_go_on() {
-        let columns =
-            [("b", DataType::Int64), ("topic1", DataType::Binary), ("text", DataType::Utf8)];
+        let bytes = ["topic1", "data", "tx_hash"].map(|name| (name, DataType::Binary));
+        let columns = [("b", DataType::Int64), ("text", DataType::Utf8)].into_iter().chain(bytes);
         let source =
-            [Schema::new(columns.map(|(name, ty)| Field::new(name, ty, true)).to_vec()).into()];
+            [Schema::new(columns.map(|(name, ty)| Field::new(name, ty, true)).collect::<Vec<_>>())
+                .into()];
         let (word, address) = ("ab".repeat(32), "ab".repeat(20));
         let decoding = |columns: &str| {
             let call = "decode_call('f(int128 signedOne, uint256 plain)', topic1)";
@@ -414,6 +492,17 @@ mod tests {
             ("b, (select max(b) from t) from t", false),
             ("b, cast(text as bigint) from t", false),
             ("distinct on (1) b from t", false),
+            ("b from t -- all\r\nwhere b > 1\r\n", true),
+            ("b from t -- all\rwhere b > 1", false),
+            ("l.b, l.tx.value from t l join t u using (tx_hash) order by l.b + 1", true),
+            ("l.b, l.tx.value from t l join t tx using (b)", false),
+            ("l.b, l.tx.value['x'] from t l join t tx using (b)", false),
+            ("b from t where tx.b = 1", false),
+            ("b % 7 as b from t order by b", true),
+            ("b % 7 as b from t order by b % 7", false),
+            ("t.b from t join t u on t.data = u.data", false),
+            ("t.b from t join t u using (data)", false),
+            (&format!("b from t where tx_hash = 0x{address:0>64}"), false),
         ] {
             let (language, text) = (plan::Language::Sql, format!("select {rest}"));
             let function = plan::Function { language, text, abis: Default::default() };

@@ -23,6 +23,13 @@ fn tables(world: &World) -> [Table; 2] {
 
 const ON_BLOCK: &str = "l.block_number = t.block_number";
 const ON_HASH: &str = "l.transaction_hash = t.transaction_hash";
+const KNOWN: &str = "WHERE t.transaction_hash IS NOT NULL";
+const IN_TXS: &str = "transaction_hash IN (SELECT transaction_hash FROM txs)";
+
+fn not_in(rest: &str) -> String {
+    let list = format!("SELECT t.transaction_hash FROM txs t {rest}");
+    format!("SELECT block_number FROM logs WHERE transaction_hash NOT IN ({list})")
+}
 
 #[test]
 fn what_is_tied_to_the_block_or_a_hash_is_accepted() {
@@ -54,6 +61,12 @@ fn what_is_tied_to_the_block_or_a_hash_is_accepted() {
         format!("SELECT block_number, (SELECT t.id FROM txs t WHERE {ON_HASH}) AS n FROM logs l"),
         format!("SELECT block_number FROM logs l WHERE NOT EXISTS (SELECT 1 FROM txs t WHERE {ON_BLOCK}) OR id = 1"),
         "SELECT block_number, transaction_hash IN (SELECT transaction_hash FROM txs WHERE transaction_hash IS NOT NULL) AS known FROM logs".into(),
+        not_in(&format!("JOIN logs l ON {ON_HASH} {KNOWN} AND l.n = 1")),
+        not_in(&format!("LEFT JOIN logs l ON {ON_BLOCK} {KNOWN} AND l.n IS NULL")),
+        not_in(&format!("{KNOWN} AND t.transaction_hash IN (SELECT transaction_hash FROM logs WHERE n = 1)")),
+        not_in(&format!("{KNOWN} QUALIFY count(*) OVER (PARTITION BY t.transaction_hash) > 1")),
+        format!("SELECT block_number, CASE WHEN {IN_TXS} THEN 1 ELSE 0 END AS known FROM logs"),
+        format!("SELECT block_number FROM logs WHERE id = 1 OR {IN_TXS}"),
         format!("WITH t AS (SELECT * FROM txs) SELECT l.block_number FROM t l JOIN t ON {ON_BLOCK}"),
         format!("WITH RECURSIVE l AS (SELECT block_number, id FROM logs UNION ALL SELECT t.block_number, t.id FROM l JOIN txs t ON {ON_BLOCK} AND t.id = l.id + 1) SELECT * FROM l"),
         "WITH t AS (SELECT min(block_number) AS block_number FROM txs GROUP BY transaction_hash) SELECT block_number, count(*) AS n FROM t GROUP BY 1".into(),
@@ -83,6 +96,10 @@ fn what_reaches_across_bundles_is_refused_unless_it_is_meant() {
         (format!("{first} LEFT JOIN txs t ON {ON_BLOCK} LEFT JOIN logs m ON m.block_number = l.block_number AND m.id = 1 GROUP BY CASE WHEN t.block_number IS NOT NULL THEN m.block_number ELSE l.block_number END"), "grouped by"),
         (format!("{each} WHERE transaction_hash NOT IN (SELECT transaction_hash FROM txs)"), "a null hash"),
         ("SELECT block_number, transaction_hash IN (SELECT transaction_hash FROM txs) AS known FROM logs".into(), "a null hash"),
+        (format!("SELECT block_number, CASE WHEN NOT ({IN_TXS}) THEN 1 END AS new FROM logs"), "a null hash"),
+        (format!("{each} WHERE id = 1 OR NOT ({IN_TXS})"), "a null hash"),
+        (not_in(&format!("RIGHT JOIN logs l ON {ON_HASH}")), "a join"),
+        (not_in(&format!("LEFT JOIN logs l ON {ON_HASH}")), "a null hash"),
         (format!("{first} GROUP BY ROLLUP (block_number)"), "an aggregate"),
         (format!("{first} GROUP BY GROUPING SETS ((block_number), (kind))"), "grouped by"),
         (format!("{first} LEFT JOIN txs t ON {ON_BLOCK} GROUP BY t.block_number"), "grouped by"),
@@ -171,4 +188,21 @@ fn a_zero_hash_that_is_a_rows_only_tie_fails_its_bundle() {
         let run = slot.submit(&sql.replace("BLOCK", ", block_number"), &[&txs]);
         slot.complete(&run, run.all());
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_hash_in_two_bundles_is_a_group_in_each() {
+    let world = World::new();
+    let columns: [(_, ArrayRef); 2] = [
+        ("block_number", Arc::new(Int64Array::from(vec![1999, 2000]))),
+        ("tx_hash", Arc::new(BinaryArray::from_iter_values([[7; 32]; 2]))),
+    ];
+    let txs = world.table("txs", &[RecordBatch::try_from_iter(columns).unwrap()], 500);
+    let mut slot = world.slot();
+    slot.per_bundle = false;
+    let sql = "SELECT block_number, count(*) OVER (PARTITION BY tx_hash) AS n FROM txs";
+    let run = slot.submit(sql, &[&txs]);
+    let rows = world.rows(&slot.attempt(&run, run.all()).results);
+    assert_ne!(rows, ["1999|1"], "known issue: one query counts two rows");
 }

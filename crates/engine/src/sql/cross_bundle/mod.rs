@@ -17,8 +17,8 @@ use itertools::Itertools;
 use rebundle_model::Problem;
 
 use self::keys::{BLOCK, Key, Keys, Kind, joined};
-use self::null_hashes::check_not_in;
 pub use self::null_hashes::{NeedsHash, with_checks};
+use self::null_hashes::{check_not_in, is_only_tested};
 use self::words::{limit, refusal, untied};
 use super::table::SourceTable;
 
@@ -27,7 +27,7 @@ const PICKING: [&str; 5] = ["any_value", "first_value", "last_value", "max", "mi
 
 /// Takes an optimised plan. Gives the places where the proof holds only for hashes that are neither null nor zero.
 pub fn prove(plan: &LogicalPlan) -> Result<Vec<NeedsHash>, Problem> {
-    let mut proof = Proof::default();
+    let mut proof = Proof { whole: plan, needs: Vec::new(), work_tables: Vec::new() };
     proof.rows(plan)?;
     Ok(proof.needs)
 }
@@ -35,13 +35,13 @@ pub fn prove(plan: &LogicalPlan) -> Result<Vec<NeedsHash>, Problem> {
 /// `None` for rows that come from no source, and so are the same in every bundle.
 type Rows = Option<Keys>;
 
-#[derive(Default)]
-struct Proof {
+struct Proof<'a> {
+    whole: &'a LogicalPlan,
     needs: Vec<NeedsHash>,
     work_tables: Vec<(String, Rows)>,
 }
 
-impl Proof {
+impl Proof<'_> {
     fn rows(&mut self, plan: &LogicalPlan) -> Result<Rows, Problem> {
         let mut subqueries = Vec::new();
         let found = plan.apply_subqueries(|subquery| {
@@ -59,8 +59,11 @@ impl Proof {
         match plan {
             LogicalPlan::TableScan(scan) => Ok(self.scan(scan)),
             LogicalPlan::Join(join) => {
-                let nulls_count =
-                    join.null_aware || join.null_equality == NullEquality::NullEqualsNull;
+                let is_tested = |mark| is_only_tested(&mark, self.whole);
+                let ignores_null = join.join_type == JoinType::LeftMark
+                    && join.schema.columns().pop().is_some_and(is_tested);
+                let nulls_count = join.null_aware && !ignores_null
+                    || join.null_equality == NullEquality::NullEqualsNull;
                 self.join(plan, join.join_type, &join.on, nulls_count)
             }
             LogicalPlan::AsOfJoin(join) => self.join(plan, JoinType::Left, &join.on, false),
@@ -235,7 +238,7 @@ impl Proof {
                     ));
                 }
                 if ties.iter().all(|pair| tie(pair) == Some(Kind::Hash)) {
-                    if let LogicalPlan::Join(join) = plan {
+                    if let (LogicalPlan::Join(join), true) = (plan, nulls_count) {
                         check_not_in(join, &ties)?;
                     }
                     self.need_hash(plan, 0, ties.iter().map(|(l, _)| l), nulls_count);

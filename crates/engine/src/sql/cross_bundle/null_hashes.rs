@@ -8,19 +8,21 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
-use datafusion::common::exec_err;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, NullEquality, exec_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::Alias;
-use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
-    Cast, ColumnarValue, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan,
-    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan,
+    Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use rebundle_abi::CANONICAL_HEX;
 use rebundle_model::Problem;
+use rebundle_sql::any_node;
 
 use super::words::refusal;
+
+const RESPELLING: [&str; 4] = [CANONICAL_HEX, "hex", "lower", "upper"];
 
 /// Each row of one input of `node` must have one of `hashes`.
 pub struct NeedsHash {
@@ -32,7 +34,7 @@ pub struct NeedsHash {
 }
 
 /// One null in the list of a `NOT IN` changes the answer in every bundle, so no bundle can check that
-/// alone. Takes a join that only hashes tie.
+/// alone. Takes a join that only hashes tie, and in which a null counts.
 pub fn check_not_in(join: &Join, ties: &[&(Expr, Expr)]) -> Result<(), Problem> {
     // Later keys tie a correlated subquery to its row, and a null among those matches nothing.
     let values = &join.on[..join.null_aware_value_keys.clamp(1, join.on.len())];
@@ -54,9 +56,7 @@ fn is_never_null(value: &Expr, plan: &LogicalPlan) -> bool {
         Expr::Alias(Alias { expr, .. }) | Expr::Cast(Cast { expr, .. }) => {
             return is_never_null(expr, plan);
         }
-        Expr::ScalarFunction(call)
-            if [CANONICAL_HEX, "hex", "lower", "upper"].contains(&call.name()) =>
-        {
+        Expr::ScalarFunction(call) if RESPELLING.contains(&call.name()) => {
             // `hex` of text that is not hex is null.
             let is_text = call.args[0].get_type(plan.schema()).is_ok_and(|ty| ty.is_string());
             return !(call.name() == "hex" && is_text) && is_never_null(&call.args[0], plan);
@@ -67,10 +67,11 @@ fn is_never_null(value: &Expr, plan: &LogicalPlan) -> bool {
     let Some(at) = plan.schema().maybe_index_of_column(column) else { return false };
     let below =
         |input: &LogicalPlan| is_never_null(&input.schema().qualified_field(at).into(), input);
+    let beside =
+        |input: &LogicalPlan| input.schema().has_column(column) && is_never_null(value, input);
     match plan {
         LogicalPlan::Filter(filter) => {
-            split_conjunction(&filter.predicate).contains(&&value.clone().is_not_null())
-                || below(&filter.input)
+            rules_out_null(&filter.predicate, value) || below(&filter.input)
         }
         LogicalPlan::Projection(select) => is_never_null(&select.expr[at], &select.input),
         LogicalPlan::Aggregate(groups) => {
@@ -78,10 +79,84 @@ fn is_never_null(value: &Expr, plan: &LogicalPlan) -> bool {
         }
         LogicalPlan::SubqueryAlias(alias) => below(&alias.input),
         LogicalPlan::Union(union) => union.inputs.iter().all(|input| below(input)),
-        LogicalPlan::Join(join) if join.join_type == JoinType::Inner => [&join.left, &join.right]
-            .iter()
-            .any(|side| side.schema().has_column(column) && is_never_null(value, side)),
+        LogicalPlan::Window(_) | LogicalPlan::Sort(_) => beside(plan.inputs()[0]),
+        LogicalPlan::Unnest(unnest) => {
+            let from = unnest.input.schema().qualified_field(unnest.dependency_indices[at]);
+            !from.1.data_type().is_nested() && is_never_null(&from.into(), &unnest.input)
+        }
+        LogicalPlan::Join(join) => {
+            use JoinType::*;
+            let is_key =
+                |(left, right): &(Expr, Expr)| follows(left, value) || follows(right, value);
+            let is_matched = join.null_equality == NullEquality::NullEqualsNothing
+                && join.on.iter().any(is_key)
+                || join.filter.as_ref().is_some_and(|filter| rules_out_null(filter, value));
+            matches!(join.join_type, Inner | LeftSemi | RightSemi) && is_matched
+                || !matches!(join.join_type, Right | Full) && beside(&join.left)
+                || !matches!(join.join_type, Left | Full) && beside(&join.right)
+        }
         _ => false,
+    }
+}
+
+/// Whether `condition` cannot be true where `column` is null.
+fn rules_out_null(condition: &Expr, column: &Expr) -> bool {
+    use Operator::*;
+    match condition {
+        Expr::IsNotNull(tested) => follows(tested, column),
+        Expr::InList(list) => !list.list.is_empty() && follows(&list.expr, column),
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+            And => rules_out_null(left, column) || rules_out_null(right, column),
+            Or => rules_out_null(left, column) && rules_out_null(right, column),
+            Eq | NotEq | Lt | LtEq | Gt | GtEq => follows(left, column) || follows(right, column),
+            _ => false,
+        },
+        _ => false,
+    }
+}
+
+/// Whether `expr` is null wherever `column` is.
+fn follows(expr: &Expr, column: &Expr) -> bool {
+    match expr {
+        Expr::Alias(Alias { expr, .. }) | Expr::Cast(Cast { expr, .. }) => follows(expr, column),
+        Expr::ScalarFunction(call) if RESPELLING.contains(&call.name()) => {
+            follows(&call.args[0], column)
+        }
+        _ => expr == column,
+    }
+}
+
+/// Whether all of `plan` asks only if `mark`, the answer of an `IN`, is true. Null is then as false.
+pub fn is_only_tested(mark: &Column, plan: &LogicalPlan) -> bool {
+    !any_node(plan, |node| {
+        let is_filter = matches!(node, LogicalPlan::Filter(_));
+        let is_passed_on =
+            |it: &Expr| matches!(node, LogicalPlan::Projection(_)) && it.try_as_col() == Some(mark);
+        node.expressions().iter().any(|it| !is_passed_on(it) && shows_null(it, mark, is_filter))
+    })
+}
+
+/// Whether `expr` may tell a null `mark` from a false one. With `is_test`, only its truth counts.
+fn shows_null(expr: &Expr, mark: &Column, is_test: bool) -> bool {
+    let shows = |expr: &Expr, is_test| shows_null(expr, mark, is_test);
+    match expr {
+        Expr::Column(column) => column == mark && !is_test,
+        Expr::Alias(alias) => shows(&alias.expr, is_test),
+        Expr::IsTrue(tested) | Expr::IsNotTrue(tested) => shows(tested, true),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And | Operator::Or, right }) => {
+            shows(left, is_test) || shows(right, is_test)
+        }
+        Expr::Case(case) if case.expr.is_none() => {
+            case.when_then_expr.iter().any(|(when, then)| shows(when, true) || shows(then, is_test))
+                || case.else_expr.as_ref().is_some_and(|other| shows(other, is_test))
+        }
+        _ => {
+            let stop_if_shown = |part: &Expr| match shows(part, false) {
+                true => Ok(TreeNodeRecursion::Stop),
+                false => Ok(TreeNodeRecursion::Continue),
+            };
+            !matches!(expr.apply_children(stop_if_shown), Ok(TreeNodeRecursion::Continue))
+        }
     }
 }
 
