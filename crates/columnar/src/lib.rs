@@ -10,6 +10,7 @@ mod page_header;
 mod read;
 mod scratch;
 mod types;
+mod weight;
 mod write;
 
 pub use error::Error;
@@ -24,4 +25,5 @@ pub use types::{
     little_endian_columns, output_columns, output_columns_with_block, scan_schema, target_schema,
     to_text, unify,
 };
+pub use weight::{Scale, light_rows, unpinned, weight};
 pub use write::{FileWriter, WriteOptions};

@@ -2,42 +2,38 @@
 
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, GenericByteViewArray, RecordBatch, RecordBatchOptions,
-};
-use arrow::datatypes::{ByteViewType, DataType, SchemaRef};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
+use rebundle_columnar::{Scale, light_rows, unpinned, weight};
+
+/// What a batch between operators should hold at most. They copy batches without counting them.
+pub const BATCH_BYTES: usize = 4 << 20;
 
 /// The bytes that a tight copy of `batch` would take.
 pub fn visible_bytes(batch: &RecordBatch) -> usize {
-    let bytes = |array: &ArrayRef| match array.data_type() {
-        DataType::BinaryView => 16 * array.len() + array.as_binary_view().total_buffer_bytes_used(),
-        DataType::Utf8View => 16 * array.len() + array.as_string_view().total_buffer_bytes_used(),
-        other => match other.primitive_width() {
-            Some(width) => width * array.len(),
-            None => array.to_data().get_slice_memory_size().unwrap_or(0),
-        },
-    };
-    batch.columns().iter().map(bytes).sum()
+    weight(batch.columns(), 0..batch.num_rows(), Scale::Memory)
 }
 
-/// Copies the view columns that pin more than they show, so that the batch can be kept or counted.
+/// Copies the views that pin more than they show, so that the batch can be kept or counted.
 pub fn unpin(batch: RecordBatch) -> Result<RecordBatch, ArrowError> {
-    let columns = batch.columns().iter().map(unpin_column);
+    let columns = batch.columns().iter().map(unpinned);
     assemble(batch.schema_ref(), columns.collect(), batch.num_rows())
 }
 
-pub fn unpin_column(array: &ArrayRef) -> ArrayRef {
-    fn tight<T: ByteViewType + ?Sized>(views: &GenericByteViewArray<T>) -> Option<ArrayRef> {
-        let pinned: usize = views.data_buffers().iter().map(|b| b.capacity().max(b.len())).sum();
-        (pinned > views.total_buffer_bytes_used()).then(|| Arc::new(views.gc()) as ArrayRef)
-    }
-    let copy = match array.data_type() {
-        DataType::BinaryView => tight(array.as_binary_view()),
-        DataType::Utf8View => tight(array.as_string_view()),
-        _ => None,
-    };
-    copy.unwrap_or_else(|| Arc::clone(array))
+/// Cuts `batch` into batches of at most so many rows and bytes, or else of one row.
+pub fn small_slices(
+    batch: RecordBatch,
+    most_rows: usize,
+    most_bytes: usize,
+) -> impl Iterator<Item = RecordBatch> {
+    let (mut at, mut tried) = (0, most_rows);
+    std::iter::from_fn(move || {
+        let rest = at..batch.num_rows().min(at + tried);
+        let (rows, _) = light_rows(batch.columns(), rest, most_bytes, Scale::Memory);
+        (at, tried) = (at + rows, most_rows.min(2 * rows));
+        (rows > 0).then(|| batch.slice(at - rows, rows))
+    })
 }
 
 /// Cuts `batch` into batches of at most `most` rows.

@@ -154,22 +154,26 @@ async fn emit(
     inputs: Vec<Input>,
     rows: mpsc::Sender<Row>,
 ) -> Result<(), Fault> {
-    let call = async |inputs: Vec<Input>| {
-        let call = Call {
-            rows: vec![SAMPLE_ROWS as u64; inputs.len()],
-            inputs,
-            frugal: false,
-            print: Arc::new(drop),
-        };
+    let attempt = async |inputs: Vec<Input>, frugal, has_sent: &mut bool| {
+        let counts = vec![SAMPLE_ROWS as u64; inputs.len()];
+        let call = Call { rows: counts, inputs, frugal, print: Arc::new(drop) };
         let mut output = Arc::clone(&function).call(call);
         while let Some(batch) = output.try_next().await? {
             for row in 0..batch.num_rows() {
+                *has_sent = true;
                 if rows.send(cells(&batch, row)?).await.is_err() {
                     return Ok(());
                 }
             }
         }
         Ok::<_, Fault>(())
+    };
+    let call = async |inputs: Vec<Input>| {
+        let mut has_sent = false;
+        match attempt(inputs.clone(), false, &mut has_sent).await {
+            Err(Fault::Memory(_)) if !has_sent => attempt(inputs, true, &mut has_sent).await,
+            outcome => outcome,
+        }
     };
     if splitting != Splitting::Rows {
         return call(inputs).await;

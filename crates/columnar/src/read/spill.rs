@@ -3,13 +3,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 
 use crate::scratch::{Frame, OpenScratch, ScratchFile};
+use crate::weight::unpinned;
 
 /// Deleted when its last array has been read back.
 pub(super) struct SpillFile(OpenScratch);
@@ -26,12 +26,7 @@ impl SpillFile {
 
     pub fn push(self: &Arc<Self>, array: ArrayRef) -> Result<Spilled, ArrowError> {
         // Views would take their whole page along.
-        let array: ArrayRef = match array.data_type() {
-            DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
-            DataType::Utf8View => Arc::new(array.as_string_view().gc()),
-            _ => array,
-        };
-        let batch = RecordBatch::try_from_iter([("", array)])?;
+        let batch = RecordBatch::try_from_iter([("", unpinned(&array))])?;
         let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
         writer.write(&batch)?;
         Ok(Spilled { file: self.clone(), frame: self.0.append(&writer.into_inner()?)? })

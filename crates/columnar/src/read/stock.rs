@@ -1,18 +1,23 @@
 //! Decodes a column of any type with the `parquet` crate's reader, which takes steps of one size.
+//!
+//! A few rows may hold most of a column's bytes. Where that could matter the reader's steps are short,
+//! and are joined while they fit.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
+use arrow::compute::concat;
 use arrow::datatypes::{DataType, Fields};
 use arrow::error::ArrowError;
 use parquet::arrow::array_reader::RowGroups;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::basic::Type;
 use parquet::column::page::PageIterator;
 use parquet::errors::Result as ParquetResult;
-use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 
 use super::column::Limits;
 use super::footer::guarded;
@@ -21,6 +26,11 @@ use super::page::invalid;
 use super::plan::OpenFile;
 use super::spill::{SpillFile, Spilled};
 use crate::Error;
+use crate::weight::{Scale, unpinned, weight};
+
+/// A column with fewer bytes in a row group needs no short steps, however they lie among its rows.
+const HARMLESS_BYTES: usize = 8 << 20;
+const SHORT_STEP_ROWS: usize = 16;
 
 pub(super) struct StockDecoder {
     file: Arc<OpenFile>,
@@ -30,12 +40,21 @@ pub(super) struct StockDecoder {
     limits: Limits,
     /// Made once whole pages have been skipped.
     reader: Option<ParquetRecordBatchReader>,
+    /// The short steps that the next one begins with.
+    gathered: Gathered,
     /// What is left of the last step.
     decoded: Option<ArrayRef>,
     /// Rows of the row group after that.
     rows_left: usize,
     /// Steps that were decoded ahead, and come next.
     spilled: VecDeque<Spilled>,
+}
+
+#[derive(Default)]
+struct Gathered {
+    arrays: Vec<ArrayRef>,
+    rows: usize,
+    bytes: usize,
 }
 
 impl StockDecoder {
@@ -55,6 +74,7 @@ impl StockDecoder {
             leaves,
             limits,
             reader: None,
+            gathered: Gathered::default(),
             decoded: None,
             rows_left,
             spilled,
@@ -98,8 +118,28 @@ impl StockDecoder {
     }
 
     async fn decode_step(&mut self) -> Result<ArrayRef, Error> {
-        let key = &self.file.object.key;
-        let rows = self.rows_left.min(self.step());
+        let (step, short) = (self.step(), self.short_step());
+        if short == step {
+            return self.decode(step).await;
+        }
+        while self.rows_left > 0
+            && self.gathered.rows < step
+            && self.gathered.bytes <= self.budget()
+        {
+            let array = self.decode(short).await?;
+            self.gathered.rows += array.len();
+            self.gathered.bytes +=
+                weight(std::slice::from_ref(&array), 0..array.len(), Scale::Memory);
+            self.gathered.arrays.push(array);
+        }
+        let arrays = std::mem::take(&mut self.gathered).arrays;
+        let arrays: Vec<_> = arrays.iter().map(AsRef::as_ref).collect();
+        guarded(&self.file.object.key, || Ok(unpinned(&concat(&arrays)?)))
+    }
+
+    /// Takes the reader's own step.
+    async fn decode(&mut self, step: usize) -> Result<ArrayRef, Error> {
+        let (key, rows) = (&self.file.object.key, self.rows_left.min(step));
         let reader = match &mut self.reader {
             Some(reader) => reader,
             None => self.reader.insert(guarded(key, || self.new_reader())?),
@@ -135,20 +175,41 @@ impl StockDecoder {
             .collect();
         let mask = ProjectionMask::leaves(layout, self.leaf_range.clone());
         let levels = parquet_to_arrow_field_levels(layout, mask, Some(&hints))?;
-        ParquetRecordBatchReader::try_new_with_row_groups(&levels, self, self.step(), None)
+        ParquetRecordBatchReader::try_new_with_row_groups(&levels, self, self.short_step(), None)
+    }
+
+    fn budget(&self) -> usize {
+        self.limits.leaf_bytes * self.leaves.len()
+    }
+
+    fn chunks(&self) -> &[ColumnChunkMetaData] {
+        &self.metadata().row_group(self.group).columns()[self.leaf_range.clone()]
+    }
+
+    /// About what all of the column takes when it is decoded.
+    fn bytes(&self) -> f64 {
+        let bytes = self.chunks().iter().map(|chunk| {
+            let width = chunk.column_descr().type_length().max(8) as f64;
+            let plain =
+                chunk.unencoded_byte_array_data_bytes().unwrap_or(0).max(chunk.uncompressed_size());
+            (plain as f64).max(width * chunk.num_values() as f64)
+        });
+        bytes.sum()
+    }
+
+    fn short_step(&self) -> usize {
+        let varies = |chunk: &ColumnChunkMetaData| {
+            chunk.column_type() == Type::BYTE_ARRAY || chunk.column_descr().max_rep_level() > 0
+        };
+        let may_burst = self.chunks().iter().any(varies)
+            && self.bytes() > self.budget().max(HARMLESS_BYTES) as f64;
+        if may_burst { self.step().min(SHORT_STEP_ROWS) } else { self.step() }
     }
 
     /// The rows of average size that fit the budget. Halving keeps columns' steps in line.
     fn step(&self) -> usize {
-        let group = self.file.footer.metadata().row_group(self.group);
-        let chunks = group.columns()[self.leaf_range.clone()].iter();
-        let row_bytes = chunks.map(|chunk| {
-            let width = chunk.column_descr().type_length().max(8) as f64;
-            let plain =
-                chunk.unencoded_byte_array_data_bytes().unwrap_or(0).max(chunk.uncompressed_size());
-            (plain as f64).max(width * chunk.num_values() as f64) / group.num_rows() as f64
-        });
-        let fitting = (self.limits.leaf_bytes * self.leaves.len()) as f64 / row_bytes.sum::<f64>();
+        let rows = self.metadata().row_group(self.group).num_rows() as f64;
+        let fitting = self.budget() as f64 / (self.bytes() / rows);
         let mut step = self.limits.step_rows;
         while step > 1 && step as f64 > fitting {
             step /= 2;

@@ -17,7 +17,6 @@ mod read_back;
 mod row_group;
 mod upload;
 mod values;
-mod weight;
 
 use std::sync::Arc;
 
@@ -38,6 +37,7 @@ use rebundle_model::{BlockRange, Problem};
 use self::budget::EncodingBudget;
 use self::row_group::{RowGroup, open_pages_bytes};
 use self::upload::{Upload, Uploaded};
+use crate::weight::{Scale, light_rows};
 use crate::{Error, Io, conform_keeping_layouts, target_schema};
 
 /// Parquet cannot cut a value in two, and readers hold a page at a time.
@@ -124,7 +124,8 @@ impl FileWriter {
         self.rows += batch.num_rows() as u64;
         let mut start = 0;
         while start < batch.num_rows() {
-            let (rows, bytes) = weight::step(&batch, start, self.memory / 16);
+            let step = start..batch.num_rows().min(start + row_group::STEP_ROWS);
+            let (rows, bytes) = light_rows(batch.columns(), step, self.memory / 16, Scale::File);
             if bytes > MAX_ROW_BYTES {
                 let message = format!("a row has {bytes} bytes; the limit is {MAX_ROW_BYTES}");
                 return Err(Problem::invalid(message).hint("split it into several rows").into());

@@ -57,6 +57,21 @@ async fn wide_rows_come_in_small_batches() {
     assert!(heap < BUDGET + (4 << 20), "{heap}");
 }
 
+#[tokio::test]
+async fn a_burst_of_wide_values_in_a_struct_comes_in_small_batches() {
+    let value = |row: usize| vec![row as u8; if row < 100_000 { 8 } else { 100_000 }];
+    let values: ArrayRef = Arc::new(BinaryArray::from_iter_values((0..100_600).map(value)));
+    let call = StructArray::try_from(vec![("data", values)]).unwrap();
+    let batch = RecordBatch::try_from_iter([("call", Arc::new(call) as ArrayRef)]).unwrap();
+    let properties = WriterProperties::builder().set_write_batch_size(8);
+    let properties = properties.set_dictionary_enabled(false).set_compression(Compression::SNAPPY);
+    let (input, options) =
+        import(Arc::new(Watched::default()), "burst", stock_file(&batch, properties.build())).await;
+    let (rows, heap) = peak(count_rows(input, options)).await;
+    assert_eq!(rows, 100_600);
+    assert!(heap < 2 * BUDGET, "{heap}");
+}
+
 /// The most that a writer holds, when its store is slow.
 async fn writer_heap(batch: &RecordBatch, memory: usize) -> usize {
     let (store, options) =

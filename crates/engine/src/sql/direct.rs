@@ -21,11 +21,12 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use itertools::Itertools;
 use rebundle_abi::dense::FieldReader;
 use rebundle_columnar::is_true;
 
+use super::growth::{self, Growth};
 use super::pipeline::{Pipeline, Step, column, columns_used, is_cheap, position};
 use crate::batches::assemble;
 use crate::{Batches, Fault};
@@ -82,22 +83,43 @@ impl Direct {
     }
 
     pub fn run(self: Arc<Self>, input: Batches) -> Batches {
-        let apply = move |batch| future::ready(self.apply(batch).map_err(Fault::from));
-        input.try_filter_map(apply).boxed()
-    }
-
-    /// `None` when no row passes.
-    fn apply(&self, mut batch: RecordBatch) -> Result<Option<RecordBatch>> {
-        for stage in &self.0 {
-            let Some(rows) = stage.passing(&batch)? else { return Ok(None) };
-            let columns = stage.output.evaluate(&batch, &rows)?;
-            batch = assemble(&stage.schema, columns, rows.count())?;
-        }
-        Ok(Some(batch))
+        (0..self.0.len()).fold(input, |mut input, at| {
+            if self.0[at].growing().next().is_some() {
+                let direct = Arc::clone(&self);
+                let cut = move |batch| direct.0[at].cut(&batch).map_err(Fault::from);
+                let pieces = input.map(move |batch| cut(batch?));
+                input = pieces.map_ok(|pieces| stream::iter(pieces).map(Ok)).try_flatten().boxed();
+            }
+            let direct = Arc::clone(&self);
+            let apply = move |batch| future::ready(direct.0[at].apply(&batch).map_err(Fault::from));
+            input.try_filter_map(apply).boxed()
+        })
     }
 }
 
 impl Stage {
+    fn growing(&self) -> impl Iterator<Item = (&Evaluator, &Growth)> {
+        let all = self.costly.iter().chain([&self.output]);
+        all.filter_map(|evaluator| Some((evaluator, evaluator.growth.as_ref()?)))
+    }
+
+    /// Into pieces whose values fit in memory.
+    fn cut(&self, batch: &RecordBatch) -> Result<Vec<RecordBatch>> {
+        let all = Selection::new(BooleanBuffer::new_set(batch.num_rows()));
+        let mut bytes = vec![0.0; batch.num_rows()];
+        for (evaluator, growth) in self.growing() {
+            growth.add_bytes(&evaluator.input(batch, &all)?, &mut bytes);
+        }
+        Ok(growth::cut(batch, &bytes))
+    }
+
+    /// `None` when no row passes.
+    fn apply(&self, batch: &RecordBatch) -> Result<Option<RecordBatch>> {
+        let Some(rows) = self.passing(batch)? else { return Ok(None) };
+        let columns = self.output.evaluate(batch, &rows)?;
+        Ok(Some(assemble(&self.schema, columns, rows.count())?))
+    }
+
     /// `None` when no row passes.
     fn passing(&self, batch: &RecordBatch) -> Result<Option<Selection>> {
         let all = Selection::new(BooleanBuffer::new_set(batch.num_rows()));
@@ -187,6 +209,7 @@ struct Evaluator {
     /// The columns, and then the fields.
     input: SchemaRef,
     exprs: Vec<Arc<dyn PhysicalExpr>>,
+    growth: Option<Growth>,
 }
 
 impl Evaluator {
@@ -217,9 +240,10 @@ impl Evaluator {
         let input = DFSchema::from_unqualified_fields(input, schema.metadata().clone())?;
         let planning = PhysicalPlanningContext::default();
         let bind = |e| create_physical_expr(e, &input, session.execution_props(), &planning);
-        let exprs = exprs.iter().map(bind).try_collect()?;
+        let exprs: Vec<_> = exprs.iter().map(bind).try_collect()?;
+        let growth = Growth::of(&exprs)?;
         let columns = used.into_iter().filter(|at| *at < width).collect();
-        Ok(Self { fields, columns, input: Arc::clone(input.inner()), exprs })
+        Ok(Self { fields, columns, input: Arc::clone(input.inner()), exprs, growth })
     }
 
     fn schema(&self) -> Result<SchemaRef> {
@@ -227,13 +251,17 @@ impl Evaluator {
         Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
     }
 
-    fn evaluate(&self, batch: &RecordBatch, rows: &Selection) -> Result<Vec<ArrayRef>> {
+    fn input(&self, batch: &RecordBatch, rows: &Selection) -> Result<RecordBatch> {
         let columns = self.columns.iter().map(|at| filter(batch.column(*at), rows));
         let field = |(at, reader): &(usize, FieldReader)| {
             Ok(reader.read(batch.column(*at).as_binary(), rows.vector()))
         };
         let columns = columns.chain(self.fields.iter().map(field));
-        let input = assemble(&self.input, columns.try_collect()?, rows.count())?;
+        Ok(assemble(&self.input, columns.try_collect()?, rows.count())?)
+    }
+
+    fn evaluate(&self, batch: &RecordBatch, rows: &Selection) -> Result<Vec<ArrayRef>> {
+        let input = self.input(batch, rows)?;
         self.exprs.iter().map(|expr| expr.evaluate(&input)?.into_array(rows.count())).collect()
     }
 

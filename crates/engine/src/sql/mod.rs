@@ -9,6 +9,7 @@ mod class;
 mod cross_bundle;
 mod direct;
 mod function;
+mod growth;
 pub mod meaning;
 mod operators;
 mod pipeline;

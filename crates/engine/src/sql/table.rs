@@ -18,7 +18,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_sql::Patch;
 
 use super::direct::Direct;
-use crate::batches::{slices, unpin};
+use super::operators::WideRows;
+use crate::batches::{BATCH_BYTES, small_slices, unpin};
 use crate::{Fault, Input};
 
 /// A call's inputs, carried to the scans as an extension of the task's configuration.
@@ -119,14 +120,16 @@ impl PartitionStream for SourceTable {
         let most = context.session_config().batch_size();
         // Operators keep batches and count their buffers whole.
         let cut = move |batch| {
-            stream::iter(slices(batch, most)).map(|slice| Result::<_, Fault>::Ok(unpin(slice)?))
+            stream::iter(small_slices(batch, most, BATCH_BYTES))
+                .map(|slice| Result::<_, Fault>::Ok(unpin(slice)?))
         };
         let input = &inputs.0[self.index];
         let batches = match &self.derived {
             Some((read, direct)) => Arc::clone(direct).run(input.select(read).open()),
             None => input.select(&self.schema).open(),
         };
-        let batches = batches.map_ok(cut).try_flatten().err_into();
+        let batches =
+            WideRows::watch(batches.map_ok(cut).try_flatten().err_into().boxed(), &context);
         Box::pin(RecordBatchStreamAdapter::new(Arc::clone(&self.schema), batches))
     }
 }

@@ -82,9 +82,29 @@ fn read(file: &ScratchFile) -> Batches {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::Int64Array;
+    use arrow::array::{BinaryViewArray, Int64Array, ListArray, StructArray};
+    use arrow::buffer::OffsetBuffer;
+    use arrow::datatypes::{DataType, Field};
 
     use super::*;
+
+    #[tokio::test]
+    async fn nested_views_take_no_more_of_their_pages_to_disk_than_they_show() {
+        let topics = BinaryViewArray::from_iter_values((0..30_000).map(|at| [at as u8; 32]));
+        let item = Arc::new(Field::new_list_field(DataType::BinaryView, true));
+        let offsets = OffsetBuffer::from_repeated_length(3, 10_000);
+        let lists = ListArray::new(item, offsets, Arc::new(topics), None);
+        let logs = StructArray::try_from(vec![("topics", Arc::new(lists) as _)]).unwrap();
+        let few = RecordBatch::try_from_iter([("log", Arc::new(logs) as _)]).unwrap().slice(70, 10);
+
+        let folder = tempfile::tempdir().unwrap();
+        let mut spool = Spool::new(folder.path(), 0);
+        spool.push(few.clone()).unwrap();
+        let input = spool.finish().unwrap();
+        assert_eq!(input.open().try_collect::<Vec<_>>().await.unwrap(), [few]);
+        let file = folder.path().read_dir().unwrap().next().unwrap().unwrap();
+        assert!(file.metadata().unwrap().len() < 10_000);
+    }
 
     #[tokio::test]
     async fn input_that_changed_on_disk_is_a_fault() {

@@ -148,6 +148,52 @@ fn totals_over_partitions_that_do_not_fit_spill() {
 }
 
 #[test]
+fn ranks_and_edges_of_partitions_that_do_not_fit_spill() {
+    let over = |calls: &[&str], window: &str| {
+        let calls =
+            calls.iter().enumerate().map(|(at, call)| format!("{call} OVER ({window}) AS c{at}"));
+        format!("SELECT id, data, {} FROM logs", calls.collect::<Vec<_>>().join(", "))
+    };
+    let partition = "PARTITION BY CASE WHEN id BETWEEN 9000 AND 90000 THEN 0 ELSE id / 3 END";
+    let whole = "ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING";
+    assert_spills(
+        100_000,
+        256,
+        &[
+            &over(
+                &["ntile(7)", "ntile(200000)", "lead(kind, 9000)", "lag([data])"],
+                &format!("{partition} ORDER BY id"),
+            ),
+            &over(
+                &["percent_rank()", "cume_dist()", "rank()"],
+                "ORDER BY CASE WHEN id < 60000 THEN n ELSE id / 5 END",
+            ),
+            &over(
+                &["first_value(n) IGNORE NULLS", "last_value(kind)", "sum(n)"],
+                &format!("{partition} {whole}"),
+            ),
+        ],
+    );
+}
+
+#[test]
+fn in_as_a_value_spills() {
+    let flag =
+        |list| format!("SELECT id, data, n IN (SELECT n FROM logs {list}) AS flag FROM logs l");
+    assert_spills(
+        100_000,
+        256,
+        &[
+            &flag("WHERE id < 99 AND n < 4"),
+            &flag("WHERE id < 99 AND (n < 4 OR n IS NULL)"),
+            &flag("WHERE id < 0"),
+            &flag("o WHERE o.id / 3 = l.id / 2"),
+            "SELECT id, data FROM logs l WHERE n NOT IN (SELECT n FROM logs o WHERE o.id / 3 = l.id / 2)",
+        ],
+    );
+}
+
+#[test]
 fn not_in_and_cross_joins_spill_the_large_side_that_is_written_first() {
     let not_in =
         |list| format!("SELECT id, data FROM logs WHERE n NOT IN (SELECT n FROM logs {list})");
@@ -207,7 +253,8 @@ fn set_operations_anti_joins_and_several_windows_spill() {
 fn a_window_partition_that_cannot_fit_fails_before_it_is_held() {
     let world = World::new();
     let (logs, mut slot) = cramped(&world, Shape::default());
-    let run = slot.submit("SELECT block_number, data, ntile(2) OVER () AS n FROM logs", &[&logs]);
+    let text = "SELECT block_number, data, nth_value(id, 2) OVER () AS n FROM logs";
+    let run = slot.submit(text, &[&logs]);
     let Ending::Failed(failure) = slot.attempt(&run, run.all()).ending else { panic!() };
     assert!(failure.detail.unwrap().contains("a window's partition"));
 }

@@ -39,6 +39,7 @@ mod revocation;
 mod runs;
 mod settings;
 mod shrinking;
+mod sql_memory;
 mod stale_nodes;
 mod store_faults;
 mod store_policy;

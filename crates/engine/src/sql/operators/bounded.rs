@@ -14,22 +14,21 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
-use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::unnest::UnnestExec;
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, SpillManager,
 };
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
-use super::constants::FewRows;
+use super::few_rows::FewRows;
 use super::sort::Sort;
 use super::unnest::ShortLists;
 use super::window::Windows;
+use crate::batches::{BATCH_BYTES, small_slices};
 
 pub type Rows = BoxStream<'static, Result<RecordBatch>>;
 
@@ -69,21 +68,18 @@ impl PhysicalOptimizerRule for BoundMemory {
     fn optimize(
         &self,
         plan: Arc<dyn ExecutionPlan>,
-        config: &ConfigOptions,
+        _config: &ConfigOptions,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         plan.transform_up(|node| {
-            if let Some(window) = node.downcast_ref::<WindowAggExec>() {
-                let windows = Node::instead_of(&node, Windows::whole(window)?);
-                return Ok(Transformed::yes(windows));
+            if let Some(windows) = Windows::new(&node)? {
+                return Ok(Transformed::yes(Node::instead_of(&node, windows)));
             }
             if let Some(sort) = node.downcast_ref::<SortExec>()
                 && let Some(ours) = Sort::new(sort)
             {
                 return Ok(Transformed::yes(Node::instead_of(&node, ours)));
             }
-            if let Some(projection) = node.downcast_ref::<ProjectionExec>()
-                && let Some(cut) = FewRows::before(projection, config.execution.batch_size.into())
-            {
+            if let Some(cut) = FewRows::before(&node)? {
                 return Node::before(node, &cut);
             }
             match node.downcast_ref::<UnnestExec>().and_then(ShortLists::before) {
@@ -103,46 +99,10 @@ impl PhysicalOptimizerRule for BoundMemory {
     }
 }
 
-/// Replaces streaming windows. It too must follow the rules that put sorts in place.
-#[derive(Debug)]
-pub struct InMemory;
-
-impl PhysicalOptimizerRule for InMemory {
-    fn optimize(
-        &self,
-        plan: Arc<dyn ExecutionPlan>,
-        _config: &ConfigOptions,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        plan.transform_up(|node| {
-            if let Some(window) = node.downcast_ref::<BoundedWindowAggExec>()
-                && let Some(ours) = Windows::streaming(window)?
-            {
-                return Ok(Transformed::yes(Node::instead_of(&node, ours)));
-            }
-            Ok(Transformed::no(node))
-        })
-        .data()
-    }
-
-    fn name(&self) -> &str {
-        "in_memory"
-    }
-
-    fn schema_check(&self) -> bool {
-        true
-    }
-}
-
-/// For an operator whose input turns out not to fit: runs the one that it replaced, on the batches
-/// that it holds and then the rest.
-pub fn hand_over(
-    replaced: &Arc<dyn ExecutionPlan>,
-    held: Vec<RecordBatch>,
-    rest: SendableRecordBatchStream,
-    context: Arc<TaskContext>,
-) -> Result<BoxStream<'static, Result<RecordBatch>>> {
-    let rows = stream::iter(held).map(Ok).chain(rest).boxed();
-    Ok(with_inputs(replaced, vec![rows])?.execute(0, context)?.boxed())
+/// The same rows, in batches of at most `most` rows and [`BATCH_BYTES`].
+pub fn in_small_batches(input: SendableRecordBatchStream, most: usize) -> Rows {
+    let cut = move |batch| stream::iter(small_slices(batch, most, BATCH_BYTES)).map(Ok);
+    input.map_ok(cut).try_flatten().boxed()
 }
 
 /// A fresh copy of `plan`, which reads `inputs` in place of its own and can run once.

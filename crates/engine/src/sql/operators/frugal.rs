@@ -8,7 +8,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::functions_aggregate::count::count;
-use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, ident, lit};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, ident, lit, when};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::{
@@ -60,39 +60,46 @@ impl PhysicalOptimizerRule for SpillingJoins {
     }
 }
 
-/// Only a hash join knows what nulls do to `NOT IN`. So this makes it a plain anti join, and asks
-/// separately whether the list is empty or has a null.
-pub fn without_not_in(plan: LogicalPlan) -> Result<LogicalPlan> {
+/// Only a hash join knows what nulls do to `NOT IN`, and to `IN` as a value. So this makes each a
+/// plain join, and asks separately whether the list is empty or has a null.
+pub fn without_null_aware_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| match node {
-        LogicalPlan::Join(join) if is_plain_not_in(&join) => anti_join(join).map(Transformed::yes),
+        LogicalPlan::Join(join) if is_plain_in(&join) => plain_join(join).map(Transformed::yes),
         other => Ok(Transformed::no(other)),
     })
     .data()
 }
 
-fn is_plain_not_in(join: &Join) -> bool {
+fn is_plain_in(join: &Join) -> bool {
     // The list is read twice, and must be the same both times. Ties may fall either way.
     let may_vary = |node: &LogicalPlan| {
         matches!(node, LogicalPlan::Limit(_) | LogicalPlan::Window(_))
             || matches!(node, LogicalPlan::Sort(sort) if sort.fetch.is_some())
             || node.expressions().iter().any(Expr::is_volatile)
     };
-    (join.null_aware && join.join_type == JoinType::LeftAnti && join.filter.is_none())
+    (join.null_aware && join.filter.is_none())
+        && matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftMark)
         && matches!(&join.on[..], [(value, item)] if !(value.is_volatile() || item.is_volatile()))
         && !any_node(&join.right, may_vary)
 }
 
-fn anti_join(join: Join) -> Result<LogicalPlan> {
+fn plain_join(join: Join) -> Result<LogicalPlan> {
     let (value, item) = join.on[0].clone();
-    let columns = join.schema.columns();
+    let (mut columns, kind) = (join.schema.columns(), join.join_type);
     let [rows, items] = ["rows of the list", "items of the list"];
     let counts = [count(lit(1)).alias(rows), count(item).alias(items)];
     let counts =
         LogicalPlanBuilder::from(Arc::clone(&join.right)).aggregate(None::<Expr>, counts)?;
     let is_known = ident(rows).eq(ident(items)).and(value.is_not_null());
-    counts
-        .cross_join(LogicalPlan::Join(Join { null_aware: false, ..join }))?
-        .filter(ident(rows).eq(lit(0_i64)).or(is_known))?
-        .project(columns)?
-        .build()
+    let is_absent = ident(rows).eq(lit(0_i64)).or(is_known);
+    let Join { left, right, on, join_constraint, null_equality, .. } = join;
+    let plain = Join::try_new(left, right, on, None, kind, join_constraint, null_equality, false)?;
+    let joined = counts.cross_join(LogicalPlan::Join(plain))?;
+    if kind == JoinType::LeftAnti {
+        return joined.filter(is_absent)?.project(columns)?.build();
+    }
+    let mark = columns.pop().expect("a mark join adds a column");
+    let answer = when(Expr::Column(mark.clone()), lit(true)).when(is_absent, lit(false)).end()?;
+    let answer = answer.alias_qualified(mark.relation, mark.name);
+    joined.project(columns.into_iter().map(Expr::Column).chain([answer]))?.build()
 }

@@ -1,7 +1,7 @@
 //! Runs any plan in one partition and in bounded memory, on DataFusion's operators and a few of ours.
 
 mod bounded;
-mod constants;
+mod few_rows;
 mod frugal;
 mod joins;
 mod ordered;
@@ -9,6 +9,7 @@ mod parts;
 mod pool;
 mod sort;
 mod unnest;
+mod wide_rows;
 mod window;
 
 use std::sync::Arc;
@@ -25,24 +26,23 @@ use rebundle_model::plan::Splitting;
 use rebundle_sql::any_node;
 use tokio::sync::Mutex;
 
-use self::bounded::{BoundMemory, InMemory};
-use self::frugal::{SpillingJoins, without_not_in};
+use self::bounded::BoundMemory;
+use self::frugal::{SpillingJoins, without_null_aware_joins};
 use self::joins::smaller_sides_first;
 use self::ordered::SortFirst;
 use self::parts::{InParts, SourceRows};
 pub use self::pool::EvenPool;
+pub use self::wide_rows::WideRows;
 use crate::Call;
 use crate::sql::table::{CallInputs, SourceTable, fold_into_scans};
-
-/// A merge holds a few batches of every run that it merges.
-const FRUGAL_BATCH_ROWS: usize = 512;
 
 pub struct Operators {
     plan: LogicalPlan,
     splitting: Splitting,
     session: SessionState,
-    /// The same session, but all that can spill or stream does, and its batches are small.
+    /// The same session, but all that can spill or stream does.
     frugal: SessionState,
+    wide_rows: Arc<WideRows>,
     /// `None` if every call must be planned afresh.
     template: Option<Mutex<Template>>,
 }
@@ -70,15 +70,13 @@ impl Operators {
                 rules.push(Arc::new(InParts));
             }
             rules.push(Arc::new(BoundMemory));
-            match frugal {
-                true => rules.insert(0, Arc::new(SpillingJoins)),
-                false => rules.push(Arc::new(InMemory)),
+            if frugal {
+                rules.insert(0, Arc::new(SpillingJoins));
             }
             rules
         };
-        let (session, mut frugal) =
+        let (session, frugal) =
             (with_rules(session, rules(false)), with_rules(session, rules(true)));
-        *frugal.config_mut() = session.config().clone().with_batch_size(FRUGAL_BATCH_ROWS);
 
         let physical = physical(&plan, &session).await?;
         // These keep state that a copy of the plan would share.
@@ -92,16 +90,24 @@ impl Operators {
         let template = (!any_node(&plan, stateful))
             .then(|| Mutex::new(Template { logical: plan.clone(), physical }));
 
-        Ok(Self { plan, splitting, session, frugal, template })
+        Ok(Self { plan, splitting, session, frugal, wide_rows: Arc::default(), template })
     }
 
     pub async fn execute(&self, call: Call) -> Result<SendableRecordBatchStream> {
-        let session = if call.frugal { &self.frugal } else { &self.session };
-        let plan = match call.frugal {
-            true => physical(&without_not_in(self.plan.clone())?, session).await?,
-            false => self.quick_plan(&call.rows).await?,
+        let config = self.session.config().clone();
+        let (plan, config) = match call.frugal {
+            true => {
+                let mut session = self.frugal.clone();
+                *session.config_mut() = config.with_batch_size(self.wide_rows.frugal_batch_rows());
+                let plan = without_null_aware_joins(self.plan.clone())?;
+                (physical(&plan, &session).await?, session.config().clone())
+            }
+            false => {
+                let config = config.with_extension(Arc::clone(&self.wide_rows));
+                (self.quick_plan(&call.rows).await?, config)
+            }
         };
-        let config = (session.config().clone())
+        let config = config
             .with_extension(Arc::new(CallInputs(call.inputs)))
             .with_extension(Arc::new(SourceRows(call.rows.into_iter().max().unwrap_or(0))));
         // Functions are bound when planning, so the context needs none.

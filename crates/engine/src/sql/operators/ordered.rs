@@ -1,5 +1,6 @@
 //! Aggregates with an `ORDER BY`, and so `DISTINCT ON`: one sort of the input in place of one for
-//! each group. When memory has run out, a plain `DISTINCT` is done that way too.
+//! each group. When memory has run out, a plain `DISTINCT` is done that way too, and so always is
+//! an aggregate that keeps an object for each group, since DataFusion copies them all in order to spill.
 //!
 //! DataFusion keeps each group's rows and keys as separate values, at microseconds a group. Input
 //! that is sorted by group is aggregated as it comes and never spilled, so its order holds.
@@ -13,10 +14,10 @@ use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFuncti
 use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::order::GroupClusteringMode;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use itertools::Itertools;
 use rebundle_sql::LISTING;
 
@@ -31,7 +32,34 @@ pub struct SortFirst {
 
 impl SortFirst {
     fn rewrite(&self, aggregate: &AggregateExec) -> Result<Option<Arc<dyn ExecutionPlan>>> {
-        let (keys, functions) = (aggregate.group_expr(), aggregate.aggr_expr());
+        let keys = aggregate.group_expr();
+        let is_plain = *aggregate.mode() == AggregateMode::Single
+            && !(keys.is_empty() || keys.has_grouping_set())
+            && aggregate.limit_options().is_none()
+            // The rest of the plan may count on it.
+            && aggregate.cache().output_ordering().is_none();
+        // Not so `random()`. Doubles have been made canonical.
+        let sorts_as_it_groups = |key: &Arc<dyn PhysicalExpr>| {
+            let ty = key.data_type(&aggregate.input().schema());
+            !is_volatile(key) && ty.is_ok_and(|ty| !ty.is_nested())
+        };
+        if !(is_plain && keys.input_exprs().iter().all(sorts_as_it_groups)) {
+            return Ok(None);
+        }
+        if let Some(rewritten) = self.with_one_order(aggregate)? {
+            return Ok(Some(rewritten));
+        }
+        if aggregate.aggr_expr().iter().all(|function| function.groups_accumulator_supported()) {
+            return Ok(None);
+        }
+        // Its functions may count on their input's order.
+        let order = aggregate.input().output_ordering().map_or(&[][..], |order| order);
+        over_sort(aggregate, order, aggregate.aggr_expr().to_vec())
+    }
+
+    /// Where all functions ask for the same order, the sort gives it to them.
+    fn with_one_order(&self, aggregate: &AggregateExec) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+        let functions = aggregate.aggr_expr();
         let ordered = || functions.iter().filter(|function| !function.order_bys().is_empty());
         let order = match ordered().map(|function| function.order_bys()).all_equal_value() {
             Ok(order) => order,
@@ -46,50 +74,48 @@ impl SortFirst {
         };
         // Sorting a whole bundle would be a poor way to find the first rows of a few groups.
         let pays = self.by_block || self.frugal || ordered().any(keeps_rows);
-        let is_plain = *aggregate.mode() == AggregateMode::Single
-            && !(keys.is_empty() || keys.has_grouping_set())
-            && aggregate.limit_options().is_none()
-            // The rest of the plan may count on it.
-            && aggregate.cache().output_ordering().is_none();
-        // Not so `random()`. Doubles have been made canonical.
-        let sorts_as_it_groups = |key: &Arc<dyn PhysicalExpr>| {
-            let ty = key.data_type(&aggregate.input().schema());
-            !is_volatile(key) && ty.is_ok_and(|ty| !ty.is_nested())
-        };
-        let is_plain = is_plain && keys.input_exprs().iter().all(sorts_as_it_groups);
-        if !(pays && is_plain && ordered().all(follows_input)) {
+        if !(pays && ordered().all(follows_input)) {
             return Ok(None);
         }
-
-        let input = match aggregate.input().downcast_ref::<SortExec>() {
-            Some(sort) if sort.fetch().is_none() => sort.input(),
-            _ => aggregate.input(),
-        };
-        let by_group = keys.input_exprs().into_iter().map(PhysicalSortExpr::new_default);
-        let order = LexOrdering::new(by_group.chain(order.iter().cloned()));
-        let sorted = SortExec::new(order.expect("there are keys"), Arc::clone(input));
         let unordered = |function: &Arc<AggregateFunctionExpr>| {
             if function.order_bys().is_empty() {
                 return Ok(Arc::clone(function));
             }
             AggregateExprBuilder::new(Arc::new(function.fun().clone()), function.expressions())
-                .schema(input.schema())
+                .schema(aggregate.input().schema())
                 .alias(function.name())
                 .with_ignore_nulls(function.ignore_nulls())
                 .build()
                 .map(Arc::new)
         };
-        let rewritten = AggregateExec::try_new(
-            AggregateMode::Single,
-            keys.clone(),
-            functions.iter().map(unordered).try_collect()?,
-            aggregate.filter_expr().to_vec(),
-            Arc::new(sorted),
-            aggregate.input_schema(),
-        )?;
-        let never_spills = *rewritten.group_clustering_mode() == GroupClusteringMode::Full;
-        Ok(never_spills.then(|| Arc::new(rewritten) as _))
+        over_sort(aggregate, order, functions.iter().map(unordered).try_collect()?)
     }
+}
+
+/// `aggregate` with these `functions`, on input that is sorted by group and then by `order`.
+fn over_sort(
+    aggregate: &AggregateExec,
+    order: &[PhysicalSortExpr],
+    functions: Vec<Arc<AggregateFunctionExpr>>,
+) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+    let input = match aggregate.input().downcast_ref::<SortExec>() {
+        Some(sort) if sort.fetch().is_none() => sort.input(),
+        _ => aggregate.input(),
+    };
+    let keys = aggregate.group_expr();
+    let by_group = keys.input_exprs().into_iter().map(PhysicalSortExpr::new_default);
+    let order = LexOrdering::new(by_group.chain(order.iter().cloned()));
+    let sorted = SortExec::new(order.expect("there are keys"), Arc::clone(input));
+    let rewritten = AggregateExec::try_new(
+        AggregateMode::Single,
+        keys.clone(),
+        functions,
+        aggregate.filter_expr().to_vec(),
+        Arc::new(sorted),
+        aggregate.input_schema(),
+    )?;
+    let never_spills = *rewritten.group_clustering_mode() == GroupClusteringMode::Full;
+    Ok(never_spills.then(|| Arc::new(rewritten) as _))
 }
 
 impl PhysicalOptimizerRule for SortFirst {

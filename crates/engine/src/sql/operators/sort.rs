@@ -4,6 +4,7 @@
 //! Here nearly every comparison is of two integers, and rows that are in order cost one pass.
 //! Its sort also needs more memory in order to spill, so it can fail just when memory is short.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt32Array};
@@ -21,9 +22,10 @@ use datafusion::physical_plan::sorts::streaming_merge::{SortedSpillFile, Streami
 use datafusion::physical_plan::{ExecutionPlan, SpillManager};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
 
-use super::bounded::{Operator, scratch};
-use crate::batches::{unpin, visible_bytes};
+use super::bounded::{Operator, in_small_batches, scratch};
+use crate::batches::{BATCH_BYTES, small_slices, unpin, visible_bytes};
 
 /// A run is held up to this size even if memory is refused, since each one is an open file.
 const MIN_RUN_BYTES: usize = 1 << 20;
@@ -54,32 +56,33 @@ impl Sort {
 
     async fn sort(
         self: Arc<Self>,
-        mut input: SendableRecordBatchStream,
+        input: SendableRecordBatchStream,
         memory: MemoryReservation,
         context: Arc<TaskContext>,
     ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
         let (schema, most) = (input.schema(), context.session_config().batch_size());
         let scratch = scratch(&context, Arc::clone(&schema));
-        let (mut run, mut files) = (self.empty_run(), Vec::new());
+        let (mut run, mut files, mut sizes) = (self.empty_run(), Vec::new(), Vec::new());
+        let mut input = in_small_batches(input, most);
         while let Some(batch) = input.try_next().await? {
             self.add(&mut run, unpin(batch)?)?;
             let fits = run.keys.num_rows() < MAX_RUN_ROWS && memory.try_resize(run.needs()).is_ok();
             if !fits && run.bytes >= MIN_RUN_BYTES {
                 let full = std::mem::replace(&mut run, self.empty_run());
-                files.push(full.spill(&scratch, most)?);
+                files.push(full.spill(&scratch, most, &mut sizes)?);
                 memory.free();
             }
         }
         drop(input);
         if files.is_empty() {
             let kept = run.counter.memory_usage() + run.keys.num_rows() * size_of::<u32>();
-            let batches = run.sorted(&schema, most)?;
+            let batches = run.sorted(&schema, most, BATCH_BYTES)?;
             memory.resize(kept.min(memory.size()));
             let counted = batches.inspect(move |_| _ = &memory);
             return Ok(stream::iter(counted).boxed());
         }
         if run.keys.num_rows() > 0 {
-            files.push(run.spill(&scratch, most)?);
+            files.push(run.spill(&scratch, most, &mut sizes)?);
         }
         memory.free();
         let merged = StreamingMergeBuilder::new()
@@ -88,7 +91,7 @@ impl Sort {
             .with_schema(schema)
             .with_expressions(&self.order)
             .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
-            .with_batch_size(most)
+            .with_batch_size(merged_rows(sizes).min(most))
             .with_reservation(memory)
             .build()?;
         Ok(merged.map(|batch| Ok(unpin(batch?)?)).boxed())
@@ -126,31 +129,61 @@ impl Run {
         2 * self.counter.memory_usage() + self.keys.size() + entries
     }
 
-    /// In batches of at most `most` rows.
+    /// In batches of at most so many rows and bytes.
     fn sorted(
         self,
         schema: &SchemaRef,
         most: usize,
+        most_bytes: usize,
     ) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
         let order = UInt32Array::from(order(&self.keys));
         drop(self.keys);
         let rows = concat_batches(schema, &self.batches)?;
-        Ok((0..order.len()).step_by(most).map(move |at| {
+        let batches = (0..order.len()).step_by(most).map(move |at| {
             let picks = order.slice(at, most.min(order.len() - at));
-            // Otherwise each batch would be charged for the buffers of all.
-            Ok(unpin(take_record_batch(&rows, &picks)?)?)
-        }))
+            Ok(small_slices(take_record_batch(&rows, &picks)?, most, most_bytes))
+        });
+        // Otherwise each batch would be charged for the buffers of all.
+        Ok(batches.flatten_ok().map(|batch: Result<_>| Ok(unpin(batch?)?)))
     }
 
-    fn spill(self, scratch: &SpillManager, most: usize) -> Result<SortedSpillFile> {
+    fn spill(
+        self,
+        scratch: &SpillManager,
+        most: usize,
+        sizes: &mut Vec<Size>,
+    ) -> Result<SortedSpillFile> {
         let most = (self.keys.num_rows() / BATCHES_IN_RUN).clamp(1, most);
+        let most_bytes = (2 * self.bytes / BATCHES_IN_RUN).min(BATCH_BYTES);
         let (mut file, mut largest) = (scratch.create_in_progress_file("a sort")?, 0);
-        for batch in self.sorted(scratch.schema(), most)? {
-            largest = file.append_batch(&batch?)?.max(largest);
+        for batch in self.sorted(scratch.schema(), most, most_bytes)? {
+            let batch = batch?;
+            sizes.push(Size { rows: batch.num_rows(), bytes: visible_bytes(&batch) });
+            largest = file.append_batch(&batch)?.max(largest);
         }
         let file = file.finish()?.expect("a run has a row");
         Ok(SortedSpillFile { file, max_record_batch_memory: largest })
     }
+}
+
+/// Of a batch that was spilled.
+struct Size {
+    rows: usize,
+    bytes: usize,
+}
+
+/// A merge cuts its output by rows alone, and the widest rows may all sort together. So this is how
+/// many of those fit a batch, beside the very widest, which must fit anyway.
+fn merged_rows(mut sizes: Vec<Size>) -> usize {
+    sizes.sort_by_key(|size| Reverse(size.bytes / size.rows));
+    let (mut rows, mut room) = (0, BATCH_BYTES + sizes[0].bytes / sizes[0].rows);
+    for size in sizes {
+        if size.bytes > room {
+            return rows + size.rows * room / size.bytes;
+        }
+        (rows, room) = (rows + size.rows, room - size.bytes);
+    }
+    rows
 }
 
 impl Operator for Sort {

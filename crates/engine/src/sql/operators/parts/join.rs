@@ -30,13 +30,14 @@ pub struct JoinInParts {
 impl JoinInParts {
     pub fn new(node: &Arc<dyn ExecutionPlan>) -> Option<Self> {
         let join = node.downcast_ref::<HashJoinExec>()?;
-        let on = join.on().iter().filter(|(left, right)| {
+        // A null in the list of an `IN` bears on every part, unless other keys tie the list to a row.
+        let values = if join.null_aware { join.null_aware_value_keys.max(1) } else { 0 };
+        let on = join.on().iter().skip(values).filter(|(left, right)| {
             hashes_as_it_compares(left, &join.left().schema())
                 && hashes_as_it_compares(right, &join.right().schema())
         });
         let keys: [Vec<_>; 2] = on.cloned().unzip().into();
-        // A null in the list of a `NOT IN` bears on every part.
-        let is_plain = !(join.null_aware || keys[0].is_empty()) && join.fetch().is_none();
+        let is_plain = !keys[0].is_empty() && join.fetch().is_none();
         is_plain.then(|| Self { join: Arc::clone(node), keys })
     }
 
@@ -118,6 +119,7 @@ fn swapped(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     let join = plan.downcast_ref::<HashJoinExec>().expect("only its inputs have changed");
     match join.join_type() {
         JoinType::LeftMark | JoinType::RightMark => Ok(plan),
+        _ if join.null_aware => Ok(plan),
         _ => join.swap_inputs(*join.partition_mode()),
     }
 }

@@ -15,8 +15,9 @@ use datafusion::physical_expr_common::utils::evaluate_expressions_to_arrays;
 use datafusion::physical_plan::SpillManager;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use rebundle_columnar::unpinned;
 
-use crate::batches::{assemble, unpin_column, visible_bytes};
+use crate::batches::{assemble, visible_bytes};
 use crate::sql::operators::bounded::{Rows, scratch};
 
 pub const PARTS: usize = 32;
@@ -99,7 +100,7 @@ impl Scatter {
         for Part { picks, file } in self.parts.iter_mut().filter(|part| !part.picks.is_empty()) {
             let pick = |column| {
                 let arrays = waiting.iter().map(|batch| batch.column(column).as_ref());
-                interleave(&arrays.collect_vec(), picks).map(|picked| unpin_column(&picked))
+                interleave(&arrays.collect_vec(), picks).map(|picked| unpinned(&picked))
             };
             let columns = (0..schema.fields().len()).map(pick).try_collect()?;
             let write = match file {

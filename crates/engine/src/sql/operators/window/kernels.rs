@@ -34,6 +34,12 @@ pub struct Partitions<'a> {
     pub ranges: Vec<Range<usize>>,
 }
 
+/// The call, unless `function` is an aggregate.
+pub fn standard(function: &dyn WindowExpr) -> Option<&WindowUDFExpr> {
+    let standard = function.as_any().downcast_ref::<StandardWindowExpr>()?;
+    standard.get_standard_func_expr().as_any().downcast_ref()
+}
+
 impl Partitions<'_> {
     /// `None` if there is no kernel for it.
     pub fn evaluate(&self, function: &dyn WindowExpr) -> Result<Option<ArrayRef>> {
@@ -44,10 +50,9 @@ impl Partitions<'_> {
         if let Some(aggregate) = any.downcast_ref::<SlidingAggregateWindowExpr>() {
             return self.moving(aggregate);
         }
-        let standard = any.downcast_ref::<StandardWindowExpr>();
-        let call = standard.map(|standard| standard.get_standard_func_expr().as_any());
-        let call = call.and_then(|call| call.downcast_ref::<WindowUDFExpr>());
-        let Some(call) = call.filter(|call| !call.ignore_nulls()) else { return Ok(None) };
+        let Some(call) = standard(function).filter(|call| !call.ignore_nulls()) else {
+            return Ok(None);
+        };
         match call.fun().name() {
             "row_number" => Ok(Some(self.numbers(|partition, row| row - partition.start))),
             "rank" => {

@@ -1,9 +1,11 @@
 //! Window functions, computed a batch of whole partitions at a time. The input is sorted by them.
 //!
 //! DataFusion has two operators. One keeps all of its input, uncounted. The other streams, but
-//! spends microseconds on each partition, and most partitions on a chain have a few rows.
+//! spends microseconds on each partition, and most partitions on a chain have a few rows. It also
+//! never lets go of the bytes behind a view.
 
 mod kernels;
+mod long;
 mod totals;
 
 use std::collections::VecDeque;
@@ -22,10 +24,12 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, Wi
 use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use rebundle_columnar::unpinned;
 
 use self::kernels::Partitions;
-use super::bounded::{Operator, hand_over};
-use crate::batches::{slices, unpin_column, visible_bytes};
+use self::long::Long;
+use super::bounded::{Operator, Rows, in_small_batches};
+use crate::batches::{BATCH_BYTES, small_slices, visible_bytes};
 
 /// A partition with more rows or bytes is streamed, if its functions allow that.
 const LONG_ROWS: usize = 1 << 17;
@@ -38,32 +42,21 @@ pub struct Windows {
     keys: Vec<PhysicalSortExpr>,
     functions: Vec<Arc<dyn WindowExpr>>,
     output: SchemaRef,
-    /// DataFusion's streaming operator, which takes over at the first long partition.
-    streaming: Option<Arc<dyn ExecutionPlan>>,
 }
 
 impl Windows {
-    /// For functions that need a whole partition. Unless they are all totals, it must fit.
-    pub fn whole(window: &WindowAggExec) -> Result<Self> {
-        Ok(Self {
-            keys: window.partition_by_sort_keys()?,
-            functions: window.window_expr().to_vec(),
-            output: window.schema(),
-            streaming: None,
-        })
-    }
-
-    /// `None` unless the input is sorted by partition.
-    pub fn streaming(window: &BoundedWindowAggExec) -> Result<Option<Self>> {
-        if window.input_order_mode != InputOrderMode::Sorted {
+    /// `None` unless `node` is a window, whose input is sorted by partition.
+    pub fn new(node: &Arc<dyn ExecutionPlan>) -> Result<Option<Self>> {
+        let (keys, functions) = if let Some(window) = node.downcast_ref::<WindowAggExec>() {
+            (window.partition_by_sort_keys()?, window.window_expr())
+        } else if let Some(window) = node.downcast_ref::<BoundedWindowAggExec>()
+            && window.input_order_mode == InputOrderMode::Sorted
+        {
+            (window.partition_by_sort_keys()?, window.window_expr())
+        } else {
             return Ok(None);
-        }
-        Ok(Some(Self {
-            keys: window.partition_by_sort_keys()?,
-            functions: window.window_expr().to_vec(),
-            output: window.schema(),
-            streaming: Some(Arc::new(window.clone())),
-        }))
+        };
+        Ok(Some(Self { keys, functions: functions.to_vec(), output: node.schema() }))
     }
 
     /// `batches` hold whole partitions, and at least one row.
@@ -89,10 +82,15 @@ fn runs(rows: &RecordBatch, keys: &[PhysicalSortExpr]) -> Result<Vec<Range<usize
     evaluate_partition_ranges(rows.num_rows(), &keys.collect::<Result<Vec<_>>>()?)
 }
 
+/// How many of the first `rows` are equal in `keys` to the one row `before` them.
+fn run_on(before: &RecordBatch, rows: &RecordBatch, keys: &[PhysicalSortExpr]) -> Result<usize> {
+    Ok(runs(&concat_batches(rows.schema_ref(), [before, rows])?, keys)?[0].end - 1)
+}
+
 fn one_by_one(partitions: &Partitions, function: &dyn WindowExpr) -> Result<ArrayRef> {
     // Even one value of text or bytes comes in a buffer of kilobytes.
     let evaluate = |at: &Range<usize>| {
-        Ok(unpin_column(&function.evaluate(&partitions.rows.slice(at.start, at.len()))?))
+        Ok(unpinned(&function.evaluate(&partitions.rows.slice(at.start, at.len()))?))
     };
     let values = partitions.ranges.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
     Ok(concat(&values.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
@@ -108,77 +106,73 @@ impl Operator for Windows {
         let memory = MemoryConsumer::new("a window's partition").register(context.memory_pool());
         let pass = Pass {
             windows: self,
-            input,
+            input: in_small_batches(input, most).fuse().boxed(),
             unread: VecDeque::new(),
             open: Vec::new(),
+            long: None,
             memory,
             context,
         };
-        let next = |pass: Option<Pass>| async {
-            match pass {
-                Some(pass) => pass.next().await.map(Some),
-                None => Ok(None),
-            }
-        };
-        let output = stream::try_unfold(Some(pass), next).try_flatten();
-        output.map_ok(move |batch| stream::iter(slices(batch, most)).map(Ok)).try_flatten().boxed()
+        let next = |mut pass: Pass| async { Ok(pass.next().await?.map(|rows| (rows, pass))) };
+        let cut = move |batch| stream::iter(small_slices(batch, most, BATCH_BYTES)).map(Ok);
+        let output: Rows = stream::try_unfold(pass, next).boxed();
+        output.map_ok(cut).try_flatten().boxed()
     }
 }
 
 struct Pass {
     windows: Arc<Windows>,
-    input: SendableRecordBatchStream,
+    input: Rows,
     /// Batches that were put back, to be read before the rest of `input`.
     unread: VecDeque<RecordBatch>,
-    /// Rows whose last partition may go on.
+    /// Rows of a partition that may go on.
     open: Vec<RecordBatch>,
+    /// The partition that is being given out a batch at a time.
+    long: Option<Long>,
     memory: MemoryReservation,
     context: Arc<TaskContext>,
 }
 
 impl Pass {
-    /// The output for some whole partitions, and what is left to do.
-    async fn next(mut self) -> Result<(BoxStream<'static, Result<RecordBatch>>, Option<Self>)> {
+    /// The output for some whole partitions, or for some rows of a long one.
+    async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        if let Some(long) = self.long.take() {
+            return self.advance(long).await.map(Some);
+        }
         while let Some(batch) = self.read().await? {
-            if batch.num_rows() == 0 {
-                continue;
-            }
             // Twice, since computing copies the rows.
             let granted = self.memory.try_grow(2 * visible_bytes(&batch));
-            if let Some(streaming) = &self.windows.streaming
-                && (granted.is_err() || self.is_long())
-            {
-                self.open.push(batch);
-                return Ok((hand_over(streaming, self.open, self.input, self.context)?, None));
-            }
-            let windows = Arc::clone(&self.windows);
-            if granted.is_err()
-                && !self.open.is_empty()
-                && let Some(totals) = windows.totals()
-            {
-                self.open.push(batch);
-                return self.spill_partition(&totals).await;
-            }
             // One batch is in memory already, and may be all that a partition needs.
-            if !self.open.is_empty() {
-                granted?;
+            if !self.open.is_empty() && (granted.is_err() || self.should_stream()) {
+                let Some(long) = Long::new(&self.windows, self.open[0].slice(0, 1))? else {
+                    return Err(granted.expect_err("what streams can be a long partition"));
+                };
+                self.unread.push_front(batch);
+                let long = self.begin(long).await?;
+                return self.advance(long).await.map(Some);
             }
             let last = runs(&batch, &self.windows.keys)?.pop().unwrap_or_default();
-            if last.start == 0 {
+            let goes_on = match self.open.first() {
+                Some(open) if last.start == 0 => {
+                    run_on(&open.slice(0, 1), &batch.slice(0, 1), &self.windows.keys)? > 0
+                }
+                _ => last.start == 0,
+            };
+            if goes_on {
                 self.open.push(batch);
                 continue;
             }
             self.open.push(batch.slice(0, last.start));
             let rest = batch.slice(last.start, last.len());
             self.memory.resize(2 * visible_bytes(&rest));
-            let done = self.windows.compute(std::mem::replace(&mut self.open, vec![rest]));
-            return Ok((stream::iter([done]).boxed(), Some(self)));
+            return self.windows.compute(std::mem::replace(&mut self.open, vec![rest])).map(Some);
         }
-        drop(self.input);
-        let done = (!self.open.is_empty()).then(|| self.windows.compute(self.open));
-        Ok((stream::iter(done).boxed(), None))
+        self.input = stream::empty().boxed();
+        let open = std::mem::take(&mut self.open);
+        (!open.is_empty()).then(|| self.windows.compute(open)).transpose()
     }
 
+    /// No batch is empty.
     async fn read(&mut self) -> Result<Option<RecordBatch>> {
         match self.unread.pop_front() {
             Some(batch) => Ok(Some(batch)),
@@ -186,8 +180,9 @@ impl Pass {
         }
     }
 
-    fn is_long(&self) -> bool {
+    fn should_stream(&self) -> bool {
         let rows: usize = self.open.iter().map(RecordBatch::num_rows).sum();
-        rows > LONG_ROWS || self.memory.size() > 2 * LONG_BYTES
+        (rows > LONG_ROWS || self.memory.size() > 2 * LONG_BYTES)
+            && self.windows.functions.iter().all(|function| function.uses_bounded_memory())
     }
 }

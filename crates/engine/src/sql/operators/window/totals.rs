@@ -1,95 +1,185 @@
-//! Aggregates over a whole partition that does not fit in memory, as in `x / sum(x) OVER ()`.
+//! Functions that must see all of a partition before its first row, but need not hold it.
 //!
-//! The rows go to scratch while they are totalled, and are then read back with the totals.
+//! As in `x / sum(x) OVER ()` or `ntile(100)`, a first pass learns a little, and a second gives values.
 
-use std::collections::VecDeque;
+use std::iter::repeat_n;
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::compute::{concat_batches, filter};
+use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, UInt64Array};
+use arrow::compute::{concat, filter};
+use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::error::Result;
-use datafusion::logical_expr::Accumulator;
-use datafusion::physical_expr::window::{AggregateWindowExpr, PlainAggregateWindowExpr};
+use datafusion::logical_expr::{Accumulator, PartitionEvaluator};
+use datafusion::physical_expr::expressions::Literal;
+use datafusion::physical_expr::window::{
+    AggregateWindowExpr, PlainAggregateWindowExpr, StandardWindowFunctionExpr,
+};
 use datafusion::physical_plan::windows::WindowExpr;
-use futures::StreamExt;
-use futures::stream::BoxStream;
 use itertools::Itertools;
+use rebundle_columnar::unpinned;
 use rebundle_sql::LISTING;
 
-use super::{Pass, Windows, runs};
-use crate::sql::operators::bounded::scratch;
+use super::kernels::standard;
+use super::{run_on, runs};
 
-impl Windows {
-    /// `None` unless every function has one small value for a whole partition.
-    pub(super) fn totals(&self) -> Option<Vec<&PlainAggregateWindowExpr>> {
-        let totals = self.functions.iter().map(|function| {
-            let total = function.as_any().downcast_ref::<PlainAggregateWindowExpr>()?;
-            let lists = LISTING.contains(&total.get_aggregate_expr().fun().name());
-            (total.is_constant_in_partition() && !lists).then_some(total)
-        });
-        totals.collect()
-    }
+pub struct Total {
+    function: Arc<dyn WindowExpr>,
+    state: State,
+    /// The rows of the first pass, and those of the second so far.
+    rows: usize,
+    given: usize,
 }
 
-impl Pass {
-    /// The output for the first partition that is open, and what is left to do.
-    pub(super) async fn spill_partition(
-        mut self,
-        totals: &[&PlainAggregateWindowExpr],
-    ) -> Result<(BoxStream<'static, Result<RecordBatch>>, Option<Self>)> {
-        let unread = std::mem::take(&mut self.unread);
-        self.unread = VecDeque::from_iter(self.open.drain(..).chain(unread));
-        let first = self.unread[0].slice(0, 1);
-        let mut states: Vec<_> =
-            totals.iter().map(|total| total.get_accumulator()).try_collect()?;
-        let scratch = scratch(&self.context, self.input.schema());
-        let mut file = scratch.create_in_progress_file("a window's partition")?;
-        let mut goes_on = false;
-        while !goes_on && let Some(batch) = self.read().await? {
-            let after_first = concat_batches(first.schema_ref(), [&first, &batch])?;
-            let rows = runs(&after_first, &self.windows.keys)?[0].end - 1;
-            let ours = batch.slice(0, rows);
-            file.append_batch(&ours)?;
-            for (total, state) in totals.iter().zip(&mut states) {
-                add(total, state.as_mut(), &ours)?;
+enum State {
+    Aggregate(Box<dyn Accumulator>),
+    /// `first_value` or `last_value` of the partition, as far as it has been seen.
+    Edge(Box<dyn PartitionEvaluator>, Option<ArrayRef>),
+    /// What those become for the second pass.
+    Constant(ScalarValue),
+    Tiles(usize),
+    /// `cume_dist`, or else `percent_rank`.
+    Share {
+        is_cumulative: bool,
+        peers: Peers,
+    },
+}
+
+/// The runs of rows that the order cannot tell apart, if they reach the end of a batch.
+#[derive(Default)]
+struct Peers {
+    runs: Vec<Range<usize>>,
+    last_row: Option<RecordBatch>,
+}
+
+impl Total {
+    /// `None` if it is no such function.
+    pub fn new(function: &Arc<dyn WindowExpr>) -> Result<Option<Self>> {
+        let state = State::new(function.as_ref())?;
+        Ok(state.map(|state| Self { function: Arc::clone(function), state, rows: 0, given: 0 }))
+    }
+
+    /// The first pass, in batches that are not empty.
+    pub fn add(&mut self, rows: &RecordBatch) -> Result<()> {
+        let function = self.function.as_ref();
+        match &mut self.state {
+            State::Aggregate(state) => state.update_batch(&arguments(function, rows)?)?,
+            State::Edge(pick, picked) => {
+                let values = function.evaluate_args(rows)?.swap_remove(0);
+                let values =
+                    concat(&picked.iter().chain([&values]).map(AsRef::as_ref).collect_vec())?;
+                let all = 0..values.len();
+                *picked = Some(unpinned(&pick.evaluate_ranges(&[values], &[all])?));
             }
-            self.memory.try_resize(states.iter().map(|state| state.size()).sum())?;
-            if rows < batch.num_rows() {
-                self.unread.push_front(batch.slice(rows, batch.num_rows() - rows));
-                goes_on = true;
-            }
+            State::Share { peers, .. } => peers.add(function, rows, self.rows)?,
+            State::Constant(_) | State::Tiles(_) => {}
         }
-        let values: Vec<ScalarValue> = states.iter_mut().map(|it| it.evaluate()).try_collect()?;
-        self.memory.free();
-        let file = file.finish()?.expect("a partition has a row");
-        let output = Arc::clone(&self.windows.output);
-        let with_totals = move |batch: Result<RecordBatch>| {
-            let (_, mut columns, rows) = batch?.into_parts();
-            for value in &values {
-                columns.push(value.to_array_of_size(rows)?);
+        self.rows += rows.num_rows();
+        Ok(())
+    }
+
+    pub fn size(&self) -> usize {
+        if let State::Aggregate(state) = &self.state { state.size() } else { 0 }
+    }
+
+    /// The second pass, in the same batches.
+    pub fn values(&mut self, rows: &RecordBatch) -> Result<ArrayRef> {
+        let (all, places) = (self.rows, self.given..self.given + rows.num_rows());
+        let values: ArrayRef = match &mut self.state {
+            State::Aggregate(state) => {
+                self.state = State::Constant(state.evaluate()?);
+                return self.values(rows);
             }
-            Ok(RecordBatch::try_new(Arc::clone(&output), columns)?)
+            State::Edge(_, picked) => {
+                let picked = picked.as_ref().expect("a partition has a row");
+                self.state = State::Constant(ScalarValue::try_from_array(picked, 0)?);
+                return self.values(rows);
+            }
+            State::Constant(value) => value.to_array_of_size(places.len())?,
+            State::Tiles(tiles) => {
+                let tiles = places.clone().map(|row| tile(row, all, *tiles) as u64 + 1);
+                Arc::new(UInt64Array::from_iter_values(tiles))
+            }
+            State::Share { is_cumulative, peers } => {
+                let shares = runs(rows, self.function.order_by())?.into_iter().flat_map(|run| {
+                    let whole = peers.whole(places.start + run.start..places.start + run.end);
+                    let share = match is_cumulative {
+                        true => whole.end as f64 / all as f64,
+                        false => whole.start as f64 / (all - 1).max(1) as f64,
+                    };
+                    repeat_n(share, run.len())
+                });
+                Arc::new(Float64Array::from(shares.collect_vec()))
+            }
         };
-        let output = scratch.read_spill_as_stream_unbuffered(file, None)?.map(with_totals);
-        Ok((output.boxed(), goes_on.then_some(self)))
+        self.given = places.end;
+        Ok(values)
     }
 }
 
-fn add(
-    total: &PlainAggregateWindowExpr,
-    state: &mut dyn Accumulator,
-    rows: &RecordBatch,
-) -> Result<()> {
-    // Some of DataFusion's functions fail on no rows.
-    if rows.num_rows() == 0 {
-        return Ok(());
+impl State {
+    fn new(function: &dyn WindowExpr) -> Result<Option<Self>> {
+        if let Some(total) = function.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
+            let lists = LISTING.contains(&total.get_aggregate_expr().fun().name());
+            let is_small = total.is_constant_in_partition() && !lists;
+            return is_small.then(|| total.get_accumulator().map(Self::Aggregate)).transpose();
+        }
+        let Some(call) = standard(function) else { return Ok(None) };
+        let frame = function.get_window_frame();
+        let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+        Ok(match call.fun().name() {
+            "first_value" | "last_value" if is_whole => {
+                Some(Self::Edge(call.create_evaluator()?, None))
+            }
+            "ntile" => call.expressions().first().and_then(|tiles| {
+                let tiles = tiles.downcast_ref::<Literal>()?.value().cast_to(&DataType::UInt64);
+                let tiles = u64::try_from(tiles.ok()?).ok().filter(|tiles| *tiles > 0)?;
+                Some(Self::Tiles(tiles as usize))
+            }),
+            name @ ("percent_rank" | "cume_dist") => {
+                Some(Self::Share { is_cumulative: name == "cume_dist", peers: Peers::default() })
+            }
+            _ => None,
+        })
     }
-    let Some(condition) = total.filter_expr() else {
-        return state.update_batch(&total.evaluate_args(rows)?);
-    };
+}
+
+impl Peers {
+    /// `rows` follow so many others.
+    fn add(&mut self, function: &dyn WindowExpr, rows: &RecordBatch, before: usize) -> Result<()> {
+        let (order, end) = (function.order_by(), before + rows.num_rows());
+        if let Some((last_row, open)) = self.last_row.as_ref().zip(self.runs.last_mut()) {
+            open.end += run_on(last_row, rows, order)?;
+        }
+        if self.runs.last().is_none_or(|open| open.end < end) {
+            self.runs.push(before + runs(rows, order)?.pop().unwrap_or_default().start..end);
+        }
+        self.last_row = Some(rows.slice(rows.num_rows() - 1, 1));
+        Ok(())
+    }
+
+    /// All peers of those in one batch.
+    fn whole(&self, part: Range<usize>) -> Range<usize> {
+        let known = &self.runs[self.runs.partition_point(|run| run.end <= part.start)];
+        if known.contains(&part.start) { known.clone() } else { part }
+    }
+}
+
+/// Which of `tiles` a row falls in, from zero. The first tiles each get one of the rows left over.
+fn tile(row: usize, rows: usize, tiles: usize) -> usize {
+    let (size, larger) = (rows / tiles, rows % tiles);
+    match row.checked_sub(larger * (size + 1)) {
+        Some(beyond) => larger + beyond / size,
+        None => row / (size + 1),
+    }
+}
+
+/// Those of an aggregate, in the rows that pass its `FILTER`.
+fn arguments(function: &dyn WindowExpr, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+    let values = function.evaluate_args(rows)?;
+    let total = function.as_any().downcast_ref::<PlainAggregateWindowExpr>();
+    let Some(condition) = total.and_then(|total| total.filter_expr()) else { return Ok(values) };
     let passed = condition.evaluate(rows)?.into_array(rows.num_rows())?;
-    let kept = |values: &ArrayRef| filter(values, passed.as_boolean());
-    let values: Vec<_> = total.evaluate_args(rows)?.iter().map(kept).try_collect()?;
-    state.update_batch(&values)
+    Ok(values.iter().map(|values| filter(values, passed.as_boolean())).try_collect()?)
 }

@@ -1,0 +1,76 @@
+//! SQL stays within a real slot's memory, also where no operator counts what it holds.
+
+use rebundle_testkit::Cluster;
+
+use crate::with_numbers;
+
+/// A small slot, and a table `t` with so many values of `n` in one block, each with `bytes` of `data`.
+fn with_rows(rows: u64, bytes: u64) -> Cluster {
+    let cluster = with_numbers("--workers 1 --slots 1 --slot-memory 256MiB", 1);
+    let make = format!(
+        "select block_number, value as n, repeat(md5(value::text), {bytes} / 32) as data \
+         from (select min(block_number) as block_number from numbers), range({rows})"
+    );
+    cluster.write("make.sql", make);
+    cluster.ok("run make.sql --into t --per-bundle");
+    cluster
+}
+
+/// Runs `sql`, whose column `x` must add up to `total`.
+#[track_caller]
+fn assert_total(cluster: &Cluster, sql: &str, total: u64) {
+    cluster.write(
+        "f.sql",
+        format!("select block_number, sum(x)::bigint as n from ({sql}) group by 1"),
+    );
+    cluster.ok("run f.sql --into total --per-bundle");
+    let totals: Vec<_> = cluster.numbers("total").into_iter().map(|(_, n)| n as u64).collect();
+    assert_eq!(totals, [total], "{sql}");
+}
+
+#[test]
+fn wide_rows_are_sorted_joined_and_filtered() {
+    let (rows, bytes) = (2000, 128 << 10);
+    let cluster = with_rows(rows, bytes);
+    let ranked = "select *, row_number() over (order by md5(n::text)) as r from t";
+    let filtered = format!(
+        "select block_number, length(data || r) - length(r::text) as x from ({ranked}) where r > 0"
+    );
+    assert_total(&cluster, &filtered, rows * bytes);
+    let joined =
+        "select a.block_number, (a.data = b.data)::int as x from t a join t b on a.n = b.n";
+    assert_total(&cluster, joined, rows);
+}
+
+#[test]
+fn a_long_partition_keeps_none_of_the_rows_that_have_passed() {
+    let (rows, bytes) = (300_000, 1024);
+    let cluster = with_rows(rows, bytes);
+    let lagged = "select block_number, lag(struct(data)) over (order by n) as before from t";
+    let lengths = format!("select block_number, length(before.c0) as x from ({lagged})");
+    assert_total(&cluster, &lengths, (rows - 1) * bytes);
+}
+
+#[test]
+fn values_that_grow_with_a_number_are_made_a_few_at_a_time() {
+    let rows = 8192;
+    let cluster = with_rows(rows, 32);
+    let numbered = "(select *, row_number() over (order by n) as r from t)";
+    for (length, from) in [
+        ("cardinality(range(n, n + 10000))", "t"),
+        ("length(repeat(data, n % 1 + 2500)) / 8", "t"),
+        ("cardinality(generate_series(r::bigint + 1, n + 10001))", numbered),
+    ] {
+        let sql = format!("select block_number, {length} as x from {from}");
+        assert_total(&cluster, &sql, rows * 10_000);
+    }
+}
+
+#[test]
+fn an_aggregate_with_an_object_for_each_group_spills() {
+    let rows = 400_000;
+    let cluster = with_rows(rows, 64);
+    let each = "length(string_agg(distinct data, ',')) + approx_median(n % 1)::int";
+    let sql = format!("select min(block_number) as block_number, {each} as x from t group by n");
+    assert_total(&cluster, &sql, rows * 64);
+}
