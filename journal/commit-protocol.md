@@ -38,8 +38,8 @@ decides. A resend of a recorded commit costs no lookup in the store and no turn 
 **A 404 fails a job only after 3 of them over 5 s**, since a restarting MinIO node was seen to deny
 stored keys. The job is answered `open` meanwhile, so the rest of its request does not wait.
 
-**An import's file list is kept in the state**, and its listing object is derived from that. Written
-directly, a deposed catalog's version 2 could overwrite its successor's different version 2.
+**An import's file list is kept in the state**, and [the scheduler asks for it](listings.md). Written
+to the bucket, a deposed catalog's version 2 could overwrite its successor's different version 2.
 
 **Publishing supersedes runs on the replaced table.** Refusing to publish would let the cancelled,
 buggy run block its own fix until it expired.
@@ -92,9 +92,6 @@ so the check's cost is lost in the noise. A distant store was not measured.
 
 A failed bundle waits for `resume` before its next generation. Retrying at once, as a function's
 bundles do, would use up all eight on the same missing file.
-
-A run's pinned listing can be missing for the same reason, and the scheduler looked for it without end.
-It now applies the catalog's rule for a 404, and fails the bundles that are not sealed.
 
 Two other commands took stored files on trust, and a test showed each:
 

@@ -58,13 +58,14 @@ that is read: the slot's queue shares the computing thread, and must start the n
 
 ## Late requests
 
-A read, a part or a completion is sent again at 2.5 times the third quartile of its kind, and no sooner
+A read is sent again at 2.5 times the third quartile of its kind, and no sooner
 than 100 ms. Each request earns a twentieth of a copy, and a 5xx empties the budget. A body that is
 silent for twice that long is resumed from where it stopped, however old the read is.
 
-Not hedged early: a PUT of a whole object, since those are conditional; the start of an upload, which
-would leak one; and parts under SSE-KMS, whose late copy has another ETag. They are sent again after
-2 s, as [before](store-policy.md). They hold up no slot, but one can delay a run's end by that much.
+Not hedged early: a PUT of a whole object, since those are conditional, and the start of an upload, which
+would leak one. They are sent again after 2 s, as [before](store-policy.md). They hold up no slot, but one can
+delay a run's end by that much. Parts and completions were hedged when the figures above were taken. That
+[lost files](lost-parts.md), so each is now sent once.
 
 ## Keys
 

@@ -11,4 +11,4 @@ were weighed too: they make either the listing or every small read many times la
 **Test.** `no_damaged_chunk_of_an_imported_file_is_read`. Seen to fail with the fix switched off.
 
 **Cost.** About 11 bytes of listing for each chunk. A row group that is too large to hold is fetched twice. Files that
-were imported in place, or by an earlier release, have no checksums.
+an earlier release imported have no checksums.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rebundle_model::catalog_link::{Commit, JobAnswer};
-use rebundle_model::job::{DataFile, Manifest, Outcome};
+use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{JobId, RunId, TableId, UnixMillis};
 
@@ -16,7 +16,7 @@ use crate::probes::Sabotage;
 use crate::records::{
     Content, Guard, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
 };
-use crate::staged::{self, Checked, Verdict};
+use crate::staged::{self, Checked, ToCheck, Verdict};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::{Note, Rare, Records, Result, Sabotaged, coverage, keys, runs, unchanged, undo};
@@ -114,9 +114,18 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
     }
 
     /// The files that this commit would swap in, if only they stand between it and a swap.
-    pub fn would_swap(&self, commit: &Commit) -> Result<Option<Vec<DataFile>>> {
+    pub fn would_swap(&self, commit: &Commit) -> Result<Option<ToCheck>> {
         Ok(match self.rule(commit)? {
-            Ruling::Swap { content, .. } => Some(files_of(content.as_ref()).to_vec()),
+            Ruling::Swap { held, content } => {
+                let files = files_of(content.as_ref()).to_vec();
+                let is_read = match commit.manifest {
+                    Manifest::Unchanged(_) => true,
+                    // Files that the bundle has either way cannot make it worse.
+                    Manifest::Restore => files != files_of(held.and_then(|it| it.content).as_ref()),
+                    Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Yield => false,
+                };
+                Some(ToCheck { files, is_read })
+            }
             Ruling::Answer(_) | Ruling::Refuse(_) => None,
         })
     }
@@ -151,6 +160,9 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             (Ruling::Refuse(outcome), _) => (outcome, None),
             (Ruling::Swap { .. }, Verdict::Bad(why)) => {
                 (Outcome::Failed { reason: why.clone() }, None)
+            }
+            (Ruling::Swap { .. }, Verdict::Hidden(why)) => {
+                (Outcome::Unverified { reason: why.clone() }, None)
             }
             (Ruling::Swap { .. }, Verdict::Suspect) => {
                 self.txn.rare(Rare::FileSuspected);
@@ -371,7 +383,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         });
         self.txn.put(key, &jobs);
 
-        if !matches!(outcome, Outcome::Failed { .. } | Outcome::Conflicted { .. }) {
+        if !outcome.allows_successor() && !matches!(outcome, Outcome::Conflicted { .. }) {
             let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
             progress.settled += 1;
             if let Some(history) = self.histories.get_mut(&run.opened.table) {

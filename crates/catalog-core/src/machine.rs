@@ -13,7 +13,7 @@ use rebundle_model::catalog_link::{
     ReplyBody, Request, RequestBody, RequestId,
 };
 use rebundle_model::digest::DigestKey;
-use rebundle_model::job::{DataFile, Manifest};
+use rebundle_model::job::DataFile;
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
 use rebundle_model::{JobId, Problem, Tick, size};
@@ -21,7 +21,7 @@ use rebundle_model::{JobId, Problem, Tick, size};
 use crate::commit::CommitTxn;
 use crate::faults::{self, Fate, FaultPlayer};
 use crate::probes::Sabotage;
-use crate::staged::{Checked, Lookup, Suspects};
+use crate::staged::{Checked, Lookup, Suspects, ToCheck};
 use crate::txn::{Batch, Txn};
 use crate::{
     Action, Answer, CheckId, Command, Edit, Event, Note, Peer, Rare, Records, Result, Sabotaged,
@@ -66,7 +66,7 @@ struct JobsRequest {
     commits: Vec<Commit>,
     asks: Vec<JobId>,
     /// Positions in `commits` of those that may swap, each with the files that must be sound.
-    admitted: Vec<(usize, Vec<DataFile>)>,
+    admitted: Vec<(usize, ToCheck)>,
     /// Positions of those that the limit on swaps keeps out.
     deferred: Vec<usize>,
 }
@@ -210,12 +210,10 @@ impl Catalog {
 
     fn check(&mut self, at: Moment, request: JobsRequest) {
         let mut lookups = Vec::new();
-        for (index, files) in &request.admitted {
-            let Commit { job, manifest, .. } = &request.commits[*index];
-            let kept_by = matches!(manifest, Manifest::Unchanged(_)).then_some(job);
-            lookups.extend(
-                files.iter().map(|it| Lookup { file: it.clone(), kept_by: kept_by.cloned() }),
-            );
+        for &(index, ToCheck { ref files, is_read }) in &request.admitted {
+            let job = &request.commits[index].job;
+            let lookup = |file: &DataFile| Lookup { file: file.clone(), job: job.clone(), is_read };
+            lookups.extend(files.iter().map(lookup));
         }
         if lookups.is_empty() {
             return self.decide(at, request, Vec::new(), 0);
@@ -236,7 +234,7 @@ impl Catalog {
         let mut sightings = sightings.into_iter().chain(std::iter::repeat(Sighting::StoreError));
         let mut checked = BTreeMap::new();
         self.suspects.forget_old(at.now.tick);
-        for (index, files) in admitted {
+        for (index, ToCheck { files, .. }) in admitted {
             let verdict = self.suspects.judge(at.now.tick, &files, &mut sightings);
             checked.insert(index, Checked { files, verdict });
         }
@@ -385,15 +383,15 @@ fn worth_checking(
     txn: &mut Txn,
     sabotaged: Sabotaged,
     commits: &[Commit],
-) -> Result<Vec<(usize, Vec<DataFile>)>> {
+) -> Result<Vec<(usize, ToCheck)>> {
     let commit_txn = CommitTxn::load(txn, sabotaged, commits, &[])?;
     let (mut admitted, mut count) = (Vec::new(), 0);
     for (index, commit) in commits.iter().enumerate() {
         if count < FILES_PER_REQUEST
-            && let Some(files) = commit_txn.would_swap(commit)?
+            && let Some(to_check) = commit_txn.would_swap(commit)?
         {
-            count += files.len();
-            admitted.push((index, files));
+            count += to_check.files.len();
+            admitted.push((index, to_check));
         }
     }
     Ok(admitted)

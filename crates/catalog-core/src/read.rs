@@ -244,7 +244,9 @@ pub fn job(records: &dyn Records, job: &JobId) -> Result<JobStatus> {
             reason: Some(format!("superseded by run `{by}`")),
             ..status(JobState::Superseded)
         },
-        Outcome::Failed { reason } | Outcome::Conflicted { reason } => {
+        Outcome::Failed { reason }
+        | Outcome::Unverified { reason }
+        | Outcome::Conflicted { reason } => {
             JobStatus { reason: Some(reason.clone()), ..status(JobState::Failed) }
         }
         Outcome::Abandoned => status(JobState::Abandoned),

@@ -350,7 +350,7 @@ impl Run {
         }
         // A successor that could start before its predecessor has failed could race it.
         let is_next = usize::from(job.generation) == recorded.len()
-            && recorded.last().is_none_or(|last| matches!(last.outcome, Outcome::Failed { .. }));
+            && recorded.last().is_none_or(|last| last.outcome.allows_successor());
         if !is_next {
             Standing::Unknown(format!("the generation before job {job} has not failed"))
         } else if job.generation >= rebundle_model::job::MAX_GENERATIONS {

@@ -9,14 +9,17 @@ use rebundle_model::{JobId, TableId, Tick, layout};
 
 /// A suspect that nobody has looked at for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
+/// A refusal that ends sooner only delays a run. New keys and policies take a moment to spread.
+const REFUSED_FOR: Duration = Duration::from_secs(15);
 
 /// A file that a commit would swap in.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Lookup {
     pub file: DataFile,
-    /// The job that made its rows again and would keep it. It is then read, since damage on the
-    /// store's disk changes neither size nor ETag.
-    pub kept_by: Option<JobId>,
+    pub job: JobId,
+    /// The job would keep it or put it back. It is then read, since damage on the store's disk
+    /// changes neither size nor ETag.
+    pub is_read: bool,
 }
 
 /// What one [`Lookup`] found.
@@ -26,9 +29,11 @@ pub enum Sighting {
         bytes: u64,
         etag: String,
     },
-    /// It was read, and its bytes are not the recorded ones.
-    Damaged,
+    /// Its bytes are not the recorded ones, or the store has lost them. This says which.
+    Damaged(String),
     NotFound,
+    /// The store will say nothing of it until someone sees to this.
+    Refused(String),
     StoreError,
 }
 
@@ -36,9 +41,18 @@ pub enum Sighting {
 pub enum Verdict {
     Sound,
     Bad(String),
-    /// Not found, but not yet often enough.
+    /// The store has kept refusing to show a file.
+    Hidden(String),
+    /// Not found or not shown, but not yet for long enough.
     Suspect,
     Unchecked,
+}
+
+/// The files that a commit would swap in.
+pub struct ToCheck {
+    pub files: Vec<DataFile>,
+    /// As in a [`Lookup`].
+    pub is_read: bool,
 }
 
 /// What looking these files up came to.
@@ -47,7 +61,7 @@ pub struct Checked {
     pub verdict: Verdict,
 }
 
-/// Files that were not found when last looked at.
+/// Files that were not found, or not shown, when last looked at.
 #[derive(Default)]
 pub struct Suspects(BTreeMap<String, Misses>);
 
@@ -68,7 +82,7 @@ impl Suspects {
         let mut verdict = Verdict::Sound;
         for (file, sighting) in files.iter().zip(sightings) {
             let found = self.judge_file(now, file, sighting);
-            if found != Verdict::Sound && !matches!(verdict, Verdict::Bad(_)) {
+            if found != Verdict::Sound && !matches!(verdict, Verdict::Bad(_) | Verdict::Hidden(_)) {
                 verdict = found;
             }
         }
@@ -83,9 +97,7 @@ impl Suspects {
         let key = &file.key;
         match sighting {
             Sighting::StoreError => Verdict::Unchecked,
-            Sighting::Damaged => {
-                Verdict::Bad(format!("file {key} has changed since it was uploaded"))
-            }
+            Sighting::Damaged(flaw) => Verdict::Bad(format!("file {flaw}")),
             Sighting::Found { bytes, etag } => {
                 self.0.remove(key);
                 if bytes != file.bytes {
@@ -96,18 +108,22 @@ impl Suspects {
                     Verdict::Sound
                 }
             }
-            Sighting::NotFound => {
-                let misses =
-                    self.0.entry(key.clone()).or_insert(Misses { count: 0, first: now, last: now });
-                misses.count += 1;
-                misses.last = now;
-                if misses.count >= MISSES_NEEDED && now - misses.first >= MISSING_FOR {
-                    Verdict::Bad(format!("file {key} is missing"))
-                } else {
-                    Verdict::Suspect
-                }
+            Sighting::NotFound if self.has_missed(now, key, MISSING_FOR) => {
+                Verdict::Bad(format!("file {key} is missing"))
             }
+            Sighting::Refused(why) if self.has_missed(now, key, REFUSED_FOR) => {
+                Verdict::Hidden(format!("the store refuses to show the catalog {key}: {why}"))
+            }
+            Sighting::NotFound | Sighting::Refused(_) => Verdict::Suspect,
         }
+    }
+
+    /// Counts one more miss, and says whether there have been enough over this much time.
+    fn has_missed(&mut self, now: Tick, key: &str, time: Duration) -> bool {
+        let misses = self.0.entry(key.into()).or_insert(Misses { count: 0, first: now, last: now });
+        misses.count += 1;
+        misses.last = now;
+        misses.count >= MISSES_NEEDED && now - misses.first >= time
     }
 }
 

@@ -7,23 +7,21 @@ use axum::Router;
 use axum::extract::State;
 use axum::routing::{get, post, put};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{
-    Answer, Command, Edit, Lookup, Records, Result, Sighting, coverage, read,
-};
+use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, coverage, read};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::tables::{
-    Collected, Import, ImportFlags, JobStatus, Publish, TableContent, TableDetail, TableFiles,
-    TableSummary, Upload, UploadRequest, Written,
+    Collected, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles, TableSummary,
+    Upload, UploadRequest, Written,
 };
 use rebundle_model::schema::Columns;
-use rebundle_model::{Coverage, JobId, Problem, ProblemKind, RunId, TableId, TableName};
+use rebundle_model::{Coverage, JobId, Problem, RunId, TableId, TableName};
 use rebundle_node::http::{EncodedResult, Json, Path, Query, Revision, body_limit};
 use rebundle_node::{ApiResult, Caller};
 use uuid::Uuid;
 
 use crate::collector::{Collector, Reach};
-use crate::{Shared, bucket, listings, reservations};
+use crate::{Shared, listings, reservations};
 
 /// About half a million files.
 const MAX_IMPORT_BYTES: usize = 128 << 20;
@@ -31,8 +29,6 @@ const MAX_IMPORT_BYTES: usize = 128 << 20;
 const IMPORT_DEADLINE: Duration = Duration::from_hours(1);
 /// An upload's signed address and headers, while the answer is built.
 const BYTES_PER_UPLOAD: u64 = 2 << 10;
-/// Half of what the catalog allows itself, so that commits go on meanwhile.
-const PUBLISH_LOOKUPS_AT_ONCE: usize = 256;
 
 /// The OpenAPI description of the catalog's part of the users' API.
 #[derive(utoipa::OpenApi)]
@@ -247,42 +243,9 @@ async fn publish(
     caller.require_write(&name)?;
     // A run that changes the table after this look also makes the revision too old.
     let credit = listings::credit(&shared, &caller.name(), &table).await?;
-    refuse_if_damaged(&shared, table.clone()).await?;
+    crate::publish::refuse_if_damaged(&shared, &table, &name).await?;
     drop(credit);
     change(&shared, Edit::Publish { table, name, allow_shrink }, revision).await
-}
-
-/// Looks each file up, as its commit did. Reading them would take too long.
-async fn refuse_if_damaged(shared: &Shared, table: TableName) -> Result<()> {
-    let name = table.clone();
-    let partitions = match shared.read(move |records| read::files(records, &name)).await {
-        Ok(TableFiles { content: TableContent::Target(partitions), .. }) => partitions,
-        Err(problem) if problem.kind == ProblemKind::Unavailable => return Err(problem),
-        // The edit is refused, and says why.
-        Ok(_) | Err(_) => return Ok(()),
-    };
-    let files: Vec<_> = partitions.into_iter().flat_map(|partition| partition.files).collect();
-    for files in files.chunks(PUBLISH_LOOKUPS_AT_ONCE) {
-        let lookups = files.iter().map(|it| Lookup { file: it.clone(), kept_by: None }).collect();
-        for (file, sighting) in files.iter().zip(shared.bucket.clone().look_up(lookups).await) {
-            let flaw = match sighting {
-                Sighting::Found { bytes, etag }
-                    if (bytes, etag.trim_matches('"'))
-                        == (file.bytes, file.etag.trim_matches('"')) =>
-                {
-                    continue;
-                }
-                Sighting::Found { .. } | Sighting::Damaged => "has changed",
-                Sighting::NotFound => "is missing",
-                Sighting::StoreError => {
-                    return Err(bucket::failed(format_args!("no answer about {}", file.key)));
-                }
-            };
-            return Err(Problem::conflict(format!("`{table}` is damaged: {} {flaw}", file.key))
-                .hint(format!("`rebundle verify {table}` prints the command that repairs it")));
-        }
-    }
-    Ok(())
 }
 
 /// Drop a table

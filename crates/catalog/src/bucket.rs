@@ -1,10 +1,8 @@
 //! What the catalog does in the data bucket. A store error is an `Unavailable` problem.
 
 use std::fmt::Display;
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use http::{HeaderValue, Method};
@@ -12,85 +10,27 @@ use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
-use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
-use rebundle_catalog_core::{Lookup, Result, Sighting};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore};
+use rebundle_catalog_core::Result;
 use rebundle_model::Problem;
 use rebundle_model::api::tables::Upload;
 use rebundle_node::Node;
-use rebundle_s3::ErrorKind;
-use tokio::sync::Semaphore;
 
-use crate::contents::Contents;
-
-/// At 25 ms each, this allows 20,000 a second.
-const LOOKUPS_AT_ONCE: usize = 512;
-/// A lookup that takes longer leaves its job open, so that the rest of its request is answered.
-const LOOKUP_DEADLINE: Duration = Duration::from_secs(5);
 /// Long enough to upload a large folder over a slow line.
 const UPLOAD_URL_LIFE: Duration = Duration::from_secs(24 * 3600);
 
 pub struct Bucket {
     pub name: String,
     pub store: AmazonS3,
-    lookups: Semaphore,
-    contents: Contents,
 }
 
 impl Bucket {
     pub fn new(node: &Node) -> Self {
-        Self {
-            name: node.settings().store.bucket.clone(),
-            store: node.store().clone(),
-            lookups: Semaphore::new(LOOKUPS_AT_ONCE),
-            contents: Contents::new(node.store().clone()),
-        }
-    }
-
-    /// One sighting for each file, in order.
-    pub async fn look_up(self: Arc<Self>, lookups: Vec<Lookup>) -> Vec<Sighting> {
-        let tasks = lookups.into_iter().map(|it| tokio::spawn(self.clone().examine(it)));
-        join_all(tasks).await.into_iter().map(|it| it.unwrap_or(Sighting::StoreError)).collect()
-    }
-
-    async fn examine(self: Arc<Self>, lookup: Lookup) -> Sighting {
-        let is_recorded = |etag: &str| etag.trim_matches('"') == lookup.file.etag.trim_matches('"');
-        match self.sight(lookup.file.key.clone()).await {
-            Sighting::Found { bytes, etag }
-                if bytes == lookup.file.bytes
-                    && (lookup.kept_by.is_some() || !is_recorded(&etag)) =>
-            {
-                let read = tokio::time::timeout(LOOKUP_DEADLINE, self.contents.check(lookup, etag));
-                read.await.unwrap_or(Sighting::StoreError)
-            }
-            sighting => sighting,
-        }
-    }
-
-    async fn sight(&self, key: String) -> Sighting {
-        let _turn = self.lookups.acquire().await;
-        match tokio::time::timeout(LOOKUP_DEADLINE, self.store.head(&Path::from(&*key))).await {
-            Ok(Ok(found)) => {
-                Sighting::Found { bytes: found.size, etag: found.e_tag.unwrap_or_default() }
-            }
-            Ok(Err(error)) => match ErrorKind::of(&error) {
-                ErrorKind::Missing(_) => Sighting::NotFound,
-                // That says nothing of the file, and its job has to get a true outcome.
-                ErrorKind::Refused(refusal) => {
-                    let (cause, hint) = (rebundle_s3::cause(&error), refusal.hint());
-                    tracing::warn!(key, cause, hint, "the store refuses to show a staged file");
-                    Sighting::StoreError
-                }
-                ErrorKind::Changed | ErrorKind::Throttled | ErrorKind::Transient => {
-                    tracing::debug!(key, %error, "cannot check a file");
-                    Sighting::StoreError
-                }
-            },
-            Err(_elapsed) => Sighting::StoreError,
-        }
+        Self { name: node.settings().store.bucket.clone(), store: node.store().clone() }
     }
 
     pub async fn has(&self, key: &str) -> Result<bool> {
-        match self.store.head(&Path::from(key)).await {
+        match rebundle_s3::get(&self.store, &key.into(), GetOptions::new().with_head(true)).await {
             Ok(_) => Ok(true),
             Err(Error::NotFound { .. }) => Ok(false),
             Err(error) => Err(failed(error)),

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::multipart::MultipartStore;
@@ -85,22 +86,23 @@ impl Collector {
             Some(at) if now < at + self.retention => Forgotten::Kept,
             Some(at) => Forgotten::Due(at),
         };
-        if matches!(reach, Reach::Everything) || matches!(forgotten, Forgotten::Due(_)) {
-            self.sweep(vec![layout::TABLES.into(), layout::UPLOADS.into()], forgotten, collected)
-                .await?;
-        }
-        for sweeps in sweeps.chunks(RECORDS_AT_ONCE) {
-            if matches!(reach, Reach::Due) {
-                self.sweep(
-                    sweeps.iter().flat_map(|it| it.area.prefixes()).collect(),
-                    forgotten,
-                    collected,
-                )
-                .await?;
+        let mut begun = Vec::new();
+        // Whatever this state has no use for, the newer one may need.
+        if !matches!(forgotten, Forgotten::Kept) {
+            if matches!(reach, Reach::Everything) || matches!(forgotten, Forgotten::Due(_)) {
+                let everything = vec![layout::TABLES.into(), layout::UPLOADS.into()];
+                begun.extend(self.sweep(everything, forgotten, collected).await?);
             }
-            self.shared.inbox.command(Command::Swept(sweeps.to_vec())).await?;
+            for sweeps in sweeps.chunks(RECORDS_AT_ONCE) {
+                if matches!(reach, Reach::Due) {
+                    let areas = sweeps.iter().flat_map(|it| it.area.prefixes()).collect();
+                    begun.extend(self.sweep(areas, forgotten, collected).await?);
+                }
+                self.shared.inbox.command(Command::Swept(sweeps.to_vec())).await?;
+            }
         }
-        self.abort_uploads(forgotten, collected).await?;
+        self.abort_marked(begun, forgotten, collected).await?;
+        collected.unfinished_uploads += self.abort_uploads(None, forgotten).await?;
         if matches!(forgotten, Forgotten::Due(_)) {
             self.shared.state.commit(vec![restored::note(None)]).await?;
         }
@@ -133,18 +135,21 @@ impl Collector {
         Ok(())
     }
 
+    /// Returns the marks of multipart uploads that are garbage, which it leaves.
     async fn sweep(
         &self,
         prefixes: Vec<String>,
         forgotten: Forgotten,
         collected: &mut Collected,
-    ) -> Result<()> {
+    ) -> Result<Vec<Path>> {
         let bucket = &self.shared.bucket;
         let delete_garbage = |objects: Vec<Result<ObjectMeta>>| async move {
             let objects = objects.into_iter().collect::<Result<_>>()?;
-            let garbage = self.garbage(objects, forgotten, |it| it.location.as_ref()).await?;
-            bucket.delete(garbage.iter().map(|object| object.location.clone()).collect()).await?;
-            Result::Ok(garbage)
+            let garbage = self.garbage(objects, forgotten, |it| it.location.to_string()).await?;
+            let is_mark = |it: &ObjectMeta| it.location.as_ref().ends_with(layout::BEGUN);
+            let (marks, files): (Vec<_>, Vec<_>) = garbage.into_iter().partition(is_mark);
+            bucket.delete(files.iter().map(|object| object.location.clone()).collect()).await?;
+            Result::Ok((marks, files))
         };
         let mut deleted = stream::iter(prefixes)
             .flat_map_unordered(LISTINGS_AT_ONCE, |prefix| bucket.list(prefix))
@@ -152,26 +157,50 @@ impl Collector {
             .map(delete_garbage)
             .buffer_unordered(BATCHES_AT_ONCE)
             .boxed();
-        while let Some(garbage) = deleted.try_next().await? {
-            collected.files += garbage.len() as u64;
-            collected.bytes += garbage.iter().map(|object| object.size).sum::<u64>();
+        let mut begun = Vec::new();
+        while let Some((marks, files)) = deleted.try_next().await? {
+            collected.files += files.len() as u64;
+            collected.bytes += files.iter().map(|object| object.size).sum::<u64>();
+            begun.extend(marks.into_iter().map(|mark| mark.location));
+        }
+        Ok(begun)
+    }
+
+    /// A mark goes only after its uploads, since nothing else leads to them.
+    async fn abort_marked(
+        &self,
+        marks: Vec<Path>,
+        forgotten: Forgotten,
+        collected: &mut Collected,
+    ) -> Result<()> {
+        for marks in marks.chunks(LISTINGS_AT_ONCE) {
+            let keys = marks.iter().map(|mark| mark.as_ref().trim_end_matches(layout::BEGUN));
+            let aborted = try_join_all(keys.map(|key| self.abort_uploads(Some(key), forgotten)));
+            collected.unfinished_uploads += aborted.await?.iter().sum::<u64>();
+            self.shared.bucket.delete(marks.to_vec()).await?;
         }
         Ok(())
     }
 
-    async fn abort_uploads(&self, forgotten: Forgotten, collected: &mut Collected) -> Result<()> {
-        let store = &self.shared.bucket.store;
-        let mut after = None;
+    /// Aborts those of one `key`, or of all, that will never be finished, and counts them.
+    async fn abort_uploads(&self, key: Option<&str>, forgotten: Forgotten) -> Result<u64> {
+        // A job's upload is judged as its mark is, which no manifest lists. A file that was
+        // committed can have a second upload, if the request that began it was sent twice.
+        let judged_as = |upload: &multipart::Upload| match layout::job_of(&upload.key) {
+            Some(_) => format!("{}{}", upload.key, layout::BEGUN),
+            None => upload.key.clone(),
+        };
+        let (store, mut after, mut aborted) = (&self.shared.bucket.store, None, 0);
         loop {
-            let page = multipart::list(&self.http, store, after).await?;
+            let page = multipart::list(&self.http, store, key, after).await?;
             after = page.next();
-            for upload in self.garbage(page.uploads, forgotten, |upload| &upload.key).await? {
+            for upload in self.garbage(page.uploads, forgotten, judged_as).await? {
                 let path = Path::from(upload.key);
                 unless_gone(store.abort_multipart(&path, &upload.upload_id).await)?;
-                collected.unfinished_uploads += 1;
+                aborted += 1;
             }
             if after.is_none() {
-                return Ok(());
+                return Ok(aborted);
             }
         }
     }
@@ -181,24 +210,22 @@ impl Collector {
         &self,
         found: Vec<T>,
         forgotten: Forgotten,
-        key: fn(&T) -> &str,
+        key: fn(&T) -> String,
     ) -> Result<Vec<T>> {
+        if found.is_empty() {
+            return Ok(found);
+        }
         if let Forgotten::Due(at) = forgotten {
             // Only the holder of the cluster's newest state can make a change.
             self.shared.state.commit(vec![restored::note(Some(at))]).await?;
         }
         stored::read(&self.shared.state, move |records| {
-            let keys: Vec<&str> = found.iter().map(key).collect();
+            let keys: Vec<String> = found.iter().map(key).collect();
+            let keys: Vec<&str> = keys.iter().map(String::as_str).collect();
             let mut verdicts = collect::garbage(records, Sabotaged::default(), &keys)?;
-            match forgotten {
-                Forgotten::None => {}
-                // A forgotten upload looks like one that was given up.
-                Forgotten::Kept => (verdicts.iter_mut().zip(&keys))
-                    .for_each(|(goes, key)| *goes &= !key.starts_with(layout::UPLOADS)),
-                Forgotten::Due(_) => {
-                    (verdicts.iter_mut().zip(restored::forgotten(records, &keys)?))
-                        .for_each(|(goes, is_forgotten)| *goes |= is_forgotten)
-                }
+            if let Forgotten::Due(_) = forgotten {
+                (verdicts.iter_mut().zip(restored::forgotten(records, &keys)?))
+                    .for_each(|(goes, is_forgotten)| *goes |= is_forgotten);
             }
             Ok(found
                 .into_iter()

@@ -17,7 +17,7 @@ use rebundle_node::{Node, State};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, block_in_place};
 
-use crate::bucket::Bucket;
+use crate::lookups::Lookups;
 use crate::metrics::Metrics;
 use crate::recent::Recent;
 
@@ -65,7 +65,7 @@ pub struct Driver {
     core: Catalog,
     state: State,
     records: Arc<Recent>,
-    bucket: Arc<Bucket>,
+    lookups: Arc<Lookups>,
     metrics: Metrics,
     warehouse: Warehouse,
     queue: mpsc::Receiver<Message>,
@@ -79,7 +79,7 @@ impl Driver {
         node: &Node,
         state: &State,
         records: &Arc<Recent>,
-        bucket: &Arc<Bucket>,
+        lookups: &Arc<Lookups>,
         metrics: &Metrics,
         warehouse: &Warehouse,
     ) -> Result<(Self, Inbox)> {
@@ -95,7 +95,7 @@ impl Driver {
             core: crate::stored::read(state, move |it| Catalog::recover(config, it)).await?,
             state: state.clone(),
             records: records.clone(),
-            bucket: bucket.clone(),
+            lookups: lookups.clone(),
             metrics: metrics.clone(),
             warehouse: warehouse.clone(),
             queue,
@@ -154,9 +154,9 @@ impl Driver {
     fn perform(&mut self, action: Action) {
         match action {
             Action::Persist(ticket, changes) => self.records.submit(ticket, changes),
-            Action::CheckFiles(check, lookups) => {
-                let bucket = self.bucket.clone();
-                self.checks.spawn(async move { (check, bucket.look_up(lookups).await) });
+            Action::CheckFiles(check, files) => {
+                let lookups = self.lookups.clone();
+                self.checks.spawn(async move { (check, lookups.for_commits(files).await) });
             }
             Action::Reply(peer, reply) => {
                 if let Some(replies) = self.links.get(&peer) {

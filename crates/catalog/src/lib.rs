@@ -6,13 +6,14 @@
 mod api;
 mod bucket;
 mod collector;
-mod contents;
 mod driver;
 mod import;
 mod link;
 mod listings;
+mod lookups;
 mod metrics;
 mod multipart;
+mod publish;
 mod recent;
 mod reservations;
 mod spares;
@@ -32,6 +33,7 @@ pub use crate::api::Description;
 use crate::bucket::Bucket;
 use crate::collector::Collector;
 use crate::driver::{Driver, Inbox};
+use crate::lookups::Lookups;
 use crate::metrics::Metrics;
 use crate::recent::Recent;
 use crate::stored::Confirmed;
@@ -51,18 +53,23 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let settings = args.node.load()?;
     rebundle_node::logs::init(&settings.log);
-    serve(Node::start(Role::Catalog, settings).await?).await
+    serve(Node::start_with(Role::Catalog, settings, pass_iceberg_on).await?).await
 }
 
-/// Takes over when it can, and serves until the term ends. Needs a multi-threaded runtime.
-pub async fn serve(node: Node) -> anyhow::Result<()> {
-    let metrics = Metrics::register(&node);
+/// From its first request on, since an Iceberg client can read no other kind of error.
+fn pass_iceberg_on(node: &Node) -> anyhow::Result<()> {
     // A lone catalog passes requests to itself, once it has taken over.
     let mut peers = node.settings().clone();
     if peers.catalogs.is_empty() {
         peers.catalogs.push(node.url().to_owned());
     }
     node.stand_by(rebundle_iceberg::standby_routes(Catalogs::new(&peers)?));
+    Ok(())
+}
+
+/// Takes over when it can, and serves until the term ends. Needs a multi-threaded runtime.
+pub async fn serve(node: Node) -> anyhow::Result<()> {
+    let metrics = Metrics::register(&node);
     let state = node.take_over().await?;
     let exposed = spares::exposed(&node, &state).await.map_err(|error| state.explain(error))?;
     state.migrate(records::MIGRATIONS).await.map_err(|error| state.explain(error))?;
@@ -73,7 +80,8 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);
     let recent = Arc::new(Recent::new(state.clone()));
-    let recovered = Driver::recover(&node, &state, &recent, &bucket, &metrics, &warehouse).await;
+    let lookups = Arc::new(Lookups::new(Arc::new(node.store().clone())));
+    let recovered = Driver::recover(&node, &state, &recent, &lookups, &metrics, &warehouse).await;
     let (driver, inbox) = recovered.map_err(|error| state.explain(error))?;
     let shared = Shared {
         node: node.clone(),
@@ -81,6 +89,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         recent,
         inbox,
         bucket,
+        lookups,
         metrics,
         warehouse: warehouse.clone(),
         imports: Arc::new(FairSemaphore::new("imports", IMPORTS_AT_ONCE.0, IMPORTS_AT_ONCE.1)),
@@ -128,6 +137,7 @@ struct Shared {
     recent: Arc<Recent>,
     inbox: Inbox,
     bucket: Arc<Bucket>,
+    lookups: Arc<Lookups>,
     metrics: Metrics,
     warehouse: Warehouse,
     imports: Arc<FairSemaphore>,

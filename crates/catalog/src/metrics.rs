@@ -62,7 +62,9 @@ impl Metrics {
                     Outcome::Committed { .. } => "committed",
                     Outcome::Superseded { .. } => "superseded",
                     Outcome::Abandoned => "abandoned",
-                    Outcome::Failed { reason } | Outcome::Conflicted { reason } => {
+                    Outcome::Failed { reason }
+                    | Outcome::Unverified { reason }
+                    | Outcome::Conflicted { reason } => {
                         warn!(run = %job.run, %job, reason, "a job failed");
                         "failed"
                     }

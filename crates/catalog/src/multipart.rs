@@ -47,9 +47,16 @@ impl Page {
     }
 }
 
-/// Gives no prefix, since MinIO takes one for a whole key and would find nothing.
-pub async fn list(http: &reqwest::Client, store: &AmazonS3, after: Option<Upload>) -> Result<Page> {
+/// The uploads of one `key`, or of all. Of all, MinIO lists only those begun through the node that
+/// answers, and it takes no shorter prefix than a whole key.
+pub async fn list(
+    http: &reqwest::Client,
+    store: &AmazonS3,
+    key: Option<&str>,
+    after: Option<Upload>,
+) -> Result<Page> {
     let mut query = vec![("uploads", String::new())];
+    query.extend(key.map(|key| ("prefix", key.to_owned())));
     if let Some(Upload { key, upload_id }) = after {
         query.extend([("key-marker", key), ("upload-id-marker", upload_id)]);
     }

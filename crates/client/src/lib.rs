@@ -38,6 +38,8 @@ use service::{Effect, Node, Request, Service};
 
 /// Extra time for a request that resolves a function's dependencies, or walks the store.
 const SLOW: Duration = Duration::from_secs(15 * 60);
+/// For a request that has the catalog read a whole table. One that falls silent is not waited for.
+const READING: Duration = Duration::from_hours(7 * 24);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -248,7 +250,7 @@ impl Client {
 
     pub async fn publish(&self, table: &TableName, publish: &Publish) -> Result<TableSummary> {
         let path = self.as_of_now(Collection::Tables, &format!("tables/{table}/publish")).await?;
-        self.catalog(Request::new(Method::POST, path, Effect::Once).json(publish).taking(SLOW))
+        self.catalog(Request::new(Method::POST, path, Effect::Once).json(publish).taking(READING))
             .await
     }
 

@@ -18,6 +18,9 @@ use crate::schema::Shape;
 pub const RUN: &str = "rebundle.run";
 /// The property that says how far the catalog's state had come when the document was written.
 const STATE: &str = "rebundle.state";
+/// The property that holds the checksum of the document's text, taken while it held [`BLANK`].
+const CHECKSUM: &str = "rebundle.checksum";
+const BLANK: &str = "0000000000000000";
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -73,6 +76,15 @@ pub fn snapshot_id(table: TableId, version: TableVersion) -> i64 {
     (random % (1 << 52) + version.0).cast_signed()
 }
 
+pub fn checksum(bytes: &[u8]) -> String {
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(bytes))
+}
+
+fn with_checksum(text: &str, old: &str, new: &str) -> String {
+    let [old, new] = [old, new].map(|sum| format!(r#""{CHECKSUM}":"{sum}""#));
+    text.replacen(&old, &new, 1)
+}
+
 impl Document {
     pub fn new(
         table: &Table,
@@ -123,6 +135,23 @@ impl Document {
         let mark = serde_json::to_string(&state.mark()).expect("a mark has a JSON form");
         self.properties.insert(STATE.into(), mark);
         self
+    }
+
+    /// The text to store.
+    pub fn seal(&mut self) -> serde_json::Result<String> {
+        self.properties.insert(CHECKSUM.into(), BLANK.into());
+        let text = serde_json::to_string(self)?;
+        let sum = checksum(text.as_bytes());
+        self.properties.insert(CHECKSUM.into(), sum.clone());
+        Ok(with_checksum(&text, BLANK, &sum))
+    }
+
+    /// None if it is damaged. Releases before 0.3.0 gave it no checksum.
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let text = str::from_utf8(bytes).ok()?;
+        let document: Self = serde_json::from_str(text).ok()?;
+        let is_right = |sum: &String| checksum(with_checksum(text, sum, BLANK).as_bytes()) == *sum;
+        document.properties.get(CHECKSUM).is_none_or(is_right).then_some(document)
     }
 
     /// If not, it may show commits that a restore of the state has undone. Their versions are

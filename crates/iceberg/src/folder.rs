@@ -2,7 +2,8 @@
 //!
 //! Each generation is one `v<N>.metadata.json`, created only if absent, so two catalog processes
 //! never fork the history. `version-hint.text` names the newest and never goes back. Manifests and
-//! lists are written once, under names that start with the generation that brought them.
+//! lists are written once, under names that start with the generation that brought them and end with
+//! their checksum. A document holds its own.
 //!
 //! The hint moves only to a generation that the store has acknowledged, so no other is served. It is
 //! the one thing that is overwritten, and a listing rebuilds it if that destroys it.
@@ -20,14 +21,14 @@ use iceberg::spec::{Manifest, ManifestFile};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, PutMode, UpdateVersion};
 use rebundle_catalog_core::Result;
+use rebundle_model::layout::VERSION_HINT as HINT;
 use rebundle_model::{TableId, UnixMillis, layout};
 use rebundle_s3::Creation;
 use uuid::Uuid;
 
-use crate::document::{Document, Snapshot};
+use crate::document::{Document, Snapshot, checksum};
 use crate::{failed, manifests};
 
-const HINT: &str = "version-hint.text";
 /// For a write whose reply is lost, or that loses a race.
 const TRIES: usize = 8;
 const LISTS_READ_AT_ONCE: usize = 16;
@@ -94,7 +95,8 @@ impl Folder {
         what: &str,
         body: Bytes,
     ) -> Result<String> {
-        let name = |_| format!("{}-{what}-{}.avro", generation.0, Uuid::new_v4().simple());
+        let sum = checksum(&body);
+        let name = |_| format!("{}-{what}-{}_{sum}.avro", generation.0, Uuid::new_v4().simple());
         let paths = (0..).map(|n: u32| self.path(&name(n)));
         let stored = rebundle_s3::create_anew(&*self.store, paths, body.into()).await;
         Ok(format!("{}{}", self.bucket_url, stored.map_err(failed)?.0))
@@ -124,8 +126,12 @@ impl Folder {
     }
 
     /// None if another process has written this generation first, or a later one since.
-    pub async fn append(&self, mut next: Generation, document: Document) -> Result<Option<Stored>> {
-        let body = Bytes::from(serde_json::to_vec(&document).map_err(failed)?);
+    pub async fn append(
+        &self,
+        mut next: Generation,
+        mut document: Document,
+    ) -> Result<Option<Stored>> {
+        let body = Bytes::from(document.seal().map_err(failed)?);
         for _ in 0..TRIES {
             let name = next.document_name();
             let path = self.path(&name);
@@ -144,7 +150,7 @@ impl Folder {
 
     /// None if the snapshot's list is missing or damaged.
     pub async fn manifests(&self, snapshot: &Snapshot) -> Result<Option<Vec<ManifestFile>>> {
-        let list = self.get(name_in(&snapshot.manifest_list)).await?;
+        let list = self.avro(&snapshot.manifest_list).await?;
         Ok(list.and_then(|bytes| manifests::parse_list(&bytes).ok()))
     }
 
@@ -155,7 +161,7 @@ impl Folder {
             let Some(mut manifests) = self.manifests(snapshot).await? else { return Ok(false) };
             manifests.retain(|it| read.insert(it.manifest_path.clone()));
             let is_sound = |listed: ManifestFile| async move {
-                let bytes = self.get(name_in(&listed.manifest_path)).await?;
+                let bytes = self.avro(&listed.manifest_path).await?;
                 let bytes = bytes.filter(|it| it.len() as i64 == listed.manifest_length);
                 let parse = move || bytes.is_some_and(|it| Manifest::parse_avro(&it).is_ok());
                 tokio::task::spawn_blocking(parse).await.map_err(failed)
@@ -217,7 +223,7 @@ impl Folder {
     async fn document(&self, generation: Generation) -> Result<Option<Stored>> {
         let name = generation.document_name();
         let document = self.get(&name).await?;
-        let document = document.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let document = document.and_then(|bytes| Document::parse(&bytes));
         Ok(document.map(|document| Stored { url: self.url(&name), document }))
     }
 
@@ -257,6 +263,13 @@ impl Folder {
             }
         }
         Err(failed(format!("the store keeps refusing to replace {HINT}")))
+    }
+
+    /// None if it is missing or fails its checksum. Releases before 0.3.0 gave it none.
+    async fn avro(&self, url: &str) -> Result<Option<Bytes>> {
+        let name = name_in(url);
+        let sum = name.trim_end_matches(".avro").split_once('_').map(|(_, sum)| sum);
+        Ok(self.get(name).await?.filter(|bytes| sum.is_none_or(|sum| checksum(bytes) == sum)))
     }
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>> {

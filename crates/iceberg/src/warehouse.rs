@@ -13,7 +13,7 @@ use rebundle_model::api::tables::IcebergLocation;
 use rebundle_model::{Problem, TableId};
 use tokio::sync::{Notify, Semaphore};
 
-use crate::folder::{Folder, Newest, Stored};
+use crate::folder::{Folder, Generation, Newest, Stored};
 use crate::history::{History, Need};
 use crate::{Moment, Source, failed};
 
@@ -137,15 +137,26 @@ impl Warehouse {
 
     /// Reads all of a target's metadata. If some is lost or damaged, writes it anew and says so.
     pub async fn mend(&self, table: TableId) -> Result<bool> {
-        let Some(history) = history_of(&self.moment().await?, table).await? else {
+        let history = history_of(&self.moment().await?, table).await?;
+        let Some(history) = history.filter(|history| history.table.version.0 > 0) else {
             return Ok(false);
         };
-        let folder = self.folder(table);
-        let Some(Stored { document, .. }) = folder.newest().await?.stored else { return Ok(false) };
-        if folder.is_whole(&document).await? {
+        let (folder, turn) = (self.folder(table), self.turn(table).await);
+        let Newest { generation, stored, is_published } = folder.newest().await?;
+        drop(turn);
+        if let Some(Stored { document, .. }) = stored.filter(|_| is_published)
+            && folder.is_whole(&document).await?
+        {
             return Ok(false);
         }
-        self.write(history, Need::EveryCommit, Reuse::Nothing).await.map(|_| true)
+        // A table has none until its first run finishes, or someone reads it.
+        let was_due =
+            generation > Generation::default() || !history.is_told_by(None, Need::FinishedRuns);
+        self.write(history, Need::EveryCommit, Reuse::Nothing).await.map(|_| was_due)
+    }
+
+    async fn turn(&self, table: TableId) -> tokio::sync::MutexGuard<'_, ()> {
+        self.0.writers[(table.0.as_u128() % WRITERS as u128) as usize].lock().await
     }
 
     pub(crate) async fn moment(&self) -> Result<Moment> {
@@ -184,7 +195,7 @@ impl Warehouse {
         let is_large = totals.bundles > SMALL_TABLE_BUNDLES;
         let can_wait = need == Need::FinishedRuns && is_large;
         let _large = if can_wait { Some(self.0.large_writer.lock().await) } else { None };
-        let _turn = self.0.writers[(table.0.as_u128() % WRITERS as u128) as usize].lock().await;
+        let _turn = self.turn(table).await;
         let files = totals.files.max(totals.bundles).min(FILES_AT_ONCE.into()) as u32;
         let _room = if is_large { Some(self.0.files.acquire_many(files).await) } else { None };
         // Only a deposed catalog's last write can come between, so this goes round at most twice.

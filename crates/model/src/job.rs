@@ -101,12 +101,23 @@ pub enum Outcome {
     Failed {
         reason: String,
     },
+    /// The store refused to show the catalog a file. The next generation may be sent, but would
+    /// fare no better until someone has seen to that.
+    Unverified {
+        reason: String,
+    },
     /// The bundle cannot be given the right rows, and was left alone. No generation follows.
     Conflicted {
         reason: String,
     },
     /// The run was closed first.
     Abandoned,
+}
+
+impl Outcome {
+    pub fn allows_successor(&self) -> bool {
+        matches!(self, Self::Failed { .. } | Self::Unverified { .. })
+    }
 }
 
 /// The generations that a bundle may use in one run.

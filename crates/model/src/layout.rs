@@ -46,6 +46,10 @@ pub fn attempt(table: TableId, attempt: &AttemptId) -> String {
     format!("{}/{}", job(table, &attempt.job), attempt.task)
 }
 
+/// Ends the key of an empty object, which says that a multipart upload of the rest of its key was
+/// begun. MinIO lists other nodes' unfinished uploads only to a caller who knows their key.
+pub const BEGUN: &str = ".begun";
+
 /// What an object in a table's location is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Place {
@@ -88,6 +92,9 @@ pub fn is_managed(key: &str) -> bool {
 pub fn metadata(table_id: TableId) -> String {
     format!("{}/metadata", table(table_id))
 }
+
+/// The object in [`metadata`] that names its newest version.
+pub const VERSION_HINT: &str = "version-hint.text";
 
 pub fn listings(table_id: TableId) -> String {
     format!("{}/listings", table(table_id))
@@ -151,6 +158,11 @@ pub struct UploadKey {
 }
 
 impl UploadKey {
+    /// Whether this is a key for a file with that XXH3-128.
+    pub fn is_for(&self, digest: u128) -> bool {
+        self.digest.0.wrapping_sub(digest) < UPLOAD_PLACES
+    }
+
     /// None for any key that the catalog would not have spelled just so.
     pub fn parse(key: &str) -> Option<Self> {
         let (namespace, rest) = key.strip_prefix(UPLOADS)?.split_once('/')?;

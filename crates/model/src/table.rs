@@ -61,8 +61,8 @@ pub struct Origin {
     /// An uploaded file's folder and name, which its key does not show.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
-    /// The CRC-32 of each column chunk, row group by row group, which readers check. Empty for a
-    /// file that the import did not read whole.
+    /// The CRC-32 of each column chunk, row group by row group, which readers check. Releases before
+    /// 0.3.0 recorded none. If an import gives none, the catalog reads the file for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub chunk_crcs: Vec<u32>,
     /// Imported under stored format 1, when nobody was asked what ClickHouse's columns hold.

@@ -69,6 +69,15 @@ struct Inner {
 impl Node {
     /// Starts serving as a standby, and returns once the stores have passed their checks.
     pub async fn start(role: Role, settings: Settings) -> anyhow::Result<Self> {
+        Self::start_with(role, settings, |_| Ok(())).await
+    }
+
+    /// Calls `prepare` before it answers any request.
+    pub async fn start_with(
+        role: Role,
+        settings: Settings,
+        prepare: impl FnOnce(&Self) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Self> {
         settings.validate()?;
         let store = rebundle_s3::connect(&settings.store).map_err(Halt)?;
         // A client of its own, so that state never shares a connection pool with table data.
@@ -100,6 +109,7 @@ impl Node {
             answers: Arc::default(),
             gateway: OnceLock::new(),
         }));
+        prepare(&node)?;
         let serving = listener.serve(node.router(), node.0.server.clone());
         let served = node.clone();
         tokio::spawn(async move {

@@ -38,7 +38,7 @@ pub(crate) async fn find(
             look(store, path.clone(), |hash| format!("{:016x}", hash.digest()) == checksum).await?
         }
         (None, Some(upload)) => {
-            let is_right = |hash: &Xxh3| hash.digest128() == upload.digest.0;
+            let is_right = |hash: &Xxh3| upload.is_for(hash.digest128());
             match look(store, path.clone(), is_right).await? {
                 None => look(store, layout::spare(path.as_ref()).into(), is_right).await?,
                 found => found,
@@ -60,7 +60,7 @@ async fn look(
     path: Path,
     is_right: impl Fn(&Xxh3) -> bool,
 ) -> Result<Option<Place>> {
-    let found = match store.get_opts(&path, GetOptions::new()).await {
+    let found = match crate::get(store, &path, GetOptions::new()).await {
         Err(Error::NotFound { .. }) => return Ok(None),
         found => found?,
     };

@@ -100,9 +100,9 @@ pub(crate) enum Verdict {
     /// The function kept failing, or its input could not be listed. The job is still open, so a
     /// resumed run tries it again.
     GaveUp(Box<Failure>),
-    /// The files that a rollback would put back were unsound. A resumed one looks again, in the
-    /// next generation.
-    Unrestored(Box<Failure>),
+    /// The files that a rollback would put back were unsound, or the store would not show a job's
+    /// files. A resumed run tries again, in the next generation.
+    Unswapped(Box<Failure>),
     /// The catalog will take no further generation.
     Refused(Box<Failure>),
 }
@@ -112,14 +112,14 @@ impl Verdict {
         match self {
             Self::Committed { .. } => BundleState::Committed,
             Self::Superseded => BundleState::Superseded,
-            Self::GaveUp(_) | Self::Unrestored(_) | Self::Refused(_) => BundleState::Failed,
+            Self::GaveUp(_) | Self::Unswapped(_) | Self::Refused(_) => BundleState::Failed,
         }
     }
 
     pub fn rows(&self) -> Option<u64> {
         match self {
             Self::Committed { rows, .. } => Some(*rows),
-            Self::Superseded | Self::GaveUp(_) | Self::Unrestored(_) | Self::Refused(_) => None,
+            Self::Superseded | Self::GaveUp(_) | Self::Unswapped(_) | Self::Refused(_) => None,
         }
     }
 
@@ -129,7 +129,7 @@ impl Verdict {
 
     pub fn failure(&self) -> Option<&Failure> {
         match self {
-            Self::GaveUp(failure) | Self::Unrestored(failure) | Self::Refused(failure) => {
+            Self::GaveUp(failure) | Self::Unswapped(failure) | Self::Refused(failure) => {
                 Some(failure)
             }
             Self::Committed { .. } | Self::Superseded => None,

@@ -4,6 +4,7 @@
 //! so that it uploads nothing in vain and can name files as the user knows them.
 
 pub mod blocks;
+pub mod checksums;
 pub mod columns;
 mod copies;
 mod coverage;

@@ -14,6 +14,7 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Coverage, Problem, ProblemKind};
 
+use crate::checksums::{self, Recorded};
 use crate::steps::{concurrently, scanning};
 use crate::stores::{footer, inputs, store_problem};
 use crate::{File, Survey, Version, blocks, columns, coverage, datasets, names};
@@ -54,7 +55,7 @@ fn place(file: &SourceFile) -> (&str, &str) {
 }
 
 /// Makes every check of a whole version, and reads with no more rights than `access` has. Returns
-/// the listing, unsure of the blocks that nothing vouches for.
+/// the listing, with new files' checksums, and unsure of the blocks that nothing vouches for.
 ///
 /// Files that `previous` lists just so are not read again, but for one in each bucket.
 pub async fn check_listing(
@@ -84,7 +85,13 @@ pub async fn check_listing(
     let earlier = (checked.iter().flat_map(|previous| &previous.listing.files))
         .filter(|file| uncovered_end(file.blocks, &coverage.blocks).is_none());
     let earlier: HashMap<_, _> = earlier.map(|file| (place(file), file)).collect();
-    let (kept, new): (Vec<_>, Vec<_>) = (inputs(access, listing.files.clone())?.into_iter())
+    let recorded = Recorded::of(previous);
+    let listed = listing.files.iter().map(|file| {
+        let mut listed = file.clone();
+        checksums::inherit(&mut listed, recorded.find(&file.bucket, &file.key, &file.etag));
+        listed
+    });
+    let (kept, new): (Vec<_>, Vec<_>) = (inputs(access, listed)?.into_iter())
         .partition(|input| earlier.get(&place(&input.file)) == Some(&&input.file));
 
     let buckets = new.iter().chain(&kept).unique_by(|input| &input.file.bucket).cloned().collect();
@@ -141,7 +148,10 @@ pub async fn check_listing(
             .intersection(&survey.coverage((&[], &before), columns, block_column).await?.known);
     }
     let coverage = coverage::carry(Coverage::new(coverage.blocks, known), &before);
-    Ok(Listing::new(&coverage, listing.files.clone()))
+    let mut checked: HashMap<_, _> =
+        files.iter().map(|it| (place(&it.input.file), &it.input.file)).collect();
+    let in_order = listing.files.iter().filter_map(|file| checked.remove(&place(file)).cloned());
+    Ok(Listing::new(&coverage, in_order.collect()))
 }
 
 /// The columns whose bytes are not read as they are stored.
@@ -176,7 +186,7 @@ async fn read_footer(
     input: Input,
     block_column: String,
 ) -> anyhow::Result<(File, Option<BlockRange>)> {
-    let file = File::kept(input);
+    let mut file = File::kept(input);
     let SourceFile { rows, etag, .. } = &file.input.file;
     if etag.is_empty() || etag.contains(['*', ',']) {
         return Err(untrue(&file, "is not listed with its ETag").into());
@@ -190,6 +200,7 @@ async fn read_footer(
     }
     blocks::check_column(footer.schema(), &block_column)
         .map_err(|problem| Problem { message: format!("{}: {problem}", file.name), ..problem })?;
+    checksums::record(&mut file.input, &footer).await?;
     Ok((File::examine(file.name, file.input, &footer).await?, footer.block_bounds(&block_column)))
 }
 

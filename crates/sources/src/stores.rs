@@ -3,6 +3,7 @@
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -10,13 +11,17 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStore};
 use rebundle_columnar::{Footer, Input};
-use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::job::DataFile;
 use rebundle_model::table::SourceFile;
+use rebundle_model::{Problem, ProblemKind};
 use rebundle_s3::{ErrorKind, Missing, Refusal};
 use tokio_util::io::ReaderStream;
 use xxhash_rust::xxh3::Xxh3;
+
+/// The client goes on trying each of these for half a minute.
+const READS_OF_A_LOST_FILE: u32 = 3;
+const PAUSE: Duration = Duration::from_secs(1);
 
 /// Pairs each file with a client for its bucket.
 pub fn inputs(
@@ -112,17 +117,56 @@ impl Content {
         etag: Option<&str>,
         mut sink: impl FnMut(&Bytes) -> std::io::Result<()>,
     ) -> anyhow::Result<Self> {
-        let options = GetOptions::new().with_if_match(etag);
-        let found = rebundle_s3::get(store, &Path::parse(key)?, options).await;
-        let found = found.map_err(store_problem)?;
-        let mut content = Self { etag: found.meta.e_tag.clone(), ..Self::default() };
-        let mut pieces = pieces(found);
-        while let Some(piece) = pieces.try_next().await.map_err(store_problem)? {
-            content.bytes += piece.len() as u64;
-            content.hash.update(&piece);
-            sink(&piece)?;
+        let (path, options) = (Path::parse(key)?, GetOptions::new().with_if_match(etag));
+        let mut found = rebundle_s3::get(store, &path, options).await.map_err(store_problem)?;
+        let (size, etag) = (found.meta.size, found.meta.e_tag.clone());
+        let mut content = Self { etag, ..Self::default() };
+        loop {
+            let (before, mut pieces) = (content.bytes, pieces(found));
+            loop {
+                match pieces.try_next().await {
+                    Ok(Some(piece)) => {
+                        content.bytes += piece.len() as u64;
+                        content.hash.update(&piece);
+                        sink(&piece)?;
+                    }
+                    Ok(None) => return Ok(content),
+                    // Every request that brought some bytes earns another.
+                    Err(_) if (before + 1..size).contains(&content.bytes) => break,
+                    Err(error) => return Err(store_problem(error).into()),
+                }
+            }
+            let rest = GetOptions::new().with_if_match(content.etag.clone());
+            let rest = rest.with_range(Some(content.bytes..size));
+            found = rebundle_s3::get(store, &path, rest).await.map_err(store_problem)?;
         }
-        Ok(content)
+    }
+
+    /// Reads a file that the store may show and yet have lost, which it reports as an outage. That
+    /// is a conflict if it gives the small object `witness` each time that it fails to give the file.
+    pub async fn read_beside(
+        store: &dyn ObjectStore,
+        key: &str,
+        etag: Option<&str>,
+        witness: &str,
+    ) -> anyhow::Result<Self> {
+        let is_outage = |problem: &Problem| problem.kind == ProblemKind::Unavailable;
+        let mut failures = 0;
+        loop {
+            let error = match Self::read(store, key, etag, |_| Ok(())).await {
+                Err(error) if error.downcast_ref().is_some_and(is_outage) => error,
+                outcome => return outcome,
+            };
+            if Self::read(store, witness, None, |_| Ok(())).await.is_err() {
+                return Err(error);
+            }
+            failures += 1;
+            if failures == READS_OF_A_LOST_FILE {
+                let message = format!("{key} cannot be read, though other files can: {error}");
+                return Err(Problem::conflict(message).into());
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
     }
 
     /// How this differs from what a job recorded, if it does.

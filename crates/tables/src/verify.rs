@@ -5,9 +5,9 @@ use std::sync::Arc;
 use object_store::ObjectStore;
 use rebundle_client::Client;
 use rebundle_columnar::Footer;
-use rebundle_model::api::tables::{Partition, TableContent};
+use rebundle_model::api::tables::{Partition, TableContent, TableFiles};
 use rebundle_model::job::DataFile;
-use rebundle_model::{JobId, Problem, ProblemKind, RunId, TableName};
+use rebundle_model::{JobId, Problem, ProblemKind, RunId, TableId, TableName, layout};
 use serde::Serialize;
 
 use crate::steps::{Progress, for_each_file};
@@ -39,7 +39,7 @@ pub async fn verify(
     progress: &dyn Progress,
 ) -> anyhow::Result<Verified> {
     let store: Arc<dyn ObjectStore> = Arc::new(rebundle_s3::connect(&client.connection().store)?);
-    let checked = partitions(client, table).await?;
+    let (id, checked) = partitions(client, table).await?;
     let files: Vec<_> = (checked.iter())
         .flat_map(|partition| partition.files.iter().map(|file| (&partition.job, file.clone())))
         .collect();
@@ -53,7 +53,7 @@ pub async fn verify(
     let damaged = for_each_file("verifying", files, progress, |(job, file)| {
         let (store, job) = (store.clone(), job.clone());
         async move {
-            Ok(fault(&store, &file).await?.map(|cause| Damage {
+            Ok(fault(&store, id, &file).await?.map(|cause| Damage {
                 first_block: job.bundle.first_block(),
                 made_by: job.run.clone(),
                 job,
@@ -70,7 +70,7 @@ pub async fn verify(
             let place = written.partition_point(|it| it.blocks.end <= damage.first_block);
             damage.made_by = written.get(place).map_or(&damage.job.run, |it| &it.run).clone();
         }
-        let current = partitions(client, table).await?;
+        let (_, current) = partitions(client, table).await?;
         verified.damaged.retain(|damage| {
             let place = current.binary_search_by_key(&damage.job.bundle, |held| held.job.bundle);
             // A rerun or a rollback can keep the file under a new job.
@@ -80,21 +80,31 @@ pub async fn verify(
     Ok(verified)
 }
 
-async fn partitions(client: &Client, table: &TableName) -> anyhow::Result<Vec<Partition>> {
-    match client.table_files(table).await?.content {
-        TableContent::Target(partitions) => Ok(partitions),
+async fn partitions(
+    client: &Client,
+    table: &TableName,
+) -> anyhow::Result<(TableId, Vec<Partition>)> {
+    let TableFiles { pin, content } = client.table_files(table).await?;
+    match content {
+        TableContent::Target(partitions) => Ok((pin.id, partitions)),
         TableContent::Imported(_) => {
             Err(Problem::invalid(format!("`{table}` is an imported source, which no job wrote"))
-                .hint("importing it again checks its files")
+                .hint("a run checks what it reads of a source, and importing again mends an upload")
                 .into())
         }
     }
 }
 
 /// What is wrong with a file. A store that does not answer is an error, not damage.
-async fn fault(store: &Arc<dyn ObjectStore>, file: &DataFile) -> anyhow::Result<Option<String>> {
+async fn fault(
+    store: &Arc<dyn ObjectStore>,
+    table: TableId,
+    file: &DataFile,
+) -> anyhow::Result<Option<String>> {
+    // The catalog has just made sure of it.
+    let witness = format!("{}/{}", layout::metadata(table), layout::VERSION_HINT);
     let check = async {
-        let content = Content::read(store, &file.key, None, |_| Ok(())).await?;
+        let content = Content::read_beside(store, &file.key, None, &witness).await?;
         if let Some(difference) = content.difference(file) {
             return Ok(Some(difference));
         }

@@ -220,7 +220,12 @@ async fn the_scheduler_gets_the_listing_of_a_large_import_and_of_a_target() {
         let summary = cluster.client.import(&id("logs"), &import, flags, revision).await.unwrap();
         assert_eq!((summary.pin.version.0, summary.rows), (1, 420_000));
     }
-    assert!(cluster.listing("logs").await == import.listing);
+    let mut listing = cluster.listing("logs").await;
+    for file in &mut listing.files {
+        let chunks = std::mem::take(&mut file.origin.chunk_crcs);
+        assert!(file.footer_crc.take().is_some() && chunks.len() == 1, "the catalog adds these");
+    }
+    assert!(listing == import.listing);
 
     cluster.write("fix", "swaps").await;
     let files = cluster.client.table_files(&id("swaps")).await.unwrap();

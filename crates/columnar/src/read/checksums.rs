@@ -33,5 +33,5 @@ pub(super) async fn crc_of(object: &Object, range: Range<u64>, piece: u64) -> Re
 }
 
 pub(super) fn damaged(key: &str) -> Error {
-    Error::corrupt(key, "a column fails the checksum that its import recorded; import it again")
+    Error::corrupt(key, "a column fails the checksum that its import recorded; import a sound copy")
 }

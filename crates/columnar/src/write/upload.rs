@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutPayload};
-use rebundle_model::Problem;
+use rebundle_model::{Problem, layout};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -223,7 +223,7 @@ impl Sender {
             }
             let multipart = match &mut self.multipart {
                 Some(multipart) => multipart,
-                empty => empty.insert(self.store.put_multipart(&path).await.map_err(failed)?),
+                empty => empty.insert(begin(&*self.store, &path).await.map_err(failed)?),
             };
             let (part, io) = (multipart.put_part(payload), &io);
             in_flight.push(async move {
@@ -236,6 +236,18 @@ impl Sender {
         self.multipart = None;
         Ok(stored.e_tag.map(|etag| Stored { path, etag }))
     }
+}
+
+/// Leaves a mark first, by which collection finds an upload that is never finished.
+async fn begin(
+    store: &dyn ObjectStore,
+    path: &Path,
+) -> object_store::Result<Box<dyn MultipartUpload>> {
+    if layout::job_of(path.as_ref()).is_some() {
+        let mark = Path::parse(format!("{path}{}", layout::BEGUN))?;
+        let _there_either_way = rebundle_s3::create(store, &mark, PutPayload::new()).await?;
+    }
+    store.put_multipart(path).await
 }
 
 /// `path`, and then others like it in the same folder.

@@ -218,3 +218,14 @@ async fn an_upload_that_is_dropped_or_loses_a_part_is_aborted() {
         assert!(store.head(&"file".into()).await.is_err());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_jobs_upload_in_parts_leaves_a_mark_for_collection() {
+    let (batch, store) = (hashes(400_000), Arc::new(Watched::default()));
+    let key = "tables/00000000-0000-0000-0000-000000000001/0/data/r.0.0/1-1/0.parquet";
+    let options = write_options(&batch, 8 << 20);
+    let mut writer = FileWriter::new(store.clone(), key.into(), &options).unwrap();
+    writer.write(&batch).await.unwrap();
+    writer.finish().await.unwrap();
+    store.head(&format!("{key}{}", rebundle_model::layout::BEGUN).into()).await.unwrap();
+}

@@ -1,5 +1,9 @@
 //! Commands that would make use of a file which the store has lost or changed.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
@@ -8,10 +12,11 @@ use rebundle_model::api::runs::RunStatus;
 use rebundle_model::api::tables::TableDetail;
 use rebundle_model::layout;
 use rebundle_node::Settings;
-use rebundle_testkit::{Cluster, Deployment, Layout, Shell, numbers};
+use rebundle_testkit::{Cluster, Deployment, Layout, Shell, numbers, write_parquet};
 use reqwest::Method;
 
 use crate::reading::file_of;
+use crate::unchanged::{rot, rot_at};
 
 const NODES: [&str; 3] = ["catalog-1", "scheduler-1", "worker-1"];
 
@@ -23,10 +28,14 @@ fn with_functions(shell: &Shell) {
 
 /// Nothing is retained, but only `gc` collects.
 fn forgetful() -> Deployment {
+    retaining(Duration::ZERO)
+}
+
+fn retaining(retention: Duration) -> Deployment {
     let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
     let cluster = Deployment::start(Shell::default(), layout, |settings| {
-        settings.catalog.retention = std::time::Duration::ZERO;
-        settings.catalog.gc_interval = std::time::Duration::from_hours(24);
+        settings.catalog.retention = retention;
+        settings.catalog.gc_interval = Duration::from_hours(24);
     });
     with_functions(&cluster);
     cluster
@@ -243,7 +252,8 @@ fn verify_has_lost_or_damaged_iceberg_metadata_written_anew() {
     cluster.ok("run double.sql --into t");
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
     let mends = || cluster.json::<serde_json::Value>("verify t")["metadata_mended"] == true;
-    for (kind, is_lost) in [("-m0-", true), ("-m0-", false), ("-list-", true)] {
+    let kinds = ["-m0-", "-list-", ".metadata.json", "version-hint", "/metadata/"];
+    for (kind, is_lost) in kinds.into_iter().flat_map(|kind| [(kind, true), (kind, false)]) {
         cluster.ok("table t");
         for key in cluster.objects("tables").into_iter().filter(|key| key.contains(kind)) {
             match is_lost {
@@ -252,5 +262,80 @@ fn verify_has_lost_or_damaged_iceberg_metadata_written_anew() {
             }
         }
         assert_eq!([mends(), mends()], [true, false], "{kind}");
+    }
+    // These still parse.
+    for (kind, text) in [("-m0-", &b".parquet"[..]), (".metadata.json", b"block_number")] {
+        for key in cluster.objects("tables").into_iter().filter(|key| key.contains(kind)) {
+            let key = key.into();
+            let bytes = cluster.block_on(async { store.get(&key).await?.bytes().await });
+            let mut bytes = bytes.unwrap().to_vec();
+            if let Some(at) = bytes.windows(text.len()).rposition(|it| it == text) {
+                bytes[at + 1] ^= 1;
+                cluster.block_on(store.put(&key, bytes.into())).unwrap();
+            }
+        }
+        assert_eq!([mends(), mends()], [true, false], "{kind}");
+    }
+}
+
+#[test]
+fn a_file_that_was_damaged_on_the_stores_disk_is_neither_put_back_nor_published() {
+    let cluster = Cluster::start("");
+    with_functions(&cluster);
+    cluster.ok("run first.sql --into t --id first");
+    rot(&cluster, "first.1000.0");
+    cluster.ok("run second.sql --into live");
+    cluster.run("publish t --as live").exits(2).says("has changed").says("rebundle verify t");
+    assert_eq!(cluster.numbers("live"), numbers(0..3, |n| n * 2));
+
+    cluster.ok("run second.sql --into t --id second");
+    cluster.run("rollback second").exits(1).says("2 committed, 1 failed").says("has changed");
+    cluster.ok("verify t");
+}
+
+#[test]
+fn damage_to_a_file_that_was_imported_in_place_fails_its_bundle_until_it_is_mended() {
+    let cluster = Cluster::start("");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let column = |value: i64| Arc::new(Int64Array::from(vec![value, value + 1])) as ArrayRef;
+    let rows = [("block_number", column(0)), ("n", column(0x0102_0304_0506))];
+    write_parquet(&cluster.path("file"), &RecordBatch::try_from_iter(rows).unwrap());
+    let (key, sound) = ("in/0_to_999.parquet".into(), std::fs::read(cluster.path("file")).unwrap());
+    cluster.block_on(store.put(&key, sound.clone().into())).unwrap();
+    cluster.ok("import numbers s3://rebundle/in/");
+    rot_at(&cluster, &key, |bytes| {
+        bytes.windows(6).position(|it| it == [6, 5, 4, 3, 2, 1]).unwrap() + 3
+    });
+
+    cluster.ok("import numbers s3://rebundle/in/");
+    cluster.write("f.sql", "select block_number, n from numbers");
+    let ran = cluster.run("run f.sql --into t").says("fails the checksum");
+    assert!(!ran.stdout.contains("1 committed"));
+    cluster.run("export numbers out").exits(2).says("is damaged");
+
+    cluster.block_on(store.put(&key, sound.into())).unwrap();
+    cluster.ok("run f.sql --into t");
+    assert_eq!(cluster.numbers("t"), [(0, 0x0102_0304_0506), (1, 0x0102_0304_0507)]);
+}
+
+#[test]
+fn a_restored_state_keeps_the_files_that_the_newer_one_committed_under_its_own_jobs() {
+    let cluster = retaining(Duration::from_hours(24));
+    cluster.node("worker-1").kill();
+    cluster.ok("run first.sql --into t --id r --detach");
+    let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
+    let mut committed = Vec::new();
+    forget(&cluster, || {
+        cluster.node("worker-1").start();
+        cluster.ok("wait r");
+        let files = cluster.block_on(cluster.client().table_files(&"t".parse().unwrap()));
+        committed = files.unwrap().content.source_files("");
+    });
+
+    cluster.ok("wait r");
+    cluster.ok("gc");
+    assert_eq!(committed.len(), 3);
+    for file in committed {
+        cluster.block_on(store.head(&file.key.into())).unwrap();
     }
 }

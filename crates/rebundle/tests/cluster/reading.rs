@@ -157,6 +157,7 @@ fn files_that_were_restored_under_other_etags_are_sound() {
     }
     cluster.ok("verify t");
     cluster.ok("query 'select sum(n) from t'");
+    assert_eq!(cluster.numbers("numbers"), numbers(0..5, |n| n));
     cluster.write("copy.sql", "select block_number, n from t");
     cluster.ok("run copy.sql --into copy");
     assert_eq!(cluster.numbers("copy"), numbers(0..5, |n| n * 2));

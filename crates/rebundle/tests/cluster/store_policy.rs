@@ -3,6 +3,7 @@
 mod aws_roles;
 mod cut_off;
 mod integrity;
+mod lookups;
 
 use std::time::{Duration, Instant};
 

@@ -100,15 +100,18 @@ fn find(folder: &Path, text: &[u8]) -> Option<PathBuf> {
     })
 }
 
-/// Flips a bit of a job's file on the store's disk, which changes neither its size nor its ETag.
-fn rot(cluster: &Cluster, job: &str) {
+pub fn rot(cluster: &Cluster, job: &str) {
+    rot_at(cluster, &file_of(cluster, job), |_| 50);
+}
+
+/// Flips a bit of a file on the store's disk, which changes neither its size nor its ETag.
+pub fn rot_at(cluster: &Cluster, file: &object_store::path::Path, place: fn(&[u8]) -> usize) {
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
-    let file = file_of(cluster, job);
-    let bytes = cluster.block_on(async { store.get(&file).await?.bytes().await }).unwrap();
-    let on_disk = find(&cluster.path(""), &bytes).unwrap();
+    let bytes = cluster.block_on(async { store.get(file).await?.bytes().await }).unwrap();
+    let on_disk = find(&cluster.path("cluster/store"), &bytes).unwrap();
     let mut stored = fs::read(&on_disk).unwrap();
     let at = stored.windows(bytes.len()).position(|it| it == bytes).unwrap();
-    stored[at + 50] ^= 1;
+    stored[at + place(&bytes)] ^= 1;
     fs::write(on_disk, stored).unwrap();
 }
 

@@ -156,7 +156,9 @@ impl Scheduler {
                 self.out.count(Rare::Superseded);
                 self.record_verdict(id, Verdict::Superseded);
             }
-            Outcome::Failed { reason } if id.generation + 1 >= MAX_GENERATIONS => {
+            Outcome::Failed { reason } | Outcome::Unverified { reason }
+                if id.generation + 1 >= MAX_GENERATIONS =>
+            {
                 self.out.count(Rare::GenerationsUsedUp);
                 let cause = "the catalog refused the bundle's files";
                 let detail = format!(
@@ -168,9 +170,13 @@ impl Scheduler {
             // A rollback cannot make its files again, so another generation now would fail alike.
             Outcome::Failed { reason } if run.function().is_none() => {
                 let cause = "the files to put back are missing or damaged, so the newer rows stay";
-                self.record_verdict(id, Verdict::Unrestored(failure(cause, Some(reason))));
+                self.record_verdict(id, Verdict::Unswapped(failure(cause, Some(reason))));
             }
             Outcome::Failed { reason: _ } => self.start_next_generation(id),
+            Outcome::Unverified { reason } => {
+                let cause = "the store refuses to show the catalog the bundle's files";
+                self.record_verdict(id, Verdict::Unswapped(failure(cause, Some(reason))));
+            }
             Outcome::Conflicted { reason } => {
                 self.record_verdict(id, Verdict::Refused(failure(&reason, None)));
             }

@@ -89,7 +89,7 @@ impl Scheduler {
         run.phase = Phase::Ending;
         // Resuming would only make the same rows again.
         let shrinks = matches!(run.header.stop, Some(Stop::Shrinks { .. }));
-        let can_try = |it: &Verdict| matches!(it, Verdict::GaveUp(_) | Verdict::Unrestored(_));
+        let can_try = |it: &Verdict| matches!(it, Verdict::GaveUp(_) | Verdict::Unswapped(_));
         let is_spent =
             run.unsealed() == 0 && !run.jobs.values().filter_map(Job::verdict).any(can_try);
         run.header.closing = is_spent || shrinks;
@@ -200,7 +200,7 @@ impl Scheduler {
         for (bundle, job) in &mut jobs {
             match &mut job.stage {
                 Stage::Settled(Verdict::GaveUp(_)) => job.stage = Stage::default(),
-                Stage::Settled(Verdict::Unrestored(_)) => *job = job.successor(Working::default()),
+                Stage::Settled(Verdict::Unswapped(_)) => *job = job.successor(Working::default()),
                 Stage::Working(working) if working.failures > 0 => working.failures = 0,
                 Stage::Working(_) | Stage::Settled(_) => continue,
                 Stage::Sealed(_) => panic!("{id} ended with an unsettled job"),

@@ -92,7 +92,7 @@ impl From<&Job> for JobRecord {
                 }
                 Verdict::Superseded => VerdictRecord::Superseded,
                 Verdict::GaveUp(why) => VerdictRecord::GaveUp(why.as_ref().into()),
-                Verdict::Unrestored(why) => VerdictRecord::Unrestored(why.as_ref().into()),
+                Verdict::Unswapped(why) => VerdictRecord::Unrestored(why.as_ref().into()),
                 Verdict::Refused(why) => VerdictRecord::Refused(why.as_ref().into()),
             }),
         };
@@ -124,7 +124,7 @@ impl From<JobRecord> for Job {
                 }
                 VerdictRecord::Superseded => Verdict::Superseded,
                 VerdictRecord::GaveUp(why) => Verdict::GaveUp(Box::new(why.into())),
-                VerdictRecord::Unrestored(why) => Verdict::Unrestored(Box::new(why.into())),
+                VerdictRecord::Unrestored(why) => Verdict::Unswapped(Box::new(why.into())),
                 VerdictRecord::Refused(why) => Verdict::Refused(Box::new(why.into())),
             }),
         };

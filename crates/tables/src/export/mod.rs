@@ -12,9 +12,11 @@ use rebundle_client::Client;
 use rebundle_columnar::{Input, target_schema};
 use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::job::DataFile;
+use rebundle_model::layout::UploadKey;
 use rebundle_model::schema::Columns;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BlockSet, Coverage, Problem, ProblemKind, TableName};
+use rebundle_sources::checksums;
 use serde::Serialize;
 
 use self::staging::Staging;
@@ -143,13 +145,24 @@ fn stands_for(rows: BlockRange, coverage: &Coverage, empty: &BlockSet) -> Option
 }
 
 async fn copy(input: Input, record: Option<DataFile>, mut copy: File) -> anyhow::Result<()> {
-    let Input { store, file } = input;
-    let write = |piece: &bytes::Bytes| copy.write_all(piece);
+    let Input { store, file } = &input;
+    let content = Content::read(store, &file.key, None, |piece| copy.write_all(piece)).await?;
     // A checksum proves more than an ETag does, and outlasts a restore of the bucket.
-    let etag = record.is_none().then_some(&*file.etag);
-    let content = Content::read(&store, &file.key, etag, write).await?;
-    match record.and_then(|record| content.difference(&record)) {
-        Some(difference) => Err(Problem::conflict(difference).into()),
-        None => Ok(()),
-    }
+    let difference = match record {
+        Some(record) => content.difference(&record),
+        None if UploadKey::parse(&file.key)
+            .is_some_and(|it| it.is_for(content.hash.digest128())) =>
+        {
+            None
+        }
+        None if content
+            .etag
+            .iter()
+            .any(|it| it.trim_matches('"') != file.etag.trim_matches('"')) =>
+        {
+            Some(format!("{} has changed", file.key))
+        }
+        None => (!checksums::hold(&input).await?).then(|| format!("{} is damaged", file.key)),
+    };
+    difference.map_or(Ok(()), |difference| Err(Problem::conflict(difference).into()))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_columnar::Input;
-use rebundle_model::layout::{UPLOAD_PLACES, UploadKey};
+use rebundle_model::layout::UploadKey;
 use rebundle_model::{Problem, ProblemKind};
 
 use super::find::Found;
@@ -26,7 +26,7 @@ pub async fn only_new(
         !in_place.contains(&(bucket.as_deref(), meta.location.as_ref(), meta.e_tag.as_deref()))
     });
     let uploads = listed.iter().filter_map(|input| {
-        Some((input.file.bytes, (UploadKey::parse(&input.file.key)?.digest, input.clone())))
+        Some((input.file.bytes, (UploadKey::parse(&input.file.key)?, input.clone())))
     });
     let uploads_by_size = Arc::new(uploads.into_group_map());
     let new = for_each_file("hashing", found, progress, |file| {
@@ -39,7 +39,7 @@ pub async fn only_new(
                 return Ok(Some((file, place)));
             };
             let digest = Content::read(store, key, etag, |_| Ok(())).await?.hash.digest128();
-            match uploads.iter().find(|(it, _)| it.0.wrapping_sub(digest) < UPLOAD_PLACES) {
+            match uploads.iter().find(|(it, _)| it.is_for(digest)) {
                 Some((_, upload)) if is_intact(upload, digest).await? => Ok(None),
                 Some((_, it)) => {
                     Ok(Some((file, Some((it.file.bucket.clone(), it.file.key.clone())))))

@@ -3,13 +3,18 @@
 use rebundle_columnar::{Footer, Input};
 use rebundle_model::table::{Origin, SourceFile};
 use rebundle_model::{BlockRange, Problem};
-use rebundle_sources::{File, Survey, blocks, names};
+use rebundle_sources::{File, Survey, blocks, checksums, names};
 
 use super::find::Found;
 use crate::stores::read_problem;
 
 /// Its blocks run from the lowest in the file to the highest. A local file has no bucket yet.
-pub async fn inspect(found: Found, block_column: String, survey: Survey) -> anyhow::Result<File> {
+pub async fn inspect(
+    found: Found,
+    recorded: Option<SourceFile>,
+    block_column: String,
+    survey: Survey,
+) -> anyhow::Result<File> {
     let Found { name, bucket, store, meta } = found;
     let (key, etag) = (meta.location.to_string(), meta.e_tag.unwrap_or_default());
     // Errors name a file by its key, which for a local file is not how the user knows it.
@@ -37,19 +42,17 @@ pub async fn inspect(found: Found, block_column: String, survey: Survey) -> anyh
         origin: Origin::default(),
     };
     let mut input = Input { store, file };
+    checksums::inherit(&mut input.file, recorded.as_ref());
     // A link may be named for its blocks, or the file that it leads to.
     let path =
         if names::parse(&name).is_none() && names::parse(&key).is_some() { &key } else { &name };
-    // A local file is about to be read whole anyway, so damage inside it is found now.
+    // A local file is near, and its owner can still mend it, so all of it is decoded.
     let mut columns = rebundle_columnar::unify([(&*key, &**footer.schema())]).map_err(naming)?;
     columns.retain(|column| is_local || column.name == block_column);
     let bounds = footer.block_bounds(&block_column).filter(|_| !is_local);
     let held = survey.add(path, input.clone(), bounds, columns, &block_column).await;
     input.file.blocks = held.map_err(naming)?.unwrap_or(input.file.blocks);
-    if is_local {
-        let crcs = rebundle_columnar::chunk_crcs(&input, &footer).await.map_err(read_problem);
-        let (name, chunk_crcs) = (Some(path.clone()), crcs.map_err(naming)?);
-        input.file.origin = Origin { name, chunk_crcs, ..Origin::default() };
-    }
+    input.file.origin.name = is_local.then(|| path.clone());
+    checksums::record(&mut input, &footer).await.map_err(naming)?;
     Ok(File::examine(path.clone(), input, &footer).await.map_err(naming)?)
 }

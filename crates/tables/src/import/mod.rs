@@ -20,6 +20,7 @@ use rebundle_model::{
     BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableName,
     list_ranges,
 };
+use rebundle_sources::checksums::Recorded;
 use rebundle_sources::{File, Survey, Version, columns, datasets, names};
 use serde::Serialize;
 
@@ -81,7 +82,14 @@ pub async fn import(
         (found, kept) = append::only_new(found, listed, progress).await?;
     }
     let (kept, survey) = (kept.into_iter().map(File::kept).collect_vec(), Survey::default());
-    let inspect = |found| inspect::inspect(found, block_column.clone(), survey.clone());
+    let recorded = Recorded::of(previous.as_ref());
+    let inspect = |found: find::Found| {
+        let (bucket, etag) = (found.bucket.as_deref(), found.meta.e_tag.as_deref());
+        let key = found.meta.location.as_ref();
+        let recorded = bucket.zip(etag).and_then(|(bucket, etag)| recorded.find(bucket, key, etag));
+        let recorded = recorded.cloned();
+        inspect::inspect(found, recorded, block_column.clone(), survey.clone())
+    };
     let files = for_each_file("inspecting", found, progress, inspect).await?;
     let (files, empty): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| it.input.file.rows > 0);
 

@@ -247,7 +247,11 @@ impl Oracle {
                 let due = match self.outcome(&job) {
                     Some(Outcome::Committed { .. }) => JobState::Committed,
                     Some(Outcome::Superseded { .. }) => JobState::Superseded,
-                    Some(Outcome::Failed { .. } | Outcome::Conflicted { .. }) => JobState::Failed,
+                    Some(
+                        Outcome::Failed { .. }
+                        | Outcome::Unverified { .. }
+                        | Outcome::Conflicted { .. },
+                    ) => JobState::Failed,
                     Some(Outcome::Abandoned) | None => JobState::Abandoned,
                 };
                 let found = read::job(catalog, &job).map(|status| status.state);

@@ -84,7 +84,10 @@ impl Oracle {
                     && self.was_sent_before(&id.run, other)
             }
             Outcome::Superseded { by } => by == other && self.was_sent_before(other, &id.run),
-            Outcome::Failed { .. } | Outcome::Conflicted { .. } | Outcome::Abandoned => false,
+            Outcome::Failed { .. }
+            | Outcome::Unverified { .. }
+            | Outcome::Conflicted { .. }
+            | Outcome::Abandoned => false,
         };
         ensure!(
             !is_overwritten,

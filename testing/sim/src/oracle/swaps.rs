@@ -319,7 +319,7 @@ impl Oracle {
                 );
                 self.coverage.hit(Seen::RestoreFailed);
             }
-            (Outcome::Failed { .. } | Outcome::Abandoned, _) => {
+            (Outcome::Failed { .. } | Outcome::Unverified { .. } | Outcome::Abandoned, _) => {
                 ensure!(false, Promise::Rule4, "{id} cannot have come to {job:?}");
             }
         }

@@ -1,0 +1,97 @@
+//! What the catalog, `verify` and `gc` make of a store that hides, denies or withholds a file.
+
+use object_store::ObjectStoreExt;
+use object_store::multipart::MultipartStore;
+use object_store::path::Path;
+use rebundle_model::layout;
+use rebundle_testkit::{Condition, USERS, eventually, numbers};
+use serde_json::Value;
+
+use super::cut_off::{keys, link, store};
+use super::start;
+
+/// A failure that the store's client does not go on trying for half a minute.
+const FAILS: (&str, &str) = ("410 Gone", "InternalError");
+
+#[test]
+fn a_lookup_that_stays_refused_fails_its_bundle_and_the_run_can_be_resumed() {
+    let cluster = start();
+    let proxy = &link(&cluster, "catalog-1").proxy;
+    proxy.set(Condition::Refuses(("HEAD", "/r.1000."), ("403 Forbidden", "AccessDenied")));
+    cluster.run("run f.sql --into t --id r").exits(1).says("2 committed, 1 failed").says("403");
+    proxy.set(Condition::Healthy);
+    cluster.ok("resume r");
+    cluster.ok("wait r");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn a_file_that_is_denied_but_listed_fails_no_rollback_and_no_publish() {
+    let cluster = start();
+    cluster.write("g.sql", "select block_number, n * 2 as n from numbers");
+    for line in
+        ["f.sql --into t --id old", "g.sql --into t --id bad", "g.sql --into next --id old2"]
+    {
+        cluster.ok(&format!("run {line}"));
+    }
+    let proxy = &link(&cluster, "catalog-1").proxy;
+    proxy.set(Condition::Refuses(("HEAD", "/data/old"), ("404 Not Found", "NoSuchKey")));
+    let commands = ["rollback bad", "publish next --as live"].map(|line| cluster.spawn(line));
+    // Six files, each twice a second, for longer than the catalog once took to give one up.
+    eventually("the files are denied", || (proxy.spoiled() > 96).then_some(()).ok_or("too few"));
+    proxy.set(Condition::Healthy);
+    commands.into_iter().for_each(|command| drop(command.finish().exits(0)));
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+    assert_eq!(cluster.numbers("live"), numbers(0..3, |n| n * 2));
+}
+
+#[test]
+fn verify_names_a_file_that_cannot_be_read_but_blames_no_file_for_an_outage() {
+    let cluster = start();
+    cluster.ok("run f.sql --into t --id r");
+    let proxy = &link(&cluster, USERS).proxy;
+    proxy.set(Condition::Refuses(("GET", "/r.1000.0/"), FAILS));
+    let verified: Value = cluster.run("verify t --json").exits(1).json();
+    let [damage] = &verified["damaged"].as_array().unwrap()[..] else { panic!("{verified}") };
+    assert_eq!(damage["first_block"], 1000);
+
+    proxy.set(Condition::Refuses(("GET", ""), FAILS));
+    assert_eq!(
+        cluster.run("verify t --json").says("the store failed").stdout.find("damaged"),
+        None
+    );
+}
+
+#[test]
+fn gc_aborts_an_upload_that_the_store_lists_only_by_its_key_even_if_that_key_was_committed() {
+    let cluster = start();
+    cluster.ok("run f.sql --into t --id r");
+    let (store, key) = (store(&cluster), keys(&cluster, "/r.1000.0/").remove(0));
+    let (mark, path) = (format!("{key}{}", layout::BEGUN).into(), Path::from(key));
+    cluster.block_on(store.put(&mark, "".into())).unwrap();
+    let upload = cluster.block_on(store.create_multipart(&path)).unwrap();
+
+    // That reads as an empty list.
+    let none = Condition::Refuses(("GET", "uploads=&X-Amz"), ("200 OK", ""));
+    let proxy = &link(&cluster, "catalog-1").proxy;
+    proxy.set(none);
+    cluster.ok("gc");
+    assert!(proxy.spoiled() > 0);
+    assert!(cluster.block_on(store.put_part(&path, &upload, 0, "part".into())).is_err());
+    assert_eq!(keys(&cluster, layout::BEGUN), [""; 0]);
+    cluster.ok("verify t");
+}
+
+#[test]
+fn a_catalog_that_is_still_checking_its_store_gives_errors_in_icebergs_shape() {
+    let cluster = start();
+    let catalog = cluster.node("catalog-1");
+    catalog.kill();
+    link(&cluster, "catalog-1").proxy.set(Condition::Cut);
+    catalog.start();
+    let url = format!("{}/iceberg/v1/config", catalog.url());
+    let http = rebundle_client::http_client(&url, None).unwrap();
+    let ask = || cluster.block_on(async { http.get(&url).send().await?.json::<Value>().await });
+    let answer = eventually("the catalog listens", ask);
+    assert_eq!(answer["error"]["type"], "NotAuthorizedException", "{answer}");
+}
