@@ -27,6 +27,8 @@ pub struct History {
     functions: Arc<[RunSeq]>,
     /// For each update, the runs whose rows it read.
     beneath: Arc<BTreeMap<RunSeq, MarkMap>>,
+    /// For each update that has committed, the version from which its table was partly updated.
+    begun: Arc<BTreeMap<RunSeq, TableVersion>>,
     /// Undos that have settled no job. They have told nobody anything, and may never go on, so they
     /// count only for their own jobs.
     idle: BTreeSet<RunSeq>,
@@ -45,6 +47,11 @@ impl History {
         let progress = records.find_many(undos().map(|it| keys::progress(&it.run)))?;
         let idle = undos().zip(progress).filter(|(_, its)| its.is_none_or(|it| it.settled == 0));
         let idle = idle.map(|(undo, _)| undo.seq).collect();
+        let updates = || writers.iter().filter(|it| it.recipe().is_some_and(|it| it.is_update));
+        let progress = records.find_many(updates().map(|it| keys::progress(&it.run)))?;
+        let begun =
+            updates().zip(progress).filter_map(|(it, its)| Some((it.seq, its?.first_swap?)));
+        let begun = Arc::new(begun.collect());
         let mut writers: BTreeMap<_, _> = writers.into_iter().map(|it| (it.seq, it)).collect();
         presume_origins(&mut writers);
         let mut beneath = BTreeMap::new();
@@ -60,7 +67,8 @@ impl History {
         let mut functions: Vec<_> =
             writers.values().rev().filter(|it| it.recipe().is_some()).map(|it| it.seq).collect();
         let (writers, beneath) = (writers.into(), beneath.into());
-        let history = Self { table, writers, functions: Arc::default(), beneath, idle, undoers };
+        let history =
+            Self { table, writers, functions: Arc::default(), beneath, begun, idle, undoers };
         functions.sort_by_cached_key(|it| Reverse(history.age(*it)));
         Ok(Self { functions: functions.into(), ..history })
     }
@@ -155,7 +163,18 @@ impl History {
     pub(crate) fn accounts_for(&self, basis: &[RunSeq], run: RunSeq) -> bool {
         let is_update = self.recipe(run).is_update;
         let successors = if is_update { basis } else { &basis[basis.len() - 1..] };
-        basis.contains(&run) || successors.iter().any(|it| self.age(*it) >= self.age(run))
+        let succeeds = |it: &RunSeq| {
+            self.age(*it) >= self.age(run) && !self.has_crossed(self.age(*it), self.age(run))
+        };
+        basis.contains(&run) || successors.iter().any(succeeds)
+    }
+
+    /// Whether an update with another function was sent before `other` had changed anything, and so
+    /// cannot have been meant to finish it.
+    fn has_crossed(&self, update: RunSeq, other: RunSeq) -> bool {
+        let read = self.recipe(update).inputs.iter().find(|it| it.id == self.table);
+        self.recipe(update).digest != self.recipe(other).digest
+            && read.zip(self.begun.get(&other)).is_some_and(|(read, begun)| read.version < *begun)
     }
 
     /// Marks each bundle with the place in the order of one of the runs in its content.

@@ -7,14 +7,16 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::Open;
+use rebundle_model::schema::Columns;
 use rebundle_model::table::TablePin;
-use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
+use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, list_ranges};
 
 use crate::history::{Bases, History};
-use crate::records::{Run, Table};
+use crate::lineage::Input;
+use crate::records::{Run, Table, TableKind};
 use crate::store::Typed;
-use crate::writers::{Recipe, Writer};
-use crate::{Records, Result, keys, mixtures, read, runs, undo};
+use crate::writers::{Act, Recipe, Writer};
+use crate::{Records, Result, keys, mixtures, read, runs, stale, undo};
 
 const ANOTHER_RUN: &str = "give `rebundle run` a function that makes the rows which you want";
 
@@ -29,17 +31,26 @@ pub fn target(records: &dyn Records, id: &RunId) -> Result<TableName> {
 
 /// The table that a redo's function means by `name`, pinned under that name.
 pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Result<TablePin> {
-    let (id, origin) = (&redo.run, read::run(records, &redo.run)?);
-    let writer = records.find(&keys::writer(origin.opened.table, origin.opened.seq))?;
-    let inputs = writer.as_ref().and_then(Writer::recipe).map_or(&[][..], |it| &it.inputs);
+    let (id, (origin, progress)) = (&redo.run, runs::load(records, &redo.run)?);
+    let input = input_of(records, origin.opened.table, origin.opened.seq, name)?;
+    let has_its_change = |table: &Table| {
+        // An update reads its own table, and may read others that were made from that.
+        let is_as_read = input.as_ref().map_or(origin.opened.table, |it| it.id) == table.id;
+        Result::Ok(if origin.builds_on_target() && is_as_read {
+            false
+        } else if let Some(since) = progress.first_swap {
+            stale::descends_from(records, table, origin.opened.table, since)?
+        } else {
+            table.id == origin.opened.table
+        })
+    };
     let mut table = None;
-    if let Some(input) = inputs.iter().find(|it| it.name == *name) {
+    if let Some(input) = &input {
         let read = read::table_with_id(records, input.id)?.filter(|it| it.retains(it.version));
-        let now = input.table_now(records)?;
-        // A copy that has taken its original's name can be repaired only from that original.
-        let is_heir = now.as_ref().is_some_and(|it| it.id == origin.opened.table);
-        let read = read.filter(|it| it.retired.is_none() || (is_heir && redo.repair.is_some()));
-        table = match (read, now) {
+        table = match (read, input.table_now(records)?) {
+            // A copy that has taken its original's name can be repaired only from that original.
+            (Some(read), Some(now)) if redo.repair.is_some() && has_its_change(&now)? => Some(read),
+            (Some(Table { retired: Some(_), .. }), now) => now,
             (Some(read), Some(now)) if read.id != now.id && redo.repair.is_none() => {
                 return Err(Problem::conflict(format!(
                     "the `{name}` that run `{id}` read is `{}` now, and another table has its name",
@@ -51,17 +62,47 @@ pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Re
         };
     }
     let table = table.map_or_else(|| read::table(records, name), Ok)?;
-    if table.id == origin.opened.table && !origin.builds_on_target() {
+    if has_its_change(&table)? {
         return Err(Problem::conflict(format!(
-            "the table that run `{id}` made has replaced its source `{name}`, so a redo would apply \
-             its function twice"
+            "`{name}` now comes from what run `{id}` made, and may have its change already, so a \
+             redo would apply its function twice"
         ))
         .hint(match redo.repair {
-            Some(_) => format!("that source is no longer retained; {ANOTHER_RUN}"),
+            Some(_) => format!("the rows that it read are no longer retained; {ANOTHER_RUN}"),
             None => ANOTHER_RUN.into(),
         }));
     }
-    Ok(TablePin { name: name.clone(), ..table.pin() })
+    let mut pin = TablePin { name: name.clone(), ..table.pin() };
+    // A `*` must stand for the same columns, which are not those that the run itself has added.
+    if let (Some(_), Some(input), TableKind::Target(target), Columns::Target(columns)) =
+        (&redo.repair, input.filter(|it| it.id == table.id), &table.kind, &mut pin.columns)
+        && let Some(then) = target.schemas.iter().rfind(|it| it.since <= input.version)
+    {
+        columns.retain(|column| then.columns.iter().any(|it| it.id == column.id));
+    }
+    Ok(pin)
+}
+
+/// What a run read under a name. For a repair, it is what its origin read, if that is the same table.
+fn input_of(
+    records: &dyn Records,
+    table: TableId,
+    mut run: RunSeq,
+    name: &TableName,
+) -> Result<Option<Input>> {
+    let mut found = None::<Input>;
+    while let Some(Writer { act: Act::Function(recipe), .. }) =
+        records.find(&keys::writer(table, run))?
+    {
+        let is_same = |input: &Input| found.as_ref().is_none_or(|it| it.id == input.id);
+        let input = recipe.inputs.into_iter().find(|it| it.name == *name).filter(is_same);
+        found = input.or(found);
+        match recipe.redo_of.filter(|_| recipe.is_repair) {
+            Some(origin) => run = origin,
+            None => break,
+        }
+    }
+    Ok(found)
 }
 
 /// Refuses a redo that would write the wrong table. Otherwise it gives the run that is redone, if
@@ -86,9 +127,36 @@ pub(crate) fn origin(
              have its change already"
         ))
         .hint("use `rebundle run` if that is meant"))
+    } else if is_own {
+        Ok(Some(origin.opened.seq))
     } else {
-        Ok(is_own.then_some(origin.opened.seq))
+        refuse_to_copy_twice(records, id, &origin, request).map(|()| None)
     }
+}
+
+/// For an update that is redone into another table, and so still reads its own.
+fn refuse_to_copy_twice(
+    records: &dyn Records,
+    id: &RunId,
+    origin: &Run,
+    redo: &Open,
+) -> Result<()> {
+    let table = read::table_with_id(records, origin.opened.table)?;
+    let Some(table) = table.filter(|it| origin.builds_on_target() && it.retired.is_none()) else {
+        return Ok(());
+    };
+    let history = History::load(records, table.id)?;
+    let bases = history.bases_at(records, &table, table.version, &redo.bundles)?;
+    let is_own = |run: &RunSeq| history.have_one_origin(*run, origin.opened.seq);
+    let twice = bases.bundles(&redo.bundles, |basis| basis.iter().any(is_own));
+    if twice.is_empty() {
+        return Ok(());
+    }
+    let (name, blocks) = (&table.name, list_ranges(twice.ranges()));
+    Err(Problem::conflict(format!(
+        "run `{id}` has updated `{name}`, which this redo reads, so it would change blocks {blocks} twice"
+    ))
+    .hint(format!("roll `{id}` back first, or use `rebundle run` if twice is meant")))
 }
 
 /// A function run that is about to open on a table.
@@ -104,12 +172,14 @@ impl Newcomer<'_> {
     /// Reads nothing for a run that is neither an update nor a redo.
     pub fn check(&self) -> Result<()> {
         let Self { records, table, request, recipe, .. } = *self;
-        if !recipe.is_update && recipe.redo_of.is_none() {
+        if !recipe.is_update && self.redo.is_none() {
             return Ok(());
         }
         let history = &History::load(records, table.id)?;
         let bases = &history.bases_at(records, table, table.version, &request.bundles)?;
-        if let Some((redo, origin)) = self.redo.zip(recipe.redo_of) {
+        if let Some(redo) = self.redo {
+            // Runs of all tables are in one order.
+            let origin = read::run(records, &redo.run)?.opened.seq;
             if let Some(holder) = &redo.repair {
                 self.check_repair(history, bases, origin, holder)?;
             }
@@ -166,8 +236,7 @@ impl Newcomer<'_> {
             history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(origin));
         for (writer, recipe) in newer.filter(|(it, _)| it.seq < own) {
             // An update cannot go on until the rows that it reads are repaired.
-            if is_alike(history, writer.seq, origin) || (recipe.is_update && self.recipe.is_repair)
-            {
+            if self.is_alike(history, writer.seq) || (recipe.is_update && self.recipe.is_repair) {
                 continue;
             }
             let shared = writer.bundles.intersection(&self.request.bundles);
@@ -197,7 +266,7 @@ impl Newcomer<'_> {
         let is_newer = |run: &RunSeq| {
             history.age(*run) > history.age(origin)
                 && history.undoer(*run).is_none()
-                && !is_alike(history, *run, origin)
+                && !self.is_alike(history, *run)
         };
         let Some(newest) = bases.by_run().into_keys().rfind(is_newer) else { return Ok(()) };
         let taken = bases.bundles(&self.request.bundles, |basis| basis.iter().any(is_newer));
@@ -214,9 +283,13 @@ impl Newcomer<'_> {
         let Self { records, table, recipe, .. } = *self;
         let mut updates = bases.by_run();
         updates.retain(|run, _| history.recipe(*run).is_update);
-        let loaded = runs::load_many(records, updates.keys().map(|it| &history.get(*it).run))?;
+        // A repair that is done may stand in for an update that is not.
+        let subject = |run| if recipe.is_repair { run } else { history.age(run) };
+        let subjects = updates.keys().map(|it| &history.get(subject(*it)).run);
+        let loaded = runs::load_many(records, subjects)?;
         let parts = self.parts_of_stopped_updates(history)?;
         for (seq, bundles) in updates.iter().rev() {
+            let seq = &subject(*seq);
             let id = &history.get(*seq).run;
             let (run, progress) = &loaded[id];
             let has_stopped = progress.settled < run.bundles.len();
@@ -277,6 +350,14 @@ impl Newcomer<'_> {
         Ok(found)
     }
 
+    fn is_alike(&self, history: &History, run: RunSeq) -> bool {
+        let (own, other) = (self.recipe, history.recipe(run));
+        let names = |it: &Input| it.name.clone();
+        own.redo_of.is_some_and(|origin| history.have_one_origin(origin, run))
+            || (own.digest == other.digest
+                && own.inputs.iter().map(names).eq(other.inputs.iter().map(names)))
+    }
+
     /// A mended function has another digest, so nothing may build on a part of an update.
     fn refuse_while_unfinished(&self, history: &History, update: &Run) -> Result<()> {
         let Self { records, table, .. } = *self;
@@ -285,10 +366,4 @@ impl Newcomer<'_> {
         let own = leftovers.iter().find(|it| it.run == update.opened.seq);
         own.map_or(Ok(()), |it| Err(it.refusal(history, &table.name)))
     }
-}
-
-fn is_alike(history: &History, a: RunSeq, b: RunSeq) -> bool {
-    let sources = |run| history.recipe(run).inputs.iter().map(|it| &it.name).collect_vec();
-    history.have_one_origin(a, b)
-        || (history.recipe(a).digest == history.recipe(b).digest && sources(a) == sources(b))
 }

@@ -3,10 +3,11 @@
 //! A bundle's inputs are those of every run in its basis. A table that was made from the one that
 //! it was then published over also inherits that one's, whose own records will be purged.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::undo::Stale;
+use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableId, TableName, list_ranges};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -32,6 +33,9 @@ pub struct Inherited {
     /// As they were in the end.
     marks: Marks,
     inputs: Vec<Dependence>,
+    /// This is not that table, but one through which it was made from it, and still its source.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_between: bool,
 }
 
 impl Dependence {
@@ -54,6 +58,9 @@ fn direct(history: &History, bases: &Bases) -> Vec<Dependence> {
 }
 
 fn direct_of(records: &dyn Records, table: &Table) -> Result<Vec<Dependence>> {
+    if matches!(table.kind, TableKind::Imported(_)) {
+        return Ok(Vec::new());
+    }
     let history = History::load(records, table.id)?;
     let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
     Ok(direct(&history, &history.bases(&held)))
@@ -70,44 +77,116 @@ fn through(dependence: &Dependence, inherited: &Inherited) -> impl Iterator<Item
 
 fn bequest(records: &dyn Records, table: &Table) -> Result<Inherited> {
     let (earlier, mut inputs) = (records.all(keys::all_inherited(table.id))?, Vec::new());
-    if matches!(table.kind, TableKind::Target(_)) {
-        for dependence in direct_of(records, table)? {
-            match earlier.iter().find(|it| it.table == dependence.input.id) {
-                Some(inherited) => inputs.extend(through(&dependence, inherited)),
-                None => inputs.push(dependence),
-            }
-        }
+    for dependence in direct_of(records, table)? {
+        let inherited = earlier.iter().find(|it| it.table == dependence.input.id);
+        inputs.extend(inherited.into_iter().flat_map(|it| through(&dependence, it)));
+        inputs.extend(inherited.is_none_or(|it| it.is_between).then_some(dependence));
     }
-    Ok(Inherited { table: table.id, marks: Marks::of(&lineage::marks(records, table)?), inputs })
+    let marks = Marks::of(&lineage::marks(records, table)?);
+    Ok(Inherited { table: table.id, marks, inputs, is_between: false })
 }
 
-/// The table that `input` read, if it has lost its name and is still whole.
-fn retired(records: &dyn Records, input: &Input) -> Result<Option<Table>> {
-    let table = read::table_with_id(records, input.id)?;
-    Ok(table.filter(|it| it.retired.is_some() && it.retains(it.version)))
+/// The table that `input` read, unless it is being purged.
+fn whole(records: &dyn Records, input: &Input) -> Result<Option<Table>> {
+    Ok(read::table_with_id(records, input.id)?.filter(|it| it.retains(it.version)))
 }
 
-/// For a table that has just been published, whether its name's last bearer was replaced or dropped.
+/// For a table that has just been published, whether its name's last bearer was replaced, dropped or
+/// moved aside.
 pub(crate) fn inherit(txn: &mut Txn, heir: &Table) -> Result<()> {
-    let direct = direct_of(txn, heir)?;
-    let inputs: BTreeMap<_, _> = direct.iter().map(|it| (it.input.id, &it.input)).collect();
-    for input in inputs.values() {
-        if let Some(old) = retired(txn, input)?.filter(|old| old.name == heir.name) {
-            let inherited = bequest(txn, &old)?;
-            txn.put(keys::inherited(heir.id, old.id), &inherited);
+    let (direct, mut seen) = (direct_of(txn, heir)?, BTreeMap::from([(heir.id, None)]));
+    for Dependence { input, .. } in &direct {
+        if let Some(inherited) = legacy(txn, heir, input, &mut seen)? {
+            txn.put(keys::inherited(heir.id, input.id), &inherited);
         }
     }
     Ok(())
 }
 
+/// What `heir` keeps of an input that is an earlier bearer of its name, or was made from one.
+fn legacy(
+    records: &dyn Records,
+    heir: &Table,
+    input: &Input,
+    seen: &mut BTreeMap<TableId, Option<Inherited>>,
+) -> Result<Option<Inherited>> {
+    if let Some(known) = seen.get(&input.id) {
+        return Ok(known.clone());
+    }
+    seen.insert(input.id, None);
+    let Some(table) = whole(records, input)? else { return Ok(None) };
+    let mut found = None;
+    if input.name == heir.name || table.name == heir.name {
+        let successor = successor(records, &table)?.filter(|_| table.name == heir.name);
+        let kept = found.insert(bequest(records, &table)?);
+        // Whatever became of that other table, this one lacks it.
+        if successor.is_some_and(|it| it != heir.id) {
+            kept.marks = Marks::default();
+        }
+    } else {
+        for dependence in direct_of(records, &table)? {
+            if let Some(older) = legacy(records, heir, &dependence.input, seen)? {
+                let kept = match &mut found {
+                    Some(kept) => kept,
+                    None => {
+                        let (marks, inputs) = (lineage::marks(records, &table)?, Vec::new());
+                        let (table, marks) = (table.id, Marks::of(&marks));
+                        found.insert(Inherited { table, marks, inputs, is_between: true })
+                    }
+                };
+                kept.inputs.extend(through(&dependence, &older));
+                kept.inputs.extend((!older.is_between).then_some(dependence));
+            }
+        }
+    }
+    seen.insert(input.id, found.clone());
+    Ok(found)
+}
+
+/// The table that was published over this one.
+fn successor(records: &dyn Records, table: &Table) -> Result<Option<TableId>> {
+    let run = table.retired.as_ref().and_then(|it| it.successor.as_ref());
+    run.map(|run| Ok(read::run(records, run)?.opened.table)).transpose()
+}
+
+/// Whether a table is `ancestor`, or was made from it at `since` or later, through any others.
+pub(crate) fn descends_from(
+    records: &dyn Records,
+    table: &Table,
+    ancestor: TableId,
+    since: TableVersion,
+) -> Result<bool> {
+    let is_it =
+        |_: &Table, input: &Input| Ok((input.id == ancestor).then_some(input.version >= since));
+    Ok(table.id == ancestor || any_input(records, table, is_it)?)
+}
+
+/// Whether `judge` says yes to an input of `table`. Where it says nothing, that input's own are judged.
+fn any_input(
+    records: &dyn Records,
+    table: &Table,
+    judge: impl Fn(&Table, &Input) -> Result<Option<bool>>,
+) -> Result<bool> {
+    let (mut pending, mut seen) = (vec![table.clone()], BTreeSet::from([table.id]));
+    while let Some(table) = pending.pop() {
+        for Dependence { input, .. } in direct_of(records, &table)? {
+            match judge(&table, &input)? {
+                Some(true) => return Ok(true),
+                None if seen.insert(input.id) => pending.extend(whole(records, &input)?),
+                Some(false) | None => {}
+            }
+        }
+    }
+    Ok(false)
+}
+
 /// For a table that is about to be purged. Format 2 kept nothing of it at a publish.
 pub(crate) fn bequeath(txn: &mut Txn, old: &Table) -> Result<()> {
-    let heir = match old.retired.as_ref().and_then(|it| it.successor.as_ref()) {
-        Some(run) => read::table_with_id(txn, read::run(txn, run)?.opened.table)?,
+    let heir = match successor(txn, old)? {
+        Some(id) => read::table_with_id(txn, id)?,
         None => read::find_table(txn, &old.name)?,
     };
-    let is_whole = |it: &Table| matches!(it.kind, TableKind::Target(_)) && it.retains(it.version);
-    if let Some(heir) = heir.filter(is_whole)
+    if let Some(heir) = heir.filter(|it| it.retains(it.version))
         && txn.find(&keys::inherited(heir.id, old.id))?.is_none()
         && direct_of(txn, &heir)?.iter().any(|it| it.input.id == old.id)
     {
@@ -119,11 +198,23 @@ pub(crate) fn bequeath(txn: &mut Txn, old: &Table) -> Result<()> {
 
 /// A copy that is older than a change to its original would take that change away.
 pub(crate) fn refuse_to_publish(records: &dyn Records, new: &Table, old: &Table) -> Result<()> {
-    let mut sources = Sources::new(records);
-    let behind = sources.behind(new, old.id, &mut BTreeMap::new())?.unwrap_or_default();
-    if behind.is_empty() {
-        return Ok(());
+    let is_passed_over = |reader: &Table, input: &Input| {
+        // A table that has had the name has accounted for its own forerunner.
+        let is_settled =
+            input.id == old.id || records.find(&keys::inherited(reader.id, input.id))?.is_some();
+        Ok(if is_settled { Some(false) } else { (input.name == old.name).then_some(true) })
+    };
+    let behind = Sources::new(records).behind(new, old.id, &mut BTreeMap::new())?;
+    if behind.is_none() && any_input(records, new, is_passed_over)? {
+        let (new, old) = (&new.name, &old.name);
+        return Err(Problem::conflict(format!(
+            "`{new}` was made from an earlier `{old}`, and would lose whatever the present one has gained"
+        ))
+        .hint(format!(
+            "make it again from the present `{old}`. If that is meant to go, drop `{old}` and publish again"
+        )));
     }
+    let Some(behind) = behind.filter(|it| !it.is_empty()) else { return Ok(()) };
     let (new, old, blocks) = (&new.name, &old.name, list_ranges(behind.ranges()));
     Err(Problem::conflict(format!(
         "`{old}` has changed in blocks {blocks} since `{new}` was made from it, and would lose that"
@@ -162,19 +253,32 @@ pub(crate) fn stale(
             let is_known = inherited.iter().any(|it| it.table == input.id);
             // Format 2 kept nothing at a publish, and `bequeath` waits for the purge.
             if !is_known && now.as_ref().is_some_and(|it| it.id == table.id) {
-                let old = retired(records, input)?;
+                let old = whole(records, input)?;
                 inherited.extend(old.map(|old| bequest(records, &old)).transpose()?);
             }
-            let is_back = now.as_ref().is_some_and(|it| it.id == input.id);
-            if let Some(old) = inherited.iter().find(|it| it.table == input.id && !is_back) {
-                note(reason("has changed"), &dependence.changed(&old.marks.map()));
-                pending.extend(through(&dependence, old));
-                continue;
+            if let Some(old) = inherited.iter().find(|it| it.table == input.id) {
+                // Bundles that were made from other rows of that table owe nothing to these.
+                let changed = dependence.changed(&old.marks.map());
+                let same =
+                    Dependence { bundles: bundles.difference(&changed), input: input.clone() };
+                pending.extend(through(&same, old));
+                if !old.is_between {
+                    let changed = match whole(records, input)?.filter(|it| it.retired.is_none()) {
+                        Some(alive) => sources.changed(&dependence, &alive)?,
+                        None => changed,
+                    };
+                    note(reason("has changed"), &changed);
+                    continue;
+                }
             }
         }
         match now {
             None => note(reason("has been dropped"), bundles),
-            Some(now) if now.id == table.id => {}
+            Some(now) if now.id == table.id => {
+                if let Some(old) = whole(records, input)?.filter(|it| it.id != table.id) {
+                    note(reason("has changed"), &sources.changed(&dependence, &old)?);
+                }
+            }
             Some(now) if now.id != input.id => note(reason("has been replaced"), bundles),
             Some(now) => note(reason("has changed"), &sources.changed(&dependence, &now)?),
         }
@@ -228,16 +332,13 @@ impl<'a> Sources<'a> {
     ) -> Result<Option<BundleSet>> {
         if table.id == original {
             return Ok(Some(BundleSet::default()));
-        } else if matches!(table.kind, TableKind::Imported(_)) {
-            return Ok(None);
         } else if let Some(known) = seen.get(&table.id) {
             return Ok(known.clone());
         }
         seen.insert(table.id, None);
         let mut behind = None::<Vec<BlockRange>>;
         for dependence in direct_of(self.records, table)? {
-            let source = read::table_with_id(self.records, dependence.input.id)?;
-            if let Some(source) = source.filter(|it| it.retains(it.version))
+            if let Some(source) = whole(self.records, &dependence.input)?
                 && let Some(theirs) = self.behind(&source, original, seen)?
             {
                 let behind = behind.get_or_insert_default();

@@ -15,6 +15,7 @@ use rebundle_model::{
     list_ranges,
 };
 
+use crate::evolution::Makers;
 use crate::history::History;
 use crate::overwrites::BUNDLES_PER_SCAN;
 use crate::records::{Content, Held, Jobs, Progress, Run, Table};
@@ -49,6 +50,8 @@ pub(crate) enum Obstacle {
     Redo(RunId),
     Superseded(RunId),
     Expired(RunId),
+    /// The table has gained a column that cannot stand beside one of this run's.
+    Columns(RunId),
 }
 
 impl Obstacle {
@@ -73,6 +76,10 @@ impl Obstacle {
                 format!("{}, or roll that run back too", redo(run)),
             ),
             Self::Expired(run) => (due(run, "they have expired"), redo(run)),
+            Self::Columns(run) => (
+                due(run, "a column of theirs has since been added with another type"),
+                "roll back the runs that have written that column".into(),
+            ),
         }
     }
 
@@ -90,12 +97,18 @@ impl Plan {
         let own = Writer { run: run.clone(), seq, bundles, act };
         let history = History::load(txn, self.table.id)?.with(own);
         let (mut first, mut stuck, in_flight) = (None, Vec::new(), VecDeque::new());
+        let makers = Makers::default();
         for bundles in &self.concerns.iter().chunks(BUNDLES_PER_SCAN as usize) {
             // What it reads goes with it, so that memory does not grow with the run.
             let (mut reads, bundles) = (Txn::new(txn.now, txn, &in_flight), bundles.collect_vec());
             preload(&mut reads, bundles.iter().map(|bundle| (&history, *bundle)))?;
             for bundle in bundles {
-                if let Err(obstacle) = due(&reads, &history, bundle)?
+                let obstacle = match due(&reads, &history, bundle)? {
+                    Ok(Some(rows)) => (makers.clash(&reads, &self.table, &rows)?)
+                        .map(|_| Obstacle::Columns(rows.made_by().run.clone())),
+                    other => other.err(),
+                };
+                if let Some(obstacle) = obstacle
                     && *first.get_or_insert_with(|| obstacle.clone()) == obstacle
                 {
                     stuck.push(bundle);
@@ -352,9 +365,10 @@ pub(crate) fn outcome_of_late_rollback(
     held: &Held,
 ) -> Result<Outcome> {
     let (by, bundle) = (held.job.run.clone(), held.job.bundle);
-    // The holder's own undo has yet to come here, and will count this one.
+    // The holder's own undo has yet to come here, and will count this one. A repair may have
+    // none but this, its origin's.
     let is_in_hand = history.get(held.seq).recipe().is_some_and(|it| !it.is_update)
-        && history.undoer(held.seq).is_some();
+        && history.undoer(held.seq).is_some_and(|by| by.seq > held.seq);
     Ok(match due(records, history, bundle)? {
         Ok(content) if content == held.content || is_in_hand => Outcome::Superseded { by },
         Ok(_) => Outcome::Conflicted {

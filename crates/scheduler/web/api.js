@@ -14,10 +14,13 @@ export class Problem extends Error {
 
 async function request(method, path, authorization, query = "", patience = PATIENCE_MILLIS) {
   const url = `/api/v1/${path.map(encodeURIComponent).join("/")}${query}`;
+  const headers = { authorization };
+  // A late copy of a request that was refused then gets the same answer.
+  if (method === "POST") headers["idempotency-key"] = crypto.getRandomValues(new BigUint64Array(2)).join("-");
   const signal = AbortSignal.timeout(patience);
   let response, body;
   try {
-    response = await fetch(url, { method, headers: { authorization }, signal });
+    response = await fetch(url, { method, headers, signal });
     body = await response.json();
   } catch {
     throw new Problem({ kind: "unavailable", message: "the scheduler does not answer", isUnanswered: true });

@@ -123,8 +123,10 @@ fn an_undo_takes_back_the_columns_that_no_bundle_has_and_its_own_undo_returns_th
     catalog.roll_back("undo-wide");
     assert_eq!(catalog.more(), added);
     catalog.undo("back", OpenKind::Restore(id("daily"))).unwrap();
+    catalog.open_rollback("early", "undo-wider").unwrap();
     catalog.write_with("text", 3..4, &[column("fee", ColumnType::String)]);
-    assert_conflict(&catalog.roll_back("undo-wider")[0], "two columns named `fee`");
+    assert_conflict(&catalog.restore("early.1000.0"), "two columns named `fee`");
+    assert!(catalog.open_rollback("late", "undo-wider").is_err());
 }
 
 #[test]

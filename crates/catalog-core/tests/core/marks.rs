@@ -9,12 +9,13 @@ use serde_json::Value;
 
 use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, committed, id};
 use crate::lineage::NONE;
+use crate::rollback::assert_conflict;
 
 const LEFT_BY_FIX: [&str; 1] = ["2000:3000 run `fix` has not replaced the older rows there"];
 
 impl Harness {
     /// Opens a run into `swaps` whose function is that of the run `like`.
-    fn open_like(&mut self, run: &str, like: &str, from: &str, bundles: Range<u64>) -> bool {
+    pub fn open_like(&mut self, run: &str, like: &str, from: &str, bundles: Range<u64>) -> bool {
         let open = self.submit(run, "swaps", bundles, columns(), &[from]);
         self.try_open(&Open { digest: format!("digest of {like}"), ..open }).is_ok()
     }
@@ -207,4 +208,60 @@ fn a_copy_that_format_2_published_keeps_its_sources_when_its_original_is_purged(
 fn known_issue_a_copy_whose_original_was_purged_under_format_2_is_marked_stale() {
     let stale = stale_after_copies(|_| (), Harness::as_in_format_2);
     assert!(!stale.is_empty(), "known issue: nothing records the copy's sources");
+}
+
+#[test]
+fn a_copy_of_an_earlier_table_is_not_published_over_its_successor_unmarked() {
+    let mut catalog = decoded();
+    for copy in ["alices", "bobs"] {
+        catalog.derive(copy, "swaps", copy, 0..3);
+    }
+    catalog.publish("alices", "swaps").unwrap();
+    catalog.derive("fix", "logs", "swaps", 0..1);
+    let problem = catalog.publish("bobs", "swaps").unwrap_err();
+    assert!(problem.message.contains("made from an earlier `swaps`"), "{problem}");
+    catalog.publish("swaps", "aside").unwrap();
+    catalog.publish("bobs", "swaps").unwrap();
+    assert_eq!(catalog.stale("swaps"), ["0:3000 the source `swaps` has changed"]);
+    catalog.publish("aside", "swaps").unwrap();
+    assert_eq!(catalog.stale("swaps"), NONE);
+}
+
+#[test]
+fn a_copy_keeps_its_sources_past_an_original_that_was_moved_aside_or_a_table_between() {
+    for tables in [&["swaps", "next"][..], &["swaps", "between", "further", "next"]] {
+        for is_moved in [true, false] {
+            let mut catalog = decoded();
+            for pair in tables.windows(2) {
+                catalog.derive(pair[1], pair[0], pair[1], 0..3);
+            }
+            let mut stale = vec!["0:1000 the source `logs` has changed"];
+            if is_moved {
+                catalog.derive("fix", "logs", "swaps", 2..3);
+                catalog.publish("swaps", "backup").unwrap();
+                stale.push("2000:3000 the source `swaps` has changed");
+            }
+            catalog.publish("next", "swaps").unwrap();
+            catalog.wait(RETENTION);
+            catalog.collect();
+            assert_eq!(catalog.stale("swaps"), stale[1..]);
+            catalog.import_again(|it| it.listing.files[0].etag = "new".into());
+            assert_eq!(catalog.stale("swaps"), stale);
+        }
+    }
+}
+
+#[test]
+fn an_update_that_another_has_crossed_leaves_a_mark_until_it_is_run_again() {
+    let mut catalog = decoded();
+    catalog.open_over("scale", "swaps", "swaps", 0..3).unwrap();
+    catalog.derive("label", "swaps", "swaps", 2..3);
+    assert_eq!([0, 1].map(|it| catalog.land("scale", it)), [committed(7), committed(7)]);
+    assert_conflict(&catalog.land("scale", 2), "lack this run's change");
+    assert_eq!(
+        catalog.stale("swaps"),
+        ["2000:3000 run `scale` has not replaced the older rows there"]
+    );
+    catalog.derive("rest", "swaps", "swaps", 2..3);
+    assert_eq!(catalog.stale("swaps"), NONE);
 }

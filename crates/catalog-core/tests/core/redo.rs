@@ -19,17 +19,27 @@ fn repair(run: &str, holder: &str) -> Redo {
 }
 
 impl Harness {
-    /// Carries a redo into `swaps` through. The column `fee` may be missing from its output.
-    fn redo(&mut self, run: &str, how: Redo, from: &str, bundles: Range<u64>) -> Result<()> {
-        let (sources, target) = (vec![id(from)], id("swaps"));
+    /// The column `fee` may be missing from its output.
+    fn open_redo(
+        &mut self,
+        run: &str,
+        how: Redo,
+        [from, into]: [&str; 2],
+        bundles: Range<u64>,
+    ) -> Result<()> {
+        let (sources, target) = (vec![id(from)], id(into));
         let described = self.call(Call::Describe { sources, target, redo: Some(how.clone()) })?;
         let CallAnswer::Described { sources: pins, .. } = described else { panic!() };
         let digest = read::run(&self.state, &how.run).unwrap().digest;
-        let mut open =
-            Open { digest, ..self.submit(run, "swaps", bundles.clone(), columns(), &[]) };
+        let mut open = Open { digest, ..self.submit(run, into, bundles, columns(), &[]) };
         let OpenKind::Function { sources, redo, left_null, .. } = &mut open.kind else { panic!() };
         (*sources, *redo, *left_null) = (pins, Some(how), vec!["fee".into()]);
-        self.try_open(&open)?;
+        self.try_open(&open).map(drop)
+    }
+
+    /// Carries a redo into `swaps` through.
+    fn redo(&mut self, run: &str, how: Redo, from: &str, bundles: Range<u64>) -> Result<()> {
+        self.open_redo(run, how, [from, "swaps"], bundles.clone())?;
         bundles.for_each(|bundle| assert_eq!(self.land(run, bundle), committed(7)));
         self.close(run);
         Ok(())
@@ -243,4 +253,76 @@ fn a_run_is_not_rolled_back_from_under_a_redo_of_format_2() {
     catalog.roll_back("two");
     catalog.roll_back("bad");
     assert_eq!(catalog.stale("swaps"), NONE);
+}
+
+#[test]
+fn a_redo_into_another_table_spares_newer_runs_too() {
+    let mut catalog = converted();
+    catalog.refuses(Redo { spare_newer: true, ..of("bug") }, "logs", 0..3, "rows of newer runs");
+    catalog.open_over("fix", "logs", "swaps", 0..1).unwrap();
+    catalog.refuses(of("bug"), "logs", 0..3, "`fix` has yet to write");
+    catalog.redo("meant", of("bug"), "logs", 1..3).unwrap();
+}
+
+#[test]
+fn no_redo_reads_its_own_change_through_another_table() {
+    let refuses = |catalog: &mut Harness, run: &str| {
+        let problem = catalog.open_redo("no", of(run), ["swaps", "stage"], 0..3).unwrap_err();
+        assert!(problem.message.contains("twice"), "{problem}");
+    };
+    for into in ["next", "swaps"] {
+        let mut catalog = decoded();
+        catalog.derive("change", "swaps", "stage", 0..3);
+        catalog.derive("copy", "stage", into, 0..3);
+        if into == "next" {
+            catalog.publish("next", "swaps").unwrap();
+            catalog
+                .open_redo("mend", repair("change", "change"), ["swaps", "stage"], 0..1)
+                .unwrap();
+        }
+        refuses(&mut catalog, "change");
+    }
+    let mut catalog = decoded();
+    catalog.derive("add", "swaps", "swaps", 0..3);
+    refuses(&mut catalog, "add");
+    catalog.roll_back("add");
+    catalog.open_redo("once", of("add"), ["swaps", "stage"], 0..3).unwrap();
+}
+
+#[test]
+fn a_rollback_that_a_repair_has_passed_is_not_done_there() {
+    let mut catalog = decoded();
+    catalog.write("bad", "swaps", 0..1, 2);
+    catalog.open_rollback("undo", "bad").unwrap();
+    catalog.redo("mend", repair("bad", "bad"), "logs", 0..1).unwrap();
+    assert_conflict(&catalog.restore("undo.0.0"), "repeat the command");
+    assert_eq!(catalog.roll_back("bad"), [committed(7)]);
+    assert_eq!(read::detail(&catalog.state, &id("swaps")).unwrap().written[0].run, id("bug"));
+}
+
+#[test]
+fn a_stopped_update_is_not_repeated_over_its_repair() {
+    let mut catalog = decoded();
+    catalog.stop("add", "swaps");
+    catalog.redo("first", repair("bug", "add"), "logs", 0..2).unwrap();
+    catalog.redo("second", repair("add", "bug"), "swaps", 0..2).unwrap();
+    for like in ["add", "mended"] {
+        assert!(!catalog.open_like("twice", like, "swaps", 0..3), "{like}");
+    }
+    assert!(catalog.open_like("rest", "add", "swaps", 2..3));
+}
+
+#[test]
+fn a_restore_to_a_column_that_has_another_type_now_is_refused_until_that_has_gone() {
+    let mut catalog = decoded();
+    catalog.write_with("first", 0..3, &[column("fee", ColumnType::Int)]);
+    catalog.roll_back("first");
+    catalog.write_with("second", 0..3, &[column("fee", ColumnType::Double)]);
+    let problem = catalog.undo("no", OpenKind::Restore(id("first"))).unwrap_err();
+    assert!(problem.message.contains("another type"), "{problem}");
+    catalog.roll_back("second");
+    assert_eq!(
+        catalog.undo("back", OpenKind::Restore(id("first"))).unwrap(),
+        vec![committed(7); 3]
+    );
 }

@@ -239,6 +239,8 @@ async fn repairs(client: &Client, table: &TableName, damaged: &[Damage]) -> anyh
         for (run, holder) in basis.iter().zip(basis.last().into_iter().chain(&basis)) {
             commands +=
                 &format!("\n  rebundle redo {run} --into {table} {blocks} --repair {holder}");
+            // An update may have dropped or multiplied most rows of just these blocks.
+            commands += if basis.len() > 1 { " --allow-shrink" } else { "" };
             let made = client.columns(run).await?;
             for added in columns.iter().filter(|it| made.iter().all(|own| own.name != it.name)) {
                 commands += &format!(" --null-if-missing {}", shlex::try_quote(&added.name)?);

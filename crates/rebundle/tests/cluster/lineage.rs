@@ -88,3 +88,27 @@ fn a_published_copy_is_repaired_from_its_original_and_a_restore_keeps_the_repair
     cluster.ok("verify t");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 20));
 }
+
+#[test]
+fn the_printed_repairs_finish_for_updates_that_add_a_column_or_drop_most_rows() {
+    let cluster = with_numbers("", 2);
+    cluster.write("wide.sql", "select *, n + 5 as x from t");
+    cluster.write("few.sql", "select * from t where block_number <= 1000");
+    cluster.ok("run double.sql --into t");
+    cluster.ok("run wide.sql --into t --evolve-schema");
+    cluster.ok("run few.sql --into t --id few");
+    let all = "query --csv 'select * from t order by n'";
+    let before = cluster.ok(all).stdout;
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let lost = crate::reading::file_of(&cluster, "few.1000.0");
+    cluster.block_on(object_store::ObjectStoreExt::delete(&store, &lost)).unwrap();
+
+    let said = cluster.run("verify t").exits(1).stderr;
+    let commands: Vec<_> =
+        said.lines().filter_map(|it| it.trim().strip_prefix("rebundle ")).collect();
+    assert_eq!(commands.len(), 3, "{said}");
+    for command in commands {
+        cluster.ok(command);
+    }
+    assert_eq!(cluster.ok(all).stdout, before);
+}
