@@ -243,6 +243,17 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         {
             return self.overtaken(run, held.as_ref(), by).map(Ruling::Refuse);
         }
+        // A run that was sent before a repair may be accepted after it, and its rows are still newer.
+        if let Some(held) =
+            held.as_ref().filter(|it| progress.repairs.is_some_and(|seen| it.version > seen))
+        {
+            let reason = format!(
+                "run `{}` has written these rows since this repair was accepted; close it, and verify \
+                 the table again",
+                held.job.run
+            );
+            return Ok(Ruling::Refuse(Outcome::Conflicted { reason }));
+        }
         if let Some((read, held)) = self.updates.get(&job.run).zip(held.as_ref())
             && held.version > *read
             && !self.sabotaged.by(Sabotage::UpdateOverChangedRows)

@@ -246,6 +246,9 @@ pub struct Progress {
     /// None for a run that may shrink its table. One that format 2 opened gets it at its release.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guard: Option<Guard>,
+    /// For a repair, the version in which its bundles were as it expected.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repairs: Option<TableVersion>,
 }
 
 /// What a run without `allow_shrink` is held to.

@@ -186,6 +186,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let opened = Opened { seq, table: table.id, rows_before, columns, digest_key, undoing };
     let writer = Writer { run: request.run.clone(), seq, bundles: request.bundles.clone(), act };
     txn.put(keys::writer(table.id, seq), &writer);
+    let repairs = writer.recipe().filter(|it| it.is_repair).map(|_| table.version);
     let run = Run {
         submit: request.submit,
         opened: opened.clone(),
@@ -206,7 +207,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     txn.put(keys::table(table.id), &table);
     txn.put(keys::run(id), &run);
     let guard = request.guarded.then(Guard::default);
-    txn.put(keys::progress(id), &Progress { guard, ..Progress::default() });
+    txn.put(keys::progress(id), &Progress { guard, repairs, ..Progress::default() });
     collect::schedule(txn, Area::Run(table.id, id.clone()));
     txn.note(Note::Opened(id.clone(), seq));
     Ok(opened)

@@ -326,3 +326,17 @@ fn a_restore_to_a_column_that_has_another_type_now_is_refused_until_that_has_gon
         vec![committed(7); 3]
     );
 }
+
+#[test]
+fn a_repair_spares_a_fix_that_was_sent_before_it_and_accepted_after() {
+    let mut catalog = decoded();
+    let reserve = Command::Reserve { run: id("fix"), user: id("ada"), on_arrival: false };
+    let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
+    catalog.open_redo("mend", repair("bug", "bug"), ["logs", "swaps"], 0..2).unwrap();
+    let fix = catalog.submit("fix", "swaps", 0..1, columns(), &["logs"]);
+    catalog.try_open(&Open { seq: Some(seq), ..fix }).unwrap();
+    assert_eq!(catalog.land("fix", 0), committed(7));
+    assert_conflict(&catalog.land("mend", 0), "`fix` has written these rows");
+    assert_eq!(catalog.land("mend", 1), committed(7));
+    assert_eq!(catalog.stale("swaps"), NONE);
+}
