@@ -20,7 +20,8 @@ async function request(method, path, authorization, query = "", patience = PATIE
   const signal = AbortSignal.timeout(patience);
   let response, body;
   try {
-    response = await fetch(url, { method, headers, signal });
+    // A sign-out must go through even if its tab is closed at once.
+    response = await fetch(url, { method, headers, signal, keepalive: method === "DELETE" });
     body = await response.json();
   } catch {
     throw new Problem({ kind: "unavailable", message: "the scheduler does not answer", isUnanswered: true });

@@ -33,7 +33,15 @@ fn a_browser_stays_signed_out_at_every_scheduler() {
     browser.reload();
     browser.until(&format!("origin != '{first}'"));
     browser.until_it_shows("No runs yet");
+    browser.evaluate(
+        "void (window.fetch = ((real) => async (url, options) => {
+            const answer = await real(url, options);
+            if (options.method == 'DELETE') window.isSignedOut = answer.ok;
+            return answer;
+        })(fetch))",
+    );
     browser.click("#user a");
+    browser.until("window.isSignedOut");
     browser.until_it_shows("Sign in");
 
     // The first address still holds a copy of the session, and hands it on.
