@@ -9,5 +9,6 @@
   such key, aborts them once the job has an outcome, and then deletes the mark.
 - **Test:** `gc_aborts_an_upload_that_the_store_lists_only_by_its_key_even_if_that_key_was_committed` and
   `a_jobs_upload_in_parts_leaves_a_mark_for_collection`.
+  The first was seen to fail without the fix.
 - **Cost:** A PUT, a listing and a delete for each file that goes in parts. Uploads that an earlier release left have no
   mark, and wait for the store to expire them.

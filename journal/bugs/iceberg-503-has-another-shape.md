@@ -7,4 +7,5 @@
   before.
 - **Fix:** They are there from the first request.
 - **Test:** `a_catalog_that_is_still_checking_its_store_gives_errors_in_icebergs_shape`.
+  Seen to fail without the fix.
 - **Cost:** None.

@@ -8,4 +8,5 @@
 - **Fix:** After 15 s of refusals it records an outcome of its own. That allows a next generation, which waits for
   `resume`: begun at once, it would use up all eight.
 - **Test:** `a_lookup_that_stays_refused_fails_its_bundle_and_the_run_can_be_resumed`.
+  Seen to fail without the fix.
 - **Cost:** The bundle is computed again.

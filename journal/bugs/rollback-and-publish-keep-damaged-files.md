@@ -7,5 +7,6 @@
 - **Fix:** The catalog reads each file that a rollback puts back, and each file of a table that replaces another. The
   bundle fails and keeps its rows, or the publish is refused.
 - **Test:** `a_file_that_was_damaged_on_the_stores_disk_is_neither_put_back_nor_published`.
+  Seen to fail without the fix.
 - **Cost:** Those bytes cross the catalog, 32 files at a time for rollbacks and 16 for a publish. For a large table both
   now take minutes or hours, not seconds. That has not been measured.

@@ -7,4 +7,5 @@
 - **Fix:** A document holds its checksum, and a manifest or list has its own in its name. `verify` writes the metadata
   anew unless the hint names a sound document.
 - **Test:** `verify_has_lost_or_damaged_iceberg_metadata_written_anew`.
+  Seen to fail without the fix.
 - **Cost:** Metadata that an earlier release wrote is only parsed, for as long as it is in use.

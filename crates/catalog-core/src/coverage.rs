@@ -7,10 +7,13 @@
 use std::collections::BTreeMap;
 
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{BlockSet, BundleId, BundleSet, Coverage, JobId, RunId, TableId, list_ranges};
+use rebundle_model::{
+    BlockRange, BlockSet, BundleId, BundleSet, Coverage, JobId, RunId, TableId, list_ranges,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::lineage::{self, Input};
 use crate::records::{Content, Held, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
@@ -42,12 +45,17 @@ pub(crate) fn of_import(
     version: TableVersion,
 ) -> Result<(BundleSet, Holes)> {
     let covered = records.require(&keys::imported_bundles(table, version))?;
-    if let Some(holes) = records.find(&keys::imported_holes(table, version))? {
-        return Ok((covered, holes));
-    }
-    let files = records.all(keys::imported_pages(table, version))?.into_iter().flatten();
-    let unsure = BlockSet::from(&covered).difference(&files.map(|file| file.blocks).collect());
-    Ok((covered, Holes { unsure, ..Holes::default() }))
+    let mut holes = match records.find(&keys::imported_holes(table, version))? {
+        Some(holes) => holes,
+        None => {
+            let files = records.all(keys::imported_pages(table, version))?.into_iter().flatten();
+            let unsure = BlockSet::from(&covered).difference(&files.map(|it| it.blocks).collect());
+            Holes { unsure, ..Holes::default() }
+        }
+    };
+    let doubts = records.find(&keys::imported_doubts(table, version))?.unwrap_or_default();
+    holes.unsure = holes.unsure.union(&doubts);
+    Ok((covered, holes))
 }
 
 pub(crate) fn is_of_format_1(
@@ -65,6 +73,9 @@ fn unsure_of_inputs(records: &dyn Records, id: &RunId) -> Result<BlockSet> {
     let writer = records.find(&keys::writer(run.opened.table, run.opened.seq))?;
     let inputs = writer.iter().filter_map(Writer::recipe).flat_map(|recipe| &recipe.inputs);
     let mut unsure = BlockSet::default();
+    for input in inputs.clone() {
+        unsure = unsure.union(&unsure_since(records, input)?);
+    }
     for source in run.sources {
         // Format 1 did not record the version, so it is known only if there was no other.
         let version = match inputs.clone().find(|input| input.id == source) {
@@ -77,6 +88,24 @@ fn unsure_of_inputs(records: &dyn Records, id: &RunId) -> Result<BlockSet> {
         }
     }
     Ok(unsure)
+}
+
+/// What a source is unsure of now, in the bundles whose files have not changed since they were read.
+fn unsure_since(records: &dyn Records, input: &Input) -> Result<BlockSet> {
+    let is_source =
+        |it: &Table| matches!(it.kind, TableKind::Imported(_)) && it.retains(it.version);
+    let Some(table) = read::table_with_id(records, input.id)?.filter(is_source) else {
+        return Ok(BlockSet::default());
+    };
+    let (then, now) = (input.marks.map(), lineage::marks(records, &table)?);
+    let unchanged = then.iter().flat_map(|(read, mark)| {
+        let same = now.overlapping(read).filter(move |(_, other)| *other == mark);
+        same.map(|(it, _)| BlockRange {
+            start: it.start.max(read.start),
+            end: it.end.min(read.end),
+        })
+    });
+    Ok(of_import(records, table.id, table.version)?.1.unsure.intersection(&unchanged.collect()))
 }
 
 /// The blocks that these bundles of a target were made from.

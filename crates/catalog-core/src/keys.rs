@@ -9,7 +9,7 @@ use rebundle_model::digest::DigestKey;
 use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{
-    BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
+    BlockSet, BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
 };
 
 use crate::coverage::Holes;
@@ -177,6 +177,11 @@ pub fn imported_bundles(table: TableId, version: TableVersion) -> Key<BundleSet>
 
 pub fn imported_holes(table: TableId, version: TableVersion) -> Key<Holes> {
     key(format!("in/{table}/holes/{:020}", version.0))
+}
+
+/// The blocks inside its files that a version is unsure of, beside its holes. See [`crate::doubts`].
+pub fn imported_doubts(table: TableId, version: TableVersion) -> Key<BlockSet> {
+    key(format!("in/{table}/doubts/{:020}", version.0))
 }
 
 pub fn imported_page(table: TableId, version: TableVersion, page: usize) -> Key<Vec<SourceFile>> {

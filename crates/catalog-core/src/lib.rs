@@ -10,6 +10,7 @@ pub mod collect;
 pub mod columns;
 mod commit;
 pub mod coverage;
+pub mod doubts;
 mod evolution;
 mod expire;
 pub mod fates;

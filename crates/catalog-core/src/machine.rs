@@ -302,6 +302,9 @@ impl Catalog {
                 Command::WithdrawOffers(offers) => {
                     uploads::withdraw(txn, &offers).map(|()| Answer::Done)
                 }
+                Command::Doubt(table, version, blocks) => {
+                    crate::doubts::record(txn, table, version, &blocks).map(|()| Answer::Done)
+                }
                 Command::Swept(sweeps) => collect::swept(txn, sweeps).map(|()| Answer::Done),
             };
             Ok(Action::Answer(peer, crate::unless_unreadable(answer)?))

@@ -8,7 +8,8 @@ use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::job::Outcome;
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::state::{Change, Ticket};
-use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BlockSet, JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
 
 use crate::records::{Offer, Sweep};
 use crate::{Lookup, Rare, Result, Sighting};
@@ -48,6 +49,8 @@ pub enum Command {
     Expire(TableId),
     /// Gives up on the imports that these were made for.
     WithdrawOffers(Vec<Offer>),
+    /// What a survey of this version has found, for [`crate::doubts`].
+    Doubt(TableId, TableVersion, BlockSet),
     /// The collector has been through these areas.
     Swept(Vec<Sweep>),
 }

@@ -8,7 +8,7 @@ use rebundle_model::layout::Digest;
 use rebundle_model::schema::{Column, Columns, SourceColumn};
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::{
-    BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableId, TableName,
+    BlockSet, BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableId, TableName,
     UnixMillis, UserName, layout, stored_records,
 };
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,7 @@ pub const MIGRATIONS: &[Migration] = &[
 ];
 
 stored_records![
+    BlockSet,
     BundleSet,
     DigestKey,
     FaultsRecord,

@@ -165,6 +165,7 @@ pub(crate) fn restore(
             let (import, seen) = (Import { columns, block_column, listing }, read::revision(txn)?);
             let table = tables::import(txn, name.clone(), import, table.id, data_bucket, seen)?;
             lineage::mark_as(txn, &table, before)?;
+            crate::doubts::inherit(txn, &table, before)?;
             (TableEdit::Import, None, table)
         }
         (EditKind::FirstImport | EditKind::Imported { .. }, None) => return Err(nothing()),

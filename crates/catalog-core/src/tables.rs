@@ -7,7 +7,9 @@ use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::RowCount;
 use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{BundleId, Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges};
+use rebundle_model::{
+    BlockSet, BundleId, Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges,
+};
 
 use crate::coverage::{self, Holes};
 use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
@@ -87,6 +89,7 @@ pub fn import(
     txn.put(keys::imported_bundles(table.id, table.version), &listing.covered);
     let holes = Holes { missing: listing.missing, unsure: listing.unsure, ..Holes::default() };
     txn.put(keys::imported_holes(table.id, table.version), &holes);
+    txn.put(keys::imported_doubts(table.id, table.version), &BlockSet::default());
     for (page, files) in listing.files.chunks(FILES_PER_RECORD).enumerate() {
         txn.put(keys::imported_page(table.id, table.version, page), &files.to_vec());
     }

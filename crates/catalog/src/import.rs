@@ -12,7 +12,7 @@ use rebundle_node::{Caller, Settings};
 use rebundle_sources::steps::concurrently;
 use rebundle_sources::stores;
 
-use crate::{Shared, listings};
+use crate::{Shared, listings, surveys};
 
 /// The whole of the source's next version.
 pub async fn check(
@@ -33,6 +33,7 @@ pub async fn check(
         let problem = Problem::invalid(format!("{} belongs to a table that runs write", file.key));
         return Err(problem.hint("a run can read that table by its name, with no import"));
     }
+    surveys::wait_for_name(shared, name).await?;
     let name = name.clone();
     let previous = shared.read(move |records| {
         let found = read::find_table(records, &name)?;
@@ -50,6 +51,7 @@ pub async fn check(
 
 /// Refuses to undo an import if the files that it replaced have been overwritten or deleted since.
 pub async fn check_earlier(shared: &Shared, caller: &Caller, name: &TableName) -> Result<()> {
+    surveys::wait_for_name(shared, name).await?;
     let _listings = listings::credit(shared, &caller.name(), name).await?;
     let subject = name.clone();
     let files = shared.read(move |records| restore::earlier_files(records, &subject)).await?;

@@ -18,6 +18,7 @@ mod recent;
 mod reservations;
 mod spares;
 mod stored;
+mod surveys;
 mod undo;
 
 use std::sync::Arc;
@@ -90,12 +91,14 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         inbox,
         bucket,
         lookups,
+        surveys: surveys::Surveys::builder().build(),
         metrics,
         warehouse: warehouse.clone(),
         imports: Arc::new(FairSemaphore::new("imports", IMPORTS_AT_ONCE.0, IMPORTS_AT_ONCE.1)),
         commands: Arc::new(FairSemaphore::new("changes", COMMANDS_AT_ONCE.0, COMMANDS_AT_ONCE.1)),
     };
     begin_era(&shared).await.map_err(|error| state.explain(error))?;
+    tokio::spawn(surveys::of_every_source(shared.clone()));
     let collector = Arc::new(Collector::new(shared.clone(), node.settings())?);
     node.activate(
         (api::routes(shared.clone(), collector.clone()))
@@ -138,6 +141,7 @@ struct Shared {
     inbox: Inbox,
     bucket: Arc<Bucket>,
     lookups: Arc<Lookups>,
+    surveys: surveys::Surveys,
     metrics: Metrics,
     warehouse: Warehouse,
     imports: Arc<FairSemaphore>,

@@ -9,8 +9,8 @@ use rebundle_node::Caller;
 use rebundle_node::http::{Credit, Encoded, EncodedResult, Path};
 use serde::Serialize;
 
-use crate::Shared;
 use crate::stored::Stored;
+use crate::{Shared, surveys};
 
 /// A file's record, its decoded form and its JSON, all in memory at once.
 pub const BYTES_PER_FILE: u64 = 2 << 10;
@@ -35,6 +35,7 @@ pub async fn of_version<T: Serialize>(
     question: impl FnOnce(&dyn Records, &Table) -> Result<T> + Send + 'static,
 ) -> Result<Encoded> {
     caller.require_scheduler().or_else(|_| caller.require_user())?;
+    surveys::wait_for_name(shared, &name).await?;
     shared.state.confirm().await?;
     let snapshot = shared.state.snapshot().await?;
     let table = Stored::At(snapshot.clone()).read(move |it| read::table(it, &name)).await?;
@@ -53,6 +54,7 @@ pub async fn pinned(
     Path((id, version)): Path<(TableId, TableVersion)>,
 ) -> EncodedResult {
     caller.require_scheduler()?;
+    surveys::wait(&shared, move |records| read::table_with_id(records, id)).await?;
     let table = shared.read(move |records| read::table_with_id(records, id)).await?;
     let (key, bucket) = (format!("listing {id} {version:?}"), shared.bucket.name.clone());
     let build = |credit: Credit| {

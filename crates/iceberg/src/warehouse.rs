@@ -124,8 +124,7 @@ impl Warehouse {
     /// Where a reader finds a target without the catalog, once every commit so far is there.
     pub async fn locate(&self, table: TableId) -> Result<IcebergLocation> {
         let history = history_of(&self.moment().await?, table).await?;
-        // Version 0 is a table that no run has committed to yet.
-        let stored = match history.filter(|history| history.table.version.0 > 0) {
+        let stored = match history {
             Some(history) => self.update(history, Need::EveryCommit).await?,
             None => None,
         };
@@ -137,8 +136,7 @@ impl Warehouse {
 
     /// Reads all of a target's metadata. If some is lost or damaged, writes it anew and says so.
     pub async fn mend(&self, table: TableId) -> Result<bool> {
-        let history = history_of(&self.moment().await?, table).await?;
-        let Some(history) = history.filter(|history| history.table.version.0 > 0) else {
+        let Some(history) = history_of(&self.moment().await?, table).await? else {
             return Ok(false);
         };
         let (folder, turn) = (self.folder(table), self.turn(table).await);

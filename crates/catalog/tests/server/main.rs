@@ -2,6 +2,7 @@
 
 mod cluster;
 mod spares;
+mod surveys;
 
 use std::sync::Arc;
 use std::time::Duration;

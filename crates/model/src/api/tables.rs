@@ -63,7 +63,7 @@ pub struct TableDetail {
 pub struct IcebergLocation {
     /// Its `metadata/version-hint.text` names the newest `metadata.json`.
     pub location: String,
-    /// A `metadata.json` that holds every finished run. There may be none before the first.
+    /// A `metadata.json` that holds every commit so far. None if the table has just gone.
     pub metadata_location: Option<String>,
 }
 

@@ -143,7 +143,7 @@ fn describe(detail: &TableDetail) -> String {
         sections.push(output::table(["STALE", "BECAUSE"], detail.stale.iter().map(row)));
     }
     if let Some(IcebergLocation { location, metadata_location }) = detail.iceberg.clone() {
-        let metadata = metadata_location.unwrap_or_else(|| "none until a run finishes".into());
+        let metadata = metadata_location.unwrap_or_else(|| "none".into());
         sections.push(output::fields([("location", location), ("metadata", metadata)]));
     }
     sections.join("\n\n")

@@ -166,6 +166,8 @@ fn after_a_restore_a_late_drop_is_refused_and_forgotten_files_are_collected() {
             (answer.status().as_u16(), answer.text().await.unwrap())
         })
     };
+    // A bundle may have had a second attempt.
+    cluster.ok("gc");
     let needed = data_files();
     let late_drop = format!("tables/t?revision={}", call(Method::GET, "revisions/tables").1);
     forget(&cluster, || {

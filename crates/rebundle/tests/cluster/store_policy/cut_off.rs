@@ -126,3 +126,13 @@ fn a_store_that_denies_its_files_for_a_while_fails_no_bundle() {
     cluster.ok("wait r");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
 }
+
+#[test]
+fn the_location_of_a_table_with_no_commit_has_metadata() {
+    let cluster = start();
+    let refusal = Condition::Refuses(("PUT", "/data/"), ("403 Forbidden", "AccessDenied"));
+    link(&cluster, "worker-1").proxy.set(refusal);
+    cluster.run("run f.sql --into t").exits(1);
+    location(&cluster, "t");
+    assert_eq!([".metadata.json", "version-hint"].map(|it| keys(&cluster, it).len()), [1, 1]);
+}

@@ -1,0 +1,59 @@
+//! A hole inside a file that an earlier release imported is found before the source is used.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use object_store::ObjectStoreExt;
+use rebundle_model::api::nodes::Role;
+use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::tables::ImportFlags;
+use rebundle_model::state::Change;
+use rebundle_model::{BundleId, list_ranges};
+use rebundle_node::Node;
+use rebundle_testkit::write_parquet;
+
+use crate::cluster::{Cluster, id};
+
+/// One file with a row in each of three bundles' blocks, but for a `hole`. All are vouched for.
+async fn import(cluster: &Cluster, key: &str, hole: std::ops::Range<u32>) {
+    let blocks = UInt32Array::from_iter_values((0..3000).filter(|block| !hole.contains(block)));
+    let batch = RecordBatch::try_from_iter([("block_number", Arc::new(blocks) as ArrayRef)]);
+    let (batch, local) = (batch.unwrap(), tempfile::NamedTempFile::new().unwrap());
+    write_parquet(local.path(), &batch);
+    let bytes = std::fs::read(local.path()).unwrap();
+    let mut import = crate::import_of(&cluster.identity.store.bucket, [key.to_owned()]);
+    import.listing.covered = (0..3).map(BundleId).collect();
+    let file = &mut import.listing.files[0];
+    (file.bytes, file.rows, file.blocks.end) = (bytes.len() as u64, batch.num_rows() as u64, 3000);
+    file.etag = cluster.bucket.put(&key.into(), bytes.into()).await.unwrap().e_tag.unwrap();
+    let flags = ImportFlags { vouch: true, replace: true, ..ImportFlags::default() };
+    let revision = cluster.client.revision(Collection::Tables).await.unwrap();
+    cluster.client.import(&id("logs"), &import, flags, revision).await.unwrap();
+}
+
+async fn unsure(cluster: &mut Cluster) -> String {
+    list_ranges(cluster.listing("logs").await.unsure.ranges())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hole_that_an_earlier_release_took_for_covered_is_unsure_also_after_a_restore() {
+    let (access, _running) = crate::stand_in().await;
+    let mut cluster =
+        Cluster::start_with(access, |it| it.catalog.retention = std::time::Duration::from_hours(1))
+            .await;
+    import(&cluster, "first.parquet", 500..2500).await;
+    import(&cluster, "second.parquet", 1200..1400).await;
+    assert_eq!(unsure(&mut cluster).await, "none");
+
+    cluster.node.stop();
+    let node = Node::start(Role::Catalog, cluster.node.settings().clone()).await.unwrap();
+    let state = node.take_over().await.unwrap();
+    let keys = state.scan("in/").await.unwrap().into_iter().map(|(key, _)| key);
+    let unknown_then = keys.filter(|key| key.contains("/doubts/"));
+    state.commit(unknown_then.map(|key| Change { key, value: None }).collect()).await.unwrap();
+    node.stop();
+    let mut cluster = cluster.restart().await;
+    assert_eq!(unsure(&mut cluster).await, "1200:1400");
+    cluster.client.restore(&id("logs")).await.unwrap();
+    assert_eq!(unsure(&mut cluster).await, "500:2500");
+}
