@@ -75,7 +75,6 @@ total (0.8% of queries) and a block column that is a decimal, from a signed and 
 
 Each wrong kind showed about once in 100,000, so others as rare are likely. **Not mended:**
 
-- Once, `OR NOT EXISTS` in a join's `ON`, over a right join that never matches, panicked in DataFusion's planner. It does in 0.2.0 too.
 - Once, two aggregates that differ only in a subquery or a cast were refused by a bundle, not by the check.
 
 Without their patches, twin subqueries gave 4 wrong answers in 1,000 queries, and equal names 3.

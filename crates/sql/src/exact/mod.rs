@@ -13,6 +13,7 @@ mod correlated;
 mod decimals;
 mod division;
 mod doubles;
+mod exists;
 mod fields;
 mod filters;
 mod frames;
@@ -158,6 +159,8 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     if patches.has(Patch::SameNames) {
         rules.insert(place(&rules, "decorrelate_predicate_subquery"), Arc::new(NameTies));
     }
+    rules
+        .insert(place(&rules, "decorrelate_predicate_subquery") + 1, Arc::new(exists::KeepAColumn));
     let mut physical = state.physical_optimizers().to_vec();
     if patches.has(Patch::UnorderedJoins) {
         let sides = physical.iter().position(|rule| rule.name() == JoinSelection::new().name());

@@ -189,3 +189,17 @@ async fn a_condition_that_can_overflow_sees_only_the_rows_that_a_join_keeps() {
     let semi = format!("SELECT pool FROM events WHERE pool IN {kept} AND {over}");
     expect(&[(&join, "12"), (&semi, "12")]).await;
 }
+
+#[tokio::test]
+async fn an_exists_in_a_joins_condition_may_need_none_of_its_columns() {
+    let pairs = |rows| {
+        format!(
+            "SELECT count(*) FROM blocks a JOIN blocks b ON a.gas > 200 OR NOT EXISTS (SELECT * FROM {rows})"
+        )
+    };
+    expect(&[
+        (&pairs("txs RIGHT JOIN events ON sender > 5"), "3"),
+        (&pairs("txs JOIN events ON sender > 5"), "9"),
+    ])
+    .await;
+}
