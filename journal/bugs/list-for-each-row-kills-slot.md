@@ -9,7 +9,8 @@
 **Fix:** Before a filter, a projection or an aggregate, the sizes of `range`, `generate_series`, `repeat`, `array_repeat`, `array_resize`, `lpad` and
 `rpad` are worked out from their arguments, and the batch is cut by them. A fixed short batch would have been slow for small lists and too long for large ones.
 
-**What is left:** Such a call in a join's condition, or directly in a window's argument, is still computed for whole batches.
+Joins, windows, sorts and aggregates make their own batches, so there the expression itself is computed in steps. One that also holds a
+scalar subquery or `random()` is not.
 
 **Test:** `values_that_grow_with_a_number_are_made_a_few_at_a_time`. It failed on the code before the fix.
 

@@ -6,7 +6,8 @@
 
 **Cause:** These keep an object for each group. To spill, DataFusion first makes small arrays of all of them, uncounted.
 
-**Fix:** Any such aggregate sorts its input by group, and then holds one batch of groups at a time. Failing over to that only when memory
+**Fix:** Any such aggregate sorts its input by group, and then holds one batch of groups at a time, also over a `UNION ALL`. On a
+frugal second try any aggregate does, since `max` of wide bytes had the same fault. Failing over to that only when memory
 is short would have rested on those objects' own reports of their size.
 
 **What is left:** Grouping sets, and keys that are lists, structs or random, are not sorted first.

@@ -46,7 +46,9 @@ pub fn serve(
     input.read_line(&mut line)?;
     let setup: SlotSetup = serde_json::from_str(&line).context("cannot read the slot's setup")?;
     setup.authority.as_deref().map(rebundle_s3::trust).transpose()?;
-    std::fs::create_dir_all(&setup.scratch)
+    // Not its parents, which would bring back a cluster's folder that has just been moved.
+    std::fs::create_dir(&setup.scratch)
+        .or_else(|error| if setup.scratch.is_dir() { Ok(()) } else { Err(error) })
         .with_context(|| format!("cannot create {}", setup.scratch.display()))?;
 
     let outbox = Outbox::new(output);

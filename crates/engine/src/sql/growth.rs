@@ -11,7 +11,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
-use datafusion::logical_expr::ColumnarValue;
+use datafusion::logical_expr::{ColumnarValue, Expr};
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use itertools::Itertools;
@@ -49,6 +49,13 @@ enum Value {
     },
 }
 
+/// Whether `expr` calls a function that a [`Growth`] may watch.
+pub fn may_grow(expr: &Expr) -> Result<bool> {
+    const GROWING: [&str; 7] =
+        ["array_repeat", "array_resize", "generate_series", "lpad", "range", "repeat", "rpad"];
+    expr.exists(|it| Ok(matches!(it, Expr::ScalarFunction(call) if GROWING.contains(&call.name()))))
+}
+
 impl Growth {
     /// `None` if no value of these is much larger than its row.
     pub fn of(exprs: &[Physical]) -> Result<Option<Self>> {
@@ -63,6 +70,13 @@ impl Growth {
         }
         values.retain(|value| !value.is_harmless() && value.can_be_foreseen());
         Ok((!values.is_empty()).then_some(Self(values)))
+    }
+
+    /// Cuts `batch` into pieces whose values fit in memory.
+    pub fn pieces(&self, batch: &RecordBatch) -> Vec<RecordBatch> {
+        let mut bytes = vec![0.0; batch.num_rows()];
+        self.add_bytes(batch, &mut bytes);
+        cut(batch, &bytes)
     }
 
     /// Adds to each row's `bytes`. It looks at rows that a condition would spare, so it never fails.

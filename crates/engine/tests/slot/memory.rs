@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::FromSlot;
 use rebundle_model::worker_link::Ending;
@@ -174,6 +175,29 @@ fn ranks_and_edges_of_partitions_that_do_not_fit_spill() {
             ),
         ],
     );
+}
+
+#[test]
+fn frames_of_many_ties_spill_the_columns_that_they_do_not_use() {
+    let calls = "sum(id) FILTER (WHERE kind = 'swap') OVER w AS a, rank() OVER w AS b";
+    let text = |window| format!("SELECT id, data, {calls} FROM logs WINDOW w AS ({window})");
+    let moving = "PARTITION BY id / 70000 ORDER BY n GROUPS BETWEEN 1 PRECEDING AND 1 FOLLOWING";
+    assert_spills(100_000, 256, &[&text("ORDER BY n"), &text(moving)]);
+}
+
+#[test]
+fn a_list_of_hashes_spills_though_they_are_checked() {
+    let world = World::new();
+    let rows = logs(&Shape { rows: 100_000, width: 256, ..Shape::default() });
+    let columns = [("block_number", "block_number"), ("id", "id"), ("tx_hash", "data")];
+    let rows = RecordBatch::try_from_iter(columns.map(|(name, from)| (name, rows[from].clone())));
+    let table = world.table("logs", &[rows.unwrap()], 20_000);
+    let mut slot = world.slot_with(world.access(), 160 << 20, rebundle_engine::CHECKPOINT_INTERVAL);
+    slot.per_bundle = false;
+    let list = "(SELECT tx_hash FROM logs WHERE id % 4 = 0 AND tx_hash IS NOT NULL)";
+    let run = slot
+        .submit(&format!("SELECT block_number FROM logs WHERE tx_hash NOT IN {list}"), &[&table]);
+    assert_eq!(slot.complete(&run, run.all()).row_count(), 75_000);
 }
 
 #[test]

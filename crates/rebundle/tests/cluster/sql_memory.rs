@@ -40,6 +40,9 @@ fn wide_rows_are_sorted_joined_and_filtered() {
     let joined =
         "select a.block_number, (a.data = b.data)::int as x from t a join t b on a.n = b.n";
     assert_total(&cluster, joined, rows);
+    let grouped =
+        "select min(block_number) as block_number, length(max(data)) as x from t group by n";
+    assert_total(&cluster, grouped, rows * bytes);
 }
 
 #[test]
@@ -49,6 +52,9 @@ fn a_long_partition_keeps_none_of_the_rows_that_have_passed() {
     let lagged = "select block_number, lag(struct(data)) over (order by n) as before from t";
     let lengths = format!("select block_number, length(before.c0) as x from ({lagged})");
     assert_total(&cluster, &lengths, (rows - 1) * bytes);
+    let tied =
+        "select block_number, length(data) + count(*) over (order by block_number) as x from t";
+    assert_total(&cluster, tied, rows * (bytes + rows));
 }
 
 #[test]
@@ -60,6 +66,11 @@ fn values_that_grow_with_a_number_are_made_a_few_at_a_time() {
         ("cardinality(range(n, n + 10000))", "t"),
         ("length(repeat(data, n % 1 + 2500)) / 8", "t"),
         ("cardinality(generate_series(r::bigint + 1, n + 10001))", numbered),
+        ("max(cardinality(range(n, n + 10000))) over (order by n)", "t"),
+        (
+            "10000",
+            "t join (select n as m from t) on n = m and cardinality(range(n, m + 10000)) > 0",
+        ),
     ] {
         let sql = format!("select block_number, {length} as x from {from}");
         assert_total(&cluster, &sql, rows * 10_000);
@@ -71,6 +82,9 @@ fn an_aggregate_with_an_object_for_each_group_spills() {
     let rows = 400_000;
     let cluster = with_rows(rows, 64);
     let each = "length(string_agg(distinct data, ',')) + approx_median(n % 1)::int";
-    let sql = format!("select min(block_number) as block_number, {each} as x from t group by n");
-    assert_total(&cluster, &sql, rows * 64);
+    for from in ["t", "(select * from t union all select * from t where n < 9)"] {
+        let sql =
+            format!("select min(block_number) as block_number, {each} as x from {from} group by n");
+        assert_total(&cluster, &sql, rows * 64);
+    }
 }

@@ -17,7 +17,7 @@ use itertools::Itertools;
 use rebundle_model::Problem;
 
 use self::keys::{BLOCK, Key, Keys, Kind, joined};
-pub use self::null_hashes::{NeedsHash, with_checks};
+pub use self::null_hashes::{NeedsHash, REQUIRE_HASH, with_checks};
 use self::null_hashes::{check_not_in, is_only_tested};
 use self::words::{limit, refusal, untied};
 use super::table::SourceTable;

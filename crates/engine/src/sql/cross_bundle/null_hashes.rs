@@ -22,6 +22,8 @@ use rebundle_sql::any_node;
 
 use super::words::refusal;
 
+/// The function that checks. It is true or fails, though it calls itself volatile.
+pub const REQUIRE_HASH: &str = "require_hash";
 const RESPELLING: [&str; 4] = [CANONICAL_HEX, "hex", "lower", "upper"];
 
 /// Each row of one input of `node` must have one of `hashes`.
@@ -193,7 +195,7 @@ struct RequireHash {
 
 impl ScalarUDFImpl for RequireHash {
     fn name(&self) -> &str {
-        "require_hash"
+        REQUIRE_HASH
     }
 
     fn signature(&self) -> &Signature {

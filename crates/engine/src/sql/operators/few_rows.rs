@@ -13,7 +13,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::bounded::{Operator, Rows, in_small_batches};
-use crate::sql::growth::{self, Growth};
+use crate::sql::growth::Growth;
 
 #[derive(Clone, Debug)]
 pub struct FewRows(Option<Growth>);
@@ -46,11 +46,6 @@ impl Operator for FewRows {
     fn run(self: Arc<Self>, input: SendableRecordBatchStream, context: Arc<TaskContext>) -> Rows {
         let input = in_small_batches(input, context.session_config().batch_size());
         let Some(growth) = self.0.clone() else { return input };
-        let pieces = input.map_ok(move |batch| {
-            let mut bytes = vec![0.0; batch.num_rows()];
-            growth.add_bytes(&batch, &mut bytes);
-            stream::iter(growth::cut(&batch, &bytes)).map(Ok)
-        });
-        pieces.try_flatten().boxed()
+        input.map_ok(move |batch| stream::iter(growth.pieces(&batch)).map(Ok)).try_flatten().boxed()
     }
 }

@@ -16,6 +16,8 @@ use datafusion::physical_plan::joins::{
 };
 use rebundle_sql::any_node;
 
+use crate::sql::cross_bundle::REQUIRE_HASH;
+
 /// Replaces hash joins and cross joins, which hold one side in memory.
 /// DataFusion's own setting for the first has no effect on a plan with one partition.
 #[derive(Debug)]
@@ -72,10 +74,13 @@ pub fn without_null_aware_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 fn is_plain_in(join: &Join) -> bool {
     // The list is read twice, and must be the same both times. Ties may fall either way.
+    let draws = |expr: &Expr| {
+        expr.is_volatile() && !matches!(expr, Expr::ScalarFunction(it) if it.name() == REQUIRE_HASH)
+    };
     let may_vary = |node: &LogicalPlan| {
         matches!(node, LogicalPlan::Limit(_) | LogicalPlan::Window(_))
             || matches!(node, LogicalPlan::Sort(sort) if sort.fetch.is_some())
-            || node.expressions().iter().any(Expr::is_volatile)
+            || node.expressions().iter().any(draws)
     };
     (join.null_aware && join.filter.is_none())
         && matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftMark)

@@ -3,6 +3,7 @@
 mod bounded;
 mod few_rows;
 mod frugal;
+mod in_steps;
 mod joins;
 mod ordered;
 mod parts;
@@ -28,6 +29,7 @@ use tokio::sync::Mutex;
 
 use self::bounded::BoundMemory;
 use self::frugal::{SpillingJoins, without_null_aware_joins};
+use self::in_steps::in_steps;
 use self::joins::smaller_sides_first;
 use self::ordered::SortFirst;
 use self::parts::{InParts, SourceRows};
@@ -147,6 +149,6 @@ fn with_rules(
 
 /// `SessionState::create_physical_plan` would optimise the logical plan a second time.
 async fn physical(plan: &LogicalPlan, session: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
-    let plan = fold_into_scans(plan.clone(), session)?;
+    let plan = in_steps(fold_into_scans(plan.clone(), session)?, session)?;
     session.query_planner().create_physical_plan(&plan, session).await
 }

@@ -1,5 +1,5 @@
 //! Aggregates with an `ORDER BY`, and so `DISTINCT ON`: one sort of the input in place of one for
-//! each group. When memory has run out, a plain `DISTINCT` is done that way too, and so always is
+//! each group. When memory has run out, any aggregate is done that way too, and so always is
 //! an aggregate that keeps an object for each group, since DataFusion copies them all in order to spill.
 //!
 //! DataFusion keeps each group's rows and keys as separate values, at microseconds a group. Input
@@ -16,6 +16,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::order::GroupClusteringMode;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use itertools::Itertools;
@@ -26,18 +27,18 @@ use rebundle_sql::LISTING;
 pub struct SortFirst {
     /// Whether a call gets only a few blocks, which are cheap to sort.
     pub by_block: bool,
-    /// Whether memory has run out. Then `DISTINCT` sorts too, since a sort spills with less of it.
+    /// Whether memory has run out. Then all of them sort, since a sort spills with less of it.
     pub frugal: bool,
 }
 
 impl SortFirst {
-    fn rewrite(&self, aggregate: &AggregateExec) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+    fn rewrite(&self, last: &AggregateExec) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+        let Some(aggregate) = first_stage(last) else { return Ok(None) };
         let keys = aggregate.group_expr();
-        let is_plain = *aggregate.mode() == AggregateMode::Single
-            && !(keys.is_empty() || keys.has_grouping_set())
-            && aggregate.limit_options().is_none()
+        let is_plain = !(keys.is_empty() || keys.has_grouping_set())
+            && last.limit_options().is_none()
             // The rest of the plan may count on it.
-            && aggregate.cache().output_ordering().is_none();
+            && last.cache().output_ordering().is_none();
         // Not so `random()`. Doubles have been made canonical.
         let sorts_as_it_groups = |key: &Arc<dyn PhysicalExpr>| {
             let ty = key.data_type(&aggregate.input().schema());
@@ -49,7 +50,8 @@ impl SortFirst {
         if let Some(rewritten) = self.with_one_order(aggregate)? {
             return Ok(Some(rewritten));
         }
-        if aggregate.aggr_expr().iter().all(|function| function.groups_accumulator_supported()) {
+        let is_compact = aggregate.aggr_expr().iter().all(|it| it.groups_accumulator_supported());
+        if is_compact && !self.frugal {
             return Ok(None);
         }
         // Its functions may count on their input's order.
@@ -61,10 +63,8 @@ impl SortFirst {
     fn with_one_order(&self, aggregate: &AggregateExec) -> Result<Option<Arc<dyn ExecutionPlan>>> {
         let functions = aggregate.aggr_expr();
         let ordered = || functions.iter().filter(|function| !function.order_bys().is_empty());
-        let order = match ordered().map(|function| function.order_bys()).all_equal_value() {
-            Ok(order) => order,
-            Err(_) if self.frugal && functions.is_empty() => &[],
-            Err(_) => return Ok(None),
+        let Ok(order) = ordered().map(|function| function.order_bys()).all_equal_value() else {
+            return Ok(None);
         };
         let keeps_rows =
             |function: &Arc<AggregateFunctionExpr>| LISTING.contains(&function.fun().name());
@@ -92,6 +92,18 @@ impl SortFirst {
     }
 }
 
+/// The one that reads the rows. Over a `UNION ALL`, that runs for each arm, and `last` merges them.
+fn first_stage(last: &AggregateExec) -> Option<&AggregateExec> {
+    match last.mode() {
+        AggregateMode::Single => Some(last),
+        AggregateMode::Final => {
+            let first = last.input().downcast_ref::<CoalescePartitionsExec>()?.input();
+            first.downcast_ref().filter(|it: &&AggregateExec| *it.mode() == AggregateMode::Partial)
+        }
+        _ => None,
+    }
+}
+
 /// `aggregate` with these `functions`, on input that is sorted by group and then by `order`.
 fn over_sort(
     aggregate: &AggregateExec,
@@ -102,10 +114,14 @@ fn over_sort(
         Some(sort) if sort.fetch().is_none() => sort.input(),
         _ => aggregate.input(),
     };
+    let input = match input.output_partitioning().partition_count() {
+        1 => Arc::clone(input),
+        _ => Arc::new(CoalescePartitionsExec::new(Arc::clone(input))),
+    };
     let keys = aggregate.group_expr();
     let by_group = keys.input_exprs().into_iter().map(PhysicalSortExpr::new_default);
     let order = LexOrdering::new(by_group.chain(order.iter().cloned()));
-    let sorted = SortExec::new(order.expect("there are keys"), Arc::clone(input));
+    let sorted = SortExec::new(order.expect("there are keys"), input);
     let rewritten = AggregateExec::try_new(
         AggregateMode::Single,
         keys.clone(),

@@ -16,6 +16,7 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Decimal256T
 use datafusion::common::ScalarValue;
 use datafusion::error::Result;
 use datafusion::logical_expr::{EmitTo, WindowFrameBound, WindowFrameUnits};
+use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::window::{
     AggregateWindowExpr, PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr,
@@ -38,6 +39,14 @@ pub struct Partitions<'a> {
 pub fn standard(function: &dyn WindowExpr) -> Option<&WindowUDFExpr> {
     let standard = function.as_any().downcast_ref::<StandardWindowExpr>()?;
     standard.get_standard_func_expr().as_any().downcast_ref()
+}
+
+/// An aggregate's `FILTER`.
+pub fn condition(function: &dyn WindowExpr) -> Option<&Arc<dyn PhysicalExpr>> {
+    match function.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
+        Some(plain) => plain.filter_expr(),
+        None => function.as_any().downcast_ref::<SlidingAggregateWindowExpr>()?.filter_expr(),
+    }
 }
 
 impl Partitions<'_> {

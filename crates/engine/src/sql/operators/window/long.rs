@@ -1,21 +1,24 @@
 //! One partition that is too long to hold, computed a batch at a time.
 //!
-//! Only the rows that a frame still needs are kept. If any function is a [`Total`], the partition
-//! first goes to scratch, and is read back from there.
+//! Only the rows and columns that a frame still needs are kept. If any function is a [`Total`], or may
+//! have to read far ahead, the partition first goes to scratch and is read back from there.
 
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, RecordBatch};
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::array::{Array, ArrayRef, NullArray, RecordBatch};
 use datafusion::error::Result;
+use datafusion::logical_expr::WindowFrameUnits;
 use datafusion::logical_expr::window_state::{PartitionBatchState, WindowAggState};
+use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::window::{
-    PartitionBatches, PartitionKey, PartitionWindowAggStates, WindowEvalContext,
+    PartitionBatches, PartitionKey, PartitionWindowAggStates, WindowEvalContext, WindowExpr,
 };
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rebundle_columnar::unpinned;
 
+use super::kernels::{condition, standard};
 use super::totals::Total;
 use super::{Pass, Windows, run_on};
 use crate::batches::{assemble, unpin, visible_bytes};
@@ -23,14 +26,14 @@ use crate::sql::operators::bounded::{Rows, scratch};
 
 pub struct Long {
     first_row: RecordBatch,
-    /// Set if the rest of the partition is there, and not in the input.
-    spilled: Option<Rows>,
     functions: Vec<Function>,
-    /// One partition. Its rows have the input's columns, and then those of the totals.
-    held: PartitionBatches,
-    schema: SchemaRef,
-    /// How many of them have been given out already.
-    given: usize,
+    /// The columns that moving functions use.
+    used: HashSet<usize>,
+    /// One partition: the rows of those functions' frames. Columns that they do not use are null.
+    frames: PartitionBatches,
+    /// For each batch that they have seen and that awaits their values, its rows.
+    awaited: VecDeque<usize>,
+    source: Source,
 }
 
 enum Function {
@@ -39,26 +42,34 @@ enum Function {
     Moving(PartitionWindowAggStates),
 }
 
+enum Source {
+    /// The window's input. These are the batches that await values.
+    Input(VecDeque<RecordBatch>),
+    /// One file, as the moving functions read it and as the output does.
+    Scratch { ahead: Rows, behind: Rows },
+}
+
 impl Long {
     /// `None` if a function needs all rows at once.
     pub fn new(windows: &Windows, first_row: RecordBatch) -> Result<Option<Self>> {
-        let (mut fields, mut functions) = (first_row.schema().fields().to_vec(), Vec::new());
-        for (function, field) in
-            windows.functions.iter().zip(&windows.output.fields()[fields.len()..])
-        {
+        let (mut functions, mut used) = (Vec::new(), HashSet::new());
+        for function in &windows.functions {
             functions.push(match Total::new(function)? {
-                Some(total) => {
-                    fields.push(Arc::clone(field));
-                    Function::Total(total)
+                Some(total) => Function::Total(total),
+                None if function.uses_bounded_memory() => {
+                    let order = function.order_by().iter().map(|key| &key.expr);
+                    let arguments = function.expressions();
+                    let exprs = arguments.iter().chain(order).chain(condition(function.as_ref()));
+                    used.extend(exprs.flat_map(collect_columns).map(|column| column.index()));
+                    Function::Moving(Default::default())
                 }
-                None if function.uses_bounded_memory() => Function::Moving(Default::default()),
                 None => return Ok(None),
             });
         }
-        let schema = Arc::new(Schema::new(fields));
-        let held = [(PartitionKey::new(), PartitionBatchState::new(Arc::clone(&schema)))];
-        let held = held.into_iter().collect();
-        Ok(Some(Self { first_row, spilled: None, functions, held, schema, given: 0 }))
+        let none = PartitionBatchState::new(narrowed(&first_row, &used)?.schema());
+        let frames = [(PartitionKey::new(), none)].into_iter().collect();
+        let source = Source::Input(VecDeque::new());
+        Ok(Some(Self { first_row, functions, used, frames, awaited: VecDeque::new(), source }))
     }
 
     fn totals(&mut self) -> impl Iterator<Item = &mut Total> {
@@ -75,62 +86,86 @@ impl Long {
         })
     }
 
-    /// Takes the partition's next rows, or its end. Gives the output of all rows that now have one.
-    fn compute(&mut self, windows: &Windows, rows: Option<RecordBatch>) -> Result<RecordBatch> {
+    /// Shows the moving functions the partition's next rows, or its end.
+    fn look_at(&mut self, windows: &Windows, rows: Option<RecordBatch>) -> Result<()> {
         match rows {
             Some(rows) => {
-                let totals: Vec<_> =
-                    self.totals().map(|total| total.values(&rows)).try_collect()?;
-                let columns = [rows.columns(), &totals].concat();
-                self.held[0].extend(&assemble(&self.schema, columns, rows.num_rows())?)?;
+                self.frames[0].extend(&narrowed(&rows, &self.used)?)?;
+                self.awaited.push_back(rows.num_rows());
+                if let Source::Input(batches) = &mut self.source {
+                    batches.push_back(rows);
+                }
             }
-            None => self.held[0].is_end = true,
+            None => self.frames[0].is_end = true,
         }
         for (function, expr) in self.functions.iter_mut().zip(&windows.functions) {
             if let Function::Moving(states) = function {
-                expr.evaluate_stateful(&self.held, states, &WindowEvalContext::default())?;
+                expr.evaluate_stateful(&self.frames, states, &WindowEvalContext::default())?;
             }
         }
-        let waiting = self.held[0].record_batch.num_rows() - self.given;
-        let ready = self.moving().map(|state| state.out_col.len()).fold(waiting, usize::min);
-        let (_, mut columns, _) = self.held[0].record_batch.slice(self.given, ready).into_parts();
-        let mut totals = columns.split_off(self.first_row.num_columns()).into_iter();
-        columns.extend(self.functions.iter_mut().map(|function| match function {
-            Function::Total(_) => totals.next().expect("each has a column"),
-            Function::Moving(states) => take_front(&mut states[0].state.out_col, ready),
-        }));
-        self.given += ready;
-        self.let_go()?;
-        Ok(assemble(&windows.output, columns, ready)?)
-    }
-
-    /// Of the rows that have been given out, and lie before every frame.
-    fn let_go(&mut self) -> Result<()> {
-        let given = self.given;
+        let held = self.frames[0].record_batch.num_rows();
         let needed =
             self.moving().map(|it| it.window_frame_range.start.min(it.last_calculated_index));
-        let done = needed.fold(given, usize::min);
-        if done > 0 {
-            self.moving().for_each(|state| state.prune_state(done));
-            let rows = &mut self.held[0].record_batch;
-            *rows = unpin(rows.slice(done, rows.num_rows() - done))?;
-            self.given -= done;
+        let passed = needed.fold(held, usize::min);
+        if passed > 0 {
+            self.moving().for_each(|state| state.prune_state(passed));
+            let rows = &mut self.frames[0].record_batch;
+            *rows = unpin(rows.slice(passed, held - passed))?;
         }
         Ok(())
     }
+
+    /// The next batch with its values, if they are all there.
+    async fn output(&mut self, windows: &Windows) -> Result<Option<RecordBatch>> {
+        let Some(&count) = self.awaited.front() else { return Ok(None) };
+        if self.moving().any(|state| state.out_col.len() < count) {
+            return Ok(None);
+        }
+        self.awaited.pop_front();
+        let rows = match &mut self.source {
+            Source::Input(batches) => batches.pop_front(),
+            Source::Scratch { behind, .. } => behind.try_next().await?,
+        };
+        let rows = rows.expect("it has been read before");
+        let values = self.functions.iter_mut().map(|function| match function {
+            Function::Total(total) => total.values(&rows),
+            Function::Moving(states) => Ok(take_front(&mut states[0].state.out_col, count)),
+        });
+        let columns = rows.columns().iter().cloned().map(Ok).chain(values).try_collect()?;
+        Ok(Some(assemble(&windows.output, columns, count)?))
+    }
+}
+
+/// The same columns in the same places, but only those that are `used` take any memory.
+fn narrowed(rows: &RecordBatch, used: &HashSet<usize>) -> Result<RecordBatch> {
+    let nulls: ArrayRef = Arc::new(NullArray::new(rows.num_rows()));
+    let columns = rows.schema_ref().fields().iter().enumerate().map(|(at, field)| {
+        (field.name(), Arc::clone(if used.contains(&at) { rows.column(at) } else { &nulls }), true)
+    });
+    // A batch needs a column.
+    let last = (&String::new(), Arc::clone(&nulls), true);
+    Ok(RecordBatch::try_from_iter_with_nullable(columns.chain([last]))?)
 }
 
 fn take_front(values: &mut ArrayRef, rows: usize) -> ArrayRef {
-    let front = unpinned(&values.slice(0, rows));
-    *values = unpinned(&values.slice(rows, values.len() - rows));
-    front
+    let (front, rest) = (values.slice(0, rows), values.slice(rows, values.len() - rows));
+    // Copying many for each batch that is taken would cost more than it frees.
+    *values = if rest.len() <= rows { unpinned(&rest) } else { rest };
+    unpinned(&front)
+}
+
+/// Whether a row's value may wait for any number of later rows, which tie with it.
+fn reads_ties(function: &Arc<dyn WindowExpr>) -> bool {
+    let has_frame =
+        standard(function.as_ref()).is_none_or(|it| it.fun().name().ends_with("_value"));
+    has_frame && function.get_window_frame().units != WindowFrameUnits::Rows
 }
 
 impl Pass {
     /// Makes the open partition a long one, and shows it to the totals.
     pub(super) async fn begin(&mut self, mut long: Long) -> Result<Long> {
         self.open.drain(..).rev().for_each(|batch| self.unread.push_front(batch));
-        if long.totals().next().is_none() {
+        if long.totals().next().is_none() && !self.windows.functions.iter().any(reads_ties) {
             return Ok(long);
         }
         let scratch = scratch(&self.context, long.first_row.schema());
@@ -141,25 +176,32 @@ impl Pass {
             file.append_batch(&unpin(rows)?)?;
         }
         let file = file.finish()?.expect("a partition has a row");
-        long.spilled = Some(scratch.read_spill_as_stream_unbuffered(file, None)?.boxed());
+        let read = || scratch.read_spill_as_stream_unbuffered(Arc::clone(&file), None);
+        long.source = Source::Scratch { ahead: read()?.boxed(), behind: read()?.boxed() };
         Ok(long)
     }
 
-    pub(super) async fn advance(&mut self, mut long: Long) -> Result<RecordBatch> {
-        let rows = match &mut long.spilled {
-            Some(spilled) => spilled.try_next().await?,
-            None => self.read_partition(&long.first_row).await?,
-        };
-        let goes_on = rows.is_some();
-        let output = long.compute(&self.windows, rows)?;
-        self.memory.free();
-        if goes_on {
+    /// The long partition's next output, or `None` at its end.
+    pub(super) async fn advance(&mut self, mut long: Long) -> Result<Option<RecordBatch>> {
+        loop {
+            if let Some(output) = long.output(&self.windows).await? {
+                self.long = Some(long);
+                return Ok(Some(output));
+            }
+            self.memory.free();
+            if long.frames[0].is_end {
+                assert!(long.awaited.is_empty(), "a window function gave too few values");
+                return Ok(None);
+            }
+            let rows = match &mut long.source {
+                Source::Input(_) => self.read_partition(&long.first_row).await?,
+                Source::Scratch { ahead, .. } => ahead.try_next().await?,
+            };
+            long.look_at(&self.windows, rows)?;
             // A frame cannot spill, so it may go past its share, as far as the slot's own limit.
             let _counted_if_it_fits =
-                self.memory.try_grow(visible_bytes(&long.held[0].record_batch));
-            self.long = Some(long);
+                self.memory.try_grow(visible_bytes(&long.frames[0].record_batch));
         }
-        Ok(output)
     }
 
     /// The next rows, if they are of the same partition as `first_row`.

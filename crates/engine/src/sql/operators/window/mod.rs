@@ -136,8 +136,10 @@ struct Pass {
 impl Pass {
     /// The output for some whole partitions, or for some rows of a long one.
     async fn next(&mut self) -> Result<Option<RecordBatch>> {
-        if let Some(long) = self.long.take() {
-            return self.advance(long).await.map(Some);
+        if let Some(long) = self.long.take()
+            && let Some(output) = self.advance(long).await?
+        {
+            return Ok(Some(output));
         }
         while let Some(batch) = self.read().await? {
             // Twice, since computing copies the rows.
@@ -149,7 +151,7 @@ impl Pass {
                 };
                 self.unread.push_front(batch);
                 let long = self.begin(long).await?;
-                return self.advance(long).await.map(Some);
+                return self.advance(long).await;
             }
             let last = runs(&batch, &self.windows.keys)?.pop().unwrap_or_default();
             let goes_on = match self.open.first() {

@@ -21,7 +21,7 @@ use itertools::Itertools;
 use rebundle_columnar::unpinned;
 use rebundle_sql::LISTING;
 
-use super::kernels::standard;
+use super::kernels::{condition, standard};
 use super::{run_on, runs};
 
 pub struct Total {
@@ -178,8 +178,7 @@ fn tile(row: usize, rows: usize, tiles: usize) -> usize {
 /// Those of an aggregate, in the rows that pass its `FILTER`.
 fn arguments(function: &dyn WindowExpr, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
     let values = function.evaluate_args(rows)?;
-    let total = function.as_any().downcast_ref::<PlainAggregateWindowExpr>();
-    let Some(condition) = total.and_then(|total| total.filter_expr()) else { return Ok(values) };
+    let Some(condition) = condition(function) else { return Ok(values) };
     let passed = condition.evaluate(rows)?.into_array(rows.num_rows())?;
     Ok(values.iter().map(|values| filter(values, passed.as_boolean())).try_collect()?)
 }
