@@ -268,7 +268,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         match (manifest, &run.rolls_back) {
             (Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Unchanged(_), None) => {
                 let flaw = match staged::flaw(run.opened.table, job, manifest) {
-                    None => coverage::shortfall(self.txn, &run.bundles, job, held.as_ref())?,
+                    None => coverage::shortfall(self.txn, run, job, held.as_ref())?,
                     flaw => flaw,
                 };
                 if let Some(reason) = flaw {

@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::lineage::{self, Input};
-use crate::records::{Content, Held, Table, TableKind};
+use crate::records::{Content, Held, Run, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::writers::Writer;
-use crate::{Records, Result, keys, read};
+use crate::{Records, Result, doubts, keys, read};
 
 /// What the bundles of an import, or of a run, lack. Stored format 1 did not keep this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -45,16 +45,17 @@ pub(crate) fn of_import(
     version: TableVersion,
 ) -> Result<(BundleSet, Holes)> {
     let covered = records.require(&keys::imported_bundles(table, version))?;
+    let doubts = records.find(&keys::imported_doubts(table, version))?;
     let mut holes = match records.find(&keys::imported_holes(table, version))? {
         Some(holes) => holes,
+        None if doubts.is_some() => Holes::default(),
         None => {
             let files = records.all(keys::imported_pages(table, version))?.into_iter().flatten();
             let unsure = BlockSet::from(&covered).difference(&files.map(|it| it.blocks).collect());
             Holes { unsure, ..Holes::default() }
         }
     };
-    let doubts = records.find(&keys::imported_doubts(table, version))?.unwrap_or_default();
-    holes.unsure = holes.unsure.union(&doubts);
+    holes.unsure = holes.unsure.union(&doubts.unwrap_or_default());
     Ok((covered, holes))
 }
 
@@ -192,17 +193,22 @@ pub(crate) fn same_blocks(records: &dyn Records, jobs: [&JobId; 2]) -> Result<bo
 /// The check at submit cannot see a bundle that an earlier run has yet to commit.
 pub(crate) fn shortfall(
     txn: &Txn,
-    bundles: &BundleSet,
+    run: &Run,
     job: &JobId,
     held: Option<&Held>,
 ) -> Result<Option<String>> {
     let has_rows =
         held.and_then(|held| held.content.as_ref()).is_some_and(|it| !it.files.is_empty());
-    if !has_rows && (held.is_none() || !ends(bundles).contains(job.bundle)) {
+    if !has_rows && (held.is_none() || !ends(&run.bundles).contains(job.bundle)) {
         return Ok(None);
     }
-    let Holes { missing, unsure, partly, .. } =
+    let Holes { missing, mut unsure, mut partly, is_of_every_bundle } =
         txn.find(&keys::run_holes(&job.run))?.unwrap_or_default();
+    if !is_of_every_bundle {
+        // Another of its sources may have been sure of these.
+        let doubts = doubts::of_inputs(txn, &job.run, run)?;
+        (partly, unsure) = (doubts.difference(&unsure), unsure.union(&doubts));
+    }
     if !missing.overlaps(job.bundle.blocks()) && !unsure.overlaps(job.bundle.blocks()) {
         return Ok(None);
     }

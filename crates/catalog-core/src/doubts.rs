@@ -4,12 +4,12 @@
 //! The holes that this finds are unsure from then on, and never replace a target's rows.
 
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockSet, TableId};
+use rebundle_model::{BlockSet, RunId, TableId};
 
-use crate::records::{Table, TableKind};
+use crate::records::{Run, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Records, Result, keys};
+use crate::{Records, Result, coverage, keys};
 
 /// Whether this is a source whose current version has yet to be surveyed.
 pub fn are_unknown(records: &dyn Records, table: &Table) -> Result<bool> {
@@ -28,7 +28,8 @@ pub(crate) fn record(
     if txn.find(&keys::table(id))?.is_some_and(|it| it.retains(version))
         && txn.find(&key)?.is_none()
     {
-        txn.put(key, doubts);
+        let (_, holes) = coverage::of_import(txn, id, version)?;
+        txn.put(key, &holes.unsure.union(doubts));
     }
     Ok(())
 }
@@ -39,4 +40,16 @@ pub(crate) fn inherit(txn: &mut Txn, table: &Table, before: TableVersion) -> Res
         txn.delete(keys::imported_doubts(table.id, table.version));
     }
     Ok(())
+}
+
+/// What surveys have found in the versions that an unclosed run reads.
+pub(crate) fn of_inputs(txn: &Txn, id: &RunId, run: &Run) -> Result<BlockSet> {
+    let mut all = BlockSet::default();
+    for &source in &run.sources {
+        if let Some(version) = txn.find(&keys::table_use(source, id))?.and_then(|it| it.pins) {
+            all =
+                all.union(&txn.find(&keys::imported_doubts(source, version))?.unwrap_or_default());
+        }
+    }
+    Ok(all)
 }

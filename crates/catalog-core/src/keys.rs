@@ -179,7 +179,7 @@ pub fn imported_holes(table: TableId, version: TableVersion) -> Key<Holes> {
     key(format!("in/{table}/holes/{:020}", version.0))
 }
 
-/// The blocks inside its files that a version is unsure of, beside its holes. See [`crate::doubts`].
+/// All that a version of an earlier release is unsure of, once it has been surveyed. Empty for others.
 pub fn imported_doubts(table: TableId, version: TableVersion) -> Key<BlockSet> {
     key(format!("in/{table}/doubts/{:020}", version.0))
 }

@@ -54,7 +54,8 @@ pub async fn pinned(
     Path((id, version)): Path<(TableId, TableVersion)>,
 ) -> EncodedResult {
     caller.require_scheduler()?;
-    surveys::wait(&shared, move |records| read::table_with_id(records, id)).await?;
+    let as_pinned = move |table| Table { version, ..table };
+    surveys::wait(&shared, move |it| Ok(read::table_with_id(it, id)?.map(as_pinned))).await?;
     let table = shared.read(move |records| read::table_with_id(records, id)).await?;
     let (key, bucket) = (format!("listing {id} {version:?}"), shared.bucket.name.clone());
     let build = |credit: Credit| {

@@ -2,6 +2,7 @@
 
 mod collection;
 mod commits;
+mod doubts;
 mod evolution;
 mod faults;
 mod harness;

@@ -1,0 +1,32 @@
+//! What a survey finds in a source of an earlier release holds for that release's runs too.
+
+use rebundle_catalog_core::Command;
+use rebundle_model::BlockRange;
+use rebundle_model::catalog_link::JobAnswer;
+use rebundle_model::job::Outcome;
+
+use crate::harness::{Harness, committed};
+
+#[test]
+fn an_older_run_erases_no_rows_where_its_source_turns_out_to_have_a_hole() {
+    let mut catalog = Harness::new();
+    catalog.import("logs", &[0, 1]).unwrap();
+    catalog.write("sound", "other", 0..2, 1);
+    catalog.derive("first", "logs", "own", 0..2);
+    // Only this later version is surveyed.
+    catalog.import("logs", &[0, 1, 2]).unwrap();
+    catalog.open_over("into-other", "logs", "other", 0..2).unwrap();
+    catalog.open_over("into-own", "logs", "own", 0..2).unwrap();
+    let records = &mut catalog.state.records;
+    records.retain(|key, _| !key.contains("/doubts/"));
+    for (_, holes) in records.iter_mut().filter(|(key, _)| key.starts_with("holes/")) {
+        *holes = br#"{"missing":[],"unsure":[]}"#.to_vec();
+    }
+
+    let (logs, hole) = (catalog.table("logs"), BlockRange { start: 1200, end: 1400 });
+    catalog.command(Command::Doubt(logs.id, logs.version, hole.into())).unwrap();
+    let reason = "the input may lack blocks 1200:1400, which the table has".into();
+    assert_eq!(catalog.land("into-other", 1), JobAnswer::Recorded(Outcome::Failed { reason }));
+    assert_eq!(catalog.land("into-other", 0), committed(7));
+    assert_eq!(catalog.land("into-own", 1), committed(7));
+}
