@@ -77,14 +77,27 @@ fn values_that_grow_with_a_number_are_made_a_few_at_a_time() {
     }
 }
 
+const OBJECTS: &str = "select min(block_number) as block_number, \
+    length(string_agg(distinct data, ',')) + approx_median(n % 1)::int as x";
+
 #[test]
 fn an_aggregate_with_an_object_for_each_group_spills() {
     let rows = 400_000;
     let cluster = with_rows(rows, 64);
-    let each = "length(string_agg(distinct data, ',')) + approx_median(n % 1)::int";
-    for from in ["t", "(select * from t union all select * from t where n < 9)"] {
-        let sql =
-            format!("select min(block_number) as block_number, {each} as x from {from} group by n");
-        assert_total(&cluster, &sql, rows * 64);
+    for from in [
+        "t group by n",
+        "t group by [n]",
+        "(select * from t union all select * from t where n < 9) group by n",
+    ] {
+        assert_total(&cluster, &format!("{OBJECTS} from {from}"), rows * 64);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_grouping_sets_with_an_object_for_each_group_kill_the_slot() {
+    let cluster = with_rows(400_000, 64);
+    cluster.write("f.sql", format!("{OBJECTS} from t group by grouping sets ((n), (n, data))"));
+    let run = cluster.run("run f.sql --into sets --per-bundle");
+    assert!(!run.stderr.contains("of memory"), "known issue: {}", run.stderr);
 }

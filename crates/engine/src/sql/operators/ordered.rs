@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
@@ -39,10 +40,10 @@ impl SortFirst {
             && last.limit_options().is_none()
             // The rest of the plan may count on it.
             && last.cache().output_ordering().is_none();
-        // Not so `random()`. Doubles have been made canonical.
+        // Not so `random()`. Doubles have been made canonical, unless they are nested.
         let sorts_as_it_groups = |key: &Arc<dyn PhysicalExpr>| {
             let ty = key.data_type(&aggregate.input().schema());
-            !is_volatile(key) && ty.is_ok_and(|ty| !ty.is_nested())
+            !is_volatile(key) && ty.is_ok_and(|ty| !ty.is_nested() || is_plain_inside(&ty))
         };
         if !(is_plain && keys.input_exprs().iter().all(sorts_as_it_groups)) {
             return Ok(None);
@@ -89,6 +90,14 @@ impl SortFirst {
                 .map(Arc::new)
         };
         over_sort(aggregate, order, functions.iter().map(unordered).try_collect()?)
+    }
+}
+
+fn is_plain_inside(ty: &DataType) -> bool {
+    match ty {
+        DataType::List(item) => is_plain_inside(item.data_type()),
+        DataType::Struct(fields) => fields.iter().all(|field| is_plain_inside(field.data_type())),
+        other => !(other.is_nested() || other.is_floating()),
     }
 }
 
