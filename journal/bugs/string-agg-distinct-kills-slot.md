@@ -15,4 +15,7 @@ groups of several sets. `known_issue_grouping_sets_with_an_object_for_each_group
 
 **Test:** `an_aggregate_with_an_object_for_each_group_spills`. It failed on the code before the fix.
 
+At first the fix refused `first_value` and `last_value` with several orders, since DataFusion renames a function that it turns round.
+`groups_that_are_sorted_first_keep_each_functions_order` holds that.
+
 **Cost:** A sort, even for a few groups.

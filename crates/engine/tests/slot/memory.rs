@@ -201,6 +201,16 @@ fn a_list_of_hashes_spills_though_they_are_checked() {
 }
 
 #[test]
+fn groups_that_are_sorted_first_keep_each_functions_order() {
+    let calls = "array_agg(id ORDER BY id DESC)[2] AS a, array_agg(id ORDER BY id)[1] AS b, \
+        last_value(id ORDER BY id) AS c, first_value(id ORDER BY data) AS d, \
+        first_value(id ORDER BY id DESC) AS e";
+    let text = |from| format!("SELECT n, {calls} FROM {from} GROUP BY 1");
+    let twice = "(SELECT * FROM logs UNION ALL SELECT * FROM logs WHERE n = 1)";
+    assert_spills(20_000, 40, &[&text("logs"), &text(twice)]);
+}
+
+#[test]
 fn in_as_a_value_spills() {
     let flag =
         |list| format!("SELECT id, data, n IN (SELECT n FROM logs {list}) AS flag FROM logs l");

@@ -7,17 +7,19 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::order::GroupClusteringMode;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use itertools::Itertools;
@@ -134,13 +136,30 @@ fn over_sort(
     let rewritten = AggregateExec::try_new(
         AggregateMode::Single,
         keys.clone(),
-        functions,
+        functions.clone(),
         aggregate.filter_expr().to_vec(),
         Arc::new(sorted),
         aggregate.input_schema(),
     )?;
     let never_spills = *rewritten.group_clustering_mode() == GroupClusteringMode::Full;
-    Ok(never_spills.then(|| Arc::new(rewritten) as _))
+    // It may have turned a function round, which is right only if that keeps its own order.
+    let is_served = functions.iter().zip(rewritten.aggr_expr()).all(|(old, new)| {
+        old.order_bys() == new.order_bys() || old.order_sensitivity().is_beneficial()
+    });
+    Ok((never_spills && is_served).then(|| Arc::new(rewritten) as _))
+}
+
+/// A function that has been reversed, as `first_value` into `last_value`, would give another name.
+fn named_as(plan: Arc<dyn ExecutionPlan>, names: &SchemaRef) -> Result<Arc<dyn ExecutionPlan>> {
+    let schema = plan.schema();
+    if schema == *names {
+        return Ok(plan);
+    }
+    let columns = names.fields().iter().enumerate().map(|(at, field)| {
+        let column: Arc<dyn PhysicalExpr> = Arc::new(Column::new(schema.field(at).name(), at));
+        (column, field.name().clone())
+    });
+    Ok(Arc::new(ProjectionExec::try_new(columns, plan)?))
 }
 
 impl PhysicalOptimizerRule for SortFirst {
@@ -152,6 +171,7 @@ impl PhysicalOptimizerRule for SortFirst {
         plan.transform_up(|node| {
             let aggregate = node.downcast_ref::<AggregateExec>();
             let sorted = aggregate.map(|it| self.rewrite(it)).transpose()?.flatten();
+            let sorted = sorted.map(|it| named_as(it, &node.schema())).transpose()?;
             Ok(sorted.map_or(Transformed::no(node), Transformed::yes))
         })
         .data()
