@@ -32,6 +32,13 @@ pub(crate) fn first_of(columns: &[SourceColumn], names: &[&str]) -> Option<Sourc
     names.iter().find_map(|name| columns.iter().find(|it| plain(&it.name) == *name)).cloned()
 }
 
+/// Whether these are the columns of logs that nothing has decoded, which have one row for each log.
+pub(crate) fn are_raw_logs(columns: &[SourceColumn]) -> bool {
+    [&LOG_INDEX[..], &["topic0", "topics"], &["data"]]
+        .iter()
+        .all(|it| first_of(columns, it).is_some())
+}
+
 pub fn find<'a>(columns: &'a [SourceColumn], name: &str) -> Option<&'a SourceColumn> {
     columns.iter().find(|column| column.name == name)
 }

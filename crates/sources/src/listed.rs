@@ -141,9 +141,7 @@ pub async fn check_listing(
         let datasets = datasets(&files);
         let empty = files.iter().filter(|file| file.input.file.rows == 0);
         let empty = empty.filter(|file| file.is_like(&datasets, columns));
-        empty
-            .filter_map(|file| names::parse(&file.name))
-            .for_each(|it| survey.add_exactly(it.blocks));
+        empty.filter_map(|file| names::parse(&file.name)).for_each(|it| survey.add_empty(it));
         known = known
             .intersection(&survey.coverage((&[], &before), columns, block_column).await?.known);
     }

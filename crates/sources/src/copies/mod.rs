@@ -16,7 +16,7 @@ use regex::Regex;
 
 pub(crate) use self::names::refuse as refuse_by_name;
 use self::tallies::{Indexes, NO_KEY, Row, Rows, Seen};
-use crate::columns::{LOG_INDEX, first_of};
+use crate::columns::{LOG_INDEX, are_raw_logs, first_of};
 use crate::passes::{Entries, Passes};
 use crate::steps::{Progress, concurrently};
 use crate::stores::footer;
@@ -26,8 +26,8 @@ use crate::{File, Version, blocks};
 const TRANSACTION: [&str; 5] =
     ["transactionindex", "txindex", "transactionhash", "txhash", "evttxhash"];
 const CHAIN: [&str; 5] = ["chainid", "chain", "blockchain", "network", "metanetworkname"];
-/// Only raw logs have these, and they have one row for each log.
-const TOPICS: [&str; 2] = ["topic0", "topics"];
+/// A table of uncles has one of these, and their hashes where a table of blocks has its own.
+const UNCLE: [&str; 4] = ["uncleindex", "uncleposition", "nephewhash", "nephewnumber"];
 /// Columns that describe an extraction, and so differ between two of the same rows.
 static STAMP: LazyLock<Regex> = LazyLock::new(|| {
     let words =
@@ -52,6 +52,7 @@ pub(crate) async fn refuse(version: &Version<'_>, progress: &dyn Progress) -> an
         all.refuse_rows(&contested).await?;
     }
     let of_blocks = first_of(version.columns, &["parenthash"]).map(|_| "hash");
+    let of_blocks = of_blocks.filter(|_| first_of(version.columns, &UNCLE).is_none());
     let names = ["blockhash", "evtblockhash"].into_iter().chain(of_blocks).collect_vec();
     if let Some(hash) = first_of(version.columns, &names) {
         let touched = Comparison::of(version, &new, progress).await?;
@@ -150,6 +151,16 @@ impl<'a> Comparison<'a> {
         Ok(found.into())
     }
 
+    async fn has_nulls(&self, blocks: &BlockSet, column: &SourceColumn) -> anyhow::Result<bool> {
+        let mut found = false;
+        let note = |_, rows: &[(Row, u32)]| {
+            found |= rows[0].0.key == NO_KEY;
+            Ok(())
+        };
+        self.each_key(blocks, (std::slice::from_ref(column), &[]), note).await?;
+        Ok(found)
+    }
+
     /// Refuses a log or transaction that two files hold. Returns whether its key tells rows apart.
     async fn refuse_keys(
         &self,
@@ -160,18 +171,18 @@ impl<'a> Comparison<'a> {
         let shared = self.shared();
         let is_log = first_of(std::slice::from_ref(&index), &LOG_INDEX).is_some();
         let more = [first_of(&shared, &TRANSACTION), first_of(&shared, &CHAIN)];
-        let key = [index]
-            .into_iter()
-            .chain(more.into_iter().flatten())
-            .unique_by(|it| it.name.clone())
-            .collect_vec();
-        let mut blocks = self.repeats(blocks, &key[..1]).await?;
+        let mut key = vec![index];
+        let mut blocks = self.repeats(blocks, &key).await?;
+        for column in more.into_iter().flatten() {
+            // A null may stand for any value, so it tells no two rows apart.
+            if column.name != key[0].name && !self.has_nulls(&blocks, &column).await? {
+                key.push(column);
+            }
+        }
         if key.len() > 1 {
             blocks = self.repeats(&blocks, &key).await?;
         }
-        let is_raw =
-            is_log && first_of(&shared, &TOPICS).and(first_of(&shared, &["data"])).is_some();
-        let content = if is_raw { key.clone() } else { self.content() };
+        let content = if is_log && are_raw_logs(&shared) { key.clone() } else { self.content() };
 
         // Keys with different rows in one file, keys in several files, and an example of those.
         let (mut is_keyed, mut several, mut spread, mut example) = (true, 0, 0, None);
@@ -186,7 +197,8 @@ impl<'a> Comparison<'a> {
             if let Some((a, b)) = pairs.clone().find(|(a, b)| is_log && a.content == b.content) {
                 return Err(self.refusal(a.file, b.file, what, block));
             }
-            several += usize::from(!rows.iter().map(|(row, _)| row.file).all_unique());
+            let is_in_one_file = !rows.iter().map(|(row, _)| row.file).all_unique();
+            several += usize::from(is_in_one_file || self.are_dealt(block, rows));
             if let Some((a, b)) = pairs.next() {
                 // A cut between two files may fall inside one transaction.
                 let is_cut = !is_log
@@ -273,6 +285,16 @@ impl<'a> Comparison<'a> {
         };
         let rows = Rows { key: vec![hash.name.clone()], content: names_of(&chain) };
         self.passes().run(blocks, &self.to_read(&[vec![hash], chain].concat()), rows, judge).await
+    }
+
+    /// Whether a key's rows were dealt out to shards in turn. Corrected copies would come in pairs,
+    /// or be in every file that spans the block.
+    fn are_dealt(&self, block: u64, rows: &[(Row, u32)]) -> bool {
+        let spans = |file: &&&File| {
+            (file.input.file.blocks.start..file.input.file.blocks.end).contains(&block)
+        };
+        rows.iter().map(|(row, _)| row.content).dedup().count() > 2
+            && self.files.iter().filter(spans).nth(rows.len()).is_some()
     }
 
     fn is_new(&self, file: u32) -> bool {

@@ -1,6 +1,8 @@
 //! What a comparison remembers of each row.
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, LargeStringArray, RecordBatch};
 use arrow::datatypes::{DataType, UInt64Type};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
@@ -83,8 +85,20 @@ fn hashes(batch: &RecordBatch, columns: &[String]) -> Result<Vec<u64>, ArrowErro
     if columns.is_empty() {
         return Ok(vec![NO_KEY; batch.num_rows()]);
     }
-    let columns: Vec<ArrayRef> = columns.iter().map(|name| batch[name].clone()).collect();
+    let columns = columns.iter().map(|name| in_one_spelling(&batch[name]));
+    let columns = columns.collect::<Result<Vec<_>, _>>()?;
     let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
     let rows = RowConverter::new(fields.collect())?.convert_columns(&columns)?;
     Ok(rows.iter().map(|row| xxh3_64(row.as_ref())).collect())
+}
+
+/// Extractors write a hash in either case, and with or without its `0x`.
+fn in_one_spelling(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    if !column.data_type().is_string() {
+        return Ok(column.clone());
+    }
+    let texts = arrow::compute::cast(column, &DataType::Utf8View)?;
+    let plain = |text: &str| text.strip_prefix("0x").unwrap_or(text).to_ascii_lowercase();
+    let texts = texts.as_string_view().iter().map(|text| text.map(plain));
+    Ok(Arc::new(texts.collect::<LargeStringArray>()))
 }

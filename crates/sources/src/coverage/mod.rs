@@ -19,7 +19,7 @@ use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Coverage, Problem, Pro
 use self::census::Census;
 use self::spacing::{Spacing, length};
 use crate::columns::{LOG_INDEX, first_of};
-use crate::names::{self, MAX_BLOCKS};
+use crate::names::{self, MAX_BLOCKS, Named};
 use crate::steps::scanning;
 use crate::stores::inputs;
 use crate::{File, blocks};
@@ -42,6 +42,8 @@ pub struct Survey(Arc<Mutex<Findings>>);
 struct Findings {
     /// The ranges of names, and strays, which stand for their own blocks alone.
     exact: Vec<BlockRange>,
+    /// The ranges of names that several parts share.
+    shared: Vec<BlockRange>,
     /// Of all other files together, since a shard alone seems sparse.
     rows: Census,
     /// From the lowest row of each such file to its highest.
@@ -69,12 +71,12 @@ impl Survey {
         columns: Vec<SourceColumn>,
         block_column: &str,
     ) -> Result<Option<BlockRange>, Problem> {
-        let named = names::parse(name).map(|named| named.blocks);
+        let named = names::parse(name);
         if let Some((named, held)) = named.zip(bounds)
-            && named.start <= held.start
-            && held.end <= named.end
+            && named.blocks.start <= held.start
+            && held.end <= named.blocks.end
         {
-            self.add_exactly(named);
+            self.findings().claim(named, bounds);
             return Ok(bounds);
         }
         let census = census(input, columns, block_column, None).await?;
@@ -84,8 +86,8 @@ impl Survey {
     }
 
     /// For an empty file, whose name counts only once it is known to be of this dataset.
-    pub fn add_exactly(&self, blocks: BlockRange) {
-        self.findings().exact.push(blocks);
+    pub fn add_empty(&self, named: Named) {
+        self.findings().claim(named, None);
     }
 
     /// What the files cover, together with those that are `kept` and cover `before`.
@@ -160,12 +162,26 @@ async fn census(
 }
 
 impl Findings {
-    fn add(&mut self, census: Census, named: Option<BlockRange>) -> Result<(), Problem> {
+    /// One part cannot vouch for bundles beyond the blocks that it has `held`: another may be missing.
+    fn claim(&mut self, Named { blocks, is_part, .. }: Named, held: Option<BlockRange>) {
+        if is_part && length(blocks) > BUNDLE_BLOCKS {
+            self.shared.push(blocks);
+            let within = BlockSet::from_iter(held).intersection(&BlockSet::from_iter([blocks]));
+            self.exact.extend(within.ranges());
+        } else {
+            self.exact.push(blocks);
+        }
+    }
+
+    fn add(&mut self, census: Census, named: Option<Named>) -> Result<(), Problem> {
         if census.bounds().is_none() {
             return Ok(());
         }
-        if let Some((named, strays)) = named.and_then(|it| Some((it, census.strays_beside(it)?))) {
-            self.exact.extend(strays.into_iter().map(just).chain([named]));
+        if let Some((named, strays)) =
+            named.and_then(|it| Some((it, census.strays_beside(it.blocks)?)))
+        {
+            self.exact.extend(strays.into_iter().map(just));
+            self.claim(named, census.bounds());
             return Ok(());
         }
         let (strays, body) = census.split();
@@ -242,6 +258,7 @@ impl Findings {
         if total(&known.gaps().intersection(&unlikely.clone().into())) > total(&known) / 2 {
             unsure.append(&mut unlikely);
         }
+        unsure.extend(&self.shared);
         Coverage::new(known.union(&unsure.into()).union(&kept.blocks), known)
     }
 }
@@ -265,11 +282,13 @@ mod tests {
     fn infer(files: &[File], are_logs: bool) -> Coverage {
         let mut findings = Findings::default();
         for (name, rows) in files {
-            let (mut census, named) = (Census::default(), names::parse(name).map(|it| it.blocks));
+            let (mut census, named) = (Census::default(), names::parse(name));
             for &(start, end, step) in *rows {
                 census.add(&Vec::from_iter((start..end).step_by(step))).unwrap();
             }
-            findings.exact.extend(named.filter(|_| rows.is_empty()));
+            if let Some(named) = named.filter(|_| rows.is_empty()) {
+                findings.claim(named, None);
+            }
             findings.add(census, named).unwrap();
         }
         findings.infer(&Coverage::default(), are_logs)
@@ -311,6 +330,14 @@ mod tests {
         assert_eq!(covered(&[a, b]), "0:500, 600:1250");
         assert_eq!(covered(&[("1_to_1000.pq", &[]), ("1001_to_2000.pq", &[])]), "1:2000");
         assert_eq!(covered(&[("0_to_1000.pq", &[(1000, 1001, 1)])]), "0:1001");
+    }
+
+    #[test]
+    fn a_part_vouches_for_no_bundle_beyond_its_rows() {
+        let first = ("0_to_2999_part0.pq", &[(0, 1000, 1)][..]);
+        let parts =
+            [first, ("0_to_2999_part1.pq", &[(1000, 2000, 1)]), ("0_to_2999_part2.pq", &[])];
+        assert_eq!((covered(&parts), unsure(&parts)), ("0:3000".into(), "2000:3000".into()));
     }
 
     #[test]

@@ -32,11 +32,10 @@ fn is_manifest(name: &str) -> bool {
         || ["manifest", "manifest.json", "manifest.csv"].iter().any(|end| name.ends_with(end))
 }
 
-/// A manifest in `folder`, and a file that it lists and that is not there, nor outside `only`.
+/// A manifest in `folder`, and a file that it lists and that is not there.
 pub async fn find_missing(
     folder: &Folder,
     listed: &[Folder],
-    only: Option<&str>,
 ) -> anyhow::Result<Option<(String, String)>> {
     let (mut manifests, mut removed) = (Vec::new(), std::collections::HashSet::new());
     for name in folder.names.iter().filter(|name| is_manifest(name)).collect_vec() {
@@ -61,10 +60,6 @@ pub async fn find_missing(
         let (mut has_any, mut missing) = (false, None);
         for path in paths.iter().filter(|path| !removed.contains(*path)).dedup().collect_vec() {
             let path = relative(path);
-            if only.is_some_and(|only| only != format!("{}{}", folder.path, folder::split(path).0))
-            {
-                continue;
-            }
             if folder.has(path, listed).await? {
                 has_any = true;
             } else {

@@ -7,7 +7,7 @@ mod folder;
 mod manifests;
 mod parts;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 
 use arrow::array::{AsArray, RecordBatch};
@@ -18,9 +18,9 @@ use rebundle_model::{BlockRange, Problem};
 
 use self::folder::Folder;
 use self::parts::{Part, Writer};
-use crate::columns::{LOG_INDEX, first_of};
+use crate::columns::{LOG_INDEX, are_raw_logs, first_of};
 use crate::steps::{concurrently, scanning};
-use crate::{File, Version, blocks};
+use crate::{File, Version, blocks, names};
 
 /// Smaller parts may have an empty one among them by chance.
 const EVEN_ROWS: u64 = 30;
@@ -44,24 +44,23 @@ pub(crate) async fn refuse(version: &Version<'_>) -> anyhow::Result<()> {
     let list = |(path, store)| Folder::list(path, store);
     let folders = concurrently(paths.into_iter().collect(), || (), list).await?;
 
-    // One partition by itself needs none of the others.
-    let only = by_folder.keys().copied().exactly_one().ok().filter(|it| folder::is_partition(it));
     for folder in &folders {
-        if let Some((manifest, name)) = manifests::find_missing(folder, &folders, only).await? {
+        if let Some((manifest, name)) = manifests::find_missing(folder, &folders).await? {
             let Folder { path, .. } = folder;
             return Err(refusal(format!("{path}{name} is missing, though {manifest} lists it")));
         }
         let Some(files) = by_folder.get(&*folder.path) else { continue };
         let files: HashMap<_, _> =
             files.iter().map(|it| (folder::split(&it.name).1, *it)).collect();
-        let parts = folder.names.iter().filter_map(|name| Part::parse(name));
-        let series = parts.into_group_map_by(|part| (part.series, part.extension()));
-        for parts in series.into_values().sorted_by_key(|parts| parts[0].name) {
+        let parts = folder.names.iter().flat_map(|name| Part::all(name));
+        let series = parts.into_group_map_by(|part| (part.series, parts::extension(part.name)));
+        for parts in series.into_values().sorted_by_key(|parts| (parts[0].name, parts[0].series)) {
             let files = parts.iter().filter_map(|part| files.get(part.name).copied()).collect_vec();
             if !files.is_empty() {
                 refuse_holes(version, folder, &parts, &files).await?;
             }
         }
+        refuse_uncounted(version, folder, &files).await?;
     }
     Ok(())
 }
@@ -83,7 +82,10 @@ async fn refuse_holes(
     let (part, present) = (&parts[0], numbers.len() as u64);
     let (lowest, highest) = (numbers[0], numbers[numbers.len() - 1]);
     // The parts before an append's may have been imported and cleared away.
-    let is_first = version.files.iter().all(|file| file.schema.is_some());
+    let kept = version.files.iter().filter(|file| file.schema.is_none());
+    let kept = kept.flat_map(|file| Part::all(folder::split(&file.name).1));
+    let before = kept.filter(|it| it.series == part.series).map(|it| it.number).max();
+    let is_first = before.is_none_or(|before| before >= lowest);
     let expected = match part.writer {
         Writer::Counted(total) if highest == total && lowest > 0 => 1..total + 1,
         Writer::Counted(total) => 0..total,
@@ -92,7 +94,15 @@ async fn refuse_holes(
     };
     let missing = (expected.end - expected.start).saturating_sub(present);
     let first = expected.into_iter().find(|number| numbers.binary_search(number).is_err());
-    let Some(first) = first.filter(|_| missing > 0) else { return Ok(()) };
+    let Some(first) = first.filter(|_| missing > 0) else {
+        // Some writers count from 1, so only the rows can show that the first parts are missing.
+        let is_late = is_first && (1..=present).contains(&lowest) && files.len() == parts.len();
+        if is_late && let Some(evidence) = lacks_parts(version, files, lowest, present).await? {
+            let name = part.sibling(0);
+            return Err(refusal(format!("{}{name} is missing, and {evidence}", folder.path)));
+        }
+        return Ok(());
+    };
 
     let is_unsorted = is_unsorted(files);
     let is_few = missing <= present;
@@ -100,10 +110,13 @@ async fn refuse_holes(
     let is_partition = folder::is_partition(&folder.path);
     let evidence = match part.writer {
         Writer::Counted(total) => format!("the names count {total} parts"),
-        Writer::BigQuery | Writer::DuckDb if !is_partition && (is_few || is_unsorted) => {
+        Writer::BigQuery | Writer::DuckDb if is_few || is_unsorted => {
             "their writer skips no number".into()
         }
-        // Among sorted files, coverage shows what is missing.
+        _ if is_few && !is_unsorted && share_a_range(files) => {
+            "the others' names claim its blocks".into()
+        }
+        // Among other sorted files, coverage shows what is missing.
         _ if !is_few || !is_unsorted => return Ok(()),
         _ => {
             let holes = missing as f64 / (missing + present) as f64;
@@ -113,9 +126,8 @@ async fn refuse_holes(
             match lacked {
                 Some(0.0) => return Ok(()),
                 // A filtered export lacks logs too, but seldom just as many as would fit its holes.
-                Some(share) if share <= 0.25 && share <= 2.0 * holes => {
-                    format!("the others lack {:.1}% of their blocks' logs", 100.0 * share)
-                }
+                Some(share) if share <= (2.0 * holes).min(0.25) => lacking(share),
+                Some(share) if (share - holes).abs() <= holes / 4.0 => lacking(share),
                 _ if is_even && !is_partition => {
                     "the others are too even in size for it to have been empty".into()
                 }
@@ -128,6 +140,53 @@ async fn refuse_holes(
         0 => format!("{name} is missing, and {evidence}"),
         more => format!("{name} and {more} more are missing, and {evidence}"),
     }))
+}
+
+/// Raw logs are seldom filtered, so they show a missing shard whatever the files' names are.
+async fn refuse_uncounted(
+    version: &Version<'_>,
+    folder: &Folder,
+    files: &HashMap<&str, &File>,
+) -> anyhow::Result<()> {
+    let extensions: HashSet<_> = files.keys().map(|name| parts::extension(name)).collect();
+    let is_left_out = |name: &String| {
+        !name.starts_with(['.', '_'])
+            && extensions.contains(parts::extension(name))
+            && !files.contains_key(&**name)
+    };
+    if !are_raw_logs(version.columns) || folder.names.iter().any(is_left_out) {
+        return Ok(());
+    }
+    let files = files.values().copied().collect_vec();
+    match lacks_parts(version, &files, 1, files.len() as u64).await? {
+        Some(evidence) => Err(refusal(format!("{} lacks a file, since {evidence}", folder.path))),
+        None => Ok(()),
+    }
+}
+
+/// The evidence, if unsorted `files` lack about as many logs as the `missing` parts would hold.
+async fn lacks_parts(
+    version: &Version<'_>,
+    files: &[&File],
+    missing: u64,
+    present: u64,
+) -> anyhow::Result<Option<String>> {
+    if !is_unsorted(files) {
+        return Ok(None);
+    }
+    let holes = missing as f64 / (missing + present) as f64;
+    // Logs that are lost from the end of a block leave no hole in its indexes.
+    let fits = |share: &f64| (holes / 4.0..=(1.5 * holes).min(0.3)).contains(share);
+    Ok(lacked_share(version, files, holes).await?.filter(fits).map(lacking))
+}
+
+fn lacking(share: f64) -> String {
+    format!("the others lack {:.1}% of their blocks' logs", 100.0 * share)
+}
+
+fn share_a_range(files: &[&File]) -> bool {
+    let ranges = files.iter().map(|file| names::parse(&file.name).filter(|it| it.is_part));
+    ranges.map(|named| named.map(|it| it.blocks)).all_equal_value().is_ok_and(|it| it.is_some())
 }
 
 /// Whether most files start well inside another, and not only at a seam.

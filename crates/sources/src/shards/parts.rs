@@ -15,6 +15,7 @@ pub enum Writer {
     Unknown,
 }
 
+#[derive(Clone, Copy)]
 pub struct Part<'a> {
     pub name: &'a str,
     /// What stands before and after the number.
@@ -24,20 +25,38 @@ pub struct Part<'a> {
 }
 
 /// Each has three groups: before the number, the number, and after it.
-static FORMS: LazyLock<[(Regex, Writer); 6]> = LazyLock::new(|| {
+static FORMS: LazyLock<[(Regex, Writer); 5]> = LazyLock::new(|| {
     [
         (r"^(|.*[^0-9])([0-9]{1,7})([-_]of[-_]([0-9]{1,7})(?:[^0-9].*)?)$", Writer::Counted(0)),
         (r"^(|.*[^0-9])(000000[0-9]{6})(|\..*)$", Writer::BigQuery),
         (r"^(data_)([0-9]{1,6})(\.parquet)$", Writer::DuckDb),
         (r"^(part-)([0-9]{5,6})(-(?:tid-[0-9]+-)?[0-9a-f]{8}-.*)$", Writer::Spark),
         (r"^(.*(?:part|shard|chunk)[-_.]?(?:[mr]-)?)([0-9]{1,7})(|[^0-9].*)$", Writer::Unknown),
-        (r"^([^0-9]*)([0-9]{1,7})(|(?:_0)?(?:\..*)?)$", Writer::Unknown),
     ]
     .map(|(form, writer)| (Regex::new(form).expect("it is valid"), writer))
 });
 
+/// One that runs into letters is a piece of a hash.
+static NUMBER: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"([0-9]+)(?:[^[:alnum:]]|$)").expect("it is valid"));
+
 impl<'a> Part<'a> {
-    pub fn parse(name: &'a str) -> Option<Self> {
+    /// Any number in a name may be the one that counts the parts. Its series is then the names that
+    /// begin alike, since what follows may number the pieces of each part.
+    pub fn all(name: &'a str) -> Vec<Self> {
+        let known = Self::parse(name);
+        let numbers = NUMBER.captures_iter(name).filter_map(|found| {
+            let digits = found.get(1)?;
+            let (series, number) = ((&name[..digits.start()], ""), digits.as_str().parse().ok()?);
+            let is_known = known.as_ref().is_some_and(|it| it.series.0 == series.0);
+            (!is_known).then_some(Self { name, series, number, writer: Writer::Unknown })
+        });
+        let mut all: Vec<_> = numbers.collect();
+        all.extend(known);
+        all
+    }
+
+    fn parse(name: &'a str) -> Option<Self> {
         let (found, writer) = FORMS.iter().find_map(|(it, by)| Some((it.captures(name)?, *by)))?;
         let [before, number, mut after] =
             [1, 2, 3].map(|it| found.get(it).map_or("", |it| it.as_str()));
@@ -54,11 +73,6 @@ impl<'a> Part<'a> {
         Some(Self { name, series: (before, after), number: number.parse().ok()?, writer })
     }
 
-    /// An unfinished download has another, and so is no part of the series.
-    pub fn extension(&self) -> &'a str {
-        self.name.rsplit_once('.').unwrap_or_default().1
-    }
-
     /// The name of the part with this number, as far as it can be known.
     pub fn sibling(&self, number: u64) -> String {
         let (before, after) = self.series;
@@ -67,6 +81,11 @@ impl<'a> Part<'a> {
         let rest = if before.len() + digits + after.len() < self.name.len() { "*" } else { "" };
         format!("{before}{number:0width$}{after}{rest}")
     }
+}
+
+/// An unfinished download has another, and so is no part of the export.
+pub fn extension(name: &str) -> &str {
+    name.rsplit_once('.').unwrap_or_default().1
 }
 
 #[cfg(test)]
@@ -84,10 +103,11 @@ mod tests {
             ("part-00007-tid-55-1f2e3d4c-aa-9-1.c000", Writer::Spark, "part-00003-tid-55*"),
             ("0_to_999_part007.parquet", Writer::Unknown, "0_to_999_part003.parquet"),
             ("part.7.parquet", Writer::Unknown, "part.3.parquet"),
-            ("000007_0", Writer::Unknown, "000003_0"),
+            ("000007_0", Writer::Unknown, "000003*"),
+            ("erc20_data_0_7_0.parquet", Writer::Unknown, "erc20_data_0_3*"),
         ] {
-            let part = Part::parse(name).expect(name);
-            assert_eq!((part.number, part.writer, &*part.sibling(3)), (7, writer, sibling));
+            let part = Part::all(name).into_iter().find(|it| it.number == 7).expect(name);
+            assert_eq!((part.writer, &*part.sibling(3)), (writer, sibling));
         }
         for name in ["logs__0_to_999.parquet", "2024-01-15.parquet", "000017000000.parquet"] {
             assert!(Part::parse(name).is_none(), "{name}");

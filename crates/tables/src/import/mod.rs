@@ -101,7 +101,7 @@ pub async fn import(
     let (datasets, mut unplaced) = (datasets(files.iter().chain(&kept)), Vec::new());
     for file in &empty {
         match names::parse(&file.name).filter(|_| file.is_like(&datasets, &columns)) {
-            Some(named) => survey.add_exactly(named.blocks),
+            Some(named) => survey.add_empty(named),
             None => unplaced.push(file.name.clone()),
         }
     }

@@ -1,7 +1,10 @@
 //! Nothing gets in twice, wherever it is and however many other rows there are.
 
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use rebundle_model::api::tables::TableSummary;
-use rebundle_testkit::Cluster;
+use rebundle_testkit::{Cluster, write_parquet};
 
 use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_logs};
 
@@ -74,6 +77,47 @@ fn a_restart_a_repeat_or_a_corrected_column_hides_no_copy() {
     cluster.ok("import cut cut");
     cluster.ok("import events events");
     cluster.ok("import traces traces");
+}
+
+#[test]
+fn another_spelling_or_a_null_in_a_logs_key_hides_no_copy() {
+    let cluster = Cluster::start("--workers 0");
+    for (folder, second) in [("bare", Some("abc")), ("capitals", Some("0xABC")), ("null", None)] {
+        for (file, start, hash) in [("a", 0, Some("0xabc")), ("b", 900, second)] {
+            let columns: [(_, ArrayRef); 3] = [
+                ("block_number", Arc::new(Int64Array::from_iter_values(start..start + 1000))),
+                ("log_index", Arc::new(Int64Array::from_value(0, 1000))),
+                ("tx_hash", Arc::new(StringArray::from(vec![hash; 1000]))),
+            ];
+            let batch = RecordBatch::try_from_iter(columns).unwrap();
+            write_parquet(&cluster.path(format!("{folder}/{file}.parquet")), &batch);
+        }
+        refused(&cluster, folder, "two copies");
+    }
+}
+
+#[test]
+fn rows_that_were_dealt_in_turn_and_uncles_are_no_copies() {
+    let cluster = Cluster::start("--workers 0");
+    let traces: [Column; 2] = [("transaction_index", |_, index| index / 3), N];
+    for part in 0..4 {
+        write_logs(
+            &cluster,
+            &format!("traces/{part}"),
+            &shard(&logs(0..1000, 6), part, 4),
+            &traces,
+        );
+    }
+    cluster.ok("import traces traces");
+    let uncles = [("uncle_index", INDEX.1), ("hash", N.1), ("parent_hash", N.1)];
+    write_logs(&cluster, "uncles/all", &logs(0..1000, 2), &uncles);
+    cluster.ok("import uncles uncles");
+
+    let versions: [Column; 3] = [N, ("n", |_, _| -1), ("n", |_, _| -2)];
+    for (name, n) in ["a", "b", "c"].into_iter().zip(versions) {
+        write_logs(&cluster, &format!("thrice/{name}"), &logs(0..1000, 2), &[TRANSACTION, n]);
+    }
+    refused(&cluster, "thrice", "two copies");
 }
 
 #[test]

@@ -46,6 +46,68 @@ fn a_hole_in_the_numbers_of_parts_is_refused() {
 }
 
 #[test]
+fn a_missing_shard_is_seen_whatever_else_the_names_hold_and_wherever_it_was() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..2000, 11);
+    let raw: &[Column] = &[INDEX, ("topic0", N.1), ("data", N.1)];
+    for (folder, form, lost, columns, name) in [
+        ("token", "erc20_transfers_#", 3, &[INDEX][..], "erc20_transfers_3"),
+        ("arrow", "5f1c2a9be0d34c7f8a6b1e2d3c4f5a6b-#", 3, &[N], "5a6b-3"),
+        ("snowflake", "data_0_#_0.snappy", 3, &[N], "data_0_3"),
+        ("redshift", "000#_part_00", 3, &[N], "0003"),
+        ("ranged", "logs__0_to_1999-0000#", 3, &[N], "1999-00003"),
+        ("daily", "date=1/data_#", 3, &[N], "data_3"),
+        ("first", "data_#", 0, &[INDEX], "data_0"),
+        ("last", "part-#", 7, raw, "lacks a file"),
+        ("unnumbered", "#f2c", 3, raw, "lacks a file"),
+    ] {
+        for part in (0..8).filter(|part| *part != lost) {
+            let file = format!("{folder}/{}", form.replace('#', &part.to_string()));
+            write_logs(&cluster, &file, &shard(&all, part, 8), columns);
+        }
+        refused(&cluster, folder, name, "incomplete");
+    }
+    for part in [0, 1, 3] {
+        let file = format!("sorted/0_to_999_part{part}");
+        write_logs(&cluster, &file, &logs(250 * part..250 * (part + 1), 1), &[N]);
+    }
+    for part in [0, 2] {
+        write_logs(&cluster, &spark("third/day=1", part), &shard(&all, part, 3), &[INDEX]);
+    }
+    refused(&cluster, "third", "part-00001", "of their blocks' logs");
+    refused(&cluster, "sorted", "0_to_999_part2", "claim its blocks");
+
+    let filtered: Vec<_> = all.iter().copied().filter(|(_, index)| index % 2 == 1).collect();
+    for part in 0..4 {
+        write_logs(&cluster, &format!("whole/data_{}", part + 1), &shard(&all, part, 4), raw);
+        write_logs(&cluster, &format!("some/data_{}", part + 1), &shard(&filtered, part, 4), raw);
+        // Only some of Snowflake's threads write a second file.
+        write_logs(&cluster, &format!("threads/data_0_{part}_0"), &shard(&all, part, 7), &[N]);
+    }
+    for (place, part) in [0, 1, 3].into_iter().enumerate() {
+        write_logs(&cluster, &format!("threads/data_0_{part}_1"), &shard(&all, 4 + place, 7), &[N]);
+    }
+    for folder in ["whole", "some", "threads"] {
+        cluster.ok(&format!("import {folder} {folder}"));
+    }
+    cluster.ok("import chosen whole --only 'data_[123]*'");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_last_shard_that_nothing_counts_is_missed() {
+    let cluster = Cluster::start("--workers 0");
+    for part in 0..3 {
+        write_logs(&cluster, &format!("in/data_{part}"), &shard(&logs(0..2000, 11), part, 4), &[N]);
+    }
+    assert_eq!(
+        cluster.run("import logs in").code,
+        2,
+        "known issue: a quarter of the rows is missing"
+    );
+}
+
+#[test]
 fn numbers_that_were_skipped_or_left_out_need_no_flag() {
     let cluster = Cluster::start("--workers 0");
     let all = logs(0..2000, 11);
@@ -99,9 +161,11 @@ pq.write_metadata(table.drop_columns('key').schema, sys.argv[1] + '/_metadata', 
     let written = Command::new(python()).args(["-c", script]).arg(cluster.path("arrow")).status();
     assert!(written.unwrap().success());
     cluster.ok("import complete arrow");
-    fs::remove_dir_all(cluster.path("arrow/key=2")).unwrap();
     cluster.ok("import one arrow/key=1");
+    fs::remove_dir_all(cluster.path("arrow/key=2")).unwrap();
     refused(&cluster, "arrow", "key=2/", "_metadata");
+    fs::remove_dir_all(cluster.path("arrow/key=0")).unwrap();
+    cluster.run("import logs arrow").exits(2).says("_metadata");
 }
 
 #[test]
@@ -115,4 +179,15 @@ fn an_append_of_one_file_is_checked_too() {
     }
     let appended: TableSummary = cluster.json("import logs new --append --allow-missing-shards");
     assert_eq!(appended.rows, 4500);
+
+    let day = |folder: &str, start: i64, parts: std::ops::Range<usize>| {
+        for part in parts {
+            let rows = shard(&logs(start..start + 1000, 3), part % 3, 3);
+            write_logs(&cluster, &format!("{folder}/{part:012}"), &rows, &[N]);
+        }
+        cluster.run(&format!("import logs {folder} --append"))
+    };
+    day("monday", 2000, 0..3).exits(0);
+    day("anew", 3000, 1..3).exits(2).says("000000000000.parquet is missing");
+    day("onwards", 3000, 3..6).exits(0);
 }
