@@ -13,15 +13,25 @@ the state collected files that the real one needed.
 | **A register for each term, and an empty mark for each group** | Chosen. Exact, for one PUT |
 
 The marks are numbered by a count that is stored in the same group, and not by the state's version, because a successor
-has to know the next name in order to fence it. Reads make no marks. Nor does the scheduler, which is only tied to its
-term: marks there would add another PUT to each commit, and it changes no table except through the catalog. So a
-scheduler's state that loses only writes of its last term, while the catalog's loses none, is not noticed.
+has to know the next name in order to fence it. Reads make no marks. At first the scheduler made none either, to save a
+PUT in each commit, and the loss of its last writes went unnoticed.
 
-It costs one PUT to the data store in each of the catalog's groups, in series with the state's, and a HEAD every 2 s from
-each active node. The catalog changes nothing while the data store is down or full, not even a drop. The effect on
-the commit rate has not been measured.
+It costs one PUT to the data store in each group, in series with the state's, and two HEADs a second from each active
+node. The effect on the commit rate has not been measured.
 
-A copy that lacks nothing cannot be told from a move, so it takes over and the original halts. Nothing is noticed if both
+At first a change waited for its mark however long that took. Then a full data bucket stopped the `drop` and `gc` that
+would have freed it. Now changes go on unmarked after 5 s, and the last is marked later. That gives up noticing a second
+fault during the first, and keeps the cluster working through one.
+
+A copy that lacks nothing looks like a move. To tell them apart while the original runs:
+
+| Option | Verdict |
+|---|---|
+| Probe the holder's address | A deposed process answers too, and so may a proxy |
+| Mark a change every few seconds | An idle state would never be still enough to copy |
+| **A starting node knocks, and the active one answers with a change** | Chosen. The copy then lacks it, and no takeover waits longer |
+
+If the original is stopped, the copy takes over and the original halts when it returns. Nothing is noticed if both
 buckets go back together with every node stopped, since no trace of the newer state is left anywhere.
 
 ## Accepting
@@ -35,5 +45,3 @@ buckets go back together with every node stopped, since no trace of the newer st
 The number also moves epochs, revisions and upload serials above all that the lost state can have used. Files of tables
 and runs that the state does not know are collected after the retention time. "Unknown" is otherwise never a reason to
 delete, since a deposed catalog does not know its successor's tables. So each batch first makes a marked change.
-
-The revisions of runs and of users still go back with the state.

@@ -5,7 +5,8 @@ once they are replaced, however long they were paused. A node may come back with
 disk. Commits have to resume within 5 s of a kill and 15 s of a pause, and a small run makes about
 six durable writes in a row inside a budget of 300 ms.
 
-The code is `crates/node/src/state` and `witness.rs`, first in 99419a0.
+The code is `crates/node/src/state` and `witness.rs`, first in 99419a0. [Writing once](writing-once.md) has since
+changed how each object is written, and the figures here are from before that.
 
 ## Where the state lives
 
@@ -91,8 +92,8 @@ holds a renewal back for 5 s, and nobody takes over.
 
 ## A store that has gone back
 
-Two memories catch it. The lease carries a serial that only rises, which the active process and its
-standbys watch. And every link carries the highest durable version seen of each role's state, with
+Two memories catch it, beside [the data bucket's](restores.md). The lease carries a serial that only rises,
+and the key of the state's newest object. A node halts if the serial falls and that object is gone. And every link carries the highest durable version seen of each role's state, with
 the term that wrote it.
 
 Comparing that version with the current one would miss a loss once new writes had passed it. So a

@@ -6,4 +6,4 @@
 - **Fix:** Accepting a restore moves tables' revisions into a new range, and all below it are refused.
 - **Test:** `lost_files::after_a_restore_a_late_drop_is_refused_and_forgotten_files_are_collected`. It fails with the
   fix switched off.
-- **Cost:** Revisions are large numbers afterwards. Those of runs and users still go back.
+- **Cost:** Revisions are large numbers afterwards.

@@ -1,0 +1,8 @@
+# A successor relied on a log object that a kill had cut off
+
+- **Found by:** An independent test of the store.
+- **How it showed:** The catalog was killed while it wrote its log. Its successor worked, and the one after that halted.
+- **Cause:** The successor replayed the half-written object, and left it as the only copy.
+- **Fix:** A successor flushes all that it replayed into a table before it serves.
+- **Test:** `cut_off::a_successor_does_not_depend_on_the_log_that_it_inherits`. It fails with the fix switched off.
+- **Cost:** A log object, a table and a manifest more in each takeover.
