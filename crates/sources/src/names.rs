@@ -120,6 +120,7 @@ mod tests {
             "2024/000000000000.parquet",
             "logs/9f2c/015000000-3fa9.parquet",
             "data_0.parquet",
+            "logs_0_999.parquet",
             "logs_20240101_to_20240131.parquet",
             "logs_2024-01-01_to_2024-01-31.parquet",
             "logs_2024_01_01_to_2024_01_31.parquet",

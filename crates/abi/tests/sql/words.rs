@@ -80,6 +80,7 @@ async fn comparisons_are_of_values() {
 async fn order_follows_the_sign() {
     check(&[
         ("SELECT i FROM s ORDER BY v", "3 1 4 5 2"),
+        ("SELECT i FROM s ORDER BY map(['a'], [v])['a']", "3 1 4 5 2"),
         ("SELECT v::BIGINT FROM (SELECT DISTINCT v FROM s ORDER BY 1 DESC LIMIT 2)", "3 2"),
         (
             "SELECT min(v)::BIGINT, max(v)::BIGINT, max(u)::TEXT FROM s",

@@ -29,6 +29,8 @@ pub enum Fault {
     LoseReplies,
     /// Every PUT is sent twice, as by a client that missed the first reply.
     Resend,
+    /// Likewise, but only those that replace an object, as a lease's renewals do.
+    ResendUpdates,
     /// The first creation of a path that contains this is cut off, and then one in about this many.
     /// It can be read for now. The client's second try is refused.
     HalfKeeps(&'static str, u64),
@@ -167,7 +169,9 @@ impl ObjectStore for Faulty {
             (Fault::LoseReplies, _) if serial.is_multiple_of(3) => {
                 return self.inner.put_opts(path, body, opts).await.and(Err(broken()));
             }
-            (Fault::Resend, _) => drop(self.inner.put_opts(path, body.clone(), opts.clone()).await),
+            (Fault::Resend, _) | (Fault::ResendUpdates, PutMode::Update(_)) => {
+                drop(self.inner.put_opts(path, body.clone(), opts.clone()).await);
+            }
             (Fault::ConflictOnce, _) => {
                 self.set(Fault::None);
                 return Err(Error::AlreadyExists { path: path.to_string(), source: "409".into() });

@@ -143,7 +143,7 @@ async fn paused_writer_acknowledges_nothing_after_takeover_and_compaction() {
 
 #[tokio::test(start_paused = true)]
 async fn lost_put_replies_lose_no_write_and_end_no_term() {
-    for fault in [Fault::LoseReplies, Fault::HalfKeeps("", 3)] {
+    for fault in [Fault::LoseReplies, Fault::ResendUpdates, Fault::HalfKeeps("", 3)] {
         let world = World::new().await;
         let state = world.standby("a", fault).1.await.unwrap().unwrap();
         let (_, standby) = world.standby("b", fault);

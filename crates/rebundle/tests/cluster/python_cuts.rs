@@ -60,8 +60,16 @@ fn work_across_blocks_is_refused_even_if_few_sampled_rows_show_it() {
 
 #[test]
 fn work_across_blocks_that_the_sample_cannot_show_gets_one_block_a_call() {
-    let plan = check(&with_logs(), "", ONE, "logs.with_row_index()").exits(0).stdout;
-    assert!(plan.contains("called for each block"), "{plan}");
+    let cluster = with_logs();
+    for (filter, result) in [
+        (RARE, "logs.sort('hash').head(1000)"),
+        (ONE, "logs.with_columns(x=col('log_index').cum_sum())"),
+        (ONE, "logs.with_row_index()"),
+        (ONE, "logs.with_columns(x=col('hash').rank().cast(pl.Float32))"),
+    ] {
+        let plan = check(&cluster, "", filter, result).exits(0).stdout;
+        assert!(plan.contains("called for each block"), "{plan}");
+    }
 }
 
 #[test]

@@ -135,6 +135,9 @@ fn a_cluster_whose_folder_is_moved_stops_and_writes_nothing_under_the_old_name()
     let shell = Shell::default();
     let up = shell.spawn("up --dir here --workers 0");
     up.until_it_says("Ready in");
+    // The scheduler's checker makes its folder as it starts, which an answer shows to be over.
+    shell.write("f.sql", "select block_number from absent");
+    shell.run("run f.sql --into t --dry-run --cluster here").exits(2).says("`absent`");
     fs::rename(shell.path("here"), shell.path("there")).unwrap();
     up.finish().exits(2).says("was moved or deleted");
     assert!(!shell.path("here").exists());

@@ -161,9 +161,12 @@ fn show_a_forgotten_run(record: &mut Record) {
 }
 
 fn hold_a_redo_back(record: &mut Record) {
-    let is_redo = |it: &Call| matches!(it.request, Request::Submit { work: Work::Redo { .. }, .. });
-    let redo = first(&mut record.calls, is_redo).accepted().cloned();
-    let status =
-        statuses(record).rfind(|it| Some(&it.run) == redo.as_ref() && it.counts.committed > 0);
-    status.expect("it was seen to commit").held_back = 1;
+    // A fault may have left any one submit without an answer.
+    let redos = record.calls.iter().filter_map(|call| match &call.request {
+        Request::Submit { run, work: Work::Redo { .. }, .. } => Some(run.clone()),
+        _ => None,
+    });
+    let redos: Vec<_> = redos.collect();
+    let status = statuses(record).rfind(|it| redos.contains(&it.run) && it.counts.committed > 0);
+    status.expect("a redo was seen to commit").held_back = 1;
 }

@@ -38,10 +38,16 @@ fn put(
 fn a_listing_that_is_untrue_of_its_files_is_refused_even_with_replace() {
     let (cluster, sound) = cluster();
     let operator = (&cluster, cluster.client());
+    upload_folder(&cluster, "numbers");
     type Lie = fn(&mut Import);
-    let lies: [(&str, Lie); 12] = [
+    let lies: [(&str, Lie); 13] = [
         ("is gone", |it| it.listing.files[1].key = "nowhere.parquet".into()),
         ("has changed", |it| it.listing.files[1].etag = "\"other\" xxh3=0".into()),
+        // An upload's key has its checksum. For a file in place, the ETag is all that is known.
+        ("has changed", |it| {
+            let file = &mut it.listing.files[1];
+            (file.key, file.etag) = ("numbers/1000_to_1999.parquet".into(), "\"other\"".into());
+        }),
         ("ETag", |it| it.listing.files[1].etag = "*".into()),
         ("size differs", |it| it.listing.files[1].bytes -= 1),
         ("not 11", |it| it.listing.files[1].rows += 1),

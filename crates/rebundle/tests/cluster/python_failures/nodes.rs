@@ -49,7 +49,9 @@ fn nodes_whose_scratch_folders_are_removed_make_new_ones() {
     let cluster = with_python("--workers 1 --slots 1", 2);
     cluster.ok("run triple.sql --into warm");
     for node in ["scheduler-1", "worker-1"] {
-        fs::remove_dir_all(cluster.path(format!("cluster/scratch/{node}"))).unwrap();
+        // A slot that has lost its folder is replaced, perhaps before the one around it is gone.
+        let folder = cluster.path(format!("cluster/scratch/{node}"));
+        eventually("the folder is removed", || fs::remove_dir_all(&folder));
     }
     run(&cluster, "t", SAME, "").exits(0);
     assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n));
