@@ -8,7 +8,7 @@
 
 **Fix:** Inside an expression, such a name is looked for among the inputs first. I expected that to give PostgreSQL's
 rows, but DataFusion cannot carry an input beside an output of its name. So the query is refused as ambiguous, unless
-the key is itself an output. Where the input cannot be used, after `DISTINCT` or a `GROUP BY` that lacks it, the output
+the key is itself an output. Where the input cannot be used, since it is only aggregated, the output
 is still meant.
 
 **Test:** `only_a_bare_sort_key_prefers_an_output`. It failed on the code before the fix.

@@ -237,10 +237,12 @@ fn hex_number(text: &str) -> Option<&str> {
     after_prefix(text).or(is_bare.then_some(text)).filter(|digits| is_hex(digits))
 }
 
-/// Fails on what may as well be hex that was cut from a word, such as `00000010`.
+/// Fails on what may as well be hex that was cut from a word, such as `00000010` or `12e00005`.
 fn decimal_number<'a>(text: &'a str, column: &dyn Array) -> Result<&'a str> {
     let is_cut = (8..2 * WORD).contains(&text.len()) && text.len().is_multiple_of(2);
-    if is_text(column.data_type()) && is_cut && text.starts_with("00") && is_hex(text) {
+    let is_odd =
+        || text.starts_with('0') || text.contains(['e', 'E']) && text.parse::<f64>().is_ok();
+    if is_text(column.data_type()) && is_cut && is_hex(text) && is_odd() {
         return two_bases(text);
     }
     Ok(text)

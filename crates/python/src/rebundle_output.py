@@ -1,9 +1,10 @@
 """Turns what a function gives into plain Arrow batches, with every value exact, or refuses it."""
 
 import datetime
-import numbers
+import decimal
 import re
 import sys
+import traceback
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from math import isnan
 from typing import Any
@@ -150,7 +151,7 @@ def kind_of(kind: type) -> str:
     numpy = sys.modules["numpy"]
     kinds: dict[str, Any] = {
         "bool": (bool, numpy.bool_),
-        "number": numbers.Number,
+        "number": (int, float, decimal.Decimal, numpy.integer, numpy.float32),
         "text": str,
         "bytes": (bytes, bytearray, memoryview),
         "datetime": datetime.datetime,
@@ -210,7 +211,22 @@ def unstorable(column: str, what: str, hint: str) -> Misuse:
 
 def with_return_value(parts: Any) -> Iterator[object]:
     """A loop would drop the rows that a generator gives with `return`."""
-    yield (yield from parts)
+    parts = iter(parts)
+    while True:
+        try:
+            yield next(parts)
+        except StopIteration as end:
+            check_end(parts, end)
+            yield end.value
+            return
+
+
+def check_end(parts: Iterator[object], end: StopIteration) -> None:
+    """`map` and its like end early if their function raises this. A generator would fail instead."""
+    raisers = [frame.f_code.co_name for frame, _ in traceback.walk_tb(end.__traceback__)][1:]
+    is_built_in = type(parts).__module__ in ("builtins", "itertools")
+    if is_built_in and raisers and not raisers[0].endswith("__next__"):
+        raise RuntimeError(f"`{raisers[0]}` raised StopIteration, which would drop rows") from end
 
 
 def no_rows(schema: pa.Schema) -> pa.RecordBatch:

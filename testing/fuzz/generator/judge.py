@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 import data
 from oracle import Expected, Oracle, Unanswered
 from product import Outcome, Product
-from queries import generate
 from scope import Relation
+from tops import generate
 from tree import Sql
 
 BATCH = 25

@@ -9,7 +9,7 @@ from random import Random
 
 from data import COLUMNS, KEYS, Type
 from expressions import COMPARISONS, TRUE, Expressions
-from forms import BOOL, FIRST_WIDE_SEED, INT, LIST
+from forms import BOOL, INT, LIST
 from scope import TIES, Column, Relation, Scope, Tie
 from tree import NOTHING, Sql, listed, sql
 
@@ -23,10 +23,6 @@ NEAR_TIES = ["{} = {} + 1", "{} <= {}", "{} / 10 = {} / 10", "{} % 1000 = {} % 1
 MOST_JOINED = 3
 
 Output = tuple[Sql, Column]
-
-
-def generate(seed: int, number: int) -> Relation:
-    return Queries(Random(f"query {seed} {number}"), seed >= FIRST_WIDE_SEED).whole()
 
 
 class Queries(Expressions):

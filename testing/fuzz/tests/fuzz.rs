@@ -32,6 +32,12 @@ fn queries_on_words_maps_and_spellings_get_duckdbs_answers() {
     assert!(right && report.contains("0 wrong of 400 queries"), "{report}");
 }
 
+#[test]
+fn the_first_rows_of_groups_and_windows_are_duckdbs() {
+    let (right, report) = fuzz("--seed 70000 --queries 300 --per-seed 100 --by-commands 0");
+    assert!(right && report.contains("0 wrong of 300 queries"), "{report}");
+}
+
 /// `query` names a seed and a number that `scripts/fuzz --without PATCH` has printed. A change to the
 /// generator may call for new ones.
 fn is_found_only_without(patch: &str, query: &str) {

@@ -46,6 +46,7 @@ fn every_kind_of_result_gives_the_same_rows_inside_the_sandbox() {
         ("reordered", "return batch.select(['n', 'block_number'])"),
         ("yielded", "yield None; yield batch[:0]; yield batch[:3]; yield [batch[3:]]"),
         ("returned", "yield batch[:3]; return batch[3:]"),
+        ("mapped", "return map(lambda it: it, pa.Table.from_batches([batch]).to_reader(3))"),
         ("structs", "return batch.to_struct_array()"),
         ("encoded", "return batch.set_column(1, 'n', batch['n'].dictionary_encode())"),
         ("polars", "import polars; return polars.from_arrow(batch).lazy().sort('n').collect()"),
@@ -175,6 +176,10 @@ fn mistakes_are_refused_at_submit_and_leave_nothing() {
         (format!("SCHEMA = 5{same}"), "`SCHEMA` is not an Arrow schema"),
         (format!("SCHEMA = [('block_number', 'int64')]{same}"), "differ from `SCHEMA`: `n` is new"),
         ("def transform(batch): return batch.to_pydict()".into(), "type dict, which is not Arrow"),
+        (
+            "def transform_bundle(numbers): return map(lambda _: next(iter([])), numbers)".into(),
+            "`<lambda>` raised StopIteration",
+        ),
         ("def transform(batch): pass".into(), "declare the columns"),
     ];
     for (code, cause) in mistakes {

@@ -7,7 +7,7 @@ use crate::python::{run, with_python};
 /// Gives a frame of `library` with the column `x`.
 fn give(cluster: &Cluster, name: &str, library: &str, x: &str) -> Output {
     let code = format!(
-        "import datetime as dt, pandas as pd, polars as pl, uuid
+        "import datetime as dt, numpy as np, pandas as pd, polars as pl, uuid
 def transform_bundle(numbers):
     kinds = pl.Series('k', ['b', None, 'a name of some length'], pl.Categorical)
     return {library}.DataFrame({{'block_number': [1, 2, 3], 'x': {x}}})[1:]"
@@ -42,6 +42,9 @@ fn a_column_that_would_lose_its_meaning_is_refused_by_name() {
         ("pl", "pl.select(pl.struct(a=pl.Series([2**100] * 3))).to_series()", "`x.a` holds Int128"),
         ("pd", "pd.period_range('2024-01', periods=3, freq='M')", "`x` holds pandas periods"),
         ("pd", "[1, 2, 2**70]", "`x` (object) cannot become Arrow data"),
+        ("pd", "pd.Series([1, 2, np.float16(1.5)], dtype=object)", "(float16, number)"),
+        ("pd", "pd.Series([1, 2, np.longdouble(1.5)], dtype=object)", "`x` holds mixed objects"),
+        ("pd", "pd.Series([1, 2, np.complex64(2j)], dtype=object)", "`x` holds mixed objects"),
         ("pd", "[0, dt.date(2024, 1, 1), dt.datetime(2024, 1, 2, 3)]", "(date, datetime)"),
         ("pd", "[[], [{'a': dt.datetime.min}], [{'a': 5}]]", "`x.a` holds mixed objects"),
         ("pd", "pd.Series([pd.Timestamp(999)] * 3, dtype=object)", "`x` holds nanoseconds"),

@@ -17,12 +17,13 @@ const LOGICAL: &str = "\
     propagate_empty_relation push_down_filter push_down_limit replace_distinct_aggregate
     rewrite_set_comparison scalar_subquery_to_join simplify_expressions
     single_distinct_aggregation_to_group_by";
+/// Left out are those that carry a limit past an aggregate, a window or a repartition. They only save
+/// time, and `LimitAggregation` drops groups that a window or another sort key still needs.
 const PHYSICAL: &str = "\
     CombinePartialFinalAggregate EliminateConstantJoin EnsureCooperative EnsureRequirements
-    FilterPushdown FilterPushdown(Post) HashJoinBuffering LimitAggregation LimitPushPastWindows
-    LimitPushdown LimitedDistinctAggregation OptimizeAggregateOrder OutputRequirements
-    ProjectionPushdown PushdownSort SanityCheckPlan TopKRepartition WindowTopN aggregate_statistics
-    join_selection";
+    FilterPushdown FilterPushdown(Post) HashJoinBuffering LimitPushdown LimitedDistinctAggregation
+    OptimizeAggregateOrder OutputRequirements ProjectionPushdown PushdownSort SanityCheckPlan
+    aggregate_statistics join_selection";
 
 pub fn with_listed(state: SessionStateBuilder) -> SessionStateBuilder {
     let mut analyzer = Analyzer::new().rules;

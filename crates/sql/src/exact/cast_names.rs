@@ -17,16 +17,9 @@ use datafusion::sql::sqlparser::ast::{
 const GO_ON: ControlFlow<()> = ControlFlow::Continue(());
 
 pub fn name_casts(query: &mut Statement) {
-    let aggregates = all_default_aggregate_functions();
-    let is_named = |expr: &Expr| {
-        let Expr::Function(call) = expr else { return false };
-        let name = call.name.to_string().to_lowercase();
-        call.over.is_some()
-            || aggregates.iter().any(|it| it.name() == name || it.aliases().contains(&name))
-    };
     let mut meanings: HashMap<String, HashSet<String>> = HashMap::new();
     let _ = visit_expressions(query, |expr| {
-        if is_named(expr) {
+        if spans_rows(expr) {
             meanings.entry(outline(expr, false)).or_default().insert(outline(expr, true));
         }
         GO_ON
@@ -36,15 +29,24 @@ pub fn name_casts(query: &mut Statement) {
         return;
     }
     let _ = visit_expressions_mut(query, |expr| {
-        if is_named(expr) && meanings.contains_key(&outline(expr, false)) {
+        if spans_rows(expr) && meanings.contains_key(&outline(expr, false)) {
             visit_expressions_mut(expr, wrap_cast)?;
         }
         GO_ON
     });
 }
 
+/// Whether it is a call of an aggregate or a window function.
+pub fn spans_rows(expr: &Expr) -> bool {
+    let Expr::Function(call) = expr else { return false };
+    let name = call.name.to_string().to_lowercase();
+    call.over.is_some()
+        || (all_default_aggregate_functions().iter())
+            .any(|it| it.name() == name || it.aliases().contains(&name))
+}
+
 /// A call's text, less what two spellings of it may differ in.
-fn outline(call: &Expr, with_casts: bool) -> String {
+pub fn outline(call: &Expr, with_casts: bool) -> String {
     let mut call = call.clone();
     let _ = visit_expressions_mut(&mut call, |expr| {
         match expr {

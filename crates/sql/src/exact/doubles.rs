@@ -1,10 +1,11 @@
 //! Fails a function that takes integers and computes in doubles, where it might round.
 //!
 //! The result stays a double, since another type would change stored columns and `floor(x) / 2`.
+//! `power` may round, but `power(10, n)` is the double that `1en` is, which comparisons take for 10^n.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, make_array};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, make_array};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Float64Type};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, exec_err};
@@ -16,6 +17,7 @@ use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, cast,
 };
+use itertools::izip;
 
 use super::refuse;
 use super::wrapped::Around;
@@ -43,6 +45,9 @@ impl FunctionRewrite for ExactDoubles {
     ) -> Result<Transformed<Expr>> {
         let Expr::ScalarFunction(call) = &expr else { return Ok(Transformed::no(expr)) };
         let (name, on_lists) = (call.name(), ON_LISTS.contains(&call.name()));
+        if name == "power" {
+            return Ok(Transformed::yes(PowersOfTen.wrap(&call.func).call(call.args.clone())));
+        }
         if !on_lists && !ON_NUMBERS.contains(&name) {
             return Ok(Transformed::no(expr));
         }
@@ -83,6 +88,25 @@ fn item(ty: DataType) -> DataType {
             item.data_type().clone()
         }
         ty => ty,
+    }
+}
+
+/// 10^23 lies halfway between two doubles. The C library gives one, and `1e23` is the other.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct PowersOfTen;
+
+impl Around for PowersOfTen {
+    fn invoke(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let rows = call.number_rows;
+        let [bases, exponents] = [0, 1].map(|at| call.args[at].to_array(rows));
+        let columns = [bases?, exponents?, function.invoke_with_args(call)?.into_array(rows)?];
+        let [bases, exponents, powers] =
+            columns.each_ref().map(|it| it.as_primitive::<Float64Type>());
+        let powers = izip!(bases, exponents, powers).map(|(base, exponent, power)| {
+            let ten = exponent.filter(|it| base == Some(10.0) && it.fract() == 0.0);
+            ten.and_then(|exponent| format!("1e{exponent}").parse().ok()).or(power)
+        });
+        Ok(ColumnarValue::Array(Arc::new(powers.collect::<Float64Array>())))
     }
 }
 

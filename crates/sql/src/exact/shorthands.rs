@@ -186,6 +186,6 @@ fn star(item: &mut SelectItem) {
     }
 }
 
-fn fold_case(name: &mut Ident) {
+pub fn fold_case(name: &mut Ident) {
     name.value = IdentNormalizer::default().normalize(name.clone());
 }

@@ -4,7 +4,7 @@
 //! `SELECT amount / scale AS amount ... ORDER BY abs(amount)` would sort by the quotient. It cannot
 //! keep both under one name, so unless the key is itself an output, it now asks for another name.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
@@ -13,18 +13,22 @@ use datafusion::error::Result;
 use datafusion::logical_expr::Expr as Planned;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select,
-    SelectItem, SetExpr, Statement, TableAlias, TableFactor, Value, VisitMut, VisitorMut,
-    visit_expressions, visit_expressions_mut,
+    BinaryOperator, Distinct, Expr, GroupByExpr, Ident, ObjectNamePart, OrderBy, OrderByKind,
+    Query, Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor, Value, Visit, VisitMut,
+    VisitorMut, visit_expressions, visit_expressions_mut,
 };
+use itertools::Itertools;
 
-use super::sort_names::{column_name, has_cast};
+use super::cast_names::{disguise, outline, spans_rows};
+use super::shorthands::fold_case;
+use super::sort_names::column_name;
 
 /// An operator that no SQL text can spell. It shows its right operand to [`SortInputs`].
 const INPUT: &str = "input";
+const GO_ON: ControlFlow<Infallible> = ControlFlow::Continue(());
 
 pub fn mark_inputs(query: &mut Statement) {
-    let ControlFlow::Continue(()) = query.visit(&mut SortInputs);
+    let ControlFlow::Continue(()) = VisitMut::visit(query, &mut SortInputs);
 }
 
 #[derive(Debug)]
@@ -34,66 +38,208 @@ impl VisitorMut for SortInputs {
     type Break = Infallible;
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
-        let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
-            (&mut *query.body, &mut query.order_by)
+        let (Some(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
+            (sole_select(&mut query.body), &mut query.order_by)
         else {
-            return ControlFlow::Continue(());
+            return GO_ON;
         };
-        let (shadowing, mut is_marked) = (shadowing(select), false);
-        for key in keys.iter_mut().filter(|key| is_computed(&key.expr)) {
-            visit_expressions_mut(&mut key.expr, |expr| {
-                if matches!(expr, Expr::Identifier(name) if shadowing.contains(&name.value.to_lowercase()))
-                {
-                    let (left, op) =
-                        (Expr::value(Value::Null), BinaryOperator::Custom(INPUT.into()));
-                    *expr =
-                        Expr::BinaryOp { left: Box::new(left), op, right: Box::new(expr.clone()) };
-                    is_marked = true;
-                }
-                ControlFlow::<Infallible>::Continue(())
-            })?;
-        }
-        // An input is told from an output by its table's name.
-        let tables = select.from.iter_mut().filter(|_| is_marked).flat_map(|from| {
-            from.joins.iter_mut().map(|join| &mut join.relation).chain([&mut from.relation])
-        });
-        for (at, table) in tables.enumerate() {
-            if let TableFactor::Derived { alias: alias @ None, .. } = table {
-                let name = Ident::new(format!("__sorted_{at}"));
-                *alias = Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+        let (outputs, hiding) = (outputs(select), hiding(select));
+        let hidden = hiding.iter().map(|(name, _)| (name.clone(), is_usable(select, name)));
+        let mut marker = Marker { names: hidden.collect(), queries: 0, calls: 0, marked: 0 };
+        let over_keys = hiding.iter().filter(|(name, _)| is_grouped(select) && marker.names[name]);
+        let over_keys = over_keys.map(|(_, expr)| outline(expr, true)).collect_vec();
+        for key in keys.iter_mut().map(|key| &mut key.expr) {
+            let (written, marked) = (spelling(key), marker.marked);
+            if matches!(written, Expr::Identifier(_)) {
+                continue;
+            }
+            disguise_parts(key, &over_keys);
+            VisitMut::visit(key, &mut marker)?;
+            // DataFusion does not see this for itself after `DISTINCT` or `GROUP BY ALL`.
+            if marker.marked > marked
+                && let Some((name, _)) = outputs.iter().find(|(_, it)| spelling(it) == written)
+            {
+                *key = Expr::Identifier((*name).clone());
             }
         }
-        ControlFlow::Continue(())
+        if marker.marked > 0 {
+            name_tables(select);
+            // Outside brackets, DataFusion would not see the inputs.
+            *query.body = SetExpr::Select(Box::new(select.clone()));
+        }
+        GO_ON
     }
 }
 
-/// The names of outputs that may hide an input which the sort could use.
-fn shadowing(select: &Select) -> BTreeSet<String> {
-    let is_usable = |name: &String| match &select.group_by {
-        _ if select.distinct == Some(Distinct::Distinct) => false,
-        GroupByExpr::Expressions(keys, _) => {
-            keys.is_empty() || keys.iter().any(|key| column_name(key).as_ref() == Some(name))
-        }
-        GroupByExpr::All(_) => false,
-    };
-    let alias = |item: &SelectItem| match item {
-        SelectItem::ExprWithAlias { expr, alias } => Some(alias.value.to_lowercase())
-            .filter(|it| has_cast(expr) || column_name(expr).as_ref() != Some(it)),
+/// The `SELECT` that a body is, but for brackets.
+fn sole_select(body: &mut SetExpr) -> Option<&mut Select> {
+    match body {
+        SetExpr::Select(select) => Some(select),
+        SetExpr::Query(inner) => match &mut **inner {
+            Query {
+                with: None,
+                order_by: None,
+                limit_clause: None,
+                fetch: None,
+                body,
+                pipe_operators,
+                ..
+            } if pipe_operators.is_empty() => sole_select(body),
+            _ => None,
+        },
         _ => None,
-    };
-    select.projection.iter().filter_map(alias).filter(is_usable).collect()
+    }
 }
 
-/// A subquery has names of its own.
-fn is_computed(key: &Expr) -> bool {
-    let has_subquery = |expr: &Expr| match expr {
-        Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => ControlFlow::Break(()),
+/// An input is told from an output by its table's name.
+fn name_tables(select: &mut Select) {
+    let tables = select.from.iter_mut().flat_map(|from| {
+        from.joins.iter_mut().map(|join| &mut join.relation).chain([&mut from.relation])
+    });
+    for (at, table) in tables.enumerate() {
+        if let TableFactor::Derived { alias: alias @ None, .. } = table {
+            let name = Ident::new(format!("__sorted_{at}"));
+            *alias = Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+        }
+    }
+}
+
+/// Those that are given a name.
+fn outputs(select: &Select) -> Vec<(&Ident, &Expr)> {
+    let named = select.projection.iter().flat_map(|item| match item {
+        SelectItem::ExprWithAlias { expr, alias } => vec![(alias, expr)],
+        SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) => {
+            let replaced = options.opt_replace.iter().flat_map(|it| &it.items);
+            replaced.map(|it| (&it.column_name, &it.expr)).unique_by(|it| &it.0.value).collect()
+        }
+        _ => Vec::new(),
+    });
+    named.collect()
+}
+
+/// The outputs that are not the input of their name, if there is one.
+fn hiding(select: &Select) -> Vec<(String, &Expr)> {
+    let tables = select
+        .from
+        .iter()
+        .flat_map(|from| from.joins.iter().map(|join| &join.relation).chain([&from.relation]));
+    let tables = tables.filter_map(|table| match table {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. } => Some(&alias.name),
+        TableFactor::Table { name, .. } => name.0.last()?.as_ident(),
+        _ => None,
+    });
+    let tables = tables.map(|name| name.value.to_lowercase()).collect_vec();
+    let is_input = |name: &String, expr: &Expr| match spelling(expr) {
+        Expr::Identifier(column) => column.value.to_lowercase() == *name,
+        // Otherwise it is a field.
+        Expr::CompoundIdentifier(parts) => matches!(&parts[..], [.., table, column]
+            if tables.contains(&table.value.to_lowercase()) && column.value.to_lowercase() == *name),
+        _ => false,
+    };
+    let named = outputs(select).into_iter().map(|(name, expr)| (name.value.to_lowercase(), expr));
+    named.filter(|(name, expr)| !is_input(name, expr)).collect()
+}
+
+fn is_grouped(select: &Select) -> bool {
+    !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty())
+}
+
+/// Where rows are merged, an input that is only aggregated is gone, so the output must be meant.
+fn is_usable(select: &Select, input: &str) -> bool {
+    !is_grouped(select) && select.distinct != Some(Distinct::Distinct)
+        || has_outside_calls(&select.projection, input)
+        || has_outside_calls(&select.group_by, input)
+}
+
+/// In `-x AS x ... GROUP BY 1 ORDER BY -(-x)`, DataFusion would put the output's name for the inner
+/// part, and then take the whole for the group key `-x`.
+fn disguise_parts(key: &mut Expr, outputs: &[String]) {
+    if outputs.is_empty() || outputs.contains(&outline(key, true)) {
+        return;
+    }
+    let _ = visit_expressions_mut(key, |part| {
+        if outputs.contains(&outline(part, true)) {
+            disguise(part, "sorted".into());
+        }
+        GO_ON
+    });
+}
+
+/// Whether `clause` has the column `name` outside every aggregate and window.
+fn has_outside_calls(clause: &(impl Visit + VisitMut + Clone), name: &str) -> bool {
+    let mut clause = clause.clone();
+    let _ = visit_expressions_mut(&mut clause, |expr| {
+        if spans_rows(expr) {
+            *expr = Expr::value(Value::Null);
+        }
+        GO_ON
+    });
+    let find = |expr: &Expr| match column_name(expr) {
+        Some(found) if found == name => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     };
-    match key {
-        Expr::Nested(inner) => is_computed(inner),
-        Expr::Identifier(_) => false,
-        _ => visit_expressions(key, has_subquery).is_continue(),
+    visit_expressions(&clause, find).is_break()
+}
+
+/// The same expression without brackets, and with names in one case.
+fn spelling(expr: &Expr) -> Expr {
+    let mut expr = expr.clone();
+    let _ = visit_expressions_mut(&mut expr, |part| {
+        match part {
+            Expr::Nested(inner) => *part = (**inner).clone(),
+            Expr::Identifier(name) => fold_case(name),
+            Expr::Function(call) => {
+                if let [ObjectNamePart::Identifier(name)] = &mut call.name.0[..] {
+                    fold_case(name);
+                }
+            }
+            _ => {}
+        }
+        GO_ON
+    });
+    expr
+}
+
+/// Marks `names`, except in a subquery, which has names of its own.
+struct Marker {
+    /// With whether each is marked outside an aggregate or a window too.
+    names: BTreeMap<String, bool>,
+    queries: usize,
+    calls: usize,
+    marked: usize,
+}
+
+impl VisitorMut for Marker {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.queries += 1;
+        GO_ON
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.queries -= 1;
+        GO_ON
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        self.calls += usize::from(spans_rows(expr));
+        GO_ON
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        self.calls -= usize::from(spans_rows(expr));
+        if let Expr::Identifier(name) = expr
+            && let Some(&is_usable) = self.names.get(&name.value.to_lowercase())
+            && self.queries == 0
+            && (is_usable || self.calls > 0)
+        {
+            let (left, op) = (Expr::value(Value::Null), BinaryOperator::Custom(INPUT.into()));
+            *expr = Expr::BinaryOp { left: Box::new(left), op, right: Box::new(expr.clone()) };
+            self.marked += 1;
+        }
+        GO_ON
     }
 }
 

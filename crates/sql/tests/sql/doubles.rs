@@ -42,3 +42,16 @@ async fn what_a_double_would_round_fails() {
         assert!(got.starts_with("error: not supported"), "{call}: {got}");
     }
 }
+
+#[tokio::test]
+async fn a_power_of_ten_equals_its_256_bit_number() {
+    let number = "to_uint256('1' || repeat('0', value))";
+    expect(&[
+        (&format!("SELECT count(*) FROM range(63) WHERE {number} = power(10, value)"), "63"),
+        (
+            "SELECT pow(10, 23) = 1e23, power(10, -1), power(10, NULL), power(4, 0.5)",
+            "true|0.1|null|2.0",
+        ),
+    ])
+    .await;
+}

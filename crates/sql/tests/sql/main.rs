@@ -5,6 +5,7 @@ mod coercion;
 mod doubles;
 mod generated;
 mod harness;
+mod limits;
 mod names;
 mod patches;
 mod size;

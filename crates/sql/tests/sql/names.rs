@@ -1,6 +1,6 @@
 //! A name means what it means in PostgreSQL, and no part of the text is passed over.
 
-use crate::harness::expect;
+use crate::harness::{answer, expect};
 
 const AMBIGUOUS: &str = "error: more than one column is named `gas`";
 const REFUSED: &str = "error: not supported";
@@ -47,6 +47,14 @@ async fn only_a_bare_sort_key_prefers_an_output() {
             AMBIGUOUS,
         ),
         ("SELECT -gas AS gas FROM blocks GROUP BY gas ORDER BY gas + 0 LIMIT 1", AMBIGUOUS),
+        (
+            "SELECT e.gas AS gas FROM (SELECT gas, {gas: -gas} AS e FROM blocks) ORDER BY -gas",
+            AMBIGUOUS,
+        ),
+        (
+            "SELECT e.gas AS gas FROM (SELECT {gas: gas} AS e FROM blocks) ORDER BY -gas LIMIT 1",
+            "300",
+        ),
         ("SELECT -gas AS gas FROM blocks ORDER BY -gas LIMIT 1", "-300"),
         ("SELECT b.gas AS gas FROM blocks b ORDER BY -gas LIMIT 1", "300"),
         ("SELECT -gas AS gas FROM blocks ORDER BY (gas) LIMIT 1", "-300"),
@@ -55,6 +63,40 @@ async fn only_a_bare_sort_key_prefers_an_output() {
             "SELECT -sum(gas) AS gas FROM blocks GROUP BY block_number ORDER BY gas + 0 LIMIT 1",
             "-300",
         ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_sort_key_that_repeats_an_output_is_applied_once() {
+    for select in [
+        "SELECT DISTINCT -gas AS gas FROM blocks",
+        "SELECT DISTINCT (-GAS) AS gas FROM (SELECT * FROM blocks)",
+        "SELECT -gas AS gas FROM blocks GROUP BY ALL",
+        "SELECT -gas AS gas FROM blocks GROUP BY 1",
+        "SELECT -gas AS gas FROM blocks GROUP BY -gas",
+        "SELECT -b.gas AS gas FROM blocks b GROUP BY 1",
+        "SELECT -gas AS gas FROM blocks GROUP BY ROLLUP (gas)",
+        "SELECT -gas AS gas FROM blocks GROUP BY GROUPING SETS ((gas), ())",
+        "SELECT * REPLACE (-gas AS gas) FROM (SELECT gas FROM blocks)",
+        "(SELECT -gas AS gas FROM blocks)",
+        "SELECT -gas AS gas FROM blocks GROUP BY gas, -gas",
+    ] {
+        let sorted = |key| format!("{select} ORDER BY {key} LIMIT 1");
+        expect(&[(&sorted("-gas"), "-300"), (&sorted("gas"), "-300")]).await;
+        for key in ["gas + 0", "gas + (SELECT 0)", "-(-gas)"] {
+            let got = answer(&sorted(key)).await;
+            assert!(got == "-100" || got.starts_with("error: "), "{}: {got}", sorted(key));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_sort_key_means_the_output_once_the_input_is_aggregated() {
+    expect(&[
+        ("SELECT tx, sum(sender) AS sender FROM txs GROUP BY ALL ORDER BY -sender LIMIT 1", "0|5"),
+        ("SELECT sum(sender) AS sender FROM txs GROUP BY tx ORDER BY -sum(sender) LIMIT 1", "5"),
+        ("SELECT DISTINCT gas / 100 AS n FROM blocks ORDER BY -n LIMIT 1", "3"),
     ])
     .await;
 }
