@@ -135,7 +135,7 @@ pub async fn doubts(access: &StoreAccess, version: &Import) -> anyhow::Result<Op
                 Ok(_) => Ok(true),
                 Err(problem) if problem.kind == ProblemKind::Unavailable => Err(problem.into()),
                 Err(_) => {
-                    survey.add_exactly(blocks);
+                    survey.findings().exact.push(blocks);
                     Ok(false)
                 }
             }
