@@ -6,11 +6,11 @@ Found by an independent test of the clients.
 
 **Cause.** They were moved in one by one, and only Ctrl-C was caught.
 
-**Fix.** A folder that the export makes is filled by one rename. One that was there may be a mount or a working folder,
-so files are still moved into it, but SIGTERM waits for that and an error takes them out again. SIGKILL during that move
-still leaves some, beside `.partial`.
+**Fix.** A folder that the export makes is filled by one rename. One that was there may be a working folder,
+so it is set aside, filled and put back. A mount cannot be: SIGTERM waits for the move into it, but SIGKILL still leaves some
+files, beside `.partial`. `known_issue_a_folder_that_cannot_be_set_aside_shows_all_files_or_none` is expected to fail.
 
-**Test.** `a_folder_takes_one_export` and `a_move_that_fails_midway_leaves_no_file` in
-`crates/tables/src/export/staging.rs`. Neither sends a signal.
+**Test.** `a_folder_takes_one_export`, `a_folder_that_was_there_shows_all_files_or_none_and_stays_the_same_folder` and `a_move_that_fails_midway_leaves_no_file` in
+`crates/tables/src/export/staging.rs`. None sends a signal.
 
 **Cost.** None.

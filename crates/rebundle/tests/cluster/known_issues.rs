@@ -4,3 +4,4 @@
 mod data;
 mod operations;
 mod python;
+mod requests;
