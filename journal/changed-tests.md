@@ -61,3 +61,17 @@ Of the changes since 7da76f0, by a reviewer who made none of them.
 | The urgent run | Its runs cannot share | Its new companion does not require that nothing is redone | It does, and passes |
 | Routed functions (bb2b926) | The case `hex(address) IN (...)` is gone | Yes in what is left. By hand, the case is exact | Unchanged |
 | The oracle's `bytes(20)`, the crowds, P4 for digested spans | | Yes | Unchanged |
+
+## The review of the changes since 0.2.0
+
+By a reviewer who made none of them. It was cut short, and does not cover the later changes to the tests of the state, listings, undo,
+memory and manifests.
+
+| Test | Change | Now |
+|---|---|---|
+| The ordering of words | A case inside a map was gone | Restored |
+| `lost_put_replies_lose_no_write_and_end_no_term` | It no longer resent any request | It resends those that replace an object |
+| The lies of an HTTP listing | None gave a wrong ETag for a file in place | Restored |
+| Python's work across blocks | Three cases were gone | Restored, under the rule of one block a call |
+| Names that give no range | `logs_0_999.parquet` was in neither list | Added |
+| A forgery of a `redo`, a removed scratch folder and a moved folder | Each depended on timing | Each waits for a state, or takes any `redo` |

@@ -5,6 +5,5 @@
   import was gone.
 - **Cause:** As for [the halt](half-written-log-halts-catalog.md). At the log's end the loss leaves no hole.
 - **Fix:** The same. A successor that lacks a change also halts on its mark in the data bucket.
-- **Test:** `cut_off::every_acknowledged_write_outlasts_the_objects_that_were_half_kept`. It fails with the fix switched
-  off.
+- **Test:** `cut_off::every_acknowledged_write_outlasts_the_objects_that_were_half_kept`. It was not run without the fix.
 - **Cost:** A lost reply costs a flush.

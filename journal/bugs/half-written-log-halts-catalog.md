@@ -8,5 +8,5 @@
 - **Fix:** After a log write that the store has not acknowledged, the state is flushed into a table before anything is
   reported or read.
 - **Test:** `cut_off::every_acknowledged_write_outlasts_the_objects_that_were_half_kept`, and
-  `nothing_is_reported_or_read_while_the_store_acknowledges_nothing`. Both fail with the fix switched off.
+  `nothing_is_reported_or_read_while_the_store_acknowledges_nothing`. Neither was run without the fix.
 - **Cost:** A lost reply costs a flush. See [writing once](../writing-once.md).

@@ -6,5 +6,5 @@
   missing state.
 - **Fix:** A lease that cannot be read, on a store that lists its folder, is only silence. After 20 s it moves to a new
   key.
-- **Test:** `cut_off::a_lease_that_is_destroyed_or_denied_is_only_silence`. It fails with the fix switched off.
+- **Test:** `cut_off::a_lease_that_is_destroyed_or_denied_is_only_silence`. It was not run without the fix.
 - **Cost:** Such a takeover takes 20 s.

@@ -4,5 +4,5 @@
 - **How it showed:** The catalog was killed while it wrote its log. Its successor worked, and the one after that halted.
 - **Cause:** The successor replayed the half-written object, and left it as the only copy.
 - **Fix:** A successor flushes all that it replayed into a table before it serves.
-- **Test:** `cut_off::a_successor_does_not_depend_on_the_log_that_it_inherits`. It fails with the fix switched off.
+- **Test:** `cut_off::a_successor_does_not_depend_on_the_log_that_it_inherits`. It was not run without the fix.
 - **Cost:** A log object, a table and a manifest more in each takeover.

@@ -6,5 +6,5 @@
 - **Cause:** `identity.json` was overwritten in place.
 - **Fix:** The new identity goes into a register first, which stands in if that object is lost. The next takeover writes
   the object again.
-- **Test:** `cut_off::an_upgrade_may_be_cut_off_at_any_write`. It fails with the fix switched off.
+- **Test:** `cut_off::an_upgrade_may_be_cut_off_at_any_write`. It was not run without the fix.
 - **Cost:** A listing in each takeover.

@@ -9,4 +9,4 @@ had ended, it was still 2.5 s.
 
 **Cause:** The gap eases by 1% with each prompt answer, and never with time. Only a pause in requests clears it.
 
-**Test:** None yet.
+**Test:** `known_issue_ten_minutes_of_prompt_answers_end_a_slow_pace`, expected to fail.

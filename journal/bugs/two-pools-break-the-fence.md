@@ -6,6 +6,5 @@
 - **Cause:** MinIO checks `If-None-Match` in one pool only, and the nodes tried it only at their start.
 - **Fix:** Each takeover tries it again before it writes. A writer also [looks for a successor's
   manifest](quorum-error-passes-the-fence.md) before it answers.
-- **Test:** `cut_off::a_store_that_has_stopped_excluding_is_refused_before_the_takeover_writes`. It fails with the fix
-  switched off.
+- **Test:** `cut_off::a_store_that_has_stopped_excluding_is_refused_before_the_takeover_writes`. It was not run without the fix.
 - **Cost:** 24 small PUTs in each takeover. A MinIO with several pools is refused.

@@ -143,6 +143,15 @@ async fn a_fence_is_found_though_unmarked_changes_have_passed_its_number() {
 }
 
 #[tokio::test]
+async fn a_state_that_was_never_upgraded_is_told_that_it_may_have_gone_back_on_purpose() {
+    let fixture = Fixture::new().await;
+    let backup = back_up(&fixture.store.access()).await;
+    let _upgraded = fixture.active(Role::Catalog).await;
+    let hint = refusal(on_copy(&fixture, Role::Catalog, &backup, 0).await);
+    assert!(hint.contains("went back to it on purpose"), "{hint}");
+}
+
+#[tokio::test]
 async fn a_state_halts_without_its_tokens_or_if_unasked_it_is_open_to_other_keys() {
     let fixture = Fixture::new().await;
     let halt = async |settings| {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use rebundle_model::FORMAT_VERSION;
 use rebundle_model::state::Change;
 use rebundle_node::checks::Bucket;
@@ -252,4 +253,20 @@ async fn a_register_that_has_lost_its_value_gives_no_older_one() {
     let newest_value = world.paths("register").await.into_iter().nth_back(1).unwrap();
     world.0.delete(&newest_value).await.unwrap();
     assert_eq!(register.read().await.unwrap().value.unwrap(), "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_reader_of_a_register_outlasts_the_pruning_of_what_it_listed() {
+    let store = Arc::new(InMemory::new());
+    let register = Register::new(&*store, "register".into());
+    register.update(|_| Some("old".into())).await.unwrap();
+    let delays = ThrottleConfig { wait_get_per_call: LONG, ..ThrottleConfig::default() };
+    let slow = ThrottledStore::new(store.clone(), delays);
+    let slow = Register::new(&slow, "register".into());
+    let mut reading = Box::pin(slow.read());
+    assert!(timeout(LONG / 2, &mut reading).await.is_err());
+    for _ in 0..100 {
+        register.update(|_| Some("new".into())).await.unwrap();
+    }
+    assert_eq!(reading.await.unwrap().value.unwrap(), "new");
 }

@@ -176,3 +176,24 @@ fn remember<T>(latest: &mut VecDeque<T>, value: T) {
         latest.pop_front();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rebundle_model::Epoch;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_ten_minutes_of_prompt_answers_end_a_slow_pace() {
+        let mut pace = Pace { gap: Some(Duration::from_secs(9)), ..Pace::default() };
+        let end = Tick(0) + Duration::from_secs(600);
+        while pace.gap.is_some() && pace.not_before() < end {
+            let (now, id) =
+                (pace.not_before(), RequestId { epoch: Epoch(1), serial: pace.requests_sent });
+            pace.sent(now, id, Some(1));
+            pace.answered(now, id, Duration::ZERO, false);
+        }
+        assert!(pace.gap < Some(Duration::from_secs(1)), "known issue: the gap is {:?}", pace.gap);
+    }
+}
