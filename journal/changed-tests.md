@@ -75,3 +75,16 @@ memory and manifests.
 | Python's work across blocks | Three cases were gone | Restored, under the rule of one block a call |
 | Names that give no range | `logs_0_999.parquet` was in neither list | Added |
 | A forgery of a `redo`, a removed scratch folder and a moved folder | Each depended on timing | Each waits for a state, or takes any `redo` |
+
+These are still weaker than they were:
+
+| Test | What it no longer checks |
+|---|---|
+| `a_dozen_runs_share_one_slot_...` | A slow leak: it runs 2 bundles, not 40 |
+| Links | That an oversized message closes one. The limit is now 1 GiB |
+| Python's work across blocks | That four rare cases are refused with `BATCH_ROWS` |
+| `unchanged.rs` | That `verify` names the run that kept a damaged file |
+| The black-box checker | An unasked close of a run with only conflicts, and one extra version for each undo on a widened table |
+
+The simulator's `may_be_outgrown` follows what the catalog knows, so it is not wholly independent. Its marks are checked only on tables
+of up to 40 bundles, and not against sources.
