@@ -88,3 +88,6 @@ These are still weaker than they were:
 
 The simulator's `may_be_outgrown` follows what the catalog knows, so it is not wholly independent. Its marks are checked only on tables
 of up to 40 bundles, and not against sources.
+
+`a_worker_killed_in_mid_upload_...` required that no object lay under `data/` in mid-upload. An upload now begins with an empty mark there,
+by which collection finds it. The test requires that this mark is the only object.

@@ -84,7 +84,10 @@ fn a_worker_killed_in_mid_upload_leaves_nothing_partial_and_one_copy() {
         let bytes: u64 = bytes.unwrap().parse().unwrap();
         if bytes > 4 << 20 { Ok(()) } else { Err(bytes) }
     });
-    assert!(!cluster.objects("tables").iter().any(|key| key.contains("/data/")));
+    let mut stored = cluster.objects("tables");
+    stored.retain(|key| key.contains("/data/"));
+    let is_mark = |key: &String| key.ends_with(rebundle_model::layout::BEGUN);
+    assert!(matches!(&stored[..], [key] if is_mark(key)), "{stored:?}");
     cluster.signal(worker, Signal::STOP);
     cluster.signal(slot, Signal::KILL);
     cluster.signal(worker, Signal::KILL);
