@@ -72,12 +72,15 @@ impl Staging {
             fs::rename(&dir, &aside)?;
             Ok((guard, aside))
         });
-        let Ok((_guard, aside)) = aside else { return move_up(&dir, names) };
+        let Ok((mut guard, aside)) = aside else { return move_up(&dir, names) };
         // Another export may claim the path now.
         self.files.close();
         let moved = move_up(&aside, names);
         let emptied = fs::remove_dir_all(aside.join(NAME));
-        moved.and(emptied).and(put_in_place(&aside, &dir))
+        let back = put_in_place(&aside, &dir);
+        // The folder is the user's, who may have put something else into it.
+        guard.disable_cleanup(back.is_err());
+        back.and(moved).and(emptied)
     }
 
     /// Takes the place of a folder that the export made, so that all files appear in one step.
