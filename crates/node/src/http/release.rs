@@ -30,6 +30,8 @@ pub(crate) fn refuse_unnamed_probe(headers: &HeaderMap) -> Result<(), Problem> {
         return Ok(());
     }
     require_same("this command", named(headers)).map_err(|problem| {
-        problem.hint("install the cluster's release. Another program must send a `User-Agent`")
+        // Such a command takes any refusal for "nothing has changed", even while its run goes on.
+        Problem::unavailable(problem.message)
+            .hint("install the cluster's release. Another program must send a `User-Agent`")
     })
 }

@@ -19,7 +19,7 @@ async fn only_its_own_release_gets_a_link_or_finds_a_node() {
     let command = reqwest::Client::builder().no_proxy().build().unwrap();
     let token = fixture.cluster.worker_token.expose();
     for (release, expected) in
-        [(None, [409, 409]), (Some("9.0.0"), [409, 409]), (Some(RELEASE), [101, 200])]
+        [(None, [409, 503]), (Some("9.0.0"), [409, 409]), (Some(RELEASE), [101, 200])]
     {
         let get = |path: &str| {
             let request = command.get(format!("{}{path}", node.url())).bearer_auth(token);

@@ -1,14 +1,16 @@
 //! The hidden folder in which an export gathers its files, and by which it claims the folder.
 
-use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, PoisonError, RwLock};
+use std::{fs, thread};
 
 use anyhow::Context;
 use rebundle_model::Problem;
+use tempfile::TempDir;
 
 const NAME: &str = ".partial";
+const SYNCS_AT_ONCE: usize = 16;
 
 /// Dropping it removes the files that it still has.
 pub struct Staging {
@@ -61,27 +63,84 @@ impl Staging {
         self.files.clone()
     }
 
-    /// Moves the files into a folder that was there before, and may be a mount or a shell's own.
-    pub fn move_in(self, names: &[String]) -> io::Result<()> {
-        let folder = self.dir.join(NAME);
-        let moved =
-            names.iter().try_for_each(|name| fs::rename(folder.join(name), self.dir.join(name)));
-        if moved.is_err() {
-            names.iter().for_each(|name| drop(fs::remove_file(self.dir.join(name))));
-        }
-        moved
+    /// Moves the files into a folder that was there before. That keeps its identity, since it may be
+    /// a shell's own or shared with a container. It is set aside meanwhile, so that its path never
+    /// shows some of the files. A mount, or a folder whose parent is read-only, cannot be.
+    pub fn move_in<'a>(self, names: impl IntoIterator<Item = &'a String>) -> io::Result<()> {
+        let dir = self.synced()?;
+        let aside = beside(&dir).and_then(|(guard, aside)| {
+            fs::rename(&dir, &aside)?;
+            Ok((guard, aside))
+        });
+        let Ok((mut guard, aside)) = aside else { return move_up(&dir, names) };
+        // Another export may claim the path now.
+        self.files.close();
+        let moved = move_up(&aside, names);
+        let emptied = fs::remove_dir_all(aside.join(NAME));
+        let back = put_in_place(&aside, &dir);
+        // The folder is the user's, who may have put something else into it.
+        guard.disable_cleanup(back.is_err());
+        back.and(moved).and(emptied)
     }
 
     /// Takes the place of a folder that the export made, so that all files appear in one step.
     pub fn swap_in(self) -> io::Result<()> {
-        let dir = self.dir.canonicalize()?;
-        let beside = tempfile::Builder::new().prefix(NAME).tempdir_in(dir.join(".."))?;
-        let whole = dir.with_file_name(beside.path().file_name().unwrap_or_default()).join(NAME);
+        let dir = self.synced()?;
+        let (_guard, whole) = beside(&dir)?;
         fs::rename(dir.join(NAME), &whole)?;
         self.files.close();
-        // This fails if another export has claimed the folder since the last line.
-        fs::rename(whole, dir)
+        put_in_place(&whole, &dir)
     }
+
+    /// The folder's real path, once a power cut can no longer cut a file short.
+    fn synced(&self) -> io::Result<PathBuf> {
+        let paths = fs::read_dir(self.dir.join(NAME))?.map(|entry| Ok(entry?.path()));
+        let paths: Vec<_> = paths.collect::<io::Result<_>>()?;
+        thread::scope(|scope| {
+            let shares = paths.chunks(paths.len().div_ceil(SYNCS_AT_ONCE).max(1));
+            let syncs = shares.map(|share| scope.spawn(|| share.iter().try_for_each(sync)));
+            Vec::from_iter(syncs).into_iter().try_for_each(|it| it.join().expect("a sync returns"))
+        })?;
+        self.dir.canonicalize()
+    }
+}
+
+fn sync(path: impl AsRef<Path>) -> io::Result<()> {
+    fs::File::open(path)?.sync_all()
+}
+
+/// Some file systems cannot sync a folder, and a parent need not be readable.
+fn sync_folder(path: &Path) {
+    let _where_possible = sync(path);
+}
+
+/// A free path in a hidden neighbour of `dir`, which goes with its guard.
+fn beside(dir: &Path) -> io::Result<(TempDir, PathBuf)> {
+    let guard = tempfile::Builder::new().prefix(NAME).tempdir_in(dir.parent().unwrap_or(dir))?;
+    let path = guard.path().join(NAME);
+    Ok((guard, path))
+}
+
+/// Fails if another export has claimed `dir` meanwhile.
+fn put_in_place(whole: &Path, dir: &Path) -> io::Result<()> {
+    sync_folder(whole);
+    fs::rename(whole, dir)?;
+    dir.parent().into_iter().for_each(sync_folder);
+    Ok(())
+}
+
+/// Out of the staging folder, one by one. After an error none is left in `dir`.
+fn move_up<'a>(dir: &Path, names: impl IntoIterator<Item = &'a String>) -> io::Result<()> {
+    let mut moved = Vec::new();
+    for name in names {
+        if let Err(error) = fs::rename(dir.join(NAME).join(name), dir.join(name)) {
+            moved.into_iter().for_each(|name| drop(fs::remove_file(dir.join(name))));
+            return Err(error);
+        }
+        moved.push(name);
+    }
+    sync_folder(dir);
+    Ok(())
 }
 
 impl Drop for Staging {
@@ -94,6 +153,8 @@ impl Drop for Staging {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use super::*;
 
     fn names(dir: &Path) -> Vec<String> {
@@ -124,6 +185,32 @@ mod tests {
         assert!(late.make("a", |path| fs::write(path, "a")).is_err());
         drop(next);
         assert!(names(dir.path()).is_empty());
+    }
+
+    /// With two files. The folder is looked at before each is moved, as a kill would leave it.
+    fn fill(step: impl FnOnce(Staging, &Path, &mut dyn Iterator<Item = &String>), fault: &str) {
+        let parent = tempfile::tempdir().unwrap();
+        let dir = parent.path().join("out");
+        let (staging, files) = (Staging::claim(&dir).unwrap(), ["a", "b"].map(String::from));
+        for name in &files {
+            staging.files().make(name, |path| fs::write(path, name)).unwrap().unwrap();
+        }
+        let inode = fs::metadata(&dir).unwrap().ino();
+        let look = |_: &&String| assert!(!dir.join("a").exists(), "{fault}");
+        step(staging, &dir, &mut files.iter().inspect(look));
+        assert_eq!((names(&dir).len(), fs::metadata(&dir).unwrap().ino()), (2, inode));
+    }
+
+    #[test]
+    fn a_folder_that_was_there_shows_all_files_or_none_and_stays_the_same_folder() {
+        fill(|staging, _, names| staging.move_in(names).unwrap(), "one file shows alone");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_a_folder_that_cannot_be_set_aside_shows_all_files_or_none() {
+        let fault = "known issue: a kill leaves some of an export's files in a mount";
+        fill(|_staging, dir, names| move_up(dir, names).unwrap(), fault);
     }
 
     #[test]
