@@ -25,6 +25,7 @@ pub struct Minio {
 
 impl Minio {
     /// One node, or four and more with erasure coding. Returns once every node can store an object.
+    /// It dies with the calling thread, and one of `spawn_blocking` ends after ten idle seconds.
     pub fn start(nodes: usize) -> Self {
         Self::start_with(nodes, false)
     }

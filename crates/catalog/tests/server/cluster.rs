@@ -64,12 +64,16 @@ impl Cluster {
 
     pub async fn launch(identity: init::Cluster, settings: Settings) -> Self {
         let node = Node::start(Role::Catalog, settings).await.unwrap();
-        tokio::spawn(rebundle_catalog::serve(node.clone()));
+        let serving = tokio::spawn(rebundle_catalog::serve(node.clone()));
         let urls = [node.url().to_owned()];
         let scheduler = identity.settings(Role::Scheduler, &urls, &urls);
         let mut dialer = Dialer::new(&scheduler, Role::Catalog).unwrap();
+        let link = tokio::select! {
+            link = tokio::time::timeout(DEADLINE, dialer.connect()) => link.unwrap().unwrap(),
+            ended = serving => panic!("the catalog did not start: {ended:?}"),
+        };
         Self {
-            link: tokio::time::timeout(DEADLINE, dialer.connect()).await.unwrap().unwrap(),
+            link,
             client: Client::new(identity.connection(&urls, &urls)).unwrap(),
             bucket: rebundle_s3::connect(&identity.store).unwrap(),
             identity,

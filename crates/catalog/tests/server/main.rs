@@ -425,7 +425,7 @@ async fn gc_takes_garbage_and_spares_open_jobs_on_the_stand_in() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn gc_takes_garbage_and_spares_open_jobs_on_minio() {
-    let minio = tokio::task::spawn_blocking(|| Minio::start(1)).await.unwrap();
+    let minio = tokio::task::block_in_place(|| Minio::start(1));
     gc_takes_garbage_and_spares_open_jobs(minio.access(0)).await;
 }
 
