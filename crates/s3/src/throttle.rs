@@ -76,3 +76,41 @@ impl Throttle {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// The clock is virtual, since the refusals before the rate is found grow with each round trip.
+    #[tokio::test(start_paused = true)]
+    async fn the_stores_rate_is_found_with_fewer_refusals_than_requests() {
+        const REQUESTS: u64 = 500;
+        const PER_SECOND: f64 = 100.0;
+        let (throttle, began) = (Throttle::default(), Instant::now());
+        let (refused, bucket) = (AtomicU64::new(0), Mutex::new((0.0, began)));
+        let is_accepted = || {
+            let (tokens, at) = &mut *bucket.lock();
+            *tokens = f64::min(10.0, *tokens + PER_SECOND * at.elapsed().as_secs_f64());
+            *at = Instant::now();
+            let is_accepted = *tokens >= 1.0;
+            *tokens -= f64::from(is_accepted);
+            is_accepted
+        };
+        let request = async |_| loop {
+            let sent_at = throttle.wait_for_turn().await;
+            sleep(Duration::from_millis(1)).await;
+            if is_accepted() {
+                return throttle.note_accepted();
+            }
+            throttle.note_refused(sent_at);
+            refused.fetch_add(1, Ordering::Relaxed);
+            sleep(crate::RETRY.backoff.init_backoff).await;
+        };
+        stream::iter(0..REQUESTS).for_each_concurrent(128, request).await;
+        let (refused, took) = (refused.into_inner(), began.elapsed());
+        assert!(refused < REQUESTS && took < Duration::from_secs(6), "{refused} in {took:?}");
+    }
+}

@@ -1,5 +1,6 @@
 //! How the client meets a store that stalls, throttles, refuses or is slow.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -128,18 +129,20 @@ async fn the_start_of_a_multipart_upload_may_stall() {
 async fn a_throttled_client_slows_down_to_the_stores_rate() {
     const REQUESTS: u64 = 500;
     const PER_SECOND: f64 = 100.0;
+    // How soon the rate is found depends on the machine, so `Throttle` has its own test of that.
+    const STEADY: Range<u64> = 100..350;
     let (refused, bucket) =
-        (Arc::new(AtomicU64::new(0)), Arc::new(Mutex::new((0.0, Instant::now()))));
+        (Arc::new(AtomicU64::new(0)), Arc::new(Mutex::new((0.0, Instant::now(), 0))));
     let counted = refused.clone();
     let answer = async move || {
-        let (tokens, at) = &mut *bucket.lock();
+        let (tokens, at, accepted) = &mut *bucket.lock();
         *tokens = f64::min(10.0, *tokens + PER_SECOND * at.elapsed().as_secs_f64());
         *at = Instant::now();
         if *tokens < 1.0 {
-            counted.fetch_add(1, Relaxed);
+            counted.fetch_add(STEADY.contains(accepted).into(), Relaxed);
             return (StatusCode::SERVICE_UNAVAILABLE, FOUND);
         }
-        *tokens -= 1.0;
+        (*tokens, *accepted) = (*tokens - 1.0, *accepted + 1);
         (StatusCode::OK, FOUND)
     };
     let (store, path) = (mock(Router::new().fallback(answer)).await, "key".into());
@@ -147,6 +150,6 @@ async fn a_throttled_client_slows_down_to_the_stores_rate() {
     lookups.buffer_unordered(128).for_each(async |found| drop(found.unwrap())).await;
     let (refused, took) = (refused.load(Relaxed), began.elapsed());
     println!("{refused} refusals in {took:?}");
-    assert!(refused < REQUESTS, "{refused} refusals");
+    assert!(refused < STEADY.end - STEADY.start, "{refused} refusals");
     assert!(took < WELL_BEFORE_THE_TIMEOUT, "{took:?}");
 }
