@@ -25,6 +25,7 @@ mod supervisor;
 use std::fmt::Debug;
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 pub use browser::Browser;
@@ -79,4 +80,12 @@ pub fn python() -> String {
     std::env::var("REBUNDLE_TEST_PYTHON").expect(
         "REBUNDLE_TEST_PYTHON names an interpreter with pyarrow; the README's test command sets it",
     )
+}
+
+/// Runs `script` in that interpreter, and skips its shutdown, which pyarrow's threads can abort.
+pub fn python_script(script: &str) -> Command {
+    let end = "import os, sys; sys.stdout.flush(); os._exit(0)";
+    let mut command = Command::new(python());
+    command.args(["-c", &format!("{script}\n{end}")]);
+    command
 }

@@ -1,14 +1,12 @@
 //! Files that ClickHouse wrote read right, or are refused.
 
-use std::process::Command;
-
-use rebundle_testkit::{Cluster, python};
+use rebundle_testkit::{Cluster, python, python_script};
 use serde_json::{Value, json};
 
 fn with_files() -> Cluster {
     let cluster = Cluster::start(&format!("--python {} --workers 1", python()));
-    let mut write = Command::new(python());
-    write.args(["-c", include_str!("clickhouse.py")]).current_dir(cluster.path(""));
+    let mut write = python_script(include_str!("clickhouse.py"));
+    write.current_dir(cluster.path(""));
     assert!(write.status().unwrap().success());
     cluster
 }

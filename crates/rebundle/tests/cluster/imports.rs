@@ -12,20 +12,19 @@ mod source_versions;
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::process::Command;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use object_store::ObjectStoreExt;
 use rebundle_model::api::tables::{TableDetail, TableSummary};
-use rebundle_testkit::{Cluster, numbers, python, write_parquet};
+use rebundle_testkit::{Cluster, numbers, python_script, write_parquet};
 use serde_json::{Value, json};
 
 const TOPICS: &str = "topic0, topic1, topic2, topic3";
 
 fn write_layout(cluster: &Cluster, layout: &str) {
-    let mut script = Command::new(python());
-    script.args(["-c", include_str!("layouts.py"), layout]).arg(cluster.path(layout));
+    let mut script = python_script(include_str!("layouts.py"));
+    script.arg(layout).arg(cluster.path(layout));
     assert!(script.status().unwrap().success());
 }
 

@@ -1,9 +1,7 @@
 //! The README's walk-through, read from the README and carried out as printed.
 
-use std::process::Command;
-
 use rebundle_model::api::runs::{RunState, RunStatus};
-use rebundle_testkit::{Shell, Signal, python};
+use rebundle_testkit::{Shell, Signal, python_script};
 
 const README: &str = include_str!("../../../../README.md");
 
@@ -54,8 +52,8 @@ fn the_walk_through_works_as_printed() {
 
 /// What a script prints. It has no cloud credentials to fall back on.
 fn run_python(shell: &Shell, script: &str) -> String {
-    let mut command = Command::new(python());
-    command.args(["-c", script]).current_dir(shell.path("")).env_clear();
+    let mut command = python_script(script);
+    command.current_dir(shell.path("")).env_clear();
     command.env("HOME", shell.path("")).env("AWS_EC2_METADATA_DISABLED", "true");
     let output = command.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

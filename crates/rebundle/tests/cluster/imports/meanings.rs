@@ -1,11 +1,9 @@
 //! What a column means is decided from its values, and holds from one version to the next.
 
-use std::process::Command;
-
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::schema::SourceColumn;
-use rebundle_testkit::{Cluster, python};
+use rebundle_testkit::{Cluster, python_script};
 use serde_json::{Value, json};
 
 use super::source_versions::{INDEX, both_ways, logs, write_logs};
@@ -13,8 +11,8 @@ use super::upload_folder;
 
 fn with_files() -> Cluster {
     let cluster = Cluster::start("--workers 0");
-    let mut write = Command::new(python());
-    write.args(["-c", include_str!("meanings.py")]).current_dir(cluster.path(""));
+    let mut write = python_script(include_str!("meanings.py"));
+    write.current_dir(cluster.path(""));
     assert!(write.status().unwrap().success());
     cluster
 }

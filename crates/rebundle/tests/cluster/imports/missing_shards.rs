@@ -1,10 +1,9 @@
 //! A first import sees a missing shard wherever the folder shows it, and only there.
 
 use std::fs;
-use std::process::Command;
 
 use rebundle_model::api::tables::TableSummary;
-use rebundle_testkit::{Cluster, python};
+use rebundle_testkit::{Cluster, python_script};
 use serde_json::json;
 
 use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_logs};
@@ -154,12 +153,11 @@ fn a_file_that_a_manifest_lists_must_be_there() {
     cluster.write("databricks/_committed_2", json!({ "removed": ["c.parquet"] }).to_string());
     cluster.ok("import overwritten databricks");
 
-    let script = "import os, sys, pyarrow as pa, pyarrow.parquet as pq
+    let script = "import sys, pyarrow as pa, pyarrow.parquet as pq
 table, footers = pa.table({'block_number': range(90), 'key': [0, 1, 2] * 30}), []
 pq.write_to_dataset(table, sys.argv[1], partition_cols=['key'], metadata_collector=footers)
-pq.write_metadata(table.drop_columns('key').schema, sys.argv[1] + '/_metadata', footers)
-os._exit(0)  # pyarrow's threads can abort an interpreter that shuts down.";
-    let written = Command::new(python()).args(["-c", script]).arg(cluster.path("arrow")).status();
+pq.write_metadata(table.drop_columns('key').schema, sys.argv[1] + '/_metadata', footers)";
+    let written = python_script(script).arg(cluster.path("arrow")).status();
     assert!(written.unwrap().success());
     cluster.ok("import complete arrow");
     cluster.ok("import one arrow/key=1");
