@@ -29,7 +29,7 @@ use rayon::prelude::*;
 
 pub use coverage::{Coverage, Path};
 pub use oracle::{Promise, Violation};
-pub use scenario::Scenario;
+pub use scenario::{Crowd, Scenario};
 
 use world::World;
 

@@ -50,6 +50,15 @@ pub struct Scenario {
     pub(crate) faults: Vec<(u64, Fault)>,
 }
 
+/// The runs that fill the active places beside a long one.
+#[derive(Clone, Copy, Debug)]
+pub enum Crowd {
+    /// They are at work still when all have been accepted, however slow the writes.
+    Slow,
+    /// They may end, and leave their places, just as the small run comes.
+    Quick,
+}
+
 /// The chance of each small fault, whenever it could happen.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Rates {
@@ -113,6 +122,10 @@ pub fn name<T: FromStr<Err = Problem>>(text: &str) -> T {
 
 impl Scenario {
     pub fn new(seed: u64) -> Self {
+        Self::with_crowds(seed, Crowd::Slow)
+    }
+
+    pub fn with_crowds(seed: u64, crowd: Crowd) -> Self {
         let dice = &mut Dice::new(seed, 0);
         let seconds = Duration::from_secs;
         let scheduler = scheduler::Config {
@@ -151,7 +164,7 @@ impl Scenario {
         };
         scenario.scheduler.share_scans = dice.chance(0.85);
         if dice.chance(0.005) {
-            scenario.add_crowd(dice);
+            scenario.add_crowd(dice, crowd);
         } else {
             scenario.add_runs(dice);
         }
@@ -355,15 +368,19 @@ impl Scenario {
     }
 
     /// A long run and others fill every active place, and then a small one comes.
-    fn add_crowd(&mut self, dice: &mut Dice) {
+    fn add_crowd(&mut self, dice: &mut Dice, crowd: Crowd) {
+        let (others_ms, small_at) = match crowd {
+            Crowd::Slow => (200, 3000),
+            Crowd::Quick => (40, 1500),
+        };
         let config = &mut self.scheduler;
         self.bundles = CROWD_BUNDLES;
         (config.max_active, config.max_queued, config.max_per_user) = (8, 4, 9);
         for (index, bundles) in
             [CROWD_BUNDLES, 70, 70, 70, 70, 70, 70, 70, 3].into_iter().enumerate()
         {
-            // Slow enough to be at work still when all have been accepted, however slow the writes.
-            let function = Behaviour::choose(dice, bundles, if bundles == 70 { 200 } else { 40 });
+            let function =
+                Behaviour::choose(dice, bundles, if bundles == 70 { others_ms } else { 40 });
             let request = Request {
                 function: Behaviour { flaw: None, columns: Shape::Usual, ..function },
                 from: name(SOURCE),
@@ -373,7 +390,7 @@ impl Scenario {
                 redo: None,
             };
             let (run, user) = (name(&format!("r{index}")), name("ada"));
-            let at = FIRST_SUBMIT_MS + if bundles == 3 { 3000 } else { 0 };
+            let at = FIRST_SUBMIT_MS + if bundles == 3 { small_at } else { 0 };
             self.deeds.push((at, Deed::Submit { run, user, body: Body::Function(request) }));
         }
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use rebundle_catalog_core as catalog;
 use rebundle_scheduler_core as scheduler;
-use rebundle_sim::{Path, Promise, Scenario, Survey, replay, simulate, survey};
+use rebundle_sim::{Crowd, Path, Promise, Scenario, Survey, replay, simulate, survey};
 
 const SHARE: Range<u64> = 0..600;
 
@@ -38,6 +38,18 @@ fn every_promise_holds_while_long_runs_give_way_to_small_ones() {
     let survey = survey(crowds.take(30).collect_vec());
     assert_every_promise_held(&survey);
     let gave_way = survey.coverage.count(Path::Scheduler(scheduler::Rare::GaveWayToSmallRun));
+    assert!(gave_way >= 20, "only {gave_way} runs gave way");
+}
+
+#[test]
+fn every_promise_holds_while_a_crowd_thins_out() {
+    let scenarios = (SHARE.end..).map(|seed| Scenario::with_crowds(seed, Crowd::Quick));
+    let mut gave_way = 0;
+    for scenario in scenarios.filter(Scenario::is_crowd).take(30) {
+        let outcome = simulate(&scenario);
+        assert_eq!(outcome.violation, None, "seed {}", scenario.seed);
+        gave_way += outcome.coverage.count(Path::Scheduler(scheduler::Rare::GaveWayToSmallRun));
+    }
     assert!(gave_way >= 20, "only {gave_way} runs gave way");
 }
 

@@ -24,6 +24,13 @@ pub fn is_alive(pid: u32) -> bool {
     stat.is_ok_and(|stat| !matches!(stat.state, 'Z' | 'X'))
 }
 
+/// The resident bytes that no file backs.
+pub fn own_memory(pid: u32) -> u64 {
+    let status = Process::new(pid.cast_signed()).and_then(|process| process.status());
+    let status = status.expect("the process is alive");
+    (status.rssanon.unwrap() + status.rssshmem.unwrap()) << 10
+}
+
 /// A process that has just ended is no error.
 pub fn signal(pid: u32, signal: Signal) {
     let _ = kill_process(Pid::from_raw(pid.cast_signed()).expect("a pid is not zero"), signal);

@@ -189,4 +189,20 @@ mod tests {
         let error = write(sink, outbox, &CancellationToken::new(), &Witness::default()).await;
         assert_eq!(error.unwrap_err().to_string(), "the peer takes nothing");
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_oversized_message_ends_the_link_at_either_end() {
+        let (witness, piece) = (Witness::default(), "x".repeat(1 << 20));
+        let (queue, outbox) = mpsc::channel(1);
+        queue.try_send(vec![&piece; MAX_MESSAGE_BYTES >> 20]).unwrap();
+        let closed = CancellationToken::new();
+        let written = timeout(STALL, write(futures::sink::drain(), outbox, &closed, &witness));
+        assert!(written.await.unwrap().unwrap_err().to_string().starts_with("a message has"));
+
+        let length = (MAX_MESSAGE_BYTES as u32 + 1).to_be_bytes();
+        let stream = futures::stream::iter([std::io::Result::Ok(Bytes::from(length.to_vec()))]);
+        let (deliver, _inbox) = mpsc::channel::<()>(1);
+        let error = read(stream, &deliver, &witness, || Box::pin(std::future::pending())).await;
+        assert_eq!(error.unwrap_err().to_string(), "frame size too big");
+    }
 }

@@ -12,7 +12,16 @@ use crate::http_api::send;
 use crate::with_numbers;
 
 #[test]
+fn one_users_endless_checks_leave_a_place_for_the_next_user() {
+    endless_checks_leave_a_place(["ann", "ann"]);
+}
+
+#[test]
 fn two_users_endless_checks_leave_a_place_for_the_next_user() {
+    endless_checks_leave_a_place(["ann", "bob"]);
+}
+
+fn endless_checks_leave_a_place(users: [&str; 2]) {
     let cluster = with_numbers("", 1);
     cluster.ok("user add ann --write a");
     cluster.ok("user add bob --write a");
@@ -20,7 +29,7 @@ fn two_users_endless_checks_leave_a_place_for_the_next_user() {
     cluster.write("same.py", "def transform(batch):\n    return batch\n");
     let endless = "run endless.py --from numbers --into a --dry-run --cluster";
     let spawn = |user| cluster.spawn(&format!("{endless} {user}.json"));
-    let mut theirs: Vec<_> = ["ann", "bob"].repeat(4).into_iter().map(spawn).collect();
+    let mut theirs: Vec<_> = users.repeat(4).into_iter().map(spawn).collect();
     eventually("all of them are in", || {
         let count = cluster.log("scheduler-1").matches("trying a function").count();
         if count == theirs.len() { Ok(()) } else { Err(count) }

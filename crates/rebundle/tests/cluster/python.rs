@@ -4,7 +4,7 @@ use insta::assert_snapshot;
 use rebundle_corvid::{Chain, ERC20_TRANSFERS, digest_dir};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{DryRun, RunLogs};
-use rebundle_testkit::processes::family;
+use rebundle_testkit::processes::{family, own_memory};
 use rebundle_testkit::{Cluster, Output, eventually, numbers, python};
 
 use crate::with_numbers;
@@ -318,4 +318,22 @@ fn a_dozen_runs_share_one_slot_within_its_memory() {
         assert_eq!(cluster.numbers(&name).len(), 10 * BUNDLES);
     }
     assert_eq!(family(worker)[1], slot, "the slot was ended");
+}
+
+#[test]
+fn a_slot_keeps_nothing_of_the_bundles_that_it_has_served() {
+    const BUNDLES: u64 = 40;
+    let cluster = with_python("--workers 1 --slots 1 --lease 5m", BUNDLES);
+    let worker = cluster.node(Role::Worker, |_| true).pid;
+    let slot = eventually("the slot starts", || family(worker).get(1).copied().ok_or(()));
+    run(&cluster, "warm", &marking(40), "--blocks :4k").exits(0);
+    let before = own_memory(slot);
+    run(&cluster, "long", &marking(40), "").exits(0);
+    // At this rate, 40 bundles of a dozen runs would fill half of the slot.
+    let most = before + BUNDLES * (512 << 10);
+    eventually("the slot is as small as it was", || {
+        let (memory, processes) = (own_memory(slot), family(slot).len());
+        // It may have started one process ahead.
+        if memory <= most && processes <= 2 { Ok(()) } else { Err((before, memory, processes)) }
+    });
 }

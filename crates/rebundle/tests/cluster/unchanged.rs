@@ -137,6 +137,21 @@ fn verify_reports_a_damaged_file_that_gets_another_job_meanwhile() {
 }
 
 #[test]
+fn verify_names_the_run_that_kept_a_damaged_file_and_its_command_mends_it() {
+    let cluster = comparing("digest_first", 3);
+    cluster.ok("run double.sql --into t --id first");
+    assert_eq!(cluster.json::<RunStatus>("run double.sql --into t --id again").unchanged, 3);
+    rot(&cluster, "first.2000.0");
+
+    let verified = cluster.run("verify t").exits(1).says("1 damaged bundle");
+    let command = verified.stderr.lines().last().unwrap().trim().strip_prefix("rebundle ").unwrap();
+    assert_eq!(command, "redo again --into t --blocks 2000:3000 --repair again");
+    assert_eq!(cluster.json::<RunStatus>(command).unchanged, 0);
+    cluster.ok("verify t");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2));
+}
+
+#[test]
 fn damaged_files_are_rewritten_even_if_the_store_does_not_show_the_damage() {
     let cluster = comparing("digest_first", 3);
     cluster.ok("run double.sql --into t --id first");
