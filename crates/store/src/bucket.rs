@@ -32,6 +32,8 @@ pub type Index = BTreeMap<String, Arc<Stored>>;
 
 pub struct Bucket {
     dir: PathBuf,
+    /// Kept open, since a sync that cannot be made ends the process.
+    folders: Vec<File>,
     index: RwLock<Index>,
     next_serial: AtomicU64,
     key_locks: Vec<Mutex<()>>,
@@ -43,11 +45,12 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
 
 impl Bucket {
     pub fn open(dir: PathBuf) -> anyhow::Result<Self> {
-        let mut paths = Vec::new();
+        let (mut folders, mut paths) = (Vec::new(), Vec::new());
         for folder in (0..FOLDERS).map(|folder| dir.join(folder.to_string())) {
             fs::create_dir_all(&folder)?;
             // A killed process may have renamed a file here without syncing.
             sync_dir(&folder)?;
+            folders.push(File::open(&folder)?);
             for entry in fs::read_dir(folder)? {
                 paths.push(entry?.path());
             }
@@ -63,6 +66,7 @@ impl Bucket {
         found.sort_unstable_by_key(|stored| stored.serial);
         let bucket = Self {
             dir,
+            folders,
             index: RwLock::default(),
             next_serial: found.last().map_or(0, |newest| newest.serial + 1).into(),
             key_locks: (0..KEY_LOCKS).map(|_| Mutex::new(())).collect(),
@@ -139,7 +143,7 @@ impl Bucket {
     }
 
     fn sync_folder(&self, key: &str) {
-        if let Err(error) = sync_dir(&self.folder(key)) {
+        if let Err(error) = self.folders[folder_of(key)].sync_all() {
             // The disk may or may not hold the change, so the index can't be trusted any more.
             tracing::error!(%error, "cannot sync the store's folder");
             std::process::exit(1);
@@ -150,16 +154,40 @@ impl Bucket {
         self.key_locks[(xxh3_64(key.as_bytes()) % KEY_LOCKS) as usize].lock()
     }
 
-    fn folder(&self, key: &str) -> PathBuf {
-        self.dir.join((xxh3_64(key.as_bytes()) % FOLDERS).to_string())
-    }
-
     fn path(&self, stored: &Stored) -> PathBuf {
-        self.folder(&stored.description.key).join(stored.serial.to_string())
+        self.dir.join(format!("{}/{}", folder_of(&stored.description.key), stored.serial))
     }
+}
+
+fn folder_of(key: &str) -> usize {
+    (xxh3_64(key.as_bytes()) % FOLDERS) as usize
 }
 
 fn load(path: &Path) -> anyhow::Result<Stored> {
     let serial = path.file_name().unwrap_or_default().to_string_lossy().parse()?;
     Ok(Stored { serial, description: Description::read(path)? })
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    use tempfile::NamedTempFile;
+
+    use super::*;
+
+    /// The limit is the whole process's, and nextest gives each test its own.
+    #[test]
+    fn a_write_that_has_begun_ends_without_opening_anything() {
+        let dir = tempfile::tempdir().unwrap();
+        let bucket = Bucket::open(dir.path().join("bucket")).unwrap();
+        let file = NamedTempFile::new_in(&dir).unwrap();
+        let draft = Draft { file, size: 0, etag: "empty".into() };
+        let before = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..before }).unwrap();
+        let put = bucket.put("key".into(), draft, Attributes::default(), |_| Ok::<_, ()>(()));
+        assert!(put.unwrap().is_ok() && bucket.head("key").is_some());
+        bucket.delete("key").unwrap();
+        setrlimit(Resource::Nofile, before).unwrap();
+        assert!(bucket.head("key").is_none());
+    }
 }
