@@ -263,7 +263,9 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                  on these `--blocks`",
                 held.job.run
             );
-            return Ok(Ruling::Refuse(Outcome::Conflicted { reason }));
+            let history = &self.histories[&run.opened.table];
+            let twin = undo::outcome_under_twin(history, run.opened.seq, held);
+            return Ok(Ruling::Refuse(twin.unwrap_or(Outcome::Conflicted { reason })));
         }
         match (manifest, &run.rolls_back) {
             (Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Unchanged(_), None) => {

@@ -53,7 +53,7 @@ impl History {
             updates().zip(progress).filter_map(|(it, its)| Some((it.seq, its?.first_swap?)));
         let begun = Arc::new(begun.collect());
         let mut writers: BTreeMap<_, _> = writers.into_iter().map(|it| (it.seq, it)).collect();
-        presume_origins(&mut writers);
+        presume_origins(table, &mut writers);
         let mut beneath = BTreeMap::new();
         for writer in writers.values() {
             let Some(recipe) = writer.recipe().filter(|it| it.is_update) else { continue };
@@ -147,8 +147,9 @@ impl History {
     /// The runs that a redo stands in for, and that have been undone since it was sent. A redo of a
     /// run that was undone already is meant to bring its rows back.
     pub(crate) fn undone_origins(&self, redo: RunSeq) -> impl Iterator<Item = &Writer> {
-        let is_undone = move |it: &RunSeq| self.undoer(*it).is_some_and(|by| by.seq > redo);
-        self.origins(redo).skip(1).filter(is_undone).map(|it| self.get(it))
+        let sent = self.age(redo);
+        let is_undone = move |it: &RunSeq| self.undoer(*it).is_some_and(|by| by.seq > sent);
+        self.origins(sent).skip(1).filter(is_undone).map(|it| self.get(it))
     }
 
     /// How new a function run's rows are. A repair's are as old as those that it made again.
@@ -175,6 +176,22 @@ impl History {
         let read = self.recipe(update).inputs.iter().find(|it| it.id == self.table);
         self.recipe(update).digest != self.recipe(other).digest
             && read.zip(self.begun.get(&other)).is_some_and(|(read, begun)| read.version < *begun)
+    }
+
+    /// The update that has applied the function of `update` in a bundle since that one read it.
+    pub(crate) fn twin(
+        &self,
+        update: RunSeq,
+        basis: &[RunSeq],
+        bundle: BundleId,
+    ) -> Option<&Writer> {
+        let (own, read) = (self.recipe(update), self.beneath(update, bundle));
+        let mut since = basis
+            .iter()
+            .copied()
+            .take_while(|it| Some(self.age(*it)) != read.map(|it| self.age(it)));
+        let twin = since.find(|it| own.is_update && self.recipe(*it).digest == own.digest);
+        twin.map(|it| self.get(it))
     }
 
     /// Marks each bundle with the place in the order of one of the runs in its content.

@@ -6,6 +6,7 @@
 //!
 //! [`read`] answers users' questions and [`collect`] judges files, each from one snapshot.
 
+mod ancestry;
 pub mod collect;
 pub mod columns;
 mod commit;

@@ -22,6 +22,7 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableId, TableNam
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::ancestry::Ancestry;
 use crate::history::{History, overlap};
 use crate::records::{Content, Table, TableKind};
 use crate::store::Typed;
@@ -36,6 +37,10 @@ pub struct Input {
     pub version: TableVersion,
     /// Over the run's own blocks.
     pub marks: Marks,
+    /// The targets behind the rows that it read, and this one unless it is the run's own. None under
+    /// format 2.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ancestry: Option<Ancestry>,
 }
 
 /// In block order. A bundle that the table lacks has no mark.
@@ -73,6 +78,13 @@ impl Input {
     /// Whether `other`, which was read over `bundles`, found the same rows there.
     pub(crate) fn has_same_rows(&self, other: &Self, bundles: &BundleSet) -> bool {
         self.id == other.id && within(&self.marks.map(), bundles) == other.marks.map()
+    }
+
+    /// Those of `bundles` in which `other` found the same rows of the same table.
+    pub(crate) fn shared_with(&self, other: &Self, bundles: &BundleSet) -> BundleSet {
+        let is_same =
+            |it: &BundleId| self.id == other.id && self.mark_of(*it) == other.mark_of(*it);
+        bundles.iter().filter(is_same).collect()
     }
 
     pub fn shown(&self) -> InputVersion {
@@ -183,28 +195,35 @@ pub(crate) fn input(
     target: &TableName,
 ) -> Result<Input> {
     let source = records.require(&keys::table(pin.id))?;
-    let marks = if matches!(source.kind, TableKind::Imported(_)) {
-        import_marks(records, pin.id, pin.version)?
-    } else {
-        let history = History::load(records, pin.id)?;
-        let is_update = source.name == *target && source.retired.is_none();
-        // The inner error is the refusal.
-        let read = |version| -> Result<Result<MarkMap>> {
-            let held = read::partitions_in(records, &source, version, bundles)?;
-            let found = mixtures::leftovers(records, &history, &history.bases(&held), version)?;
-            Ok(match found.iter().find(|it| !(is_update && it.is_of_an_update(&history))) {
-                Some(leftover) => Err(leftover.refusal(&history, &source.name)),
-                None if is_update => Ok(history.marks(&held, |content| &content.made_by().run)),
-                None => Ok(history.marks(&held, Content::changed_by)),
-            })
-        };
-        match read(pin.version)? {
-            Ok(marks) => marks,
-            Err(_) => {
-                return Err(read(source.version)?.err().unwrap_or(Problem::outdated(&pin.name)));
-            }
-        }
+    let input = |marks: MarkMap, ancestry| Input {
+        name: pin.name.clone(),
+        id: pin.id,
+        version: pin.version,
+        marks: Marks::of(&within(&marks, bundles)),
+        ancestry: Some(ancestry),
     };
-    let marks = Marks::of(&within(&marks, bundles));
-    Ok(Input { name: pin.name.clone(), id: pin.id, version: pin.version, marks })
+    if matches!(source.kind, TableKind::Imported(_)) {
+        return Ok(input(import_marks(records, pin.id, pin.version)?, Ancestry::default()));
+    }
+    let history = History::load(records, pin.id)?;
+    let is_update = source.name == *target && source.retired.is_none();
+    // The inner error is the refusal.
+    let read = |version| -> Result<Result<_>> {
+        let held = read::partitions_in(records, &source, version, bundles)?;
+        let bases = history.bases(&held);
+        let found = mixtures::leftovers(records, &history, &bases, version)?;
+        Ok(match found.iter().find(|it| !(is_update && it.is_of_an_update(&history))) {
+            Some(leftover) => Err(leftover.refusal(&history, &source.name)),
+            None => Ok((held, bases)),
+        })
+    };
+    let Ok((held, bases)) = read(pin.version)? else {
+        return Err(read(source.version)?.err().unwrap_or(Problem::outdated(&pin.name)));
+    };
+    let ancestry = Ancestry::behind(records, &history, &bases)?;
+    if is_update {
+        return Ok(input(history.marks(&held, |content| &content.made_by().run), ancestry));
+    }
+    let input = input(history.marks(&held, Content::changed_by), Ancestry::default());
+    Ok(Input { ancestry: Some(ancestry.and(&input, bundles)), ..input })
 }

@@ -75,8 +75,12 @@ pub(crate) fn leftovers(
         }
         // Nor has one that would have made the rows beneath it in the same way, from the same tables.
         let is_alike = |older: &RunSeq| {
+            // A function may mean something else than it did to an earlier release.
+            let is_of_this_release = |run| history.recipe(run).tells_origin;
+            let is_one_meaning = is_of_this_release(*older) == is_of_this_release(writer.seq);
             let (older, _) = &loaded[&history.get(*older).run];
-            !run.builds_on_target()
+            is_one_meaning
+                && !run.builds_on_target()
                 && (&older.digest, &older.sources) == (&run.digest, &run.sources)
         };
         let is_mixed = |basis: &[RunSeq]| {

@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
-use rebundle_model::catalog_link::Open;
+use rebundle_model::catalog_link::{Open, Opened};
 use rebundle_model::schema::Columns;
-use rebundle_model::table::TablePin;
-use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, list_ranges};
+use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::{BundleSet, Problem, RunId, RunSeq, TableId, TableName, list_ranges};
 
+use crate::ancestry::Ancestry;
 use crate::history::{Bases, History};
 use crate::lineage::Input;
 use crate::records::{Run, Table, TableKind};
@@ -31,27 +32,33 @@ pub fn target(records: &dyn Records, id: &RunId) -> Result<TableName> {
 
 /// The table that a redo's function means by `name`, pinned under that name.
 pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Result<TablePin> {
-    let (id, (origin, progress)) = (&redo.run, runs::load(records, &redo.run)?);
-    let input = input_of(records, origin.opened.table, origin.opened.seq, name)?;
+    let (id, origin) = (&redo.run, read::run(records, &redo.run)?);
+    let (own, is_repair) = (origin.opened.table, redo.repair.is_some());
+    let input = input_of(records, own, origin.opened.seq, name)?;
     let has_its_change = |table: &Table| {
-        // An update reads its own table, and may read others that were made from that.
-        let is_as_read = input.as_ref().map_or(origin.opened.table, |it| it.id) == table.id;
-        Result::Ok(if origin.builds_on_target() && is_as_read {
-            false
-        } else if let Some(since) = progress.first_swap {
-            stale::descends_from(records, table, origin.opened.table, since)?
-        } else {
-            table.id == origin.opened.table
-        })
+        let since = first_made(records, id, name, &origin.bundles)?;
+        let ancestry = Ancestry::of(records, table)?;
+        Result::Ok(
+            table.id == own || since.is_some_and(|it| !ancestry.made_from(own, it).is_empty()),
+        )
     };
     let mut table = None;
     if let Some(input) = &input {
         let read = read::table_with_id(records, input.id)?.filter(|it| it.retains(it.version));
-        table = match (read, input.table_now(records)?) {
-            // A copy that has taken its original's name can be repaired only from that original.
-            (Some(read), Some(now)) if redo.repair.is_some() && has_its_change(&now)? => Some(read),
+        let now = input.table_now(records)?;
+        // A copy that has taken its original's name can be repaired only from that original.
+        let needs_original = is_repair
+            && input.id != own
+            && (stale::is_heir(records, own, input)?
+                || now.as_ref().map_or(Ok(false), has_its_change)?);
+        table = match (read, now) {
+            (Some(read), _) if needs_original && read.retains(input.version) => {
+                Some(Table { version: input.version, ..read })
+            }
+            (Some(read), _) if needs_original => Some(read),
+            (None, _) if needs_original => return Err(twice(redo, name)),
             (Some(Table { retired: Some(_), .. }), now) => now,
-            (Some(read), Some(now)) if read.id != now.id && redo.repair.is_none() => {
+            (Some(read), Some(now)) if read.id != now.id && !is_repair => {
                 return Err(Problem::conflict(format!(
                     "the `{name}` that run `{id}` read is `{}` now, and another table has its name",
                     read.name
@@ -62,16 +69,6 @@ pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Re
         };
     }
     let table = table.map_or_else(|| read::table(records, name), Ok)?;
-    if has_its_change(&table)? {
-        return Err(Problem::conflict(format!(
-            "`{name}` now comes from what run `{id}` made, and may have its change already, so a \
-             redo would apply its function twice"
-        ))
-        .hint(match redo.repair {
-            Some(_) => format!("the rows that it read are no longer retained; {ANOTHER_RUN}"),
-            None => ANOTHER_RUN.into(),
-        }));
-    }
     let mut pin = TablePin { name: name.clone(), ..table.pin() };
     // A `*` must stand for the same columns, which are not those that the run itself has added.
     if let (Some(_), Some(input), TableKind::Target(target), Columns::Target(columns)) =
@@ -81,6 +78,60 @@ pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Re
         columns.retain(|column| then.columns.iter().any(|it| it.id == column.id));
     }
     Ok(pin)
+}
+
+fn twice(redo: &Redo, name: &TableName) -> Problem {
+    Problem::conflict(format!(
+        "`{name}` now comes from what run `{}` made, and may have its change already, so a redo \
+         would apply its function twice",
+        redo.run
+    ))
+    .hint(match redo.repair {
+        Some(_) => format!("the rows that it read are no longer retained; {ANOTHER_RUN}"),
+        None => ANOTHER_RUN.into(),
+    })
+}
+
+/// The first version of a run's target that had its rows, or others that were made from the rows
+/// which it read under `name` in some of `bundles`. A rerun may have found them unchanged.
+fn first_made(
+    records: &dyn Records,
+    id: &RunId,
+    name: &TableName,
+    bundles: &BundleSet,
+) -> Result<Option<TableVersion>> {
+    let Opened { table, seq, .. } = read::run(records, id)?.opened;
+    let own = input_of(records, table, seq, name)?;
+    let mut writers = records.all(keys::writers_after(table, RunSeq(0)))?;
+    writers.retain(|writer| {
+        let (shared, inputs) = (writer.bundles.intersection(bundles), writer.recipe());
+        let mut pairs = inputs.iter().flat_map(|it| &it.inputs).cartesian_product(&own);
+        writer.seq < seq && pairs.any(|(its, own)| !its.shared_with(own, &shared).is_empty())
+    });
+    let loaded = runs::load_many(records, writers.iter().map(|it| &it.run).chain([id]))?;
+    Ok(loaded.values().filter_map(|(_, progress)| progress.first_swap).min())
+}
+
+/// Refuses a redo that would read rows which were made from its origin's, through whatever tables.
+pub(crate) fn refuse_to_read_its_own(
+    records: &dyn Records,
+    redo: &Redo,
+    input: &Input,
+    bundles: &BundleSet,
+) -> Result<()> {
+    let origin = read::run(records, &redo.run)?;
+    let own = origin.opened.table;
+    let Some(ancestry) = &input.ancestry else { return Ok(()) };
+    // An update's own change is found in the basis.
+    if input.id == own && !origin.builds_on_target() {
+        return Err(twice(redo, &input.name));
+    }
+    let Some(since) = first_made(records, &redo.run, &input.name, bundles)? else { return Ok(()) };
+    let mut changed = ancestry.made_from(own, since);
+    if let Some(then) = input_of(records, own, origin.opened.seq, &input.name)? {
+        changed = changed.difference(&then.shared_with(input, &changed));
+    }
+    if changed.is_empty() { Ok(()) } else { Err(twice(redo, &input.name)) }
 }
 
 /// What a run read under a name. For a repair, it is what its origin read, if that is the same table.
@@ -281,6 +332,7 @@ impl Newcomer<'_> {
 
     fn check_update(&self, history: &History, bases: &Bases) -> Result<()> {
         let Self { records, table, recipe, .. } = *self;
+        self.refuse_while_half_repaired(history, bases)?;
         let mut updates = bases.by_run();
         updates.retain(|run, _| history.recipe(*run).is_update);
         // A repair that is done may stand in for an update that is not.
@@ -356,6 +408,35 @@ impl Newcomer<'_> {
         own.redo_of.is_some_and(|origin| history.have_one_origin(origin, run))
             || (own.digest == other.digest
                 && own.inputs.iter().map(names).eq(other.inputs.iter().map(names)))
+    }
+
+    /// A repair has taken the rows back to before an update, and any other would hide that they lack it.
+    fn refuse_while_half_repaired(&self, history: &History, bases: &Bases) -> Result<()> {
+        let Self { records, table, recipe, .. } = *self;
+        if recipe.is_repair {
+            return Ok(());
+        }
+        let mut leftovers = mixtures::leftovers(records, history, bases, table.version)?;
+        leftovers.retain(|it| it.is_of_an_update(history) && !self.is_alike(history, it.run));
+        for leftover in leftovers.iter().rev() {
+            let id = &history.get(history.age(leftover.run)).run;
+            let (run, progress) = runs::load(records, id)?;
+            let lost = leftover.bundles.intersection(&undo::reach(records, id, &run, &progress)?);
+            let Some(top) = lost.iter().next().map(|it| bases.of(it)[0]) else { continue };
+            let lost = bases.bundles(&lost, |basis| basis[0] == top);
+            if history.recipe(top).is_repair {
+                let (name, blocks) = (&table.name, list_ranges(lost.ranges()));
+                return Err(Problem::conflict(format!(
+                    "blocks {blocks} of `{name}` are half repaired, and lack the change of run `{id}`"
+                ))
+                .hint(format!(
+                    "first go on with `rebundle redo {id} --repair {} --allow-shrink {}`",
+                    history.get(top).run,
+                    lost.as_options()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// A mended function has another digest, so nothing may build on a part of an update.

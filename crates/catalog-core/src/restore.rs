@@ -83,6 +83,15 @@ fn log(records: &dyn Records, name: &TableName) -> Result<(Vec<LoggedEdit>, Vec<
     Ok((log, moot))
 }
 
+/// The tables that have been published under a name, or have lost it to a publish or a drop.
+pub(crate) fn bearers(records: &dyn Records, name: &TableName) -> Result<BTreeSet<TableId>> {
+    let tables = |edit: LoggedEdit| match edit.kind {
+        EditKind::Published { replaced, .. } => [Some(edit.table), replaced],
+        _ => [Some(edit.table), None],
+    };
+    Ok(records.all(keys::edits(name))?.into_iter().flat_map(tables).flatten().collect())
+}
+
 /// The name whose restore would now give `table` the name `wanted` back.
 pub(crate) fn way_back(
     records: &dyn Records,

@@ -122,7 +122,11 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let is_repair = redo.is_some_and(|it| it.repair.is_some());
             for source in sources {
                 check_pin(txn, source, is_repair)?;
-                inputs.push(lineage::input(txn, source, &request.bundles, &request.target)?);
+                let input = lineage::input(txn, source, &request.bundles, &request.target)?;
+                if let Some(redo) = redo {
+                    redo::refuse_to_read_its_own(txn, redo, &input, &request.bundles)?;
+                }
+                inputs.push(input);
                 pins.insert(source.id, source.version);
             }
             columns::check(columns, block_column)?;

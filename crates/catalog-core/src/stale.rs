@@ -3,21 +3,21 @@
 //! A bundle's inputs are those of every run in its basis. A table that was made from the one that
 //! it was then published over also inherits that one's, whose own records will be purged.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::undo::Stale;
-use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableId, TableName, list_ranges};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::ancestry::Ancestry;
 use crate::history::{Bases, History};
 use crate::lineage::{self, Input, MarkMap, Marks};
 use crate::records::{Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Records, Result, keys, mixtures, read};
+use crate::{Records, Result, keys, mixtures, read, restore};
 
 /// Some bundles, and one of the tables that they were made from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -52,7 +52,8 @@ fn direct(history: &History, bases: &Bases) -> Vec<Dependence> {
     let mut all = Vec::new();
     for (run, bundles) in bases.by_run() {
         let others = history.recipe(run).inputs.iter().filter(|it| it.id != history.table);
-        all.extend(others.map(|it| Dependence { bundles: bundles.clone(), input: it.clone() }));
+        let others = others.map(|it| Input { ancestry: None, ..it.clone() });
+        all.extend(others.map(|input| Dependence { bundles: bundles.clone(), input }));
     }
     all
 }
@@ -149,35 +150,13 @@ fn successor(records: &dyn Records, table: &Table) -> Result<Option<TableId>> {
     run.map(|run| Ok(read::run(records, run)?.opened.table)).transpose()
 }
 
-/// Whether a table is `ancestor`, or was made from it at `since` or later, through any others.
-pub(crate) fn descends_from(
-    records: &dyn Records,
-    table: &Table,
-    ancestor: TableId,
-    since: TableVersion,
-) -> Result<bool> {
-    let is_it =
-        |_: &Table, input: &Input| Ok((input.id == ancestor).then_some(input.version >= since));
-    Ok(table.id == ancestor || any_input(records, table, is_it)?)
-}
-
-/// Whether `judge` says yes to an input of `table`. Where it says nothing, that input's own are judged.
-fn any_input(
-    records: &dyn Records,
-    table: &Table,
-    judge: impl Fn(&Table, &Input) -> Result<Option<bool>>,
-) -> Result<bool> {
-    let (mut pending, mut seen) = (vec![table.clone()], BTreeSet::from([table.id]));
-    while let Some(table) = pending.pop() {
-        for Dependence { input, .. } in direct_of(records, &table)? {
-            match judge(&table, &input)? {
-                Some(true) => return Ok(true),
-                None if seen.insert(input.id) => pending.extend(whole(records, &input)?),
-                Some(false) | None => {}
-            }
-        }
+/// Whether `heir` was made from the table `input`, and then took its name.
+pub(crate) fn is_heir(records: &dyn Records, heir: TableId, input: &Input) -> Result<bool> {
+    if let Some(inherited) = records.find(&keys::inherited(heir, input.id))? {
+        return Ok(!inherited.is_between);
     }
-    Ok(false)
+    let successor = whole(records, input)?.map(|it| successor(records, &it)).transpose()?;
+    Ok(successor.flatten() == Some(heir))
 }
 
 /// For a table that is about to be purged. Format 2 kept nothing of it at a publish.
@@ -198,23 +177,27 @@ pub(crate) fn bequeath(txn: &mut Txn, old: &Table) -> Result<()> {
 
 /// A copy that is older than a change to its original would take that change away.
 pub(crate) fn refuse_to_publish(records: &dyn Records, new: &Table, old: &Table) -> Result<()> {
-    let is_passed_over = |reader: &Table, input: &Input| {
-        // A table that has had the name has accounted for its own forerunner.
-        let is_settled =
-            input.id == old.id || records.find(&keys::inherited(reader.id, input.id))?.is_some();
-        Ok(if is_settled { Some(false) } else { (input.name == old.name).then_some(true) })
-    };
-    let behind = Sources::new(records).behind(new, old.id, &mut BTreeMap::new())?;
-    if behind.is_none() && any_input(records, new, is_passed_over)? {
+    let ancestry = Ancestry::of(records, new)?;
+    let bearers = restore::bearers(records, &old.name)?;
+    let from_any = ancestry.made_from_any(|id, names| {
+        id != new.id && (bearers.contains(&id) || names.contains(&old.name))
+    });
+    let from_earlier = from_any.difference(&ancestry.made_from_any(|id, _| id == old.id));
+    // A table that has had the name has accounted for its own forerunners.
+    if !from_earlier.is_empty() && !bearers.contains(&new.id) {
+        let blocks = list_ranges(from_earlier.ranges());
         let (new, old) = (&new.name, &old.name);
         return Err(Problem::conflict(format!(
-            "`{new}` was made from an earlier `{old}`, and would lose whatever the present one has gained"
+            "`{new}` was made from an earlier `{old}` in blocks {blocks}, and would lose whatever the present one has gained"
         ))
         .hint(format!(
             "make it again from the present `{old}`. If that is meant to go, drop `{old}` and publish again"
         )));
     }
-    let Some(behind) = behind.filter(|it| !it.is_empty()) else { return Ok(()) };
+    let behind = ancestry.changed(old.id, &lineage::marks(records, old)?);
+    if behind.is_empty() {
+        return Ok(());
+    }
     let (new, old, blocks) = (&new.name, &old.name, list_ranges(behind.ranges()));
     Err(Problem::conflict(format!(
         "`{old}` has changed in blocks {blocks} since `{new}` was made from it, and would lose that"
@@ -320,34 +303,5 @@ impl<'a> Sources<'a> {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => place.insert(lineage::marks(self.records, now)?),
         }))
-    }
-
-    /// The bundles of `table` that lack a change to `original`, through whatever tables they were
-    /// made from it. None if none was made from it.
-    fn behind(
-        &mut self,
-        table: &Table,
-        original: TableId,
-        seen: &mut BTreeMap<TableId, Option<BundleSet>>,
-    ) -> Result<Option<BundleSet>> {
-        if table.id == original {
-            return Ok(Some(BundleSet::default()));
-        } else if let Some(known) = seen.get(&table.id) {
-            return Ok(known.clone());
-        }
-        seen.insert(table.id, None);
-        let mut behind = None::<Vec<BlockRange>>;
-        for dependence in direct_of(self.records, table)? {
-            if let Some(source) = whole(self.records, &dependence.input)?
-                && let Some(theirs) = self.behind(&source, original, seen)?
-            {
-                let behind = behind.get_or_insert_default();
-                behind.extend(theirs.intersection(&dependence.bundles).ranges());
-                behind.extend(self.changed(&dependence, &source)?.ranges());
-            }
-        }
-        let behind = behind.map(BundleSet::covering);
-        seen.insert(table.id, behind.clone());
-        Ok(behind)
     }
 }

@@ -48,8 +48,9 @@ pub(crate) enum Obstacle {
     Update(RunId),
     /// This redo stands, and its origin would not.
     Redo(RunId),
-    Superseded(RunId),
-    Expired(RunId),
+    /// This run's rows are due, and are not there. A redo makes them, unless it would read the rows to
+    /// undo or be undone with them.
+    Unmade { run: RunId, fate: &'static str, is_redoable: bool },
     /// The table has gained a column that cannot stand beside one of this run's.
     Columns(RunId),
 }
@@ -59,7 +60,6 @@ impl Obstacle {
     fn explain(&self, blocks: &str) -> (String, String) {
         let too = |run| format!("undo that run too, with `rebundle rollback {run}`");
         let due = |run, fate| format!("the rows of run `{run}` are due here, but {fate}");
-        let redo = |run| format!("make them with `rebundle redo {run} {blocks}`");
         match self {
             Self::Update(run) => (
                 format!(
@@ -71,11 +71,14 @@ impl Obstacle {
                 format!("run `{run}` has made the rows to undo again here"),
                 format!("{}, or {RERUN}", too(run)),
             ),
-            Self::Superseded(run) => (
-                due(run, "it was superseded before it made them"),
-                format!("{}, or roll that run back too", redo(run)),
+            Self::Unmade { run, fate, is_redoable: true } => (
+                due(run, *fate),
+                format!("make them with `rebundle redo {run} {blocks}`, or roll that run back too"),
             ),
-            Self::Expired(run) => (due(run, "they have expired"), redo(run)),
+            Self::Unmade { run, fate, is_redoable: false } => (
+                due(run, *fate),
+                format!("{}, then roll back each run to undo, and then `redo` that one", too(run)),
+            ),
             Self::Columns(run) => (
                 due(run, "a column of theirs has since been added with another type"),
                 "roll back the runs that have written that column".into(),
@@ -115,7 +118,10 @@ impl Plan {
                 }
             }
         }
-        let Some(first) = first else { return Ok(()) };
+        let Some(mut first) = first else { return Ok(()) };
+        if let Obstacle::Unmade { is_redoable, .. } = &mut first {
+            *is_redoable &= !matches!(self.act, Act::Restore(_));
+        }
         let bundles = BundleSet::from_iter(stuck);
         let (cause, way_on) = first.explain(&bundles.as_options());
         let (cannot, blocks) = (&self.cannot, list_ranges(bundles.ranges()));
@@ -293,7 +299,10 @@ pub(crate) fn due(
         if newest.is_none() {
             newest = match content_of(records, run, jobs)? {
                 Ok(content) => Some(content),
-                Err(why) => return Ok(Err(why)),
+                Err(fate) => {
+                    let (run, is_redoable) = (run.clone(), !recipe.is_update);
+                    return Ok(Err(Obstacle::Unmade { run, fate, is_redoable }));
+                }
             };
         }
         update = recipe.is_update.then(|| (run, history.beneath(*seq, bundle)));
@@ -311,7 +320,7 @@ fn content_of(
     records: &dyn Records,
     run: &RunId,
     jobs: Jobs,
-) -> Result<std::result::Result<Content, Obstacle>> {
+) -> Result<std::result::Result<Content, &'static str>> {
     let Jobs { bundle, generations, references } = jobs;
     let (generation, job) = (0..).zip(generations).last().expect("the job is settled");
     let references = match &job.kept_from {
@@ -322,8 +331,8 @@ fn content_of(
         Outcome::Committed { .. } if references > 0 => {
             Ok(unchanged::committed_by(JobId { run: run.clone(), bundle, generation }, job))
         }
-        Outcome::Committed { .. } => Err(Obstacle::Expired(run.clone())),
-        _ => Err(Obstacle::Superseded(run.clone())),
+        Outcome::Committed { .. } => Err("they have expired"),
+        _ => Err("it was superseded before it made them"),
     })
 }
 
@@ -355,7 +364,19 @@ pub(crate) fn outcome_under(
         "the newer run `{by}` has {deed} rows here that lack this run's change; \
          run the function again on these `--blocks`"
     );
-    Ok(Outcome::Conflicted { reason })
+    Ok(outcome_under_twin(history, own, held).unwrap_or(Outcome::Conflicted { reason }))
+}
+
+/// For an update that another run of its function has crossed, so that its change is there.
+pub(crate) fn outcome_under_twin(history: &History, own: RunSeq, held: &Held) -> Option<Outcome> {
+    let bases = history.bases(std::slice::from_ref(held));
+    let twin = history.twin(own, bases.of(held.job.bundle), held.job.bundle)?;
+    let reason = format!(
+        "run `{}` has applied the same function here since this run read the rows, so they have \
+         its change once; close this run",
+        twin.run
+    );
+    Some(Outcome::Conflicted { reason })
 }
 
 /// What a rollback comes to in a bundle that a newer run has taken, and so it must leave alone.

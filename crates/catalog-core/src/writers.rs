@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rangemap::RangeMap;
 use rebundle_model::state::{Change, Record};
-use rebundle_model::{BundleSet, RunId, RunSeq};
+use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -60,22 +60,30 @@ impl Writer {
 }
 
 /// Takes a run that may have been a redo for one: it applies the function of an earlier run to the same
-/// rows, within that run's blocks. To miss one would leave rows behind that a rollback is to undo.
-pub(crate) fn presume_origins(writers: &mut BTreeMap<RunSeq, Writer>) {
+/// rows, within that run's blocks. For an update, those are rows that another redo has made again. To miss one would leave rows behind that a rollback is to undo.
+pub(crate) fn presume_origins(table: TableId, writers: &mut BTreeMap<RunSeq, Writer>) {
     // For each function, the last run that applied it to each block.
     let mut last = BTreeMap::<String, RangeMap<u64, RunSeq>>::new();
-    let is_unsure = |it: &&Writer| it.recipe().is_some_and(|it| !it.tells_origin && !it.is_update);
+    let mut tops = RangeMap::<u64, RunSeq>::new();
+    let is_unsure = |it: &&Writer| it.recipe().is_some_and(|it| !it.tells_origin);
     for seq in writers.values().filter(is_unsure).map(|it| it.seq).collect::<Vec<_>>() {
         let recipe = |seq: &RunSeq| writers[seq].recipe().expect("it has a function");
         let (bundles, own) = (&writers[&seq].bundles, recipe(&seq));
         let last = last.entry(own.digest.clone()).or_default();
-        let beneath = bundles.ranges().first().and_then(|it| last.get(&it.start)).copied();
-        let origin = std::iter::successors(beneath, |it| recipe(it).redo_of).find(|it| {
+        let origins = |runs: &RangeMap<u64, RunSeq>| {
+            let first = bundles.ranges().first().and_then(|it| runs.get(&it.start)).copied();
+            std::iter::successors(first, |it| recipe(it).redo_of)
+        };
+        let (top, oldest) = (origins(&tops).next(), origins(&tops).last());
+        let origin = origins(last).find(|it| {
             let mut sources = recipe(it).inputs.iter().zip(&own.inputs);
             bundles.difference(&writers[it].bundles).is_empty()
-                && sources.all(|(earlier, own)| earlier.has_same_rows(own, bundles))
+                && (!own.is_update || (oldest < Some(*it) && Some(*it) < top))
+                && sources.all(|(its, own)| own.id == table || its.has_same_rows(own, bundles))
         });
-        last.extend(bundles.ranges().iter().map(|it| (it.start..it.end, seq)));
+        for runs in [last, &mut tops] {
+            runs.extend(bundles.ranges().iter().map(|it| (it.start..it.end, seq)));
+        }
         if let Some(Writer { act: Act::Function(recipe), .. }) = writers.get_mut(&seq) {
             recipe.redo_of = origin;
         }

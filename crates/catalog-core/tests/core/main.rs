@@ -1,5 +1,6 @@
 //! The catalog's behaviour, seen through its messages.
 
+mod ancestry;
 mod collection;
 mod commits;
 mod doubts;

@@ -33,6 +33,9 @@ impl Harness {
             let mut record: Value = serde_json::from_slice(value).unwrap();
             if let Some(Value::Object(recipe)) = record.pointer_mut("/act/function") {
                 recipe.retain(|field, _| ["digest", "is_update", "inputs"].contains(&&field[..]));
+                for input in recipe["inputs"].as_array_mut().unwrap() {
+                    input.as_object_mut().unwrap().remove("ancestry");
+                }
                 *value = serde_json::to_vec(&record).unwrap();
             }
             record.get("marks").and(record.get("inputs")).is_none()
@@ -264,4 +267,24 @@ fn an_update_that_another_has_crossed_leaves_a_mark_until_it_is_run_again() {
     );
     catalog.derive("rest", "swaps", "swaps", 2..3);
     assert_eq!(catalog.stale("swaps"), NONE);
+}
+
+#[test]
+fn a_stopped_rerun_mixes_rows_that_an_earlier_release_made() {
+    let mut catalog = decoded();
+    catalog.as_in_format_2();
+    assert!(catalog.open_like("fix", "bug", "logs", 0..3));
+    assert_eq!([0, 1].map(|it| catalog.land("fix", it)), [committed(7), committed(7)]);
+    assert_eq!(catalog.stale("swaps"), LEFT_BY_FIX);
+}
+
+#[test]
+fn a_copy_that_format_2_made_is_not_published_over_a_fix_that_it_lacks() {
+    let mut catalog = decoded();
+    catalog.derive("change", "swaps", "stage", 0..3);
+    catalog.derive("copy", "stage", "next", 0..3);
+    catalog.as_in_format_2();
+    catalog.derive("fix", "logs", "swaps", 1..2);
+    let problem = catalog.publish("next", "swaps").unwrap_err();
+    assert!(problem.message.starts_with("`swaps` has changed in blocks 1000:2000"), "{problem}");
 }

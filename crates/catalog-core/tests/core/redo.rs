@@ -5,22 +5,22 @@ use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
 use rebundle_model::schema::ColumnType;
 
-use crate::harness::{Harness, RETENTION, column, columns, committed, id};
+use crate::harness::{Harness, RETENTION, column, columns, committed, id, superseded};
 use crate::lineage::NONE;
 use crate::marks::decoded;
 use crate::rollback::assert_conflict;
 
-fn of(run: &str) -> Redo {
+pub fn of(run: &str) -> Redo {
     Redo::of(id(run))
 }
 
-fn repair(run: &str, holder: &str) -> Redo {
+pub fn repair(run: &str, holder: &str) -> Redo {
     Redo { repair: Some(id(holder)), ..of(run) }
 }
 
 impl Harness {
     /// The column `fee` may be missing from its output.
-    fn open_redo(
+    pub fn open_redo(
         &mut self,
         run: &str,
         how: Redo,
@@ -38,7 +38,7 @@ impl Harness {
     }
 
     /// Carries a redo into `swaps` through.
-    fn redo(&mut self, run: &str, how: Redo, from: &str, bundles: Range<u64>) -> Result<()> {
+    pub fn redo(&mut self, run: &str, how: Redo, from: &str, bundles: Range<u64>) -> Result<()> {
         self.open_redo(run, how, [from, "swaps"], bundles.clone())?;
         bundles.for_each(|bundle| assert_eq!(self.land(run, bundle), committed(7)));
         self.close(run);
@@ -188,7 +188,8 @@ fn an_undo_goes_back_to_the_repairs_of_updated_rows() {
     }
     catalog.derive("scale", "swaps", "swaps", 1..2);
     catalog.redo("third", repair("bug", "scale"), "logs", 1..2).unwrap();
-    catalog.derive("mended", "swaps", "swaps", 1..2);
+    assert!(catalog.open_like("mended", "scale", "swaps", 1..2));
+    assert_eq!(catalog.land("mended", 1), committed(7));
     catalog.write("worse", "swaps", 1..2, 2);
     assert_eq!(catalog.roll_back("worse"), [committed(7)]);
 }
@@ -339,4 +340,68 @@ fn a_repair_spares_a_fix_that_was_sent_before_it_and_accepted_after() {
     assert_conflict(&catalog.land("mend", 0), "`fix` has written these rows");
     assert_eq!(catalog.land("mend", 1), committed(7));
     assert_eq!(catalog.stale("swaps"), NONE);
+}
+
+#[test]
+fn no_other_update_reads_a_bundle_that_is_half_repaired() {
+    let mut catalog = decoded();
+    catalog.derive("add", "swaps", "swaps", 0..3);
+    catalog.redo("first", repair("bug", "add"), "logs", 1..2).unwrap();
+    let hint = catalog.open_over("other", "swaps", "swaps", 0..3).unwrap_err().hint.unwrap();
+    assert!(hint.contains("redo add --repair first --allow-shrink --blocks 1000:2000"), "{hint}");
+    catalog.redo("second", repair("add", "first"), "swaps", 1..2).unwrap();
+    catalog.derive("later", "swaps", "swaps", 0..3);
+}
+
+#[test]
+fn an_update_that_its_twin_has_crossed_is_not_asked_for_again() {
+    for [winner, loser] in [["first", "second"], ["second", "first"]] {
+        let mut catalog = decoded();
+        assert!(["first", "second"].iter().all(|it| catalog.open_like(it, "add", "swaps", 0..1)));
+        assert_eq!(catalog.land(winner, 0), committed(7));
+        assert_conflict(&catalog.land(loser, 0), "has applied the same function here");
+    }
+}
+
+#[test]
+fn an_undo_asks_for_no_redo_that_would_read_the_rows_to_undo_or_go_with_them() {
+    for from in ["swaps", "logs"] {
+        let mut catalog = decoded();
+        catalog.open_over("good", from, "swaps", 0..2).unwrap();
+        catalog.derive("bad", "logs", "swaps", 0..1);
+        assert_eq!([0, 1].map(|it| catalog.land("good", it)), [superseded("bad"), committed(7)]);
+        let problem = match from {
+            "swaps" => catalog.open_rollback("no", "bad").map(drop),
+            _ => catalog.undo("no", OpenKind::Restore(id("good"))).map(drop),
+        };
+        let hint = problem.unwrap_err().hint.unwrap();
+        assert!(hint.contains("`rebundle rollback good`, then roll back each run"), "{hint}");
+        catalog.roll_back("good");
+        catalog.roll_back("bad");
+        catalog.redo("again", of("good"), from, 0..2).unwrap();
+    }
+}
+
+#[test]
+fn a_repair_keeps_the_mark_of_rows_that_a_rollback_has_left() {
+    let mut catalog = decoded();
+    catalog.derive("bad", "logs", "swaps", 0..2);
+    catalog.open_redo("again", of("bad"), ["logs", "swaps"], 1..2).unwrap();
+    catalog.open_rollback("undo", "bad").unwrap();
+    assert_eq!([catalog.restore("undo.0.0"), catalog.land("again", 1)], [7, 7].map(committed));
+    let marked = catalog.stale("swaps");
+    assert_eq!(marked, ["1000:2000 run `undo` has not undone the rows of `bad` there"]);
+    catalog.redo("mend", repair("again", "again"), "logs", 1..2).unwrap();
+    assert_eq!(catalog.stale("swaps"), marked);
+}
+
+#[test]
+fn an_update_is_not_rolled_back_from_under_its_repair_by_an_earlier_release() {
+    let mut catalog = decoded();
+    catalog.derive("add", "swaps", "swaps", 0..3);
+    catalog.redo("first", of("bug"), "logs", 1..2).unwrap();
+    catalog.redo("second", of("add"), "swaps", 1..2).unwrap();
+    catalog.as_in_format_2();
+    let problem = catalog.open_rollback("undo", "add").unwrap_err();
+    assert!(problem.message.contains("run `second` has made the rows to undo again"), "{problem}");
 }

@@ -10,7 +10,7 @@ impl Harness {
         Edit::Restore { name: id(name), other, data_bucket: DATA_BUCKET.into() }
     }
 
-    fn restore_name(&mut self, name: &str) -> Result<()> {
+    pub fn restore_name(&mut self, name: &str) -> Result<()> {
         self.edit(self.restoring(name)).map(drop)
     }
 

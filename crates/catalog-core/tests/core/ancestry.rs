@@ -1,0 +1,149 @@
+//! What rows were made from is known, whatever has become of the tables between.
+
+use rebundle_catalog_core::read;
+
+use crate::harness::{Harness, RETENTION, id};
+use crate::marks::decoded;
+use crate::redo::{of, repair};
+
+impl Harness {
+    fn purge(&mut self) {
+        self.wait(RETENTION);
+        self.collect();
+    }
+
+    #[track_caller]
+    fn refuses_to_publish(&mut self, copy: &str, cause: &str) {
+        let problem = self.publish(copy, "swaps").unwrap_err();
+        assert!(problem.message.contains(cause), "{problem}");
+    }
+
+    #[track_caller]
+    fn refuses_to_redo(&mut self, run: &str, tables: [&str; 2]) {
+        let problem = self.open_redo("no", of(run), tables, 0..3).unwrap_err();
+        assert!(problem.message.contains("twice"), "{problem}");
+    }
+
+    /// The ID and version of the only table that a run reads.
+    fn read_by(&self, run: &str) -> String {
+        let written = read::detail(&self.state, &id("swaps")).unwrap().written;
+        let written = written.iter().find(|it| it.run == id(run)).unwrap();
+        let source = read::run(&self.state, &id(run)).unwrap().sources[0];
+        format!("{source} {}", written.inputs[0].version.0)
+    }
+}
+
+/// `next` is a copy of `swaps`, by way of `stage`.
+fn staged() -> Harness {
+    let mut catalog = decoded();
+    catalog.derive("change", "swaps", "stage", 0..3);
+    catalog.derive("copy", "stage", "next", 0..3);
+    catalog
+}
+
+/// Publishes a table that was made anew over `swaps`.
+fn publish_a_fix(catalog: &mut Harness) {
+    catalog.derive("fix", "logs", "fixed", 0..3);
+    catalog.publish("fixed", "swaps").unwrap();
+}
+
+#[test]
+fn a_copy_lacks_a_fix_whatever_became_of_the_table_between() {
+    let fates: [fn(&mut Harness); 2] = [
+        |it| it.derive("other", "logs", "stage", 0..3),
+        |it| {
+            it.derive("other", "logs", "spare", 0..3);
+            it.publish("spare", "stage").unwrap();
+            it.purge();
+        },
+    ];
+    for (fate, is_fixed) in fates.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut catalog = staged();
+        fate(&mut catalog);
+        if is_fixed {
+            catalog.derive("fix", "logs", "swaps", 1..2);
+            catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
+        } else {
+            catalog.publish("next", "swaps").unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_copy_of_an_earlier_table_is_known_under_any_name_and_in_any_bundle() {
+    let mut catalog = decoded();
+    catalog.derive("second", "logs", "v2", 0..3);
+    catalog.derive("third", "v2", "next", 0..3);
+    catalog.publish("v2", "swaps").unwrap();
+    publish_a_fix(&mut catalog);
+    catalog.purge();
+    catalog.refuses_to_publish("next", "an earlier `swaps` in blocks 0:3000");
+    catalog.derive("top-up", "swaps", "next", 2..3);
+    catalog.refuses_to_publish("next", "an earlier `swaps` in blocks 0:2000");
+    catalog.derive("rest", "swaps", "next", 0..2);
+    catalog.publish("next", "swaps").unwrap();
+}
+
+#[test]
+fn a_publish_that_was_taken_back_has_settled_nothing() {
+    let mut catalog = staged();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.restore_name("swaps").unwrap();
+    publish_a_fix(&mut catalog);
+    catalog.refuses_to_publish("next", "an earlier `swaps`");
+}
+
+#[test]
+fn a_redo_does_not_read_the_change_that_an_earlier_run_made_of_the_same_rows() {
+    let mut catalog = staged();
+    catalog.derive("again", "swaps", "stage", 0..3);
+    let original = catalog.table("swaps").id;
+    catalog.publish("next", "swaps").unwrap();
+    catalog.refuses_to_redo("again", ["swaps", "stage"]);
+    catalog.open_redo("mend", repair("again", "again"), ["swaps", "stage"], 0..1).unwrap();
+    assert_eq!(read::run(&catalog.state, &id("mend")).unwrap().sources, [original]);
+}
+
+#[test]
+fn a_redo_does_not_read_its_change_after_the_tables_between_are_purged() {
+    let mut catalog = staged();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.derive("later", "swaps", "next", 0..3);
+    catalog.publish("next", "swaps").unwrap();
+    catalog.purge();
+    catalog.refuses_to_redo("change", ["swaps", "stage"]);
+}
+
+#[test]
+fn an_update_is_not_redone_on_its_rows_that_were_copied_out_and_back() {
+    let mut catalog = decoded();
+    catalog.derive("add", "swaps", "swaps", 0..3);
+    catalog.derive("out", "swaps", "checked", 0..3);
+    catalog.derive("back", "checked", "swaps", 0..3);
+    catalog.refuses_to_redo("add", ["swaps", "swaps"]);
+}
+
+#[test]
+fn a_repair_reads_a_table_as_its_run_did_if_that_has_its_change_now() {
+    let mut catalog = decoded();
+    for day in ["monday", "tuesday"] {
+        catalog.derive(&format!("{day}-out"), "swaps", "stage", 0..3);
+        catalog.derive(day, "stage", "swaps", 0..3);
+    }
+    catalog.redo("mend", repair("tuesday", "tuesday"), "stage", 0..1).unwrap();
+    catalog.derive("wednesday-out", "swaps", "stage", 0..3);
+    catalog.redo("mend-more", repair("tuesday", "tuesday"), "stage", 1..2).unwrap();
+    assert_eq!(catalog.read_by("mend-more"), catalog.read_by("tuesday"));
+}
+
+#[test]
+fn a_copy_that_was_moved_aside_is_still_repaired_from_its_original() {
+    let mut catalog = decoded();
+    let original = catalog.table("swaps").id;
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.publish("next", "swaps").unwrap();
+    catalog.publish("swaps", "old").unwrap();
+    catalog.derive("unrelated", "logs", "swaps", 0..3);
+    catalog.open_redo("mend", repair("copy", "copy"), ["swaps", "old"], 0..1).unwrap();
+    assert_eq!(read::run(&catalog.state, &id("mend")).unwrap().sources, [original]);
+}

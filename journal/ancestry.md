@@ -1,0 +1,21 @@
+# What rows were made from
+
+`publish` must know whether a copy lacks a change to the table that it replaces. `redo` must know whether a source has its own
+change already. Both ask which targets lie behind some rows, through any number of other tables.
+
+| Option | |
+|---|---|
+| Follow each table's present inputs | Built first. An independent test broke it in six ways, all with one cause: the table between no longer has the rows that were read. It was written again, rolled back, purged, or had been published and taken back |
+| Keep the records of purged tables, and follow the marks that were read | Exact, but no table's history could ever be deleted, and each question reads all of them |
+| Record the ancestry of each input when a run opens | Chosen. It never changes, and goes with the run that made the rows |
+
+An ancestry has one entry for each target, with the newest version that was read and the mark of the rows, as ranges of blocks.
+Imports are left out, so a run on imported sources records nothing. Rows that were read take the place of earlier rows of the same
+table behind them, so a daily cycle through a staging table does not grow. Each copy that is published adds one entry.
+
+Two paths may have read one bundle in two states. One of them is then not its present one, and the entry says only that.
+
+Runs of format 2 recorded none. For them the present inputs of the table between are still followed, with the faults above.
+
+**Cost:** A copy is refused after a fix even if the table between was run again and kept its rows. A redo of the copy's blocks mends
+that. An open that reads a target also writes that target's marks a second time.

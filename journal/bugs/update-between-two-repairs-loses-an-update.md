@@ -1,0 +1,15 @@
+# An update between two repairs lost an earlier update
+
+**Found by:** An independent test of tables' history.
+
+**How it showed:** `verify` printed two repairs. Another update between them was accepted and erased the mark, and the second
+repair was refused.
+
+**Cause:** Any update may read what a stopped one has left, to finish it. Rows that a repair has taken back looked the same.
+
+**Fix:** Where the update had committed, only its own function may go on. The refusal prints the repair.
+
+**Test:** `no_other_update_reads_a_bundle_that_is_half_repaired`. It failed without the fix.
+`an_undo_goes_back_to_the_repairs_of_updated_rows` finished such a repair with another function, and now uses the same one.
+
+**Cost:** None.
