@@ -58,7 +58,8 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
     let (history, seq) = (History::load(records, table.id)?, run.opened.seq);
 
     let newer = history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(seq));
-    let newer = newer.filter(|(it, _)| it.bundles.intersects(&run.bundles));
+    // A repair goes beneath the updates that came before it.
+    let newer = newer.filter(|(it, _)| it.seq > seq && it.bundles.intersects(&run.bundles));
     let newer = runs::load_many(records, newer.map(|(it, _)| &it.run))?;
     // One that has stopped part way has its own remains, which say how to finish it.
     let takers = newer.values().filter(|(_, its)| !its.closed || its.first_swap.is_some());

@@ -13,16 +13,18 @@ use crate::store::Typed;
 use crate::txn::Txn;
 use crate::{Result, keys, overwrites, runs};
 
-/// Bundles that newer runs hold count on neither side, since this run's rows never land there.
+/// Bundles that newer runs hold count on neither side, since this run's rows never land there. Nor do
+/// those that have changed since an update read them.
 pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<RowCount> {
     let (run, mut progress) = runs::load(txn, id)?;
     let Some(table) = txn.find(&keys::table(run.opened.table))? else {
         return Ok(RowCount::default());
     };
     let (mut made, mut before) = (made.iter().copied().collect::<BTreeMap<_, _>>(), 0);
+    let read = txn.find(&keys::table_use(table.id, id))?.and_then(|it| it.pins);
     for held in overwrites::holders(txn, &table, &run.bundles) {
         let held = held?;
-        if held.seq < run.opened.seq {
+        if held.seq < run.opened.seq && read.is_none_or(|read| held.version <= read) {
             before += held.content.as_ref().map_or(0, Content::rows);
         } else {
             made.remove(&held.job.bundle);

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use rebundle_model::api::undo::Stale;
-use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableId, TableName, list_ranges};
+use rebundle_model::{
+    BlockRange, BundleId, BundleSet, Problem, RunSeq, TableId, TableName, list_ranges,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -17,6 +19,7 @@ use crate::lineage::{self, Input, MarkMap, Marks};
 use crate::records::{Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
+use crate::writers::Writer;
 use crate::{Records, Result, keys, mixtures, read, restore};
 
 /// Some bundles, and one of the tables that they were made from.
@@ -95,8 +98,10 @@ fn whole(records: &dyn Records, input: &Input) -> Result<Option<Table>> {
 /// For a table that has just been published, whether its name's last bearer was replaced, dropped or
 /// moved aside.
 pub(crate) fn inherit(txn: &mut Txn, heir: &Table) -> Result<()> {
-    let (direct, mut seen) = (direct_of(txn, heir)?, BTreeMap::from([(heir.id, None)]));
-    for Dependence { input, .. } in &direct {
+    // An undo may bring back the rows of any run.
+    let writers = txn.all(keys::writers_after(heir.id, RunSeq(0)))?;
+    let mut seen = BTreeMap::from([(heir.id, None)]);
+    for input in writers.iter().filter_map(Writer::recipe).flat_map(|it| &it.inputs) {
         if let Some(inherited) = legacy(txn, heir, input, &mut seen)? {
             txn.put(keys::inherited(heir.id, input.id), &inherited);
         }

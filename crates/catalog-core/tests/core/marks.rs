@@ -288,3 +288,15 @@ fn a_copy_that_format_2_made_is_not_published_over_a_fix_that_it_lacks() {
     let problem = catalog.publish("next", "swaps").unwrap_err();
     assert!(problem.message.starts_with("`swaps` has changed in blocks 1000:2000"), "{problem}");
 }
+
+#[test]
+fn rows_that_an_undo_brings_back_after_a_publish_keep_their_sources() {
+    let mut catalog = decoded();
+    catalog.derive("change", "swaps", "stage", 0..3);
+    catalog.derive("copy", "stage", "next", 0..3);
+    catalog.derive("bad", "logs", "next", 0..3);
+    catalog.publish("next", "swaps").unwrap();
+    catalog.roll_back("bad");
+    catalog.import_again(|it| it.listing.files[0].etag = "new".into());
+    assert_eq!(catalog.stale("swaps"), ["0:1000 the source `logs` has changed"]);
+}

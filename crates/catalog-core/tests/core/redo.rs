@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use rebundle_catalog_core::{Answer, Command, Result, read, redo};
+use rebundle_catalog_core::{Answer, Command, Result, fates, read, redo};
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
 use rebundle_model::schema::ColumnType;
@@ -404,4 +404,13 @@ fn an_update_is_not_rolled_back_from_under_its_repair_by_an_earlier_release() {
     catalog.as_in_format_2();
     let problem = catalog.open_rollback("undo", "add").unwrap_err();
     assert!(problem.message.contains("run `second` has made the rows to undo again"), "{problem}");
+}
+
+#[test]
+fn the_update_that_follows_a_repair_has_not_taken_its_blocks() {
+    let mut catalog = decoded();
+    catalog.derive("add", "swaps", "swaps", 0..3);
+    catalog.open_redo("first", repair("bug", "add"), ["logs", "swaps"], 1..2).unwrap();
+    let remains = fates::remains(&catalog.state, &id("first")).unwrap().unwrap();
+    assert_eq!(remains.left.as_options(), "--blocks 1000:2000");
 }

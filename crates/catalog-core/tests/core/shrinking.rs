@@ -60,3 +60,13 @@ fn a_released_run_may_empty_bundles_before_its_rows_land_whatever_calls_come_lat
     assert_eq!(commit(&mut catalog, "fix.1000.0", 0), committed(0));
     assert_eq!(commit(&mut catalog, "fix.2000.0", 31), committed(31));
 }
+
+#[test]
+fn rows_that_an_update_made_of_changed_ones_do_not_count() {
+    let mut catalog = Harness::new();
+    catalog.write("old", "t", 0..3, 100);
+    catalog.open("other", "t", 0..1);
+    catalog.open_over("update", "t", "t", 0..3).unwrap();
+    assert_eq!(commit(&mut catalog, "other.0.0", 2), committed(2));
+    assert_eq!(release(&mut catalog, "update", &[(0, 100)]), (200, 0));
+}
