@@ -129,7 +129,7 @@ fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deplo
     let store_file = shell.path("store.toml");
     Deployment::start(
         shell,
-        Layout { workers: options.workers.into(), ..Layout::default() },
+        Layout { workers: options.workers.into(), private_state: true, ..Layout::default() },
         |settings| {
             settings.scheduler.lease = lease;
             settings.scheduler.max_active = MAX_ACTIVE;

@@ -25,11 +25,14 @@ pub struct Layout {
     pub slots: u32,
     /// A store on loopback to use in place of the stand-in.
     pub store: Option<StoreAccess>,
+    /// The stand-in keeps the state in a bucket of its own, as `init` asks by default. Otherwise a
+    /// test finds every object in one bucket.
+    pub private_state: bool,
 }
 
 impl Default for Layout {
     fn default() -> Self {
-        Self { schedulers: 2, catalogs: 2, workers: 2, slots: 2, store: None }
+        Self { schedulers: 2, catalogs: 2, workers: 2, slots: 2, store: None, private_state: false }
     }
 }
 
@@ -101,15 +104,22 @@ impl Deployment {
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let runtime = runtime.unwrap();
         let nodes = lay_out(&shell, &layout);
-        let store = layout.store.unwrap_or_else(|| start_stand_in(&nodes[0]));
+        let (store, private) = match layout.store {
+            Some(store) => (store, None),
+            None => start_stand_in(&nodes[0]),
+        };
         let of = |role| nodes.iter().filter(move |node| node.role == role);
 
-        let stores =
-            toml::Table::from_iter([("store".into(), toml::Value::try_from(&store).unwrap())]);
+        let state = layout.private_state.then(|| private.expect("it is the stand-in"));
+        let sharing = if state.is_some() { "" } else { "--allow-shared-state" };
+        let stores = [("store", Some(store.clone())), ("state_store", state)].into_iter();
+        let stores: toml::Table = stores
+            .filter_map(|(name, it)| Some((name.into(), toml::Value::try_from(it?).unwrap())))
+            .collect();
         shell.write("stores.toml", stores.to_string());
         let flags = of(Role::Scheduler).chain(of(Role::Catalog));
         let flags: String = flags.map(|node| format!(" --{} {}", node.role, node.url())).collect();
-        shell.ok(&format!("init --config stores.toml --dir init --allow-shared-state{flags}"));
+        shell.ok(&format!("init --config stores.toml --dir init {sharing}{flags}"));
 
         let mut links = Vec::new();
         let mut route = |from: &str, role| -> Vec<String> {
@@ -129,6 +139,9 @@ impl Deployment {
             let mut settings =
                 Settings::read(&shell.path(format!("init/{}.toml", node.role))).unwrap();
             settings.store.endpoint = route(&node.name, Role::Store).remove(0);
+            if let Some(state) = &mut settings.state_store {
+                state.endpoint = settings.store.endpoint.clone();
+            }
             match node.role {
                 Role::Scheduler => settings.catalogs = route(&node.name, Role::Catalog),
                 Role::Worker => settings.schedulers = route(&node.name, Role::Scheduler),
@@ -258,11 +271,12 @@ fn lay_out(shell: &Shell, layout: &Layout) -> Vec<Node> {
         .collect()
 }
 
-fn start_stand_in(store: &Node) -> StoreAccess {
+/// Returns its data bucket, and its private one.
+fn start_stand_in(store: &Node) -> (StoreAccess, Option<StoreAccess>) {
     let config = rebundle_store::Config::generate(&store.disk);
     let config = rebundle_store::Config { listen: store.port.address, ..config };
     fs::write(&store.config, toml::to_string(&config).unwrap()).unwrap();
     store.start();
     eventually("the store listens", || std::net::TcpStream::connect(store.port.address));
-    config.access()
+    (config.access(), config.private_access())
 }

@@ -14,6 +14,7 @@ use rebundle_testkit::{Condition, DEADLINE, Deployment, Layout, Node, Shell, eve
 use serde_json::json;
 
 fn start(layout: Layout) -> Deployment {
+    let layout = Layout { private_state: true, ..layout };
     let cluster = Deployment::start(Shell::default(), layout, |settings| {
         settings.scheduler.lease = std::time::Duration::from_secs(2);
     });

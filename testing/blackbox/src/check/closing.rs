@@ -73,7 +73,10 @@ fn closes_unasked(history: &History<'_>, run: &Run<'_>, seen: &Call, status: &Ru
     });
     let at_work = resumes.map(|(call, _)| call.begin).fold(run.submitted_at(), Ord::max);
     let mut failed = status.errors.iter().flat_map(|it| it.bundles.iter());
-    (status.counts.pending == 0 && failed.all(|bundle| history.is_conflicted(run.id, bundle)))
+    let has_only_conflicts = (status.counts.pending == 0 && !status.errors.is_empty())
+        && failed.all(|bundle| history.is_conflicted(run.id, bundle));
+    status.state == RunState::Done
+        || has_only_conflicts
         || status.rows_refused.is_some()
         || history.runs.values().filter(undoes_it).any(|it| it.submitted_at() < seen.end)
         || at_work + history.record.run_expiry <= seen.end

@@ -13,7 +13,7 @@ use rebundle_model::RunId;
 use super::jobs::{Commit, Commits};
 use super::names::{Tenure, tables_named, tenures};
 use super::repairs::damage;
-use super::{Found, History, Promise, at, require};
+use super::{Found, History, Promise, Run, at, require};
 use crate::oracle::LOGS;
 use crate::record::{Answer, Call, Content, DONE, INVALID, Part, Request, Time, Work};
 use crate::source::{SOURCE, SPARSE};
@@ -255,13 +255,21 @@ impl<'a> Reads<'a, '_> {
         let widener = self.history.accepted().find(
             |(run, _)| matches!(run.work, Work::Function(it) if it.widens && it.table == table),
         );
-        let narrowers = self.history.accepted().filter(|(run, last)| {
+        let undos = self.history.accepted().filter(|(run, last)| {
             run.work.is_undo()
                 && self.history.table_of(run.id) == table
                 && run.submitted_at() < until
                 && widener.is_some_and(|(_, its)| its.seq < last.seq)
         });
-        most += narrowers.count() as u64;
+        // No column can go while the run that added it stands.
+        let undoes_widener = |(run, _): &(&Run<'_>, _)| match run.work {
+            Work::Rollback(undone) => widener.is_some_and(|(it, _)| it.id == undone),
+            _ => true,
+        };
+        let undos: Vec<_> = undos.collect();
+        if undos.iter().any(undoes_widener) {
+            most += undos.len() as u64;
+        }
         // Each swap adds one to the version, as does an undo that takes columns back. So this finds
         // a mix of versions, and a change that was made twice.
         match version.filter(|version| !(fewest..=most).contains(version)) {

@@ -10,6 +10,7 @@ use object_store::{ObjectStore, ObjectStoreExt, Result};
 use rand_chacha::ChaCha8Rng;
 use rebundle_model::RunId;
 use rebundle_model::api::nodes::Role;
+use rebundle_node::Settings;
 
 use super::Clients;
 use crate::function::Function;
@@ -26,6 +27,8 @@ impl Clients<'_> {
     pub fn go_back_to_a_backup(&self, rng: &mut ChaCha8Rng) {
         let cluster = self.recorder.cluster;
         let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
+        let settings = Settings::read(&cluster.node("catalog-1").config).unwrap();
+        let state = rebundle_s3::connect(settings.state_access()).unwrap();
         let tables = ["grown", "rewritten"].map(|name| self.recorder.fresh_name(name));
         let [grown, rewritten] = &tables;
         let run = self.fresh_id();
@@ -34,7 +37,7 @@ impl Clients<'_> {
         self.import_churn("abc".into());
         let keys = self.keys_of(rewritten);
 
-        let backup = self.while_stopped(back_up(&store));
+        let backup = self.while_stopped(back_up(&state));
         self.recorder.forget(|| {
             self.grow_and_rewrite(rng, &run, &tables);
             self.import_churn("ddd".into());
@@ -42,7 +45,7 @@ impl Clients<'_> {
         });
         self.while_stopped(async {
             cluster.accept_older_state();
-            restore(&store, backup).await
+            restore(&state, backup).await
         });
 
         for key in keys {

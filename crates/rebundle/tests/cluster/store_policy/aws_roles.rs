@@ -53,7 +53,8 @@ fn a_roles_keys_serve_nodes_slots_and_commands_and_are_renewed_with_no_restart()
     let keys = Arc::new(Mutex::new(minio.temporary_access(0)));
     let shell = shell_with_instance_role(&serve_role(&runtime, keys.clone()));
     let store = Some(by_role(minio.access(0)));
-    let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, slots: 1, store };
+    let layout =
+        Layout { schedulers: 1, catalogs: 1, workers: 1, slots: 1, store, private_state: false };
     let cluster = Deployment::start(shell, layout, |_| {});
     cluster.import_numbers("numbers", 0..2);
     cluster.write("f.sql", "select block_number, n * 2 as n from numbers");
