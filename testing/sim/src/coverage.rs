@@ -72,7 +72,9 @@ pub enum Seen {
     Purged,
     LoserCollected,
     ReplacedFileCollected,
-    ListingCollected,
+    ListingExpired,
+    LookupRefusedForGood,
+    EditRefused,
 }
 
 #[derive(Clone, Copy, Debug, Display, From, PartialEq, Eq, PartialOrd, Ord)]

@@ -23,11 +23,11 @@ use crate::nemesis::Fault;
 pub const SOURCE: &str = "logs";
 /// The first runs are submitted once the source has had time to be imported.
 pub const FIRST_SUBMIT_MS: u64 = 200;
-/// Enough for a run that counts as long. No other scenario has nearly as many.
 /// Beyond the streams of dice that the source's editions use.
 const UNDOING_STREAM: u64 = 1 << 20;
 const RERUN_STREAM: u64 = UNDOING_STREAM + 1;
 const HISTORY_STREAM: u64 = UNDOING_STREAM + 8;
+/// Enough for a run that counts as long. No other scenario has nearly as many.
 const CROWD_BUNDLES: u64 = 1200;
 
 #[derive(Clone, Debug)]
@@ -71,6 +71,8 @@ pub struct Rates {
     pub false_404: f64,
     pub bad_upload: f64,
     pub stalled_task: f64,
+    /// For all of the storm, the catalog lacks the right to look up some bundles' files.
+    pub refuses_lookups: bool,
 }
 
 /// Something that a user does, and repeats until there is an answer.
@@ -158,7 +160,7 @@ impl Scenario {
             collect_ms: dice.pick(&[200, 1000, 5000]),
             storm_ms,
             resumes_all: dice.chance(0.5),
-            rates: Rates::choose(dice),
+            rates: Rates { refuses_lookups: seed % 16 == 5, ..Rates::choose(dice) },
             deeds: vec![(0, Deed::Import { edition: 0 })],
             faults: choose_faults(dice, storm_ms),
         };
@@ -435,6 +437,7 @@ impl Rates {
             false_404: rate(0.05, 0.5),
             bad_upload: rate(0.05, 0.9),
             stalled_task: rate(0.02, 0.2),
+            refuses_lookups: false,
         }
     }
 }

@@ -1,12 +1,10 @@
 //! The data bucket. A file holds no bytes, only a statement of which rows it would hold.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use rebundle_catalog_core::Sighting;
+use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::job::DataFile;
-use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{AttemptId, Span, TableId, layout};
+use rebundle_model::{AttemptId, Span, layout};
 
 use super::{Env, Event};
 use crate::coverage::Seen;
@@ -30,7 +28,6 @@ pub struct Rows {
 pub enum Object {
     Rows(Rows),
     Damaged,
-    Listing(Arc<Listing>),
 }
 
 #[derive(Default)]
@@ -101,9 +98,14 @@ impl Env<'_> {
         Ok(is_acknowledged.then_some(file))
     }
 
-    pub fn head(&mut self, key: &str) -> Sighting {
+    pub fn head(&mut self, Lookup { file, job, .. }: &Lookup) -> Sighting {
+        let key = &file.key;
         if !self.bucket_answers() {
             return Sighting::StoreError;
+        }
+        if self.rates.refuses_lookups && job.bundle.0 % 4 == 1 {
+            self.oracle.refused(job);
+            return Sighting::Refused("AccessDenied".into());
         }
         // Chance alone would hardly ever deny a rollback's file for long enough to fail it.
         let is_hidden = self.rates.false_404 > 0.0
@@ -119,7 +121,7 @@ impl Env<'_> {
                 let bytes = rows.function.rows(rows.span) * BYTES_PER_ROW;
                 Sighting::Found { bytes, etag: ETAG.into() }
             }
-            Some(Object::Damaged | Object::Listing(_)) => {
+            Some(Object::Damaged) => {
                 self.oracle.found_bad(key);
                 Sighting::Found { bytes: BYTES_PER_ROW, etag: "other".into() }
             }
@@ -127,14 +129,6 @@ impl Env<'_> {
                 self.oracle.denied(key);
                 Sighting::NotFound
             }
-        }
-    }
-
-    pub fn get_listing(&mut self, table: TableId, version: TableVersion) -> Option<Arc<Listing>> {
-        let answers = self.bucket_answers();
-        match self.bucket.objects.get(&layout::listing(table, version)) {
-            Some(Object::Listing(listing)) if answers => Some(listing.clone()),
-            _ => None,
         }
     }
 

@@ -5,16 +5,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rebundle_catalog_core::{
-    self as core, Action, Catalog, CheckId, Command, Event, Note, Peer, Records, read,
+    self as core, Action, Catalog, CheckId, Command, Event, Lookup, Note, Peer, Records, read,
 };
-use rebundle_model::catalog_link::{CallAnswer, Reply, ReplyBody, RequestId};
+use rebundle_model::catalog_link::{ReplyBody, RequestId};
 use rebundle_model::state::Record;
-use rebundle_model::table::TablePin;
-use rebundle_model::{Problem, TableId, layout};
+use rebundle_model::table::{Listing, TableVersion};
+use rebundle_model::{Problem, TableId};
 
 use super::collector::{self, Step};
 use crate::coverage::Seen;
-use crate::env::bucket::{BUCKET, Object};
+use crate::env::bucket::BUCKET;
 use crate::env::network::{Link, Message};
 use crate::env::{Env, Pid, Role};
 use crate::nodes;
@@ -24,20 +24,22 @@ use crate::oracle::{Promise, Verdict, ensure};
 pub enum Input {
     Deed(usize, Command),
     Stray(rebundle_model::catalog_link::Request),
-    Look(CheckId, Vec<String>),
+    Look(CheckId, Vec<Lookup>),
     Core(Event),
-    /// An answer to calls, which waits until its sources' listings are stored.
-    Described(Link, Reply),
     Collector(Step),
 }
 
 /// For what needs no answer.
 const NOBODY: Peer = Peer(0);
+/// How the keys begin that only order requests and writes.
+const REVISIONS: [&str; 3] = ["last-revision", "name-revision/", "last-write"];
 
 pub struct Server {
     pid: Pid,
     core: Catalog,
     deeds: BTreeMap<Peer, usize>,
+    /// The records that each edit has written, until it is answered.
+    edits: BTreeMap<Peer, Vec<String>>,
     /// The tables that the collector is expiring, each until the core says that there is no more.
     expiring: BTreeMap<Peer, TableId>,
     /// The requests that came while this process held the term.
@@ -80,6 +82,7 @@ impl Server {
                 pid,
                 core,
                 deeds: BTreeMap::new(),
+                edits: BTreeMap::new(),
                 expiring: BTreeMap::new(),
                 heard_in_term: BTreeSet::new(),
             },
@@ -104,14 +107,10 @@ impl Server {
                 self.deeds.insert(peer, index);
                 Event::Command(peer, command)
             }
-            nodes::Input::Catalog(Input::Look(check, keys)) => {
-                let sightings = keys.iter().map(|key| env.head(key)).collect();
+            nodes::Input::Catalog(Input::Look(check, lookups)) => {
+                let sightings = lookups.iter().map(|lookup| env.head(lookup)).collect();
                 let wait = env.dice.spread(1..=100);
                 env.post(wait, self.pid, Input::Core(Event::FilesChecked(check, sightings)));
-                return Ok(());
-            }
-            nodes::Input::Catalog(Input::Described(link, reply)) => {
-                self.send_with_listings(env, link, reply);
                 return Ok(());
             }
             nodes::Input::Catalog(Input::Collector(step)) => {
@@ -142,7 +141,18 @@ impl Server {
         let fails = env.dice.chance(env.rates.failed_read);
         let good_reads = if fails { env.dice.spread(1..=32) - 1 } else { u64::MAX }.into();
         let records = Flaky { records: env.catalog_state.seen_by(self.pid), good_reads };
-        for action in self.core.step(env.clock(self.pid), &records, event) {
+        let editor = match &event {
+            Event::Command(peer, Command::Edit(..)) => Some(*peer),
+            _ => None,
+        };
+        let actions = self.core.step(env.clock(self.pid), &records, event);
+        if let (Some(peer), Some(Action::Persist(_, changes))) = (editor, actions.first()) {
+            // A refusal too uses up its revision, so that no copy can act later.
+            let keys = changes.iter().map(|it| it.key.clone());
+            let keys = keys.filter(|key| !REVISIONS.iter().any(|it| key.starts_with(it)));
+            self.edits.insert(peer, keys.collect());
+        }
+        for action in actions {
             self.perform(env, action)?;
         }
         if let Some(due) = self.core.next_wake() {
@@ -158,9 +168,8 @@ impl Server {
         match action {
             Action::Persist(ticket, changes) => env.write(self.pid, ticket, changes),
             Action::CheckFiles(check, lookups) => {
-                let keys: Vec<_> = lookups.into_iter().map(|it| it.file.key).collect();
                 let wait = env.dice.spread(1..=100);
-                env.post(wait, self.pid, Input::Look(check, keys));
+                env.post(wait, self.pid, Input::Look(check, lookups));
             }
             Action::Reply(Peer(link), reply) => {
                 ensure!(
@@ -170,14 +179,13 @@ impl Server {
                     self.pid
                 );
                 env.oracle.catalog_replied(&reply)?;
-                if matches!(reply.body, ReplyBody::Control(_)) {
-                    let wait = env.dice.spread(1..=50);
-                    env.post(wait, self.pid, Input::Described(Link(link), reply));
-                } else {
-                    env.send(self.pid, Link(link), Message::Reply(reply));
-                }
+                env.send(self.pid, Link(link), Message::Reply(reply));
             }
             Action::Answer(peer, answer) => {
+                if let (Some(written), Err(problem)) = (self.edits.remove(&peer), &answer) {
+                    env.hit(Seen::EditRefused);
+                    ensure!(written.is_empty(), Promise::Refusals, "{problem}, yet {written:?}");
+                }
                 if let Some(index) = self.deeds.remove(&peer) {
                     if matches!(answer, Ok(core::Answer::Withdrawal(it)) if it.withdrawn) {
                         env.oracle.withdrawn(index);
@@ -197,32 +205,23 @@ impl Server {
         }
         Ok(())
     }
+}
 
-    fn send_with_listings(&self, env: &mut Env, link: Link, mut reply: Reply) {
-        if let ReplyBody::Control(answers) = &mut reply.body {
-            for answer in answers {
-                if let Ok(CallAnswer::Described { sources, .. }) = answer
-                    && !sources.iter().all(|source| self.store_listing(env, source))
-                {
-                    *answer = Err(Problem::unavailable("cannot list the files"));
-                }
-            }
+impl Env<'_> {
+    /// A version's files, from the active catalog. Its API may be out of reach.
+    pub fn get_listing(
+        &mut self,
+        table: TableId,
+        version: TableVersion,
+    ) -> Verdict<Option<Arc<Listing>>> {
+        let serves = |pid| self.processes.contains_key(&pid) && !self.is_paused(pid);
+        if !self.catalog_state.holder.is_some_and(serves)
+            || self.dice.chance(self.rates.lost_message)
+        {
+            return Ok(None);
         }
-        env.send(self.pid, link, Message::Reply(reply));
-    }
-
-    fn store_listing(&self, env: &mut Env, source: &TablePin) -> bool {
-        let key = layout::listing(source.id, source.version);
-        if !env.bucket_answers() {
-            return false;
-        }
-        if !env.bucket.objects.contains_key(&key) {
-            let records = env.catalog_state.seen_by(self.pid);
-            let Ok(listing) = read::listing(records, source.id, source.version, BUCKET) else {
-                return false;
-            };
-            env.bucket.objects.insert(key, Object::Listing(Arc::new(listing)));
-        }
-        true
+        let listing = read::listing(&self.catalog_state.records, table, version, BUCKET).ok();
+        self.oracle.files_listed(table, version, listing.as_ref())?;
+        Ok(listing.map(Arc::new))
     }
 }

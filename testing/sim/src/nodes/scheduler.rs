@@ -115,7 +115,7 @@ impl Server {
                 };
                 self.later(env, Input::Core(Event::Loaded { read, records }));
             }
-            Input::FetchListing(table, version) => match env.get_listing(table, version) {
+            Input::FetchListing(table, version) => match env.get_listing(table, version)? {
                 listing @ Some(_) => self.inbox.push(Event::Listing { table, version, listing }),
                 None => env.post(500, self.pid, Input::FetchListing(table, version)),
             },

@@ -161,7 +161,7 @@ impl Server {
     ) -> Verdict {
         let Body::Function(request) = &attempt.body else { panic!("a rollback has no check") };
         let source = &described.sources[0];
-        let Some(listing) = env.get_listing(source.id, source.version) else {
+        let Some(listing) = env.get_listing(source.id, source.version)? else {
             return self.conclude(env, &attempt, Err(Problem::unavailable("no listing")));
         };
         let wanted = request.bundles.clone().map(BundleId);

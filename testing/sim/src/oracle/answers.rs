@@ -90,7 +90,7 @@ impl Oracle {
 
     fn has_no_generation_left(&self, run: &RunId, bundle: BundleId) -> bool {
         let last = JobId { run: run.clone(), bundle, generation: MAX_GENERATIONS - 1 };
-        matches!(self.outcome(&last), Some(Outcome::Failed { .. }))
+        matches!(self.outcome(&last), Some(Outcome::Failed { .. } | Outcome::Unverified { .. }))
     }
 
     fn is_doomed(&self, id: &RunId, bundle: BundleId) -> bool {
@@ -221,6 +221,7 @@ impl Oracle {
                 self.is_doomed(&job.run, job.bundle)
                     || (self.runs[&job.run].undoes().is_some()
                         && matches!(outcome, Some(Outcome::Failed { .. })))
+                    || matches!(outcome, Some(Outcome::Unverified { .. }))
                     || self.excused.contains(&(job.run.clone(), job.bundle))
                     || self.may_be_refused_for_shrinking(&job.run),
                 Promise::Progress,

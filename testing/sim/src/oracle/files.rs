@@ -6,7 +6,7 @@ use rebundle_catalog_core::records::TableKind;
 use rebundle_model::api::tables::TableContent;
 use rebundle_model::job::{DataFile, Outcome};
 use rebundle_model::layout::{self, Place};
-use rebundle_model::table::{SourceFile, TablePin, TableVersion};
+use rebundle_model::table::{Listing, SourceFile, TablePin, TableVersion};
 use rebundle_model::{BundleId, JobId, Span, TableId, UnixMillis};
 
 use super::{Oracle, Promise, Run, Swap, Verdict, Violation, ensure};
@@ -139,6 +139,25 @@ impl Oracle {
         }
     }
 
+    pub fn refused(&mut self, job: &JobId) {
+        self.refusals.insert(job.clone());
+    }
+
+    /// A version's list of files never changes, and lasts while a run reads it.
+    pub fn files_listed(
+        &mut self,
+        table: TableId,
+        version: TableVersion,
+        found: Option<&Listing>,
+    ) -> Verdict {
+        let need = self.need_for_version(table, |pinned| pinned == version);
+        ensure!(found.is_some() || need.is_none(), Promise::Rule8, "no listing, but {need:?}");
+        self.coverage.hit_if(found.is_none(), Seen::ListingExpired);
+        let changed = found.zip(self.imports.get(&(table, version))).filter(|(is, was)| is != was);
+        ensure!(changed.is_none(), Promise::Rule9, "a listing is not as imported: {changed:?}");
+        Ok(())
+    }
+
     pub fn found_bad(&mut self, key: &str) {
         self.convictions.insert(key.into(), self.commits.len());
     }
@@ -166,11 +185,9 @@ impl Oracle {
     pub fn deleted(&mut self, now: UnixMillis, key: &str) -> Verdict {
         let need = match layout::place(key) {
             Some((table, Place::Job(job))) => self.need_for_file(now, table, &job, key),
-            Some((table, Place::Listing(version))) => {
-                self.coverage.hit(Seen::ListingCollected);
-                self.need_for_version(table, |pinned| pinned == version)
+            Some((_, Place::Listing(_) | Place::Other)) | None => {
+                Some("it is not the collector's".into())
             }
-            Some((_, Place::Other)) | None => Some("it is not the collector's".into()),
         };
         need.map_or(Ok(()), |need| {
             Err(Violation {
@@ -232,14 +249,13 @@ impl Oracle {
     pub fn garbage<'b>(&self, bucket: &'b Bucket) -> Vec<&'b String> {
         let is_used = |key: &str| {
             let (id, place) = layout::place(key)?;
-            let table = self.tables.get(&id).filter(|table| table.retired.is_none())?;
+            self.tables.get(&id).filter(|table| table.retired.is_none())?;
             Some(match place {
                 Place::Job(job) => {
                     let content = self.holder(id, job.bundle)?.content.as_ref()?;
                     self.files(content).iter().any(|file| file.key == key)
                 }
-                Place::Listing(version) => version == table.version,
-                Place::Other => false,
+                Place::Listing(_) | Place::Other => false,
             })
         };
         bucket.objects.keys().filter(|key| is_used(key) != Some(true)).collect()

@@ -54,7 +54,7 @@ impl Oracle {
         let Some(generation) = job.generation.checked_sub(1) else { return Ok(()) };
         let before = self.outcome(&JobId { generation, ..job.clone() });
         ensure!(
-            matches!(before, Some(Outcome::Failed { .. })),
+            matches!(before, Some(Outcome::Failed { .. } | Outcome::Unverified { .. })),
             Promise::P2,
             "{job} replaces a job whose outcome is {before:?}"
         );

@@ -70,6 +70,8 @@ pub enum Promise {
     Updates,
     #[display("half-rewritten blocks are marked, until a run rewrites them")]
     Marks,
+    #[display("a refused request changes no table")]
+    Refusals,
     #[display("progress once the faults end")]
     Progress,
     #[display("collection of all garbage")]
@@ -135,6 +137,8 @@ pub struct Oracle {
     uploads: BTreeSet<String>,
     /// How many lookups were told that each file is missing, truly or not.
     denials: BTreeMap<String, u32>,
+    /// The jobs for which the store has refused a lookup.
+    refusals: BTreeSet<JobId>,
     /// How many jobs had been sent when a lookup last gave cause to call each file bad.
     convictions: BTreeMap<String, usize>,
     /// How many jobs had been sent when a lookup last found each file sound.

@@ -43,12 +43,19 @@ fn table_id(text: &str) -> TableId {
 impl Oracle {
     pub fn catalog_wrote(&mut self, changes: &[Change], all: &Records, bucket: &Bucket) -> Verdict {
         let mut write = self.take_apart(changes)?;
-        let before = self.tables.iter().map(|(id, table)| (*id, table.version)).collect();
+        let before: BTreeMap<_, _> =
+            self.tables.iter().map(|(id, table)| (*id, table.version)).collect();
         let tables = write.tables.iter().map(|table| table.id).collect_vec();
         write.tables.into_iter().for_each(|table| self.note_table(table, all));
         write.runs.sort_by_key(|(_, run)| run.submit);
         write.runs.into_iter().try_for_each(|(id, run)| self.note_open(id, run))?;
         self.note_rows_at_stake();
+        for id in &tables {
+            let (table, is_new) = (&self.tables[id], !before.contains_key(id));
+            let has_run = || self.runs.values().any(|run| run.opened.table == *id);
+            let is_litter = is_new && matches!(table.kind, TableKind::Target(_)) && !has_run();
+            ensure!(!is_litter, Promise::Refusals, "no accepted run made `{}`", table.name);
+        }
 
         // Within one write, the only order of swaps that could be right is that of their runs.
         write.jobs.sort_by_key(|(id, _)| self.runs.get(&id.run).map(|run| run.opened.seq));
@@ -318,6 +325,9 @@ impl Oracle {
                     "{id} failed, though the files to put back are sound"
                 );
                 self.coverage.hit(Seen::RestoreFailed);
+            }
+            (Outcome::Unverified { .. }, _) if self.refusals.contains(id) => {
+                self.coverage.hit(Seen::LookupRefusedForGood);
             }
             (Outcome::Failed { .. } | Outcome::Unverified { .. } | Outcome::Abandoned, _) => {
                 ensure!(false, Promise::Rule4, "{id} cannot have come to {job:?}");
