@@ -63,7 +63,14 @@ pub struct Checked {
 
 /// Files that were not found, or not shown, when last looked at.
 #[derive(Default)]
-pub struct Suspects(BTreeMap<String, Misses>);
+pub struct Suspects(BTreeMap<(String, Miss), Misses>);
+
+/// Each kind is counted by itself: a refusal says nothing of whether the file is there.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Miss {
+    NotFound,
+    Refused,
+}
 
 struct Misses {
     count: u32,
@@ -99,7 +106,10 @@ impl Suspects {
             Sighting::StoreError => Verdict::Unchecked,
             Sighting::Damaged(flaw) => Verdict::Bad(format!("file {flaw}")),
             Sighting::Found { bytes, etag } => {
-                self.0.remove(key);
+                if !self.0.is_empty() {
+                    self.0.remove(&(key.clone(), Miss::NotFound));
+                    self.0.remove(&(key.clone(), Miss::Refused));
+                }
                 if bytes != file.bytes {
                     Verdict::Bad(format!("file {key} has {bytes} bytes, not {}", file.bytes))
                 } else if etag.trim_matches('"') != file.etag.trim_matches('"') {
@@ -108,10 +118,10 @@ impl Suspects {
                     Verdict::Sound
                 }
             }
-            Sighting::NotFound if self.has_missed(now, key, MISSING_FOR) => {
+            Sighting::NotFound if self.has_missed(now, key, Miss::NotFound, MISSING_FOR) => {
                 Verdict::Bad(format!("file {key} is missing"))
             }
-            Sighting::Refused(why) if self.has_missed(now, key, REFUSED_FOR) => {
+            Sighting::Refused(why) if self.has_missed(now, key, Miss::Refused, REFUSED_FOR) => {
                 Verdict::Hidden(format!("the store refuses to show the catalog {key}: {why}"))
             }
             Sighting::NotFound | Sighting::Refused(_) => Verdict::Suspect,
@@ -119,8 +129,9 @@ impl Suspects {
     }
 
     /// Counts one more miss, and says whether there have been enough over this much time.
-    fn has_missed(&mut self, now: Tick, key: &str, time: Duration) -> bool {
-        let misses = self.0.entry(key.into()).or_insert(Misses { count: 0, first: now, last: now });
+    fn has_missed(&mut self, now: Tick, key: &str, miss: Miss, time: Duration) -> bool {
+        let none = Misses { count: 0, first: now, last: now };
+        let misses = self.0.entry((key.into(), miss)).or_insert(none);
         misses.count += 1;
         misses.last = now;
         misses.count >= MISSES_NEEDED && now - misses.first >= time

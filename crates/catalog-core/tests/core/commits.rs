@@ -173,6 +173,23 @@ fn a_false_404_or_a_store_error_leaves_the_job_open() {
 }
 
 #[test]
+fn refusals_and_404s_do_not_count_towards_each_other() {
+    let (denied, refused) = (Sighting::NotFound, Sighting::Refused("403".into()));
+    for sightings in [[&refused, &refused, &denied], [&denied, &denied, &refused]] {
+        let mut catalog = with_run();
+        let commit = catalog.stage("fix.0.0", 5);
+        let (key, found) = catalog.bucket.pop_first().unwrap();
+        for sighting in sightings {
+            catalog.bucket.insert(key.clone(), sighting.clone());
+            assert_eq!(catalog.commit(&commit), JobAnswer::Doubted, "{sightings:?}");
+            catalog.wait(Duration::from_secs(10));
+        }
+        catalog.bucket.insert(key, found);
+        assert_eq!(catalog.commit(&commit), committed(5));
+    }
+}
+
+#[test]
 fn a_file_outside_its_job_or_its_bundle_fails_the_job() {
     type Flawed = fn(DataFile) -> Vec<DataFile>;
     let flaws: [(&str, Flawed); 5] = [
