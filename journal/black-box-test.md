@@ -128,7 +128,7 @@ and `min` of a stored `int256` gave the largest. The random faults found none. T
 oracle's: it took 19 zero bytes to match nothing, and they now mean the zero address.
 
 The record still cannot show updates in place, stale marks, partial bundles, `publish` without
-`--allow-shrink`, or a guarded run that races another. Its cluster keeps the state in the data bucket.
+`--allow-shrink`, or a guarded run that races another.
 
 ## Lost files and large joins, by hand
 

@@ -39,9 +39,9 @@ Of the changes from aba2809 to 7da76f0. Most only add a flag that a new rule ask
 | The black-box checker's rollbacks | Any `superseded` bundle passed, and any conflict on a table that had a rollback | No. A rollback that did nothing passed | Each needs its cause, and has a forgery |
 | The black-box clients | Every run, import and publish overrides its guard | No. No guard was exercised | Two new clients leave the flags out, but for `publish` |
 | The oracle's questions | All have `--per-bundle` | Yes for rows. Their refusal is left to `cross_bundle.rs` | Unchanged |
-| Deployments and node fixtures | `--allow-shared-state` | As before, but they do not run the default layout | Unchanged |
+| Deployments and node fixtures | `--allow-shared-state` | As before, but they do not run the default layout | The black-box test and `stale_nodes.rs` do, as does every test under `up`. The others still share one bucket |
 | The rollback model, and the simulator's oracle | Rewritten for stacked rollbacks and reserved numbers | Yes. Each conflict and `superseded` needs its cause | Unchanged |
-| The simulator's crowds | Slower functions, and a later last submit (7fe9d21) | The oracle is the same, but the workload was changed to keep the scene crowded | Unchanged |
+| The simulator's crowds | Slower functions, and a later last submit (7fe9d21) | The oracle is the same, but the workload was changed to keep the scene crowded | Both workloads run, with the same bound. In the earlier one, 23 of 30 long runs gave way, where 20 must |
 | A store that refuses a slot | The attempt fails, and is not released | Yes, and it requires the cause | Unchanged |
 | Python's cuts | Work within a block is accepted, and state is not refused | Yes, by the new rule. Work across blocks is still refused, but no longer tried with one rare pair of rows | Unchanged |
 | A batch's size in the oracle | One block may pass 16,384 rows | Yes. It also requires block order | Unchanged |
@@ -55,8 +55,8 @@ Of the changes since 7da76f0, by a reviewer who made none of them.
 | Test | Change | As strict? | Now |
 |---|---|---|---|
 | A burst of submits | 7fe9d21 let it read 1.3 times the source, not 1.25 | No | 1.25 again, and it passes |
-| The simulator's `acknowledged` check | It excuses any result that overlaps a span that was ever only digested | No. That includes the later result, with files | **Not mended** |
-| The simulator's late copies | b6c1ca2 delivers those still pending as soon as the faults end | Not quite. None lands after a later sweep | **Not mended** |
+| The simulator's `acknowledged` check | It excuses any result that overlaps a span that was ever only digested | No. That includes the later result, with files | [Mended](bugs/simulator-excused-early-acknowledgements.md) |
+| The simulator's late copies | b6c1ca2 delivers those still pending as soon as the faults end | Not quite. None lands after a later sweep | [Mended](bugs/simulator-delivered-late-uploads-early.md) |
 | `more_runs_than_slots_do_not_pre_empt_each_other` | Sharing is off | No longer tests the default | Both ways. Shared runs commit 28 to 32 bundles, not 12, so they have their own range, of the same quarter either side |
 | The urgent run | Its runs cannot share | Its new companion does not require that nothing is redone | It does, and passes |
 | Routed functions (bb2b926) | The case `hex(address) IN (...)` is gone | Yes in what is left. By hand, the case is exact | Unchanged |
@@ -64,8 +64,7 @@ Of the changes since 7da76f0, by a reviewer who made none of them.
 
 ## The review of the changes since 0.2.0
 
-By a reviewer who made none of them. It was cut short, and does not cover the later changes to the tests of the state, listings, undo,
-memory and manifests.
+By a reviewer who made none of them. It ends at 88aad9f.
 
 | Test | Change | Now |
 |---|---|---|
@@ -76,18 +75,45 @@ memory and manifests.
 | Names that give no range | `logs_0_999.parquet` was in neither list | Added |
 | A forgery of a `redo`, a removed scratch folder and a moved folder | Each depended on timing | Each waits for a state, or takes any `redo` |
 
-These are still weaker than they were:
+It found five more that were weaker, which the next review took up:
 
-| Test | What it no longer checks |
-|---|---|
-| `a_dozen_runs_share_one_slot_...` | A slow leak: it runs 2 bundles, not 40 |
-| Links | That an oversized message closes one. The limit is now 1 GiB |
-| Python's work across blocks | That four rare cases are refused with `BATCH_ROWS` |
-| `unchanged.rs` | That `verify` names the run that kept a damaged file |
-| The black-box checker | An unasked close of a run with only conflicts, and one extra version for each undo on a widened table |
+| Test | What it no longer checked | Now |
+|---|---|---|
+| `a_dozen_runs_share_one_slot_...` | A slow leak: it runs 2 bundles, not 40 | `a_slot_keeps_nothing_of_the_bundles_that_it_has_served` allows 512 KiB for each of 40 bundles, less than would have ended the slot before |
+| Links | That an oversized message closes one | `an_oversized_message_ends_the_link_at_either_end` |
+| `unchanged.rs` | That `verify` names the run that kept a damaged file | Restored |
+| The black-box checker | An unasked close of a run with only conflicts, and one extra version for each undo on a widened table | Both are now the product's rules. A run that is not done needs a conflict to close unasked, and an undo may add a version only once the widening run is being undone. No forgery shows either |
+| Python's work across blocks | That four rare cases are refused with `BATCH_ROWS` | **Cannot be put back.** The probe with invented rows is gone, and `BATCH_ROWS` is the author's word that blocks are independent. Without it, those cases get one block a call, which is tested |
 
 The simulator's `may_be_outgrown` follows what the catalog knows, so it is not wholly independent. Its marks are checked only on tables
 of up to 40 bundles, and not against sources.
 
 `a_worker_killed_in_mid_upload_...` required that no object lay under `data/` in mid-upload. An upload now begins with an empty mark there,
 by which collection finds it. The test requires that this mark is the only object.
+
+## The review of the changes since 88aad9f
+
+By a reviewer who made none of them. It covered every line of a test that was removed or changed. Most changes only add cases or follow a rename.
+
+| Test | Change | As strict? | Now |
+|---|---|---|---|
+| Endless checks leave a place | Two users with four checks each, for one with eight | No. A case had gone | Both |
+| Nodes of other releases | A command that names no release gets 503, not 409 | Yes. It is exact, and a 409 made old commands say that nothing had changed | Unchanged |
+| A window that cannot fit | `nth_value` for `ntile` | Yes. `ntile` now spills, and its rows are compared | Unchanged |
+| The listing of a large import | Checksums are taken out before the comparison | Yes. It requires that they are there | Unchanged |
+| Two columns named `fee` | The rollback opens earlier | Stricter. A later one must be refused too | Unchanged |
+| A late drop after a restore | A `gc` before the needed files are noted | Yes. It only removes a second attempt's files | Unchanged |
+| The black-box checker's revisions | They count from the run's first | Yes. The bounds are the same, and a revision still may not go back | Unchanged |
+| The allowed rules | Four of the optimiser's are off | Yes. The snapshot follows the product | Unchanged |
+| The simulator's outcomes | `Unverified` was only named | Its store never refused a lookup | It does, which found [a bug](bugs/one-404-after-refusals-fails-a-job.md) |
+
+That reviewer changed these:
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| A throttled client | [The whole count is taken on a virtual clock](bugs/throttle-test-counted-by-the-clock.md) | The bound is the same, and is also held over sockets once the rate is found |
+| The simulator's shrink guard | Bundles that changed after an update read them count on neither side, as in the catalog | Such a bundle conflicts. A run must still make a tenth of the rows that it really replaces |
+| The simulator's listings | They come from the catalog, not the bucket | One must last while a run reads it, as before, and now also equal its import |
+
+The simulator checks that a refused edit writes nothing but its revision, that a refused submit never opens, and that no target is made without its
+run. Copies of an edit are told apart in the HTTP layer, which it does not model.

@@ -251,6 +251,9 @@ With one slot stalled on the slow store, a small run in the worker's other slot 
 The aim is a peak that rises by under 10% when the input grows tenfold, and again when the store is
 slowed. The self-join in SQL **misses** it narrowly, by rising 14 MiB, so the command below exits 1.
 
+In 0.3.0, on a busy machine and once each, it peaks at 191, 215 and 221 MiB, and still misses. With `--scale 10`, from a hundred million rows to a
+billion, it peaks at 214, 222 and 220, which is flat. So the rise ends, and the smallest run, of under a second, is probably over before it does.
+
 ### Method
 
 ```sh

@@ -25,6 +25,13 @@ pub(super) struct Stake {
     is_outgrown: bool,
 }
 
+impl Run {
+    /// Neither a newer run's rows, nor for an update those that came after it read the table.
+    fn may_replace(&self, holder: &Swap) -> bool {
+        holder.seq < self.opened.seq && self.updates().is_none_or(|read| holder.version <= read)
+    }
+}
+
 impl Oracle {
     fn is_guarded(run: &Run) -> bool {
         run.function.is_some_and(|function| !function.allows_shrink())
@@ -36,7 +43,7 @@ impl Oracle {
             return 0;
         }
         let holders = run.open.bundles.iter().filter_map(|it| self.holder(run.opened.table, it));
-        let contents = holders.filter(|it| it.seq < run.opened.seq).flat_map(|it| &it.content);
+        let contents = holders.filter(|it| run.may_replace(it)).flat_map(|it| &it.content);
         contents.flat_map(|job| self.files(job)).map(|file| file.rows).sum()
     }
 
@@ -97,7 +104,7 @@ impl Oracle {
 
     fn rows_that_could_land(&self, run: &Run) -> u64 {
         let is_own = |bundle: &BundleId| {
-            self.holder(run.opened.table, *bundle).is_none_or(|it| it.seq < run.opened.seq)
+            self.holder(run.opened.table, *bundle).is_none_or(|it| run.may_replace(it))
         };
         self.rows_made(run, run.open.bundles.iter().filter(is_own))
     }
