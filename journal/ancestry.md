@@ -15,7 +15,7 @@ table behind them, so a daily cycle through a staging table does not grow. Each 
 
 Two paths may have read one bundle in two states. One of them is then not its present one, and the entry says only that.
 
-Runs of format 2 recorded none. For them the present inputs of the table between are still followed, with the faults above.
+Runs of formats 1 and 2 recorded none. For them the present inputs of the table between are still followed, with the faults above.
 
 **Cost:** A copy is refused after a fix even if the table between was run again and kept its rows. A redo of the copy's blocks mends
 that. An open that reads a target also writes that target's marks a second time.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::history::{Bases, History, overlap};
-use crate::lineage::{Input, MarkMap};
+use crate::lineage::{self, Input, MarkMap};
 use crate::records::{Table, TableKind};
 use crate::{Records, Result, read};
 
@@ -150,7 +150,7 @@ impl Ancestry {
     }
 }
 
-/// Format 2 recorded no ancestry. For its runs, that of their sources' present rows has to do.
+/// Formats 1 and 2 recorded no ancestry. For their runs, that of their sources' present rows has to do.
 struct Walk<'a> {
     records: &'a dyn Records,
     seen: BTreeMap<TableId, Ancestry>,
@@ -178,8 +178,9 @@ impl<'a> Walk<'a> {
         self.seen.entry(history.table).or_default();
         let mut draft = Draft::default();
         for (run, bundles) in bases.by_run() {
+            let inputs = lineage::inputs(self.records, history.get(run))?;
             // An update's own table is followed through the basis.
-            for input in history.recipe(run).inputs.iter().filter(|it| it.id != history.table) {
+            for input in inputs.iter().filter(|it| it.id != history.table) {
                 match &input.ancestry {
                     Some(recorded) => draft.add(recorded, &bundles),
                     None => draft.add(&self.presume(input, &bundles)?, &bundles),

@@ -27,7 +27,8 @@ use crate::history::{History, overlap};
 use crate::records::{Content, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Records, Result, keys, mixtures, read};
+use crate::writers::Writer;
+use crate::{Records, Result, keys, mixtures, read, runs};
 
 /// One source as a run read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -226,4 +227,26 @@ pub(crate) fn input(
     }
     let input = input(history.marks(&held, Content::changed_by), Ancestry::default());
     Ok(Input { ancestry: Some(ancestry.and(&input, bundles)), ..input })
+}
+
+/// What a function run read. Format 1 recorded only which tables, so of the other targets among
+/// them it is taken to have read what they had before any later run changed them.
+pub(crate) fn inputs(records: &dyn Records, writer: &Writer) -> Result<Vec<Input>> {
+    let Some(recipe) = writer.recipe() else { return Ok(Vec::new()) };
+    if recipe.tells_origin || !recipe.inputs.is_empty() {
+        return Ok(recipe.inputs.clone());
+    }
+    let (run, mut inputs) = (read::run(records, &writer.run)?, Vec::new());
+    for &id in run.sources.iter().filter(|it| **it != run.opened.table) {
+        let table = read::table_with_id(records, id)?.filter(|it| it.retains(it.version));
+        let Some(table @ Table { kind: TableKind::Target(_), .. }) = table else { continue };
+        let later = records.all(keys::writers_after(id, writer.seq))?;
+        let later = runs::load_many(records, later.iter().map(|it| &it.run))?;
+        let changed = later.values().filter_map(|(_, progress)| progress.first_swap).min();
+        let version = changed.map_or(table.version, |it| TableVersion(it.0 - 1));
+        let older = marks(records, &table)?.into_iter().filter(|(_, mark)| *mark < writer.seq.0);
+        let marks = Marks::of(&within(&older.collect(), &writer.bundles));
+        inputs.push(Input { name: table.name, id, version, marks, ancestry: None });
+    }
+    Ok(inputs)
 }

@@ -13,10 +13,10 @@ use rebundle_model::{BundleSet, Problem, RunId, RunSeq, TableId, TableName, list
 
 use crate::ancestry::Ancestry;
 use crate::history::{Bases, History};
-use crate::lineage::Input;
+use crate::lineage::{self, Input};
 use crate::records::{Run, Table, TableKind};
 use crate::store::Typed;
-use crate::writers::{Act, Recipe, Writer};
+use crate::writers::{Recipe, Writer};
 use crate::{Records, Result, keys, mixtures, read, runs, stale, undo};
 
 const ANOTHER_RUN: &str = "give `rebundle run` a function that makes the rows which you want";
@@ -142,13 +142,12 @@ fn input_of(
     name: &TableName,
 ) -> Result<Option<Input>> {
     let mut found = None::<Input>;
-    while let Some(Writer { act: Act::Function(recipe), .. }) =
-        records.find(&keys::writer(table, run))?
-    {
+    while let Some(writer) = records.find(&keys::writer(table, run))? {
         let is_same = |input: &Input| found.as_ref().is_none_or(|it| it.id == input.id);
-        let input = recipe.inputs.into_iter().find(|it| it.name == *name).filter(is_same);
+        let input = lineage::inputs(records, &writer)?.into_iter().find(|it| it.name == *name);
+        let input = input.filter(is_same);
         found = input.or(found);
-        match recipe.redo_of.filter(|_| recipe.is_repair) {
+        match writer.recipe().filter(|it| it.is_repair).and_then(|it| it.redo_of) {
             Some(origin) => run = origin,
             None => break,
         }

@@ -147,3 +147,19 @@ fn a_copy_that_was_moved_aside_is_still_repaired_from_its_original() {
     catalog.open_redo("mend", repair("copy", "copy"), ["swaps", "old"], 0..1).unwrap();
     assert_eq!(read::run(&catalog.state, &id("mend")).unwrap().sources, [original]);
 }
+
+#[test]
+fn what_runs_of_format_1_read_is_presumed_from_their_order() {
+    let mut catalog = staged();
+    let original = catalog.table("swaps").id;
+    catalog.publish("next", "swaps").unwrap();
+    catalog.as_in_format_1();
+    catalog.refuses_to_redo("change", ["swaps", "stage"]);
+    catalog.open_redo("mend", repair("change", "change"), ["swaps", "stage"], 0..1).unwrap();
+    assert_eq!(read::run(&catalog.state, &id("mend")).unwrap().sources, [original]);
+
+    let mut catalog = staged();
+    catalog.as_in_format_1();
+    catalog.derive("fix", "logs", "swaps", 1..2);
+    catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
+}

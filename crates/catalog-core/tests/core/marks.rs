@@ -43,6 +43,16 @@ impl Harness {
         self.restart();
     }
 
+    /// Also forgets what runs read.
+    pub fn as_in_format_1(&mut self) {
+        self.as_in_format_2();
+        for (_, record) in self.state.records.iter_mut().filter(|it| it.0.contains("/writer/")) {
+            let mut writer: Value = serde_json::from_slice(record).unwrap();
+            writer["act"]["function"]["inputs"] = serde_json::json!([]);
+            *record = serde_json::to_vec(&writer).unwrap();
+        }
+    }
+
     fn import_again(&mut self, change: impl FnOnce(&mut Import)) {
         let mut import: Import = read::files(&self.state, &id("logs")).unwrap().try_into().unwrap();
         change(&mut import);

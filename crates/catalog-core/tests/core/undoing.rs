@@ -131,11 +131,7 @@ fn an_update_of_format_1_rests_on_the_run_that_had_got_there() {
     catalog.write("good", "swaps", 0..2, 1);
     catalog.write("bad", "swaps", 0..1, 2);
     catalog.derive("update", "swaps", "swaps", 0..2);
-    for (_, record) in catalog.state.records.iter_mut().filter(|it| it.0.contains("/writer/")) {
-        let mut writer: serde_json::Value = serde_json::from_slice(record).unwrap();
-        writer["act"]["function"]["inputs"] = serde_json::json!([]);
-        *record = serde_json::to_vec(&writer).unwrap();
-    }
+    catalog.as_in_format_1();
     for (run, blocks) in [("bad", "blocks 0:1000:"), ("good", "blocks 1000:2000:")] {
         let problem = catalog.open_rollback("undo", run).unwrap_err();
         assert!(problem.message.contains(blocks), "{problem}");
