@@ -13,7 +13,7 @@ use crate::{Records, Result, columns, read, runs, undo};
 /// Leaves out the runs that were never opened.
 pub fn fates(records: &dyn Records, ids: &[RunId]) -> Result<BTreeMap<RunId, Fate>> {
     let (mut tables, mut fates) = (BTreeMap::new(), BTreeMap::new());
-    for (id, (run, _)) in runs::load_many(records, ids.iter())? {
+    for (id, (run, progress)) in runs::load_many(records, ids.iter())? {
         let known = match tables.entry(run.opened.table) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => {
@@ -22,13 +22,13 @@ pub fn fates(records: &dyn Records, ids: &[RunId]) -> Result<BTreeMap<RunId, Fat
                 place.insert(table.zip(history))
             }
         };
-        fates.insert(id, fate(known.as_ref(), run.opened.seq));
+        fates.insert(id, fate(known.as_ref(), run.opened.seq, progress.settled));
     }
     Ok(fates)
 }
 
-fn fate(table: Option<&(Table, History)>, run: RunSeq) -> Fate {
-    let gone = |reason| Fate { table: None, undone: Some(Undone { reason }) };
+fn fate(table: Option<&(Table, History)>, run: RunSeq, settled: u64) -> Fate {
+    let gone = |reason| Fate { table: None, undone: Some(Undone { reason }), settled };
     match table {
         None => gone("its table has been dropped or replaced".to_owned()),
         Some((Table { name, retired: Some(retired), .. }, _)) => gone(match retired.successor {
@@ -37,6 +37,7 @@ fn fate(table: Option<&(Table, History)>, run: RunSeq) -> Fate {
         }),
         Some((table, history)) => Fate {
             table: Some(table.name.clone()),
+            settled,
             undone: (history.undoer(run))
                 .map(|by| Undone { reason: format!("run `{}` has rolled it back", by.run) }),
         },

@@ -265,8 +265,9 @@ impl Client {
         self.catalog(Request::new(Method::POST, path, Effect::Once)).await
     }
 
-    pub async fn undone(&self, run: &RunId) -> Result<Option<Undone>> {
-        self.catalog(Request::get(format!("undone/{run}"))).await
+    pub async fn undone(&self, run: &RunStatus) -> Result<Option<Undone>> {
+        let mut fates = self.fates(std::slice::from_ref(&run.run)).await?;
+        Ok(Undone::of(&run.counts, fates.remove(&run.run)))
     }
 
     /// Of at most [`rebundle_model::api::undo::MAX_FATES`] runs.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use strum::Display;
 use utoipa::{IntoParams, ToSchema};
 
+use super::runs::Counts;
 use super::tables::TableSummary;
 use crate::table::TableVersion;
 use crate::{BlockRange, BundleSet, TableName};
@@ -56,6 +57,18 @@ pub struct Fate {
     /// The name that its table has now. Null if that was dropped or replaced.
     pub table: Option<TableName>,
     pub undone: Option<Undone>,
+    /// Its bundles that are committed or superseded. A status that counts more was read from a
+    /// scheduler's state that is newer than the catalog's.
+    pub settled: u64,
+}
+
+impl Undone {
+    /// For a run with these `counts`, of which the catalog has since told this `fate`, or none.
+    pub fn of(counts: &Counts, fate: Option<Fate>) -> Option<Self> {
+        let (undone, settled) = fate.map_or((None, 0), |it| (it.undone, it.settled));
+        let reason = "the catalog has gone back to a state that lacks commits of it".to_owned();
+        undone.or((settled < counts.committed + counts.superseded).then_some(Self { reason }))
+    }
 }
 
 /// Where a run can be finished or mended without replacing a newer run's rows.
@@ -89,4 +102,17 @@ pub struct InputVersion {
 pub struct Stale {
     pub blocks: BlockRange,
     pub reason: String,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_whose_commits_the_catalog_lacks_is_undone() {
+        let counts = Counts { committed: 2, superseded: 1, ..Counts::default() };
+        let fate = |settled| Some(Fate { table: None, undone: None, settled });
+        let undone = [None, fate(2), fate(3), fate(4)].map(|it| Undone::of(&counts, it).is_some());
+        assert_eq!(undone, [true, true, false, false]);
+    }
 }

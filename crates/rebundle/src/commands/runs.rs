@@ -64,12 +64,13 @@ async fn with_fates(client: Client, runs: Vec<RunStatus>) -> Vec<Shown> {
             note("warning: the catalog does not answer, so it is not known what was rolled back");
             break;
         };
-        fates.extend(more);
+        fates.extend(runs.iter().map(|run| (run.clone(), more.get(run).cloned())));
     }
     let show = |status: RunStatus| {
         let fate = fates.remove(&status.run);
         let undone_unknown = fate.is_none() && status.state.has_ended();
-        Shown { status, undone: fate.and_then(|it| it.undone), undone_unknown }
+        let undone = fate.and_then(|fate| Undone::of(&status.counts, fate));
+        Shown { status, undone, undone_unknown }
     };
     runs.into_iter().map(show).collect()
 }
@@ -90,7 +91,7 @@ pub async fn wait(global: &Global, args: WaitArgs) -> anyhow::Result<()> {
         .map_err(|error| Exit::asking(error, &format!("rebundle wait {}", args.run)))?;
     // The exit code is the run's own, even where the catalog cannot be asked.
     if status.state.has_ended()
-        && let Ok(Ok(Some(undone))) = timeout(UNDONE_PATIENCE, client.undone(&args.run)).await
+        && let Ok(Ok(Some(undone))) = timeout(UNDONE_PATIENCE, client.undone(&status)).await
     {
         note(format_args!("Since run {} ended, {}", args.run, undone.reason));
     }

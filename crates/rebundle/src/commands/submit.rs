@@ -240,7 +240,7 @@ async fn start(
         status.table
     ));
     if status.state.has_ended() {
-        if let Some(undone) = client.undone(&id).await? {
+        if let Some(undone) = client.undone(&status).await? {
             let message = format!("run {id} has ended already, and since then {}", undone.reason);
             let hint = "an ID is never run again; choose another `--id`, or leave it out";
             return Err(Exit::new(Code::Failed, message, hint).into());

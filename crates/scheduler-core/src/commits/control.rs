@@ -9,7 +9,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{
-    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, RequestBody, RequestId,
+    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, RequestBody, RequestId, RowCount,
 };
 use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick, size};
 
@@ -239,7 +239,19 @@ impl Scheduler {
                         self.on_digests(&run, from, page);
                     }
                 }
-                (Subject::Close(run), Ok(CallAnswer::Closed)) => {
+                // A state that was restored may have lost the run. Its commits will say so.
+                (
+                    Subject::Release(run, offer),
+                    Err(Problem { kind: ProblemKind::NotFound, .. }),
+                ) => {
+                    if control.releases.remove(&run) {
+                        self.on_rows_counted(&run, offer, RowCount::default());
+                    }
+                }
+                (
+                    Subject::Close(run),
+                    Ok(CallAnswer::Closed) | Err(Problem { kind: ProblemKind::NotFound, .. }),
+                ) => {
                     if control.closes.remove(&run) {
                         self.on_closed(&run);
                     }

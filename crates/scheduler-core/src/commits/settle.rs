@@ -82,7 +82,10 @@ impl Scheduler {
                 }
                 JobAnswer::Open => {}
                 JobAnswer::Deferred | JobAnswer::Doubted => drop(reasons.insert(job, answer)),
-                JobAnswer::Rejected(reason) => self.on_rejected(&job, &reason),
+                JobAnswer::Rejected(ref reason) => {
+                    self.on_rejected(&job, reason);
+                    reasons.insert(job, answer);
+                }
             }
         }
         let Some(batch) = batch else { return };
@@ -96,6 +99,11 @@ impl Scheduler {
                         self.catalog.queue.commit_last(job);
                         continue;
                     }
+                    // A state that was restored may lack the manifest that the catalog has recorded.
+                    Some(JobAnswer::Rejected(_)) => {
+                        self.catalog.queue.ask(job);
+                        continue;
+                    }
                     Some(_) => deferred += 1,
                     None => unchecked += 1,
                 }
@@ -103,7 +111,12 @@ impl Scheduler {
             }
         }
         for job in batch.asks {
-            if self.mark_unresolved(&job) {
+            if let Some(JobAnswer::Rejected(why)) = reasons.get(&job) {
+                // No commit of a job that the catalog does not know can land.
+                let reason =
+                    format!("the catalog's state has lost this run ({why}); submit it again");
+                self.settle(&job, Outcome::Conflicted { reason }, false);
+            } else if self.mark_unresolved(&job) {
                 self.out.count(Rare::AskAnsweredOpen);
                 self.resend(job);
             }
@@ -121,7 +134,7 @@ impl Scheduler {
         }
     }
 
-    /// A rejection is no outcome, so the job stays unresolved. It is reported less and less often.
+    /// It is reported less and less often.
     fn on_rejected(&mut self, id: &JobId, reason: &str) {
         if self.sealed_mut(id).is_some_and(|(sent, _)| sent.commits.is_power_of_two()) {
             self.out.act(Action::Alarm(format!("the catalog rejected job {id}: {reason}")));

@@ -9,6 +9,7 @@ mod harness;
 mod leases;
 mod messages;
 mod pacing;
+mod restores;
 #[cfg(feature = "sabotage")]
 mod sabotage;
 mod settling;
