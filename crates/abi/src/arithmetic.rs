@@ -237,30 +237,37 @@ fn hex_number(text: &str) -> Option<&str> {
     after_prefix(text).or(is_bare.then_some(text)).filter(|digits| is_hex(digits))
 }
 
-/// Fails on what may as well be hex that was cut from a word, such as `00000010` or `12e00005`.
+/// Fails on what may as well be hex that was cut from a word, such as `00000010`, `12e00005` or `1e05`.
 fn decimal_number<'a>(text: &'a str, column: &dyn Array) -> Result<&'a str> {
     let is_cut = (8..2 * WORD).contains(&text.len()) && text.len().is_multiple_of(2);
     let is_odd =
         || text.starts_with('0') || text.contains(['e', 'E']) && text.parse::<f64>().is_ok();
-    if is_text(column.data_type()) && is_cut && is_hex(text) && is_odd() {
+    // Programs that pad an exponent also give it a sign.
+    let is_padded =
+        || text.split_once(['e', 'E']).is_some_and(|(_, it)| it.len() > 1 && it.starts_with('0'));
+    if is_text(column.data_type()) && is_hex(text) && (is_cut || is_padded()) && is_odd() {
         return two_bases(text);
     }
     Ok(text)
 }
 
-/// Fails where a word of bare hex stands beside one that would be read as a decimal number.
+/// Fails on 64 decimal digits, which may be a word of bare hex, unless their neighbours show a
+/// column of decimal numbers: some have another length, and none is such a word.
 fn check_one_base(texts: &StringViewArray) -> Result<()> {
-    let words = || texts.iter().flatten().filter(|it| it.len() == 2 * WORD && is_hex(it));
-    match words().find(|it| hex_number(it).is_none()) {
-        Some(text) if words().any(|it| hex_number(it).is_some()) => two_bases(text),
-        _ => Ok(()),
-    }
+    let all = || texts.iter().flatten().map(str::trim).filter(|it| !it.is_empty());
+    let is_word = |text: &&str| text.len() == 2 * WORD && is_hex(text);
+    let Some(unclear) = all().filter(is_word).find(|it| hex_number(it).is_none()) else {
+        return Ok(());
+    };
+    let has_hex = all().filter(is_word).any(|it| hex_number(it).is_some());
+    let has_decimal = all().any(|it| !is_word(&it) && hex_number(it).is_none());
+    if has_hex || !has_decimal { two_bases(unclear) } else { Ok(()) }
 }
 
 fn two_bases<T>(text: &str) -> Result<T> {
     exec_err!(
         "the text '{text}' may be a decimal or a hex number\n\
-         hint: write `'0x' || x` for hex, or cast a decimal number to DECIMAL(38, 0)"
+         hint: write `'0x' || x` for hex, or `'+' || x` for a decimal number without a sign"
     )
 }
 
@@ -268,7 +275,10 @@ fn two_bases<T>(text: &str) -> Result<T> {
 fn texts(column: &dyn Array) -> Result<StringViewArray> {
     if !column.data_type().is_floating() {
         let texts = cast(column, &DataType::Utf8View)?.as_string_view().clone();
-        return check_one_base(&texts).map(|()| texts);
+        if is_text(column.data_type()) {
+            check_one_base(&texts)?;
+        }
+        return Ok(texts);
     }
     let doubles = cast(column, &DataType::Float64)?;
     Ok(doubles.as_primitive::<Float64Type>().iter().map(|it| it.map(double_text)).collect())
