@@ -11,7 +11,7 @@ that DataFusion also took `-(-x)` for the group key `-x`, and that `sum(x) AS x 
 
 **Fix:** The name means the input wherever the `SELECT` list or `GROUP BY` has it outside an aggregate or a window. A key
 that repeats an output's expression is that output. Any other is computed from the input, or refused, as in PostgreSQL.
-Inside an aggregate a name is always the input. After a set operation or a bracketed `LIMIT` it is still the output.
+Inside an aggregate a name is always the input.
 
 **Test:** `a_sort_key_that_repeats_an_output_is_applied_once`, and the generator's queries by one key.
 

@@ -18,11 +18,12 @@ const LOGICAL: &str = "\
     rewrite_set_comparison scalar_subquery_to_join simplify_expressions
     single_distinct_aggregation_to_group_by";
 /// Left out are those that carry a limit past an aggregate, a window or a repartition. They only save
-/// time, and `LimitAggregation` drops groups that a window or another sort key still needs.
+/// time, and `LimitAggregation` drops groups that a window or another sort key still needs. So is
+/// `ProjectionPushdown`, which computes a `SELECT` list on rows that a filter or a join would drop.
 const PHYSICAL: &str = "\
     CombinePartialFinalAggregate EliminateConstantJoin EnsureCooperative EnsureRequirements
     FilterPushdown FilterPushdown(Post) HashJoinBuffering LimitPushdown LimitedDistinctAggregation
-    OptimizeAggregateOrder OutputRequirements ProjectionPushdown PushdownSort SanityCheckPlan
+    OptimizeAggregateOrder OutputRequirements PushdownSort SanityCheckPlan
     aggregate_statistics join_selection";
 
 pub fn with_listed(state: SessionStateBuilder) -> SessionStateBuilder {

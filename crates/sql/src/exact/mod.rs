@@ -25,6 +25,7 @@ mod lookups;
 mod merges;
 mod null_keys;
 mod order;
+mod outer_sorts;
 mod overflow;
 mod products;
 mod qualifiers;
@@ -105,6 +106,10 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
     // The fields that it finds are quoted next.
     if patches.has(Patch::Qualifiers) {
         qualifiers::keep_apart(query)?;
+    }
+    // Before any expression is disguised.
+    if patches.has(Patch::SortInputs) {
+        outer_sorts::settle(query)?;
     }
     if patches.has(Patch::FieldNames) {
         let _ = ast::visit_expressions_mut(query, quote_field_names);

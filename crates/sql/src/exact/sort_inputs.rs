@@ -72,7 +72,7 @@ impl VisitorMut for SortInputs {
 }
 
 /// The `SELECT` that a body is, but for brackets.
-fn sole_select(body: &mut SetExpr) -> Option<&mut Select> {
+pub fn sole_select(body: &mut SetExpr) -> Option<&mut Select> {
     match body {
         SetExpr::Select(select) => Some(select),
         SetExpr::Query(inner) => match &mut **inner {
@@ -105,7 +105,7 @@ fn name_tables(select: &mut Select) {
 }
 
 /// Those that are given a name.
-fn outputs(select: &Select) -> Vec<(&Ident, &Expr)> {
+pub fn outputs(select: &Select) -> Vec<(&Ident, &Expr)> {
     let named = select.projection.iter().flat_map(|item| match item {
         SelectItem::ExprWithAlias { expr, alias } => vec![(alias, expr)],
         SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) => {
@@ -118,7 +118,7 @@ fn outputs(select: &Select) -> Vec<(&Ident, &Expr)> {
 }
 
 /// The outputs that are not the input of their name, if there is one.
-fn hiding(select: &Select) -> Vec<(String, &Expr)> {
+pub fn hiding(select: &Select) -> Vec<(String, &Expr)> {
     let tables = select
         .from
         .iter()
@@ -167,7 +167,7 @@ fn disguise_parts(key: &mut Expr, outputs: &[String]) {
 }
 
 /// Whether `clause` has the column `name` outside every aggregate and window.
-fn has_outside_calls(clause: &(impl Visit + VisitMut + Clone), name: &str) -> bool {
+pub fn has_outside_calls(clause: &(impl Visit + VisitMut + Clone), name: &str) -> bool {
     let mut clause = clause.clone();
     let _ = visit_expressions_mut(&mut clause, |expr| {
         if spans_rows(expr) {
@@ -183,7 +183,7 @@ fn has_outside_calls(clause: &(impl Visit + VisitMut + Clone), name: &str) -> bo
 }
 
 /// The same expression without brackets, and with names in one case.
-fn spelling(expr: &Expr) -> Expr {
+pub fn spelling(expr: &Expr) -> Expr {
     let mut expr = expr.clone();
     let _ = visit_expressions_mut(&mut expr, |part| {
         match part {

@@ -1,7 +1,11 @@
-//! Keeps the plan from counting on an order that a join does not give.
+//! Keeps the plan from counting on an order that a join or a group does not give.
 //!
 //! DataFusion takes a join's rows to be in the order of one side and then of the other. That is
 //! false once the first side has a tie, so a sort is left out that a window or a group needs.
+//!
+//! It notes by position that a group's keys are unique, and keeps those positions when columns move.
+//! Rows in the order of a count then pass for being in the order of any further key. And it takes rows
+//! in the order of all keys to be in an aggregate's order, also in a grouping set that lacks a key.
 
 use std::fmt;
 use std::sync::Arc;
@@ -12,6 +16,9 @@ use datafusion::error::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::aggregates::{
+    AggregateExec, AggregateInputMode, AggregateOutputMode,
+};
 use datafusion::physical_plan::joins::{HashJoinExec, SortMergeJoinExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 
@@ -28,6 +35,15 @@ impl PhysicalOptimizerRule for UnorderedJoins {
         plan.transform_up(|node| {
             if node.is::<SortMergeJoinExec>() {
                 return Ok(Transformed::yes(Unordered::over(node)));
+            }
+            if let Some(groups) = node.downcast_ref::<AggregateExec>() {
+                let is_last = groups.mode().output_mode() == AggregateOutputMode::Final;
+                let reads_rows = groups.mode().input_mode() == AggregateInputMode::Raw;
+                let node = match reads_rows && groups.group_expr().has_grouping_set() {
+                    true => node.map_children(|it| Ok(Transformed::yes(Unordered::over(it))))?.data,
+                    false => node,
+                };
+                return Ok(Transformed::yes(if is_last { Unordered::over(node) } else { node }));
             }
             // The order of the side that streams does hold.
             let Some(hash) = node.downcast_ref::<HashJoinExec>() else {

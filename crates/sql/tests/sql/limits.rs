@@ -27,3 +27,44 @@ async fn a_limit_goes_by_the_output_and_not_by_the_key_of_its_name() {
             .await;
     }
 }
+
+#[tokio::test]
+async fn a_select_list_meets_no_row_that_a_condition_drops() {
+    expect(&[
+        ("SELECT tx, (sender + target) / tx AS rate FROM txs WHERE tx <> 0", "1|3"),
+        (
+            "SELECT sum(tx) AS n, (sum(sender) + sum(target)) / sum(tx) AS mean FROM txs \
+             GROUP BY block_number HAVING sum(tx) > 0",
+            "1|6",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_count_before_its_key_is_not_taken_for_unique() {
+    let counts = "SELECT count(*) AS n, pool FROM calls GROUP BY pool ORDER BY n DESC LIMIT 9";
+    for (direction, first) in [("ASC", "2|10"), ("DESC", "2|11")] {
+        let sql = format!("SELECT * FROM ({counts}) ORDER BY n DESC, pool {direction} LIMIT 1");
+        let ranked = format!(
+            "SELECT n, pool FROM (SELECT count(*) AS n, pool, rank() OVER (ORDER BY count(*) DESC) AS r \
+             FROM calls GROUP BY pool) WHERE r < 9 ORDER BY n DESC, pool {direction} LIMIT 1"
+        );
+        expect(&[(&sql, first), (&ranked, first)]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_subtotal_keeps_its_aggregates_order_over_rows_sorted_by_the_keys() {
+    let window = "row_number() OVER (ORDER BY tx, block_number)";
+    let rows = format!("(SELECT *, {window} AS n FROM calls) WHERE n < 9 GROUP BY ROLLUP (tx)");
+    let second = "nth_value(block_number, 2 ORDER BY block_number)";
+    expect(&[
+        (&format!("SELECT tx, {second} FROM {rows}"), "0|8 1|null null|7"),
+        (
+            &format!("SELECT array_agg(block_number ORDER BY block_number) FROM {rows}"),
+            "[7, 7, 8, 9, 9] [7, 8, 9, 9] [7]",
+        ),
+    ])
+    .await;
+}

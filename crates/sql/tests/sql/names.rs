@@ -92,6 +92,25 @@ async fn a_sort_key_that_repeats_an_output_is_applied_once() {
 }
 
 #[tokio::test]
+async fn a_sort_key_after_a_union_or_brackets_is_not_applied_twice() {
+    let negated = "SELECT -gas AS gas FROM blocks";
+    for (body, key, first) in [
+        (format!("{negated} UNION ALL SELECT 0"), "-gas", "-300"),
+        (format!("{negated} UNION ALL SELECT 0"), "gas + 0", "-300"),
+        (format!("{negated} UNION ALL SELECT 0"), "gas * -1", "0"),
+        ("SELECT 0 AS gas UNION SELECT -gas FROM blocks".into(), "-gas", REFUSED),
+        (format!("({negated} LIMIT 3)"), "-gas", "-300"),
+        (format!("({negated} LIMIT 3)"), "gas DESC", "-100"),
+        (format!("({negated} LIMIT 3)"), "gas + 0", REFUSED),
+        (format!("(WITH a AS (SELECT 1) {negated})"), "gas + 0", REFUSED),
+        (format!("SELECT * FROM ({negated} LIMIT 3)"), "-gas", "-100"),
+        ("(SELECT gas FROM blocks LIMIT 3)".into(), "-gas", "300"),
+    ] {
+        expect(&[(&format!("{body} ORDER BY {key} LIMIT 1"), first)]).await;
+    }
+}
+
+#[tokio::test]
 async fn a_sort_key_means_the_output_once_the_input_is_aggregated() {
     expect(&[
         ("SELECT tx, sum(sender) AS sender FROM txs GROUP BY ALL ORDER BY -sender LIMIT 1", "0|5"),
