@@ -10,8 +10,7 @@
 frugal second try any aggregate does, since `max` of wide bytes had the same fault. Failing over to that only when memory
 is short would have rested on those objects' own reports of their size.
 
-**What is left:** Grouping sets, and keys that are random, maps or nested doubles, are not sorted first. No one order brings together the
-groups of several sets. `known_issue_grouping_sets_with_an_object_for_each_group_kill_the_slot` shows it.
+**What is left:** Keys that are random, maps or nested doubles are not sorted first.
 
 **Test:** `an_aggregate_with_an_object_for_each_group_spills`. It failed on the code before the fix.
 

@@ -132,3 +132,22 @@ fn sorts_by_keys_of_each_kind() {
 fn a_sort_that_outgrows_its_memory_keeps_the_rows_that_it_held() {
     assert_as_datafusion(300_000, 192 << 20, sorts(&["text, data"]));
 }
+
+#[test]
+fn grouping_sets_of_aggregates_that_keep_objects() {
+    let sets = [
+        "ROLLUP (n, text)",
+        "CUBE (odd, id % 3)",
+        "GROUPING SETS ((n), (n), (), (id % 7, n))",
+        "ROLLUP (n * 0.0 * (id % 3 - 1), id % 2)",
+    ];
+    let select = |(sets, kept)| {
+        format!(
+            "SELECT 1000 AS block_number, count(*) AS a, median(id) AS b, \
+             string_agg(DISTINCT text, ',' ORDER BY text) FILTER (WHERE id % 5 = 0) AS c, \
+             last_value(id ORDER BY quarters, id) AS d \
+             FROM {INPUT} WHERE id >= {kept} GROUP BY {sets} ORDER BY a, b, c, d"
+        )
+    };
+    assert_as_datafusion(3000, 512 << 20, iproduct!(sets, [0, 3000]).map(select));
+}

@@ -94,10 +94,8 @@ fn an_aggregate_with_an_object_for_each_group_spills() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_grouping_sets_with_an_object_for_each_group_kill_the_slot() {
-    let cluster = with_rows(400_000, 64);
-    cluster.write("f.sql", format!("{OBJECTS} from t group by grouping sets ((n), (n, data))"));
-    let run = cluster.run("run f.sql --into sets --per-bundle");
-    assert!(!run.stderr.contains("of memory"), "known issue: {}", run.stderr);
+fn grouping_sets_with_an_object_for_each_group_spill() {
+    let rows = 400_000;
+    let sql = format!("{OBJECTS} from t group by grouping sets ((n), (n, data))");
+    assert_total(&with_rows(rows, 64), &sql, 2 * rows * 64);
 }

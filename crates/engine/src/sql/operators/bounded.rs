@@ -168,7 +168,7 @@ impl Node {
     }
 
     /// A node whose output has the schema and order of `like`'s.
-    fn over(
+    pub fn over(
         inputs: Vec<Arc<dyn ExecutionPlan>>,
         operator: impl ManyInputs + 'static,
         like: &Arc<dyn ExecutionPlan>,

@@ -8,6 +8,7 @@ mod joins;
 mod ordered;
 mod parts;
 mod pool;
+mod sets;
 mod sort;
 mod unnest;
 mod wide_rows;

@@ -25,6 +25,8 @@ use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use itertools::Itertools;
 use rebundle_sql::LISTING;
 
+use super::sets::{as_plain_groups, with_totals};
+
 /// Must follow the rules that put sorts in place, which would take this one's away.
 #[derive(Debug)]
 pub struct SortFirst {
@@ -38,7 +40,7 @@ impl SortFirst {
     fn rewrite(&self, last: &AggregateExec) -> Result<Option<Arc<dyn ExecutionPlan>>> {
         let Some(aggregate) = first_stage(last) else { return Ok(None) };
         let keys = aggregate.group_expr();
-        let is_plain = !(keys.is_empty() || keys.has_grouping_set())
+        let is_plain = !keys.is_empty()
             && last.limit_options().is_none()
             // The rest of the plan may count on it.
             && last.cache().output_ordering().is_none();
@@ -50,16 +52,22 @@ impl SortFirst {
         if !(is_plain && keys.input_exprs().iter().all(sorts_as_it_groups)) {
             return Ok(None);
         }
-        if let Some(rewritten) = self.with_one_order(aggregate)? {
+        let has_sets = keys.has_grouping_set();
+        if !has_sets && let Some(rewritten) = self.with_one_order(aggregate)? {
             return Ok(Some(rewritten));
         }
         let is_compact = aggregate.aggr_expr().iter().all(|it| it.groups_accumulator_supported());
-        if is_compact && !self.frugal {
+        if is_compact && (has_sets || !self.frugal) {
             return Ok(None);
         }
         // Its functions may count on their input's order.
         let order = aggregate.input().output_ordering().map_or(&[][..], |order| order);
-        over_sort(aggregate, order, aggregate.aggr_expr().to_vec())
+        let functions = aggregate.aggr_expr().to_vec();
+        if !has_sets {
+            return over_sort(aggregate, order, functions);
+        }
+        let plain = as_plain_groups(aggregate, unsorted_input(aggregate))?;
+        over_sort(&plain, order, functions)?.map(|it| with_totals(aggregate, it)).transpose()
     }
 
     /// Where all functions ask for the same order, the sort gives it to them.
@@ -104,14 +112,28 @@ fn is_plain_inside(ty: &DataType) -> bool {
 }
 
 /// The one that reads the rows. Over a `UNION ALL`, that runs for each arm, and `last` merges them.
+/// Grouping sets always have two stages.
 fn first_stage(last: &AggregateExec) -> Option<&AggregateExec> {
     match last.mode() {
         AggregateMode::Single => Some(last),
         AggregateMode::Final => {
-            let first = last.input().downcast_ref::<CoalescePartitionsExec>()?.input();
+            let merge = last.input().downcast_ref::<CoalescePartitionsExec>();
+            let first = merge.map_or(last.input(), CoalescePartitionsExec::input);
             first.downcast_ref().filter(|it: &&AggregateExec| *it.mode() == AggregateMode::Partial)
         }
         _ => None,
+    }
+}
+
+/// In one partition.
+fn unsorted_input(aggregate: &AggregateExec) -> Arc<dyn ExecutionPlan> {
+    let input = match aggregate.input().downcast_ref::<SortExec>() {
+        Some(sort) if sort.fetch().is_none() => sort.input(),
+        _ => aggregate.input(),
+    };
+    match input.output_partitioning().partition_count() {
+        1 => Arc::clone(input),
+        _ => Arc::new(CoalescePartitionsExec::new(Arc::clone(input))),
     }
 }
 
@@ -121,18 +143,10 @@ fn over_sort(
     order: &[PhysicalSortExpr],
     functions: Vec<Arc<AggregateFunctionExpr>>,
 ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
-    let input = match aggregate.input().downcast_ref::<SortExec>() {
-        Some(sort) if sort.fetch().is_none() => sort.input(),
-        _ => aggregate.input(),
-    };
-    let input = match input.output_partitioning().partition_count() {
-        1 => Arc::clone(input),
-        _ => Arc::new(CoalescePartitionsExec::new(Arc::clone(input))),
-    };
     let keys = aggregate.group_expr();
     let by_group = keys.input_exprs().into_iter().map(PhysicalSortExpr::new_default);
     let order = LexOrdering::new(by_group.chain(order.iter().cloned()));
-    let sorted = SortExec::new(order.expect("there are keys"), input);
+    let sorted = SortExec::new(order.expect("there are keys"), unsorted_input(aggregate));
     let rewritten = AggregateExec::try_new(
         AggregateMode::Single,
         keys.clone(),
