@@ -1,16 +1,17 @@
 //! The one place that knows which languages there are.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use rebundle_model::plan::{self, Language, RunPlan};
-use rebundle_model::slot_link::{Check, Checked, SlotSetup};
+use rebundle_model::slot_link::{Check, Checked, Hashes, SlotSetup};
 use rebundle_model::{Problem, TableName};
 use rebundle_sql::Select;
 
 use crate::budget::Budget;
 use crate::python::{self, PythonFunction};
-use crate::sql::{EvenPool, SqlFunction};
+use crate::sql::{EvenPool, Repeats, SqlFunction};
 use crate::task::Stores;
 use crate::{Function, check};
 
@@ -18,16 +19,19 @@ pub struct Languages {
     /// Shared by all SQL in the slot, since only one call runs at a time.
     operators: Arc<RuntimeEnv>,
     python: rebundle_python::Host,
+    scratch: PathBuf,
+    budget: Budget,
 }
 
 impl Languages {
     pub fn new(setup: &SlotSetup) -> anyhow::Result<Self> {
-        let pool = EvenPool::new(Budget::new(setup.memory).operators());
+        let (budget, scratch) = (Budget::new(setup.memory), setup.scratch.clone());
+        let pool = EvenPool::new(budget.operators());
         let operators = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(pool))
             .with_disk_manager_builder(rebundle_sql::spill_to(setup.scratch.clone()))
             .build_arc()?;
-        Ok(Self { operators, python: rebundle_python::Host::new(setup) })
+        Ok(Self { operators, python: rebundle_python::Host::new(setup), scratch, budget })
     }
 
     /// The tables that a function names itself.
@@ -53,6 +57,15 @@ impl Languages {
             }
             Language::Python => python::check(&self.python, check, stores).await,
         }
+    }
+
+    pub async fn check_hashes(&self, question: &Hashes, stores: &Stores) -> Result<(), Problem> {
+        let Hashes { function, sources, submitted_at, .. } = question;
+        let sql =
+            SqlFunction::plan(function, sources, *submitted_at, false, &self.operators).await?;
+        let (reads, session) = (sql.reads(), &sql.session);
+        let (scratch, memory) = (&self.scratch, self.budget.operators());
+        Repeats { question, reads, session, stores, scratch, memory }.refuse(&sql.needs).await
     }
 
     /// Uses a moment without work to get ready for the next function.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::connection::StoreAccess;
-use crate::plan::{Function, RunPlan, Splitting};
+use crate::plan::{Function, Language, RunPlan, Splitting};
 use crate::schema::Column;
 use crate::table::{SourceFile, TablePin};
 use crate::worker_link::{Progress, Report, Task};
@@ -46,6 +46,8 @@ pub enum ToSlot {
     Sources(Function),
     /// The answer is [`FromSlot::Checked`].
     Check(Box<Check>),
+    /// The answer is [`FromSlot::Hashes`].
+    Hashes(Box<Hashes>),
     Plan(Arc<RunPlan>),
     /// Tasks run in order. One that waits may have its first bytes fetched meanwhile.
     Run(Task),
@@ -64,6 +66,7 @@ pub enum ToSlot {
 pub enum FromSlot {
     Sources(Result<Vec<TableName>, Problem>),
     Checked(Result<Checked, Problem>),
+    Hashes(Result<(), Problem>),
     Report(Report),
     /// Sent when a task starts, and a few times a second while it runs.
     Progress {
@@ -96,6 +99,34 @@ pub struct Check {
     pub earlier_lock: Option<String>,
     /// The output rows to return.
     pub preview_rows: usize,
+}
+
+/// Refuses SQL in which a hash would tie rows of two bundles. It reads whole tables.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hashes {
+    pub function: Function,
+    pub sources: Vec<TablePin>,
+    pub submitted_at: UnixMillis,
+    /// All of each source.
+    pub files: Vec<Vec<SourceFile>>,
+}
+
+impl Check {
+    /// What is left to ask once this check has passed, if anything.
+    pub fn hashes(
+        &self,
+        checked: &Checked,
+        files: impl Iterator<Item = Vec<SourceFile>>,
+    ) -> Option<Box<Hashes>> {
+        (self.function.language == Language::Sql && checked.lock.is_some()).then(|| {
+            Box::new(Hashes {
+                function: self.function.clone(),
+                sources: self.sources.clone(),
+                submitted_at: self.submitted_at,
+                files: files.collect(),
+            })
+        })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

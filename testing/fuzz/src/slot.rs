@@ -12,7 +12,7 @@ use rebundle_engine::CHECKPOINT_INTERVAL;
 use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::plan::{Function, Language, RunPlan};
-use rebundle_model::slot_link::{Check, FromSlot, PythonSetup, SlotSetup, ToSlot};
+use rebundle_model::slot_link::{Check, Checked, FromSlot, PythonSetup, SlotSetup, ToSlot};
 use rebundle_model::table::SourceFile;
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
 use rebundle_model::{
@@ -77,6 +77,21 @@ impl Slot {
         Ok(Self { input, output: BufReader::new(output).lines(), bucket, serial: 0 })
     }
 
+    fn check(
+        &mut self,
+        check: &Check,
+        files: impl Iterator<Item = Vec<SourceFile>>,
+    ) -> Result<Result<Checked, Problem>> {
+        self.send(&ToSlot::Check(Box::new(check.clone())))?;
+        let FromSlot::Checked(checked) = self.next()? else { bail!("the slot gave no check") };
+        let Some(hashes) = checked.as_ref().ok().and_then(|it| check.hashes(it, files)) else {
+            return Ok(checked);
+        };
+        self.send(&ToSlot::Hashes(hashes))?;
+        let FromSlot::Hashes(verdict) = self.next()? else { bail!("the slot gave no verdict") };
+        Ok(verdict.and(checked))
+    }
+
     /// Checks `text` over those of `tables` that it names, and tells the slot of the run.
     pub fn submit(&mut self, text: &str, tables: &[TableFiles]) -> Result<Result<Run, Problem>> {
         let function =
@@ -103,17 +118,17 @@ impl Slot {
             preview_rows: 0,
             per_bundle: false,
         };
+        let files: Vec<_> =
+            used.iter().map(|table| table.content.source_files(&self.bucket)).collect();
         let mut checked = loop {
-            self.send(&ToSlot::Check(Box::new(check.clone())))?;
-            match self.next()? {
-                FromSlot::Checked(Ok(checked)) => break checked,
-                FromSlot::Checked(Err(Problem { hint: Some(hint), .. }))
+            match self.check(&check, files.iter().cloned())? {
+                Ok(checked) => break checked,
+                Err(Problem { hint: Some(hint), .. })
                     if !check.per_bundle && hint.contains("--per-bundle") =>
                 {
                     check.per_bundle = true;
                 }
-                FromSlot::Checked(Err(problem)) => return Ok(Err(problem)),
-                other => bail!("the slot said {other:?}"),
+                Err(problem) => return Ok(Err(problem)),
             }
         };
         (1..).zip(&mut checked.columns).for_each(|(id, column)| column.id = id);
@@ -131,7 +146,6 @@ impl Slot {
             task_timeout: Duration::from_secs(600),
         });
         self.send(&ToSlot::Plan(Arc::clone(&plan)))?;
-        let files = used.iter().map(|table| table.content.source_files(&self.bucket)).collect();
         Ok(Ok(Run { plan, per_bundle: check.per_bundle, files }))
     }
 

@@ -46,6 +46,7 @@ impl Board {
         Some(match message {
             ToSlot::Sources(function) => Request::Sources(function),
             ToSlot::Check(check) => Request::Check(check),
+            ToSlot::Hashes(question) => Request::Hashes(question),
             ToSlot::Plan(plan) => Request::Plan(plan),
             ToSlot::Forget(run) => Request::Forget(run),
             ToSlot::Run(task) => {

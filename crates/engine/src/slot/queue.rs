@@ -9,7 +9,7 @@ use anyhow::Context;
 use futures::FutureExt;
 use rebundle_columnar::Io;
 use rebundle_model::plan::{self, RunPlan};
-use rebundle_model::slot_link::{Check, FromSlot, SlotSetup};
+use rebundle_model::slot_link::{Check, FromSlot, Hashes, SlotSetup};
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{Problem, RunId};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
@@ -22,6 +22,7 @@ use crate::task::{LeasedTask, Loaded, Runner, ending};
 pub enum Request {
     Sources(plan::Function),
     Check(Box<Check>),
+    Hashes(Box<Hashes>),
     Plan(Arc<RunPlan>),
     Forget(RunId),
     Run(Arc<LeasedTask>),
@@ -53,6 +54,10 @@ pub async fn work(
                 Request::Check(check) => {
                     let checked = planning(languages.check(&check, runner.stores())).await;
                     outbox.send(&FromSlot::Checked(checked));
+                }
+                Request::Hashes(question) => {
+                    let checked = planning(languages.check_hashes(&question, runner.stores()));
+                    outbox.send(&FromSlot::Hashes(checked.await));
                 }
                 Request::Plan(plan) => runs.add(plan),
                 Request::Forget(run) => drop(runs.0.remove(&run)),

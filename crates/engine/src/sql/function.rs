@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use datafusion::execution::SessionState;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
@@ -15,6 +16,7 @@ use rebundle_model::{Problem, UnixMillis};
 use rebundle_sql::{OutputKinds, Select, Table, any_node, duplicate, problem};
 
 use super::class::classify;
+use super::cross_bundle::NeedsHash;
 use super::direct::Direct;
 use super::operators::Operators;
 use super::routed::Routed;
@@ -22,7 +24,7 @@ use super::table::SourceTable;
 use super::{Pushdown, cross_bundle};
 use crate::{Batches, Call, Function};
 
-/// The lock of a run that is right only while certain hashes are neither null nor zero.
+/// The lock of a run that is right only while certain hashes are not null, and lie in one bundle.
 const CHECKS_HASHES: &str = "checks hashes";
 const MAX_EXPLAIN_LINE_CHARS: usize = 2000;
 
@@ -32,6 +34,9 @@ pub struct SqlFunction {
     pub splitting: Splitting,
     /// The run's lock, or why its rows would differ from those of one query over whole tables.
     pub lock: Result<Option<String>, Problem>,
+    /// What that lock stands for.
+    pub needs: Vec<NeedsHash>,
+    pub session: SessionState,
     plan: LogicalPlan,
     reads: Vec<SchemaRef>,
     pushdown: Option<Pushdown>,
@@ -79,7 +84,8 @@ impl SqlFunction {
         let needs = if per_bundle { Ok(Vec::new()) } else { cross_bundle::prove(&plan) };
         let plan = cross_bundle::with_checks(plan, needs.as_deref().unwrap_or_default())
             .map_err(problem)?;
-        let lock = needs.map(|needs| (!needs.is_empty()).then(|| CHECKS_HASHES.to_owned()));
+        let lock = needs.as_ref().map(|it| (!it.is_empty()).then(|| CHECKS_HASHES.to_owned()));
+        let lock = lock.map_err(Problem::clone);
         let routed = match splitting {
             Splitting::Rows => Routed::compile(&plan, &session).map_err(problem)?,
             Splitting::Blocks | Splitting::Never => None,
@@ -96,6 +102,8 @@ impl SqlFunction {
             kinds,
             splitting,
             lock,
+            needs: needs.unwrap_or_default(),
+            session,
             reads: columns_read(&plan, &schemas),
             plan,
             pushdown,

@@ -18,6 +18,7 @@ mod pushdown;
 mod routed;
 mod table;
 
+pub use cross_bundle::Repeats;
 pub use function::SqlFunction;
 pub use operators::EvenPool;
 pub use pushdown::Pushdown;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch};
+use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};
 use rebundle_model::worker_link::Ending;
 
 use crate::data::{Shape, logs};
@@ -167,42 +167,69 @@ fn a_null_hash_that_is_a_groups_only_tie_fails_its_bundle() {
     }
 }
 
+/// Each row is a block, and the byte of which its hash is made.
+fn hashed(world: &World, name: &str, rows: &[(i64, Option<u8>)], as_text: bool) -> Table {
+    let bytes = rows.iter().map(|(_, byte)| byte.map(|byte| [byte; 32]));
+    let hashes: ArrayRef = match as_text {
+        true => Arc::new(StringArray::from_iter(bytes.map(|it| it.map(const_hex::encode_upper)))),
+        false => Arc::new(BinaryArray::from_iter(bytes)),
+    };
+    let blocks: ArrayRef = Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.0)));
+    let rows = RecordBatch::try_from_iter([("block_number", blocks), ("tx_hash", hashes)]).unwrap();
+    world.table(name, &[rows], 500)
+}
+
 #[test]
-fn a_zero_hash_that_is_a_rows_only_tie_fails_its_bundle() {
+fn a_hash_that_would_tie_rows_of_two_bundles_is_refused() {
     let world = World::new();
-    let hashes = BinaryArray::from_iter_values([[0; 32], [1; 32]]);
-    let blocks = Int64Array::from(vec![1000, 1001]);
-    let columns: [(_, ArrayRef); 2] =
-        [("block_number", Arc::new(blocks)), ("tx_hash", Arc::new(hashes))];
-    let txs = world.table("txs", &[RecordBatch::try_from_iter(columns).unwrap()], 500);
     let mut slot = world.slot();
     slot.per_bundle = false;
-    for sql in [
-        "SELECT min(block_number) AS block_number FROM txs GROUP BY tx_hash BLOCK",
-        "SELECT block_number, count(*) OVER (PARTITION BY hex(tx_hash) BLOCK) AS n FROM txs",
-        "SELECT a.block_number FROM txs a LEFT JOIN txs b USING (tx_hash BLOCK)",
-    ] {
-        let run = slot.submit(&sql.replace("BLOCK", ""), &[&txs]);
-        let Ending::Failed(failure) = slot.attempt(&run, run.all()).ending else { panic!("{sql}") };
-        assert!(failure.cause.starts_with("a zero hash"), "{sql}: {failure:?}");
-        let run = slot.submit(&sql.replace("BLOCK", ", block_number"), &[&txs]);
-        slot.complete(&run, run.all());
+    for byte in [0, 0xab] {
+        let txs = hashed(&world, "txs", &[(1000, Some(1)), (1999, Some(byte))], false);
+        let fees = hashed(&world, "fees", &[(1000, Some(1)), (2000, Some(byte))], true);
+        let twice = hashed(&world, "twice", &[(1999, Some(byte)), (2000, Some(byte))], false);
+        let (tables, hash) = ([&txs, &fees, &twice], const_hex::encode_prefixed([byte; 32]));
+        for sql in [
+            "SELECT min(block_number) AS block_number FROM twice t KEPT GROUP BY tx_hash BLOCK",
+            "SELECT block_number, count(*) OVER (PARTITION BY 'tx ' || hex(tx_hash) BLOCK) AS n FROM twice t KEPT",
+            "SELECT a.block_number FROM twice a JOIN (SELECT * FROM twice t KEPT) b USING (tx_hash BLOCK)",
+            "SELECT t.block_number FROM txs t LEFT JOIN fees f ON hex(t.tx_hash) = hex(f.tx_hash) SAME KEPT",
+        ] {
+            let with = |kept: &str, block, same| {
+                sql.replace("KEPT", kept).replace("BLOCK", block).replace("SAME", same)
+            };
+            let problem = slot.check(&with("", "", ""), &tables, None, 0).err().expect(sql);
+            let named = [&hash[..42], "is in blocks 1000:2000 and in 2000:3000"];
+            assert!(named.iter().all(|it| problem.message.contains(it)), "{sql}: {problem:?}");
+            for sound in [
+                with(&format!("WHERE t.tx_hash <> {hash}"), "", ""),
+                with("", ", block_number", "AND t.block_number = f.block_number"),
+            ] {
+                let run = slot.submit(&sound, &tables);
+                slot.complete(&run, run.all());
+            }
+        }
+        // Only one side has it, so those rows never meet. Which rows are drawn cannot be known.
+        let join = "SELECT t.block_number FROM twice t JOIN txs x USING (tx_hash) WHERE";
+        slot.submit(&format!("{join} x.block_number = 1000"), &tables);
+        let drawn = "SELECT min(block_number) AS block_number FROM twice WHERE random() < 1e-9 GROUP BY tx_hash";
+        assert!(slot.check(drawn, &tables, None, 0).is_err());
+        slot.submit("SELECT min(block_number) AS block_number FROM txs GROUP BY tx_hash", &tables);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_hash_in_two_bundles_is_a_group_in_each() {
+fn a_list_of_hashes_is_refused_only_if_some_bundle_gives_it_a_null() {
     let world = World::new();
-    let columns: [(_, ArrayRef); 2] = [
-        ("block_number", Arc::new(Int64Array::from(vec![1999, 2000]))),
-        ("tx_hash", Arc::new(BinaryArray::from_iter_values([[7; 32]; 2]))),
-    ];
-    let txs = world.table("txs", &[RecordBatch::try_from_iter(columns).unwrap()], 500);
+    let txs = hashed(&world, "txs", &[(1000, Some(1)), (1001, Some(2))], false);
+    let logs = hashed(&world, "logs", &[(1000, Some(1)), (5000, None)], false);
     let mut slot = world.slot();
     slot.per_bundle = false;
-    let sql = "SELECT block_number, count(*) OVER (PARTITION BY tx_hash) AS n FROM txs";
-    let run = slot.submit(sql, &[&txs]);
-    let rows = world.rows(&slot.attempt(&run, run.all()).results);
-    assert_ne!(rows, ["1999|1"], "known issue: one query counts two rows");
+    let sql = "SELECT block_number, tx_hash IN (SELECT tx_hash FROM logs KEPT) AS known FROM txs";
+    let problem = slot.check(&sql.replace("KEPT", ""), &[&txs, &logs], None, 0).err().unwrap();
+    assert!(problem.message.contains("a null hash"), "{problem:?}");
+    let run = slot.submit(&sql.replace("KEPT", "WHERE block_number < 5000"), &[&txs, &logs]);
+    let mut rows = world.rows(&slot.attempt(&run, run.all()).results);
+    rows.sort();
+    assert_eq!(rows, ["1000|true", "1001|false"]);
 }

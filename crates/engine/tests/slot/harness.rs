@@ -241,7 +241,7 @@ impl Slot {
         target: Option<Vec<Column>>,
         preview_rows: usize,
     ) -> Result<Checked, Problem> {
-        self.send(ToSlot::Check(Box::new(Check {
+        let check = Check {
             function,
             sources: used.iter().map(|table| table.pin.clone()).collect(),
             target,
@@ -251,11 +251,16 @@ impl Slot {
             samples: vec![(BUNDLE, used.iter().map(|table| table.files.clone()).collect())],
             earlier_lock: None,
             preview_rows,
-        })));
-        match self.next() {
-            FromSlot::Checked(answer) => answer,
-            other => panic!("{other:?}"),
+        };
+        self.send(ToSlot::Check(Box::new(check.clone())));
+        let FromSlot::Checked(checked) = self.next() else { panic!("the slot gave no check") };
+        let checked = checked?;
+        if let Some(hashes) = check.hashes(&checked, used.iter().map(|it| it.files.clone())) {
+            self.send(ToSlot::Hashes(hashes));
+            let FromSlot::Hashes(verdict) = self.next() else { panic!("the slot gave no verdict") };
+            verdict?;
         }
+        Ok(checked)
     }
 
     /// Checks `text` and makes a run of it.

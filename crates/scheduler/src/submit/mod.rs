@@ -250,7 +250,7 @@ impl Submitter {
             preview_rows,
         };
         tracing::info!(table = %request.into, "trying a function");
-        let checked = self.checker.check(user, check).await?;
+        let checked = self.checker.check(user, check, &listings).await?;
         Ok(Examined { described, listings, chosen, block_column, checked })
     }
 

@@ -167,7 +167,7 @@ impl WorkerState {
             }
             FromSlot::Report(Report::Output { job, text }) => self.printed(slot, job, text),
             // Answers to questions that only a scheduler asks.
-            FromSlot::Sources(_) | FromSlot::Checked(_) => {}
+            FromSlot::Sources(_) | FromSlot::Checked(_) | FromSlot::Hashes(_) => {}
         }
     }
 

@@ -84,7 +84,7 @@ impl Slot {
                     self.end(AttemptId { task: id, job }, None);
                 }
             }
-            ToSlot::Sources(_) | ToSlot::Check(_) | ToSlot::Drain => {
+            ToSlot::Sources(_) | ToSlot::Check(_) | ToSlot::Hashes(_) | ToSlot::Drain => {
                 unreachable!("a worker that never drains does not send {message:?}")
             }
         }

@@ -119,7 +119,9 @@ impl Slot {
                 self.release(|_| true);
                 self.exit = Some(Exit::Drained);
             }
-            ToSlot::Sources(_) | ToSlot::Check(_) => unreachable!("a worker checks no submit"),
+            ToSlot::Sources(_) | ToSlot::Check(_) | ToSlot::Hashes(_) => {
+                unreachable!("a worker checks no submit")
+            }
         }
         Ok(())
     }

@@ -2,10 +2,13 @@
 //!
 //! It does if every join, group and window brings together only rows that have a bundle
 //! [key](keys) in common. That is weaker than what [`class`](super::class) asks for: a hash will do,
-//! though input cannot be cut by one.
+//! though input cannot be cut by one. Only its name says that a column is a hash, so [`repeats`]
+//! checks that against the tables.
 
 mod keys;
 mod null_hashes;
+mod repeats;
+mod sightings;
 mod words;
 
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -18,14 +21,15 @@ use rebundle_model::Problem;
 
 use self::keys::{BLOCK, Key, Keys, Kind, joined};
 pub use self::null_hashes::{NeedsHash, REQUIRE_HASH, with_checks};
-use self::null_hashes::{check_not_in, is_only_tested};
+use self::null_hashes::{is_only_tested, list_may_have_null};
+pub use self::repeats::Repeats;
 use self::words::{limit, refusal, untied};
 use super::table::SourceTable;
 
 /// Each gives the value of one of its rows.
 const PICKING: [&str; 5] = ["any_value", "first_value", "last_value", "max", "min"];
 
-/// Takes an optimised plan. Gives the places where the proof holds only for hashes that are neither null nor zero.
+/// Takes an optimised plan. Gives the places where the proof holds only for hashes that lie in one bundle.
 pub fn prove(plan: &LogicalPlan) -> Result<Vec<NeedsHash>, Problem> {
     let mut proof = Proof { whole: plan, needs: Vec::new(), work_tables: Vec::new() };
     proof.rows(plan)?;
@@ -183,20 +187,26 @@ impl Proof<'_> {
         };
         let blocks = keys.iter().copied().filter(|(_, key)| key.kind != Kind::Hash).collect_vec();
         if covers(&keys) && !covers(&blocks) {
-            self.need_hash(node, 0, keys.iter().map(|(expr, _)| *expr), true);
+            self.need_hash(node, [keys.iter().map(|(expr, _)| *expr).collect()], true, false);
         }
         covers(&keys)
     }
 
-    fn need_hash<'a>(
+    fn need_hash<const INPUTS: usize>(
         &mut self,
         node: &LogicalPlan,
-        input: usize,
-        hashes: impl Iterator<Item = &'a Expr>,
+        hashes: [Vec<&Expr>; INPUTS],
         nulls_count: bool,
+        list_may_have_null: bool,
     ) {
-        let hashes = hashes.map(|hash| hash.clone().unalias()).collect();
-        self.needs.push(NeedsHash { node: node.clone(), input, hashes, nulls_count });
+        let bare = |hashes: Vec<&Expr>| hashes.into_iter().cloned().map(Expr::unalias).collect();
+        self.needs.push(NeedsHash {
+            node: node.clone(),
+            hashes: hashes.map(bare).into(),
+            nulls_count,
+            list_may_have_null,
+            is_in_recursion: !self.work_tables.is_empty(),
+        });
     }
 
     /// With `nulls_count`, a null key is not simply a row without a match.
@@ -238,11 +248,10 @@ impl Proof<'_> {
                     ));
                 }
                 if ties.iter().all(|pair| tie(pair) == Some(Kind::Hash)) {
-                    if let (LogicalPlan::Join(join), true) = (plan, nulls_count) {
-                        check_not_in(join, &ties)?;
-                    }
-                    self.need_hash(plan, 0, ties.iter().map(|(l, _)| l), nulls_count);
-                    self.need_hash(plan, 1, ties.iter().map(|(_, r)| r), nulls_count);
+                    let is_doubted = nulls_count
+                        && matches!(plan, LogicalPlan::Join(join) if list_may_have_null(join, &ties));
+                    let (ours, theirs) = ties.iter().map(|(l, r)| (l, r)).unzip();
+                    self.need_hash(plan, [ours, theirs], nulls_count, is_doubted);
                 }
                 (left, right)
             }

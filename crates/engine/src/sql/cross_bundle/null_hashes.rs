@@ -1,12 +1,11 @@
-//! Fails a bundle in which a null or zero hash is all that ties a row to others.
+//! Fails a bundle in which a null hash is all that ties a row to others.
 //!
 //! The rows without a transaction, such as block rewards, are one group in one query over the whole
-//! table. A run would give a group for each bundle. Some extractors give such rows a hash of zeros.
+//! table. A run would give a group for each bundle.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray};
-use arrow::compute::cast;
+use arrow::array::Array;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, exec_err};
@@ -17,38 +16,30 @@ use datafusion::logical_expr::{
     Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use rebundle_abi::CANONICAL_HEX;
-use rebundle_model::Problem;
 use rebundle_sql::any_node;
-
-use super::words::refusal;
 
 /// The function that checks. It is true or fails, though it calls itself volatile.
 pub const REQUIRE_HASH: &str = "require_hash";
 const RESPELLING: [&str; 4] = [CANONICAL_HEX, "hex", "lower", "upper"];
 
-/// Each row of one input of `node` must have one of `hashes`.
+/// A place where only hashes keep a node's rows within one bundle.
 pub struct NeedsHash {
     pub node: LogicalPlan,
-    pub input: usize,
-    pub hashes: Vec<Expr>,
+    /// For each input. Each of its rows must have one of them.
+    pub hashes: Vec<Vec<Expr>>,
     /// Otherwise a null matches nothing, and so will do.
     pub nulls_count: bool,
+    pub list_may_have_null: bool,
+    pub is_in_recursion: bool,
 }
 
 /// One null in the list of a `NOT IN` changes the answer in every bundle, so no bundle can check that
 /// alone. Takes a join that only hashes tie, and in which a null counts.
-pub fn check_not_in(join: &Join, ties: &[&(Expr, Expr)]) -> Result<(), Problem> {
+pub fn list_may_have_null(join: &Join, ties: &[&(Expr, Expr)]) -> bool {
     // Later keys tie a correlated subquery to its row, and a null among those matches nothing.
     let values = &join.on[..join.null_aware_value_keys.clamp(1, join.on.len())];
     let is_safe = |tie: &&(Expr, Expr)| !values.contains(tie) || is_never_null(&tie.1, &join.right);
-    if !join.null_aware || ties.iter().any(is_safe) {
-        return Ok(());
-    }
-    Err(refusal(
-        "the list of a NOT IN, or of an IN that is a value, may hold a null hash",
-        "that null would count only in its own bundle",
-        "add `WHERE <hash> IS NOT NULL` to the subquery, or write EXISTS or NOT EXISTS",
-    ))
+    join.null_aware && !ties.iter().any(is_safe)
 }
 
 /// Whether a filter in `plan`, or a type, rules out that `value` of its rows is null.
@@ -167,16 +158,15 @@ pub fn with_checks(plan: LogicalPlan, needs: &[NeedsHash]) -> Result<LogicalPlan
         return Ok(plan);
     }
     plan.transform_down(|node| {
-        let needs: Vec<_> = needs.iter().filter(|need| need.node == node).collect();
+        let needs: Vec<_> = needs.iter().filter(|it| it.nulls_count && it.node == node).collect();
         let mut at = 0..;
         node.map_children(|input| {
-            let at = at.next();
-            let mut needs = needs.iter().filter(|need| Some(need.input) == at);
-            needs.try_fold(Transformed::no(input), |input, need| {
+            let at = at.next().expect("the range has no end");
+            needs.iter().try_fold(Transformed::no(input), |input, need| {
                 // Being volatile keeps it above the filters and joins that drop such rows.
                 let signature = Signature::variadic_any(Volatility::Volatile);
-                let require = RequireHash { nulls_count: need.nulls_count, signature };
-                let check = ScalarUDF::from(require).call(need.hashes.clone());
+                let check =
+                    ScalarUDF::from(RequireHash { signature }).call(need.hashes[at].clone());
                 Ok(Transformed::yes(LogicalPlan::Filter(Filter::try_new(
                     check,
                     Arc::new(input.data),
@@ -189,7 +179,6 @@ pub fn with_checks(plan: LogicalPlan, needs: &[NeedsHash]) -> Result<LogicalPlan
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct RequireHash {
-    nulls_count: bool,
     signature: Signature,
 }
 
@@ -207,31 +196,12 @@ impl ScalarUDFImpl for RequireHash {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let (mut is_tied, mut has_null) = (vec![false; call.number_rows], false);
-        for hashes in &call.args {
-            let hashes = hashes.to_array(call.number_rows)?;
-            let is_text = hashes.data_type().is_string();
-            let is_zero = |hash: &[u8]| match is_text {
-                true => hash.iter().all(|it| b"0x".contains(it)),
-                false => hash.iter().all(|byte| *byte == 0),
-            };
-            let is_bytes = is_text || hashes.data_type().is_binary();
-            let bytes = is_bytes.then(|| cast(&hashes, &DataType::BinaryView)).transpose()?;
-            for (row, is_tied) in is_tied.iter_mut().enumerate() {
-                *is_tied |= match hashes.is_valid(row) {
-                    true => {
-                        bytes.as_ref().is_none_or(|it| !is_zero(it.as_binary_view().value(row)))
-                    }
-                    false => !self.nulls_count,
-                };
-            }
-            has_null |= self.nulls_count && hashes.null_count() > 0;
-        }
-        if is_tied.contains(&false) {
-            let which = if has_null { "null" } else { "zero" };
+        let hashes = ColumnarValue::values_to_arrays(&call.args)?;
+        let is_untied = |row| hashes.iter().all(|hashes| hashes.is_null(row));
+        if call.number_rows > 0 && (0..hashes[0].len()).any(is_untied) {
             return exec_err!(
-                "a {which} hash is all that ties a row to others, and other bundles may have such rows too\n\
-                 hint: add the block column to the keys, or leave out the rows whose hash is {which}; \
+                "a null hash is all that ties a row to others, and other bundles may have such rows too\n\
+                 hint: add the block column to the keys, or leave out the rows whose hash is null; \
                  pass `--per-bundle` if each bundle by itself is meant"
             );
         }

@@ -3,7 +3,7 @@
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
-use rebundle_model::Problem;
+use rebundle_model::{BundleId, Problem};
 
 use crate::check::shorten;
 
@@ -15,6 +15,27 @@ pub fn limit() -> Problem {
         "it would count again in each bundle",
         "`--dry-run` shows a few rows, and `QUALIFY row_number() OVER (PARTITION BY block_number \
          ORDER BY ...) <= n` keeps the first of each block",
+    )
+}
+
+pub fn null_in_list() -> Problem {
+    refusal(
+        "the list of a NOT IN, or of an IN that is a value, may hold a null hash",
+        "that null would count only in its own bundle",
+        "add `WHERE <hash> IS NOT NULL` to the subquery, or write EXISTS or NOT EXISTS",
+    )
+}
+
+pub fn repeated(hash: Option<String>, bundles: [BundleId; 2]) -> Problem {
+    let hash = hash.map_or("a hash".into(), |hash| format!("the hash {hash}"));
+    let [first, second] = bundles.map(BundleId::blocks);
+    refusal(
+        &format!(
+            "{hash} is in blocks {first} and in {second}, and only a hash ties the rows of a join, \
+             a group or a window"
+        ),
+        "those rows would not meet",
+        "add the block column to the keys, or leave that hash out with WHERE",
     )
 }
 
