@@ -203,7 +203,7 @@ checking rows and nothing ran, which is why two tables were then rewritten witho
 | Fault | Found by | Fix | Kept as |
 |---|---|---|---|
 | A deposed scheduler panicked on its way out: its thread polled a timer while the runtime shut down. No data was at risk | Seed 2, three times in two minutes | d5e9732 | Any panic in a log fails the test |
-| A submit exited 3, "nothing was started", and its run was accepted afterwards: the first try arrived after the second was refused. This broke P5 | Reading the client's retries, then a proxy that strands a request | 9a2763d | `a_submit_is_not_called_refused_while_an_earlier_try_may_yet_be_accepted` |
+| A submit exited 3, "nothing was started", and its run was accepted afterwards: the first try arrived after the second was refused. This broke P5 | Reading the client's retries, then a proxy that strands a request | 9a2763d | `a_refused_submit_never_runs_though_an_earlier_try_arrives_later` |
 | A late copy of a repeated import undid a newer import. The next run read the old files, and was reported done | The same | fcefd6b | `a_late_copy_of_an_import_does_not_undo_a_newer_one` |
 | After `token revoke-old`, `up` could not start again: `up.json` had the old token | By hand | `token new` updates it | `up_brings_a_cluster_back_after_its_tokens_were_replaced` |
 | With SlateDB's manifest cut short, a node tried to take over for ever and did not halt | By hand | That error counts as damage | `a_manifest_that_is_cut_short_halts_a_standby` |

@@ -11,6 +11,3 @@ Found by an independent test of the clients.
 **Test.** `a_refused_probe_does_not_settle_a_try_that_had_no_answer` in `crates/client/tests/failover.rs`.
 
 **Cost.** None.
-
-**Tried and taken back.** Reporting every refusal after such a try as unknown also mends the exits after a restart. But
-the 300 submits of `admission.rs` then get no verdict from a full successor. That needs refusals to be recorded.

@@ -9,7 +9,7 @@ Found by an independent test of the clients.
 **Fix.** Each read has what is left of the limit, or at least 3 s, beyond the wait that it asks for. The client also
 gives up on a silent node.
 
-**Test.** `a_request_gives_up_on_the_only_node_when_it_freezes` in `crates/client/tests/failover.rs` holds the second
-part only.
+**Test.** `following_gives_up_on_a_frozen_scheduler_before_its_request_times_out`, and
+`a_request_gives_up_on_the_only_node_when_it_freezes` in `crates/client/tests/failover.rs`.
 
 **Cost.** None.

@@ -8,6 +8,7 @@ Found by an independent test of the clients.
 
 **Fix.** The status is read again afterwards, and all is read anew if its revision has changed.
 
-**Test.** None in the project yet: nothing there can hold a read between the two.
+**Test.** `a_status_counts_the_bundles_that_it_lists_while_its_run_is_resumed`. Nothing can hold a read between the two, so
+it races many.
 
 **Cost.** One more read of an ended run's status.

@@ -51,6 +51,7 @@ pub use messages::{Action, Answer, CheckId, Command, Edit, Event, Note, Peer};
 #[cfg(feature = "sabotage")]
 pub use probes::Sabotage;
 pub use probes::{Rare, Sabotaged};
+pub use reservations::newest as newest_seq;
 pub use staged::{Lookup, Sighting};
 pub use store::Records;
 

@@ -292,11 +292,11 @@ impl Catalog {
                         Answer::Done
                     })
                 }
-                Command::Reserve { run, user, on_arrival } => {
-                    reservations::reserve(txn, &run, user, on_arrival).map(Answer::Reserved)
+                Command::Reserve { run, user, on_arrival, key } => {
+                    reservations::reserve(txn, &run, user, on_arrival, key).map(Answer::Reserved)
                 }
-                Command::Withdraw { run, owner } => {
-                    reservations::withdraw(txn, &run, owner.as_ref()).map(Answer::Withdrawal)
+                Command::Withdraw { run, owner, up_to } => {
+                    reservations::withdraw(txn, &run, owner.as_ref(), up_to).map(Answer::Withdrawal)
                 }
                 Command::Expire(table) => expire::expire(txn, table, config.retention),
                 Command::WithdrawOffers(offers) => {

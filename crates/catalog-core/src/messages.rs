@@ -40,9 +40,9 @@ pub enum Command {
     /// Asks where to upload local files to, for an import.
     OfferUploads(TableName, Vec<Digest>, Option<u64>),
     /// Takes a sequence number for a submit that is about to be sent, or has just arrived.
-    Reserve { run: RunId, user: UserName, on_arrival: bool },
+    Reserve { run: RunId, user: UserName, on_arrival: bool, key: Option<String> },
     /// Voids this owner's reservations under the ID, or with none everybody's.
-    Withdraw { run: RunId, owner: Option<UserName> },
+    Withdraw { run: RunId, owner: Option<UserName>, up_to: Option<RunSeq> },
     /// Refused if its subject has changed since this [`crate::read::revision`].
     Edit(Edit, u64),
     /// Gives up some of what the table need no longer retain. Files may be deleted only afterwards.

@@ -19,7 +19,7 @@ use crate::probes::Sabotage;
 use crate::records::Table;
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Rare, Result, Sabotaged, keys, overwrites, runs};
+use crate::{Rare, Records, Result, Sabotaged, keys, overwrites, runs};
 
 /// One user's, for one run ID. One more takes the place of the oldest.
 const MAX_RESERVATIONS: usize = 64;
@@ -32,6 +32,9 @@ pub struct Reservation {
     user: UserName,
     on_arrival: bool,
     withdrawn: bool,
+    /// Of the request that made it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    key: Option<String>,
 }
 
 /// Where to find a reservation when it lapses, if it is still there.
@@ -55,10 +58,22 @@ pub struct Place {
     on_arrival: bool,
 }
 
-/// A run that is open already keeps its number.
-pub fn reserve(txn: &mut Txn, run: &RunId, user: UserName, on_arrival: bool) -> Result<RunSeq> {
+/// A run that is open already keeps its number. A copy of a request gets the first one's, which may
+/// have been withdrawn since.
+pub fn reserve(
+    txn: &mut Txn,
+    run: &RunId,
+    user: UserName,
+    on_arrival: bool,
+    key: Option<String>,
+) -> Result<RunSeq> {
     if let Some(run) = txn.find(&keys::run(run))? {
         return Ok(run.opened.seq);
+    }
+    let earlier = txn.find(&keys::reservations(run))?.unwrap_or_default();
+    if let Some(first) = earlier.iter().find(|it| key.is_some() && it.key == key && it.user == user)
+    {
+        return Ok(first.seq);
     }
     let seq = next_seq(txn)?;
     lapse_oldest(txn, &user, &Reserved { run: run.clone(), seq })?;
@@ -67,7 +82,7 @@ pub fn reserve(txn: &mut Txn, run: &RunId, user: UserName, on_arrival: bool) -> 
     if let Some(oldest) = own.rev().nth(MAX_RESERVATIONS - 1).map(|it| it.seq) {
         reserved.retain(|it| it.seq != oldest);
     }
-    reserved.push(Reservation { seq, user, on_arrival, withdrawn: false });
+    reserved.push(Reservation { seq, user, on_arrival, withdrawn: false, key });
     txn.put(keys::reservations(run), &reserved);
     Ok(seq)
 }
@@ -91,8 +106,20 @@ fn lapse_oldest(txn: &mut Txn, user: &UserName, new: &Reserved) -> Result<()> {
     Ok(())
 }
 
+/// The highest number that has been given out under this ID.
+pub fn newest(records: &dyn Records, run: &RunId) -> Result<RunSeq> {
+    let reserved = records.find(&keys::reservations(run))?.and_then(|it| Some(it.last()?.seq));
+    let opened = records.find(&keys::run(run))?.map(|run| run.opened.seq);
+    opened.or(reserved).ok_or_else(|| Problem::unknown_run(run))
+}
+
 /// Voids `owner`'s reservations under this ID, or everybody's. A later one may use the ID.
-pub fn withdraw(txn: &mut Txn, run: &RunId, owner: Option<&UserName>) -> Result<Withdrawal> {
+pub fn withdraw(
+    txn: &mut Txn,
+    run: &RunId,
+    owner: Option<&UserName>,
+    up_to: Option<RunSeq>,
+) -> Result<Withdrawal> {
     if txn.find(&keys::run(run))?.is_some() {
         return Ok(Withdrawal { withdrawn: false });
     }
@@ -104,7 +131,8 @@ pub fn withdraw(txn: &mut Txn, run: &RunId, owner: Option<&UserName>) -> Result<
         return Err(Problem::new(ProblemKind::Forbidden, message)
             .hint("only its owner or the operator can cancel it"));
     }
-    reserved.iter_mut().filter(|it| is_own(it)).for_each(|it| it.withdrawn = true);
+    let is_meant = |it: &Reservation| is_own(it) && up_to.is_none_or(|last| it.seq <= last);
+    reserved.iter_mut().filter(|it| is_meant(it)).for_each(|it| it.withdrawn = true);
     txn.put(key, &reserved);
     Ok(Withdrawal { withdrawn: true })
 }

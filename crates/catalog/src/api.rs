@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
+use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post, put};
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, coverage, read};
@@ -16,6 +17,7 @@ use rebundle_model::api::tables::{
 };
 use rebundle_model::schema::Columns;
 use rebundle_model::{Coverage, JobId, Problem, RunId, TableId, TableName};
+use rebundle_node::http::receipts::{Receipts, answer_once};
 use rebundle_node::http::{EncodedResult, Json, Path, Query, Revision, body_limit};
 use rebundle_node::{ApiResult, Caller};
 use uuid::Uuid;
@@ -50,6 +52,7 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     crate::undo::remains,
     uploads,
     reservations::reserve,
+    reservations::newest_reservation,
     reservations::withdraw,
     faults,
     set_faults,
@@ -77,7 +80,9 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/uploads", post(uploads))
         .route(
             "/api/v1/reservations/{run}",
-            post(reservations::reserve).delete(reservations::withdraw),
+            post(reservations::reserve)
+                .get(reservations::newest_reservation)
+                .delete(reservations::withdraw),
         )
         .route("/api/v1/jobs/{job}", get(job))
         .route("/api/v1/replaced/{run}", get(replaced))
@@ -85,6 +90,8 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/revisions/tables", get(tables_revision))
         .route("/api/v1/revisions/faults", get(faults_revision))
         .route("/api/v1/gc", post(gc).with_state(collector))
+        .merge(rebundle_node::users::routes(&shared.node).with_state(()))
+        .route_layer(from_fn_with_state(Receipts::new(shared.state.clone()), answer_once))
         .with_state(shared)
 }
 

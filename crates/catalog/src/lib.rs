@@ -103,8 +103,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     node.activate(
         (api::routes(shared.clone(), collector.clone()))
             .merge(link::routes(shared))
-            .merge(rebundle_iceberg::routes(warehouse.clone(), &node))
-            .merge(rebundle_node::users::routes(&node)),
+            .merge(rebundle_iceberg::routes(warehouse.clone(), &node)),
     );
 
     let mut tasks = tokio::task::JoinSet::new();

@@ -1,13 +1,15 @@
 //! The part of the users' API that `rebundle_model::api::reservations` lists.
 
 use axum::extract::State;
-use rebundle_catalog_core::{Answer, Command};
-use rebundle_model::api::reservations::{ReserveQuery, Withdrawal};
+use axum::http::HeaderMap;
+use rebundle_catalog_core::{Answer, Command, newest_seq};
+use rebundle_model::api::reservations::{ReserveQuery, WithdrawQuery, Withdrawal};
 use rebundle_model::{Problem, RunId, RunSeq};
-use rebundle_node::http::{Json, Path, Query};
+use rebundle_node::http::{Json, Path, Query, receipts};
 use rebundle_node::{ApiResult, Caller};
 
 use crate::Shared;
+use crate::api::answer;
 
 /// Reserve a run's place in the order, before its submit is sent
 ///
@@ -19,33 +21,46 @@ use crate::Shared;
 pub async fn reserve(
     State(shared): State<Shared>,
     caller: Caller,
+    headers: HeaderMap,
     Path(run): Path<RunId>,
     Query(ReserveQuery { on_arrival }): Query<ReserveQuery>,
 ) -> ApiResult<RunSeq> {
     caller.require_user()?;
-    match shared
-        .command_of(&caller, Command::Reserve { run, user: caller.name(), on_arrival })
-        .await?
-    {
+    let (user, key) = (caller.name(), receipts::key(&headers));
+    match shared.command_of(&caller, Command::Reserve { run, user, on_arrival, key }).await? {
         Answer::Reserved(seq) => Ok(Json(seq)),
         other => unreachable!("a reservation was answered with {other:?}"),
     }
+}
+
+/// Read the highest number that has been reserved under an ID
+#[utoipa::path(get, path = "/api/v1/reservations/{run}", tag = "runs",
+    params(("run" = RunId, Path)),
+    responses((status = OK, body = RunSeq, content_type = "application/json"),
+        (status = "default", body = Problem)))]
+pub async fn newest_reservation(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(run): Path<RunId>,
+) -> ApiResult<RunSeq> {
+    answer(&shared, &caller, move |records| newest_seq(records, &run)).await
 }
 
 /// Withdraw the submits under an ID that has not been accepted
 ///
 /// Cancelling the run does this too.
 #[utoipa::path(delete, path = "/api/v1/reservations/{run}", tag = "runs",
-    params(("run" = RunId, Path)),
+    params(("run" = RunId, Path), WithdrawQuery),
     responses((status = OK, body = Withdrawal), (status = "default", body = Problem)))]
 pub async fn withdraw(
     State(shared): State<Shared>,
     caller: Caller,
     Path(run): Path<RunId>,
+    Query(WithdrawQuery { seq, own }): Query<WithdrawQuery>,
 ) -> ApiResult<Withdrawal> {
     caller.require_user()?;
-    let owner = (caller != Caller::Operator).then(|| caller.name());
-    match shared.command_of(&caller, Command::Withdraw { run, owner }).await? {
+    let owner = (own || caller != Caller::Operator).then(|| caller.name());
+    match shared.command_of(&caller, Command::Withdraw { run, owner, up_to: seq }).await? {
         Answer::Withdrawal(withdrawal) => Ok(Json(withdrawal)),
         other => unreachable!("a withdrawal was answered with {other:?}"),
     }

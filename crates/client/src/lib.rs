@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rebundle_model::api::nodes::{CatalogPressure, Faults, NodeStatus, Role};
+use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::runs::{
     BundleDetail, Cancelled, DryRun, FunctionRun, ListQuery, RunLogs, RunStatus, StatusQuery,
@@ -104,12 +105,37 @@ impl Client {
     ///
     /// Its place in the order is reserved first, so however late it arrives, it overwrites no run
     /// that is submitted after this has returned or been dropped.
+    ///
+    /// A refusal holds for the user's earlier submits under this ID too, which may be on their way.
     pub async fn submit(&self, run: &RunId, submit: &Submit) -> Result<RunStatus> {
         let reserve = Request::new(Method::POST, format!("reservations/{run}"), Effect::Reads);
         let RunSeq(seq) = self.catalog(reserve).await?;
-        let request =
-            Request::new(Method::PUT, format!("runs/{run}?seq={seq}"), Effect::Idempotent);
-        self.scheduler(request.json(submit).taking(SLOW)).await
+        let send = || {
+            let path = format!("runs/{run}?seq={seq}");
+            self.scheduler(
+                Request::new(Method::PUT, path, Effect::Idempotent).json(submit).taking(SLOW),
+            )
+        };
+        let refusal = match send().await {
+            Err(Error::Refused(refusal)) => refusal,
+            outcome => return outcome,
+        };
+        let path = format!("reservations/{run}?seq={seq}&own=true");
+        match self.catalog(Request::new(Method::DELETE, path, Effect::Idempotent)).await {
+            Ok(Withdrawal { withdrawn: true }) => Err(refusal.into()),
+            // The ID has its run by now, which may be this one. Only a comparison can tell.
+            Ok(Withdrawal { withdrawn: false }) => match send().await {
+                Err(Error::Refused(busy)) if busy.kind == ProblemKind::Overloaded => {
+                    let cause = format!("run `{run}` exists, and may be this one: {busy}");
+                    Err(Error::Unknown { role: Role::Scheduler, cause })
+                }
+                outcome => outcome,
+            },
+            Err(error) => Err(Error::Unknown {
+                role: Role::Catalog,
+                cause: format!("the submit was refused ({refusal}), but not withdrawn: {error}"),
+            }),
+        }
     }
 
     pub async fn dry_run(&self, run: &FunctionRun) -> Result<DryRun> {
@@ -160,10 +186,22 @@ impl Client {
 
     /// Withdraws a submit that has not been accepted.
     pub async fn cancel(&self, run: &RunId) -> Result<Cancelled> {
-        self.order(run, "cancel", Effect::Idempotent).await
+        let query = match self.status(run, StatusQuery::default()).await {
+            // Its submit may be on its way. A later one must be spared, however late this arrives.
+            Err(Error::Refused(unknown)) if unknown.kind == ProblemKind::NotFound => {
+                match self.catalog(Request::get(format!("reservations/{run}"))).await {
+                    Err(Error::Refused(it)) if it.kind == unknown.kind => {
+                        return Err(unknown.into());
+                    }
+                    newest => newest.map(|RunSeq(seq)| format!("revision=0&seq={seq}"))?,
+                }
+            }
+            status => format!("revision={}", status?.revision),
+        };
+        let path = format!("runs/{run}/cancel?{query}");
+        self.scheduler(Request::new(Method::POST, path, Effect::Idempotent)).await
     }
 
-    /// Sent once, so that a refusal always means that the run was not resumed.
     pub async fn resume(&self, run: &RunId) -> Result<RunStatus> {
         self.order(run, "resume", Effect::Once).await
     }
@@ -174,17 +212,8 @@ impl Client {
     }
 
     /// Names the run's present revision, so that a copy that arrives late undoes no later order.
-    async fn order<T: DeserializeOwned>(
-        &self,
-        run: &RunId,
-        order: &str,
-        effect: Effect,
-    ) -> Result<T> {
-        let revision = match self.status(run, StatusQuery::default()).await {
-            // Its submit may be on its way.
-            Err(Error::Refused(problem)) if problem.kind == ProblemKind::NotFound => 0,
-            status => status?.revision,
-        };
+    async fn order(&self, run: &RunId, order: &str, effect: Effect) -> Result<RunStatus> {
+        let revision = self.status(run, StatusQuery::default()).await?.revision;
         let path = format!("runs/{run}/{order}?revision={revision}");
         self.scheduler(Request::new(Method::POST, path, effect)).await
     }

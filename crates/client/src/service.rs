@@ -1,15 +1,16 @@
 //! Delivers one request to whichever process of a role is active.
 //!
 //! A request goes only to a node that has just said it is active, so a standby or a dead node
-//! never makes an outcome unknown. Only this module retries.
+//! never makes an outcome unknown. Only this module retries. Every try of one request has the
+//! same key, by which the node gives it the first one's answer.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rebundle_model::api::nodes::{NodeStatus, Role};
+use rebundle_model::api::receipts::{FINAL_HEADER, KEY_HEADER};
 use rebundle_model::connection::{Connection, Secret};
 use rebundle_model::release::require_same;
 use rebundle_model::{Problem, ProblemKind};
@@ -17,6 +18,7 @@ use reqwest::{Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
+use uuid::Uuid;
 
 use crate::error::{Error, Result};
 use crate::http::{http_client, root_cause};
@@ -58,11 +60,20 @@ pub(crate) struct Request {
     body: Option<Vec<u8>>,
     effect: Effect,
     timeout: Duration,
+    key: Option<Uuid>,
 }
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>, effect: Effect) -> Self {
-        Self { method, path: path.into(), body: None, effect, timeout: Duration::from_secs(60) }
+        let key = (method != Method::GET).then(Uuid::new_v4);
+        Self {
+            method,
+            path: path.into(),
+            body: None,
+            effect,
+            timeout: Duration::from_secs(60),
+            key,
+        }
     }
 
     pub fn get(path: impl Into<String>) -> Self {
@@ -84,6 +95,12 @@ pub(crate) struct Miss {
     pub cause: String,
     /// A process holds the address, even if it is paused or a standby.
     listening: bool,
+}
+
+struct Answer<T> {
+    result: std::result::Result<T, Problem>,
+    /// It is the answer to every try of the request, also those that are still on their way.
+    is_final: bool,
 }
 
 pub(crate) struct Node {
@@ -109,7 +126,7 @@ impl Node {
 
     pub async fn status(&self) -> std::result::Result<Result<NodeStatus>, Miss> {
         let status = self.send(&Request { timeout: PROBE_TIMEOUT, ..Request::get("node") }).await?;
-        Ok(status.and_then(|status: NodeStatus| {
+        Ok(status.result.map_err(Error::from).and_then(|status: NodeStatus| {
             let peer = format!("the {} at {}", status.role, self.url);
             require_same(&peer, status.release.as_deref())?;
             Ok(status)
@@ -119,12 +136,15 @@ impl Node {
     async fn send<T: DeserializeOwned>(
         &self,
         request: &Request,
-    ) -> std::result::Result<Result<T>, Miss> {
+    ) -> std::result::Result<Answer<T>, Miss> {
         let mut builder = self
             .http
             .request(request.method.clone(), format!("{}/api/v1/{}", self.url, request.path))
             .bearer_auth(self.token.expose())
             .timeout(request.timeout);
+        if let Some(key) = request.key {
+            builder = builder.header(KEY_HEADER, key.to_string());
+        }
         if let Some(body) = &request.body {
             builder = builder.header("content-type", "application/json").body(body.clone());
         }
@@ -133,45 +153,40 @@ impl Node {
             listening: !error.is_connect(),
         };
         let response = builder.send().await.map_err(failed)?;
-        let status = response.status();
+        let (status, is_final) = (response.status(), response.headers().contains_key(FINAL_HEADER));
         let body = response.bytes().await.map_err(failed)?;
-        read_answer(status, &body)
-            .map_err(|cause| Miss { cause: format!("{}: {cause}", self.url), listening: true })
+        match read_answer(status, &body) {
+            Err(Problem { kind: ProblemKind::Unavailable, message, .. }) if !is_final => {
+                Err(Miss { cause: format!("{}: {message}", self.url), listening: true })
+            }
+            result => Ok(Answer { result, is_final }),
+        }
     }
 }
 
 fn read_answer<T: DeserializeOwned>(
     status: StatusCode,
     body: &[u8],
-) -> std::result::Result<Result<T>, String> {
+) -> std::result::Result<T, Problem> {
     if status.is_success() {
         return serde_json::from_slice(body)
-            .map(Ok)
-            .map_err(|error| format!("its answer cannot be read: {error}"));
+            .map_err(|error| Problem::unavailable(format!("its answer cannot be read: {error}")));
     }
-    match serde_json::from_slice::<Problem>(body) {
-        Ok(problem) if problem.kind == ProblemKind::Unavailable => Err(problem.message),
-        Ok(problem) => Ok(Err(problem.into())),
+    Err(match serde_json::from_slice(body) {
+        Ok(problem) => problem,
         Err(_) if status.is_client_error() && status != StatusCode::REQUEST_TIMEOUT => {
             let text: String = String::from_utf8_lossy(body).chars().take(500).collect();
-            Ok(Err(Problem::invalid(format!("the request was refused ({status}): {text}")).into()))
+            Problem::invalid(format!("the request was refused ({status}): {text}"))
         }
-        Err(_) => Err(status.to_string()),
-    }
-}
-
-/// One life of a node: a restart on the same address makes another.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Process {
-    index: usize,
-    pid: u32,
+        Err(_) => Problem::unavailable(status.to_string()),
+    })
 }
 
 pub(crate) struct Service {
     role: Role,
     pub nodes: Vec<Node>,
     /// The node that answered last.
-    active: Mutex<Option<Process>>,
+    active: Mutex<Option<usize>>,
 }
 
 impl Service {
@@ -184,7 +199,7 @@ impl Service {
     }
 
     pub fn last_answered(&self) -> Option<&Node> {
-        self.active.lock().map(|process| &self.nodes[process.index])
+        self.active.lock().map(|index| &self.nodes[index])
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -194,36 +209,34 @@ impl Service {
     ) -> Result<T> {
         let mut failing_since = None;
         let mut down_since = None;
-        // The processes that may have acted on a try, or may yet.
-        let mut unanswered = BTreeSet::new();
+        // A try has had no answer. It may have acted, or may yet.
+        let mut may_have_acted = false;
         let mut pause = FIRST_PAUSE;
         loop {
-            // A request that changes something has to know which process it goes to.
+            // A request that changes something goes only to a node that has just said it is active.
             let remembered = self.active.lock().filter(|_| request.effect == Effect::Reads);
             let found = match remembered {
-                Some(process) => Ok(Ok(process)),
+                Some(index) => Ok(Ok(index)),
                 None => self.find_active(None).await,
             };
             let miss = match found {
-                // A refused look for the active node says nothing about an earlier try.
-                Ok(Err(refusal)) if !unanswered.is_empty() => {
-                    let cause = format!("a second try was refused: {refusal}");
-                    return Err(Error::Unknown { role: self.role, cause });
-                }
-                Ok(found) => {
-                    let process = found?;
-                    match self.send(process, &request, patience, &mut failing_since).await {
-                        // A refusal says that nothing has changed, but an earlier try may still
-                        // arrive, and find room. One that went to a predecessor can do nothing.
-                        Ok(Err(refusal)) if unanswered.contains(&process) => {
-                            let cause = format!("a second try was refused: {refusal}");
-                            return Err(Error::Unknown { role: self.role, cause });
-                        }
-                        Ok(answer) => return answer,
-                        Err(miss) => {
-                            if miss.listening && request.effect != Effect::Reads {
-                                unanswered.insert(process);
+                Ok(Err(refusal)) => return Err(self.unless_in_doubt(refusal, may_have_acted)),
+                Ok(Ok(index)) => {
+                    match self.send(index, &request, patience, &mut failing_since).await {
+                        Ok(Answer { result: Ok(answer), .. }) => return Ok(answer),
+                        Ok(Answer { result: Err(problem), is_final }) => {
+                            if problem.kind == ProblemKind::Unavailable {
+                                return Err(Error::Unknown {
+                                    role: self.role,
+                                    cause: problem.message,
+                                });
                             }
+                            return Err(
+                                self.unless_in_doubt(problem.into(), may_have_acted && !is_final)
+                            );
+                        }
+                        Err(miss) => {
+                            may_have_acted |= miss.listening && request.effect != Effect::Reads;
                             miss
                         }
                     }
@@ -231,7 +244,7 @@ impl Service {
                 Err(miss) => miss,
             };
 
-            let (now, may_have_acted) = (Instant::now(), !unanswered.is_empty());
+            let now = Instant::now();
             down_since = (!miss.listening).then(|| down_since.unwrap_or(now));
             if (may_have_acted && request.effect == Effect::Once)
                 || down_since.is_some_and(|since| now - since >= patience.down)
@@ -249,23 +262,30 @@ impl Service {
         }
     }
 
+    /// A refusal that is not final says nothing about an earlier try.
+    fn unless_in_doubt(&self, refusal: Error, in_doubt: bool) -> Error {
+        if !in_doubt {
+            return refusal;
+        }
+        Error::Unknown { role: self.role, cause: format!("a second try was refused: {refusal}") }
+    }
+
     /// Gives up on the node as soon as another is active: a paused one would never say so itself.
     /// Also gives up once the node has been silent for as long as a takeover may take.
     async fn send<T: DeserializeOwned>(
         &self,
-        process: Process,
+        index: usize,
         request: &Request,
         patience: Patience,
         failing_since: &mut Option<Instant>,
-    ) -> std::result::Result<Result<T>, Miss> {
-        let node = &self.nodes[process.index];
+    ) -> std::result::Result<Answer<T>, Miss> {
+        let node = &self.nodes[index];
         let lost = async {
             let mut heard = Instant::now();
             loop {
                 sleep(TAKEOVER_CHECK).await;
                 // Ask both, since a deposed node that has just woken still claims to be active.
-                let has_successor =
-                    matches!(self.find_active(Some(process.index)).await, Ok(Ok(_)));
+                let has_successor = matches!(self.find_active(Some(index)).await, Ok(Ok(_)));
                 let status = node.status().await;
                 if has_successor && !matches!(&status, Ok(Ok(status)) if status.active) {
                     break "was taken over";
@@ -282,15 +302,12 @@ impl Service {
             answer = node.send(request) => answer,
             how = lost => Err(Miss { cause: format!("{} {how}", node.url), listening: true }),
         };
-        *self.active.lock() = answer.is_ok().then_some(process);
+        *self.active.lock() = answer.is_ok().then_some(index);
         answer
     }
 
     /// Asks every node at once, so that a paused one delays nothing.
-    async fn find_active(
-        &self,
-        except: Option<usize>,
-    ) -> std::result::Result<Result<Process>, Miss> {
+    async fn find_active(&self, except: Option<usize>) -> std::result::Result<Result<usize>, Miss> {
         let mut probes: FuturesUnordered<_> = (self.nodes.iter().enumerate())
             .filter(|(index, _)| Some(*index) != except)
             .map(|(index, node)| async move { (index, node.status().await) })
@@ -299,9 +316,7 @@ impl Service {
         let mut best = Miss { cause: "there is no other node".into(), listening: false };
         while let Some((index, status)) = probes.next().await {
             match status {
-                Ok(Ok(status)) if status.active => {
-                    return Ok(Ok(Process { index, pid: status.pid }));
-                }
+                Ok(Ok(status)) if status.active => return Ok(Ok(index)),
                 Ok(Ok(_)) => {
                     let cause = format!("{} is still a standby", self.nodes[index].url);
                     best = Miss { cause, listening: true };

@@ -12,6 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use rebundle_client::{Client, Error, Patience};
 use rebundle_model::api::nodes::{NodeStatus, Role};
+use rebundle_model::api::receipts::FINAL_HEADER;
 use rebundle_model::api::tables::Collected;
 use rebundle_model::connection::{Connection, StoreAccess};
 use rebundle_model::{Problem, TableName};
@@ -32,6 +33,7 @@ struct Script {
     /// This many requests are received and then answered with a bare 502.
     answers_to_lose: AtomicU32,
     refusal: Option<Problem>,
+    is_final: bool,
     received: AtomicU32,
     on_request: Option<OnRequest>,
 }
@@ -85,7 +87,10 @@ async fn answer(State(script): State<Arc<Script>>) -> Response {
         return StatusCode::BAD_GATEWAY.into_response();
     }
     match &script.refusal {
-        Some(problem) => (StatusCode::BAD_REQUEST, Json(problem)).into_response(),
+        Some(problem) => {
+            let mark = script.is_final.then_some([(FINAL_HEADER, "true")]);
+            (StatusCode::BAD_REQUEST, mark, Json(problem)).into_response()
+        }
         None => Json(Collected::default()).into_response(),
     }
 }
@@ -208,4 +213,21 @@ async fn a_request_gives_up_on_the_only_node_when_it_freezes() {
         matches!(&error, Error::Unknown { cause, .. } if cause.ends_with("is silent")),
         "{error:?}"
     );
+}
+
+#[tokio::test]
+async fn after_a_try_without_an_answer_only_a_final_refusal_counts() {
+    let (no, unknown) = (Problem::invalid("no"), Problem::unavailable("who knows"));
+    for (refusal, is_final, counts) in
+        [(&no, true, true), (&no, false, false), (&unknown, true, false)]
+    {
+        let refusal = Some(refusal.clone());
+        let (node, url) =
+            Script { answers_to_lose: 1.into(), refusal, is_final, ..Script::active() }
+                .serve()
+                .await;
+        let error = client(&[&url]).gc().await.unwrap_err();
+        assert_eq!(matches!(error, Error::Unknown { .. }), !counts, "{error:?}");
+        assert_eq!(node.received.load(SeqCst), 2);
+    }
 }

@@ -19,6 +19,7 @@ pub mod register;
 pub mod settings;
 pub mod state;
 mod tls;
+mod turns;
 pub mod users;
 mod witness;
 
@@ -31,4 +32,5 @@ pub use node::Node;
 pub use settings::{NodeArgs, Settings};
 pub use state::{Ended, Snapshot, State};
 pub use tls::authority;
+pub use turns::Turns;
 pub use users::Caller;

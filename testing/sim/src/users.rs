@@ -69,7 +69,11 @@ impl Env<'_> {
                     self.oracle.submit_sent(index);
                 }
                 let ms = if on_arrival { self.submit_travels() } else { 1 };
-                return self.tell_catalog(ms, index, Command::Reserve { run, user, on_arrival });
+                return self.tell_catalog(
+                    ms,
+                    index,
+                    Command::Reserve { run, user, on_arrival, key: None },
+                );
             }
             Deed::Submit { .. } => {
                 self.oracle.coverage.hit_if(is_retry, Seen::SubmitRetried);
@@ -80,7 +84,11 @@ impl Env<'_> {
             }
             Deed::Withdraw(run) => {
                 self.oracle.withdrawing(index, &run);
-                return self.tell_catalog(1, index, Command::Withdraw { run, owner: None });
+                return self.tell_catalog(
+                    1,
+                    index,
+                    Command::Withdraw { run, owner: None, up_to: None },
+                );
             }
             Deed::Import { edition } => Edit::Import {
                 name: name(SOURCE),

@@ -117,7 +117,8 @@ fn a_repair_is_rolled_back_with_its_run_and_comes_back_with_it() {
 #[test]
 fn a_run_that_arrives_after_a_repair_of_older_rows_is_not_done_there() {
     let mut catalog = decoded();
-    let reserve = Command::Reserve { run: id("fix"), user: id("ada"), on_arrival: false };
+    let reserve =
+        Command::Reserve { run: id("fix"), user: id("ada"), on_arrival: false, key: None };
     let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
     catalog.redo("mend", repair("bug", "bug"), "logs", 0..1).unwrap();
     let fix = catalog.submit("fix", "swaps", 0..1, columns(), &["logs"]);
@@ -331,7 +332,8 @@ fn a_restore_to_a_column_that_has_another_type_now_is_refused_until_that_has_gon
 #[test]
 fn a_repair_spares_a_fix_that_was_sent_before_it_and_accepted_after() {
     let mut catalog = decoded();
-    let reserve = Command::Reserve { run: id("fix"), user: id("ada"), on_arrival: false };
+    let reserve =
+        Command::Reserve { run: id("fix"), user: id("ada"), on_arrival: false, key: None };
     let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
     catalog.open_redo("mend", repair("bug", "bug"), ["logs", "swaps"], 0..2).unwrap();
     let fix = catalog.submit("fix", "swaps", 0..1, columns(), &["logs"]);

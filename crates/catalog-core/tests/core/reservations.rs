@@ -9,13 +9,13 @@ use crate::harness::{Harness, columns, committed, id, superseded};
 impl Harness {
     /// A submit that has reserved its number, and is on its way.
     fn reserve(&mut self, run: &str, bundles: Range<u64>, on_arrival: bool) -> Open {
-        let reserve = Command::Reserve { run: id(run), user: id("ada"), on_arrival };
+        let reserve = Command::Reserve { run: id(run), user: id("ada"), on_arrival, key: None };
         let Ok(Answer::Reserved(seq)) = self.command(reserve) else { panic!("not reserved") };
         Open { seq: Some(seq), ..self.submit(run, "t", bundles, columns(), &[]) }
     }
 
     fn withdraw(&mut self, run: &str, owner: Option<&str>) -> Result<bool> {
-        match self.command(Command::Withdraw { run: id(run), owner: owner.map(id) })? {
+        match self.command(Command::Withdraw { run: id(run), owner: owner.map(id), up_to: None })? {
             Answer::Withdrawal(withdrawal) => Ok(withdrawal.withdrawn),
             other => panic!("expected a withdrawal, got {other:?}"),
         }
@@ -118,7 +118,9 @@ fn unused_reservations_lapse_and_only_their_own_user_can_crowd_them_out() {
     let mut catalog = Harness::new();
     let flood = |catalog: &mut Harness, user, runs: Range<u64>, ids: u64| {
         for run in runs.map(|n| id(&format!("r{}", n % ids))) {
-            catalog.command(Command::Reserve { run, user: id(user), on_arrival: false }).unwrap();
+            catalog
+                .command(Command::Reserve { run, user: id(user), on_arrival: false, key: None })
+                .unwrap();
         }
         catalog.state.records.len()
     };

@@ -99,7 +99,8 @@ fn a_submit_that_was_sent_before_a_drop_publish_or_restore_does_not_undo_it() {
         |catalog| catalog.restore_name("t").unwrap(),
     ];
     let send = |catalog: &mut Harness, run| {
-        let reserve = Command::Reserve { run: id(run), user: id("ada"), on_arrival: false };
+        let reserve =
+            Command::Reserve { run: id(run), user: id("ada"), on_arrival: false, key: None };
         let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!("not reserved") };
         Open { seq: Some(seq), ..catalog.submit(run, "t", 0..1, columns(), &[]) }
     };

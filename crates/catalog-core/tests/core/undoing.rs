@@ -64,7 +64,8 @@ fn a_run_stays_undone_while_any_undo_of_it_stands() {
 #[test]
 fn a_late_rollback_is_not_done_where_its_runs_rows_stay() {
     let mut catalog = written_by(&["good", "a", "b", "c"]);
-    let reserve = Command::Reserve { run: id("late"), user: id("ada"), on_arrival: false };
+    let reserve =
+        Command::Reserve { run: id("late"), user: id("ada"), on_arrival: false, key: None };
     let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
     catalog.roll_back("c");
     catalog.roll_back("a");
@@ -118,7 +119,7 @@ fn a_submit_with_no_number_does_not_make_a_dropped_table_again() {
     let mut catalog = written_by(&["first"]);
     catalog.edit(Edit::Drop(id("swaps"))).unwrap();
     for (on_arrival, is_accepted) in [(true, false), (false, true)] {
-        let reserve = Command::Reserve { run: id("late"), user: id("ada"), on_arrival };
+        let reserve = Command::Reserve { run: id("late"), user: id("ada"), on_arrival, key: None };
         let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
         let open = catalog.submit("late", "swaps", 0..1, columns(), &[]);
         assert_eq!(catalog.try_open(&Open { seq: Some(seq), ..open }).is_ok(), is_accepted);

@@ -3,7 +3,8 @@
 //! | Request | Body | Answer |
 //! |---|---|---|
 //! | `POST /api/v1/reservations/{run}` | [`ReserveQuery`] | a [`RunSeq`], for [`SubmitQuery`] |
-//! | `DELETE /api/v1/reservations/{run}` | | [`Withdrawal`] |
+//! | `GET /api/v1/reservations/{run}` | | the newest [`RunSeq`], for [`CancelQuery`] |
+//! | `DELETE /api/v1/reservations/{run}` | [`WithdrawQuery`] | [`Withdrawal`] |
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -22,6 +23,23 @@ pub struct SubmitQuery {
 pub struct ReserveQuery {
     /// The submit has arrived already, so nobody knows how long ago it was sent.
     pub on_arrival: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct CancelQuery {
+    /// Spares the submits that reserve a higher number, as a later one under this ID does.
+    pub seq: Option<RunSeq>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct WithdrawQuery {
+    /// Spares the submits that reserve a higher number.
+    pub seq: Option<RunSeq>,
+    /// Spares other users' submits, even if the operator asks.
+    pub own: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

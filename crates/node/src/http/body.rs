@@ -73,11 +73,15 @@ pub(super) async fn read(head: &mut Parts, body: Body) -> Result<Bytes, BadBody>
     let mut chunks = body.into_data_stream();
     let outcome = collect(head, &mut chunks, declared.unwrap_or(limit.bytes), limit).await;
     if outcome.as_ref().is_err_and(|bad| bad.0 != Some(StatusCode::REQUEST_TIMEOUT)) {
-        // Most clients read no answer until they have sent everything.
-        let discard = async { while let Some(Ok(_)) = chunks.next().await {} };
-        let _still_sending = timeout(GRACE, discard).await;
+        discard(chunks).await;
     }
     outcome
+}
+
+/// Most clients read no answer until they have sent everything.
+pub(super) async fn discard(mut chunks: BodyDataStream) {
+    let all = async { while let Some(Ok(_)) = chunks.next().await {} };
+    let _still_sending = timeout(GRACE, all).await;
 }
 
 async fn collect(
@@ -92,7 +96,8 @@ async fn collect(
         let next = timeout_at(began + GRACE + earned, chunks.next()).await;
         let Some(chunk) = next.map_err(|_| too_slow())? else { return Ok(bytes.into()) };
         let chunk = chunk.map_err(|error| {
-            BadBody(None, Problem::invalid(format!("cannot read the request's body: {error}")))
+            let problem = Problem::unavailable(format!("cannot read the request's body: {error}"));
+            BadBody(Some(StatusCode::REQUEST_TIMEOUT), problem.hint("send it again"))
         })?;
         let size = bytes.len() + chunk.len();
         if expected.max(size) > limit.bytes {

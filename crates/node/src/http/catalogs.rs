@@ -8,9 +8,10 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
-use axum::http::{HeaderMap, Method};
+use axum::http::{HeaderMap, HeaderName, Method};
 use axum::response::{IntoResponse, Response};
 use futures::future::select_ok;
+use rebundle_model::api::receipts::{FINAL_HEADER, KEY_HEADER};
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
 use rebundle_model::connection::Secret;
@@ -28,6 +29,9 @@ const CALL_DEADLINE: Duration = Duration::from_secs(30);
 const LISTING_DEADLINE: Duration = Duration::from_secs(90);
 /// Collection may walk the whole store.
 const FORWARD_DEADLINE: Duration = Duration::from_secs(15 * 60);
+
+const KEY: HeaderName = HeaderName::from_static(KEY_HEADER);
+const FINAL: HeaderName = HeaderName::from_static(FINAL_HEADER);
 
 pub struct Catalogs(Vec<Peer>);
 
@@ -66,12 +70,12 @@ impl Catalogs {
             self.active(&head.headers).await?.request(head.method.clone(), path, &head.headers);
         if head.method != Method::GET {
             request = request
-                .headers(only(&head.headers, &[CONTENT_TYPE, CONTENT_LENGTH]))
+                .headers(only(&head.headers, &[CONTENT_TYPE, CONTENT_LENGTH, KEY]))
                 .body(reqwest::Body::wrap_stream(body.into_data_stream()));
         }
         let answer = request.timeout(FORWARD_DEADLINE).send().await.map_err(no_answer)?;
         let (status, headers) =
-            (answer.status(), only(answer.headers(), &[CONTENT_TYPE, CACHE_CONTROL]));
+            (answer.status(), only(answer.headers(), &[CONTENT_TYPE, CACHE_CONTROL, FINAL]));
         Ok((status, headers, Body::from_stream(answer.bytes_stream())).into_response())
     }
 
@@ -119,8 +123,14 @@ impl Catalogs {
         self.call(Method::POST, &format!("reservations/{run}?on_arrival=true"), caller).await
     }
 
-    pub async fn withdraw(&self, run: &RunId, caller: &HeaderMap) -> Result<Withdrawal, Problem> {
-        self.call(Method::DELETE, &format!("reservations/{run}"), caller).await
+    pub async fn withdraw(
+        &self,
+        run: &RunId,
+        up_to: Option<RunSeq>,
+        caller: &HeaderMap,
+    ) -> Result<Withdrawal, Problem> {
+        let query = up_to.map(|RunSeq(seq)| format!("?seq={seq}")).unwrap_or_default();
+        self.call(Method::DELETE, &format!("reservations/{run}{query}"), caller).await
     }
 
     async fn call<T: DeserializeOwned>(

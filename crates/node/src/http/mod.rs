@@ -8,6 +8,7 @@ pub(crate) mod listener;
 pub(crate) mod options;
 pub(crate) mod peer;
 mod probes;
+pub mod receipts;
 pub(crate) mod release;
 
 use axum::http::StatusCode;

@@ -5,7 +5,7 @@ use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
 use rebundle_model::Problem;
-use rebundle_model::api::reservations::{ReserveQuery, SubmitQuery};
+use rebundle_model::api::reservations::{CancelQuery, ReserveQuery, SubmitQuery, WithdrawQuery};
 use rebundle_model::api::revisions::RevisionQuery;
 use rebundle_model::api::runs::{ListQuery, StatusQuery};
 use rebundle_model::api::tables::ImportFlags;
@@ -40,6 +40,10 @@ fn options(method: &str, path: &str) -> Vec<String> {
         ("GET" | "HEAD", ["fates"]) => names::<FatesQuery>(),
         ("PUT", ["runs", _]) => names::<SubmitQuery>(),
         ("POST", ["reservations", _]) => names::<ReserveQuery>(),
+        ("DELETE", ["reservations", _]) => names::<WithdrawQuery>(),
+        ("POST", ["runs", _, "cancel"]) => {
+            [names::<RevisionQuery>(), names::<CancelQuery>()].concat()
+        }
         ("POST", ["users"]) => [names::<RevisionQuery>(), names::<NewUserFlags>()].concat(),
         ("PUT", ["tables", _, "import"]) => {
             [names::<RevisionQuery>(), names::<ImportFlags>()].concat()

@@ -9,6 +9,7 @@ mod faulty;
 mod http;
 mod links;
 mod migration;
+mod receipts;
 mod releases;
 mod scans;
 mod settings;

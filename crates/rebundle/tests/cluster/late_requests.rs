@@ -1,9 +1,16 @@
 //! A command's first try can reach the cluster after its second was answered.
 
+use std::fmt::Debug;
+use std::fs;
+use std::time::Duration;
+
+use rebundle_client::{Client, Error, Patience};
 use rebundle_model::api::nodes::{Faults, Role};
 use rebundle_model::api::users::User;
+use rebundle_model::connection::Connection;
 use rebundle_node::settings::KeyPair;
 use rebundle_testkit::{Condition, Deployment, Layout, Proxy, Shell, USERS, eventually, numbers};
+use serde_json::json;
 
 fn start() -> Deployment {
     let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
@@ -33,23 +40,104 @@ fn deliver_the_first_try(link: &Proxy) {
     eventually("it is answered", || (link.answered_too_late() == 1).then_some(()).ok_or("not yet"));
 }
 
-#[test]
-fn a_submit_is_not_called_refused_while_an_earlier_try_may_yet_be_accepted() {
+/// With the only place taken by the run `first`, until its worker is woken.
+fn start_full() -> Deployment {
     let cluster = start();
     cluster.import_numbers("numbers", 0..2);
     cluster.node("worker-1").pause();
     cluster.ok("run f.sql --into t --id first --detach");
-    cluster.run("run f.sql --into u --id second --detach").exits(3);
+    cluster
+}
 
-    let link = link_to(&cluster, Role::Scheduler);
-    link.set(Condition::Strands("PUT ", u64::MAX));
-    let submit = cluster.run("run f.sql --into u --id second --detach");
+fn make_room(cluster: &Deployment) {
     cluster.node("worker-1").wake();
     cluster.ok("wait first");
+}
+
+fn one_try(cluster: &Deployment) -> Client {
+    let once = Patience { down: Duration::ZERO, takeover: Duration::ZERO };
+    let schedulers = vec![link_to(cluster, Role::Scheduler).url()];
+    let connection = Connection { schedulers, ..cluster.client().connection().clone() };
+    Client::new(connection).unwrap().with_patience(once)
+}
+
+fn until_sent<T: Debug>(send: impl Fn() -> Result<T, Error>) {
+    eventually("a try has been sent", || match send() {
+        Err(Error::Unknown { .. }) => Ok(()),
+        Err(error @ Error::Unreachable { .. }) => Err(error),
+        other => panic!("{other:?}"),
+    });
+}
+
+/// Submits a run that doubles `n`, and gives up after one try, which is held up.
+fn lose_a_submit<'a>(cluster: &'a Deployment, run: &str, table: &str) -> &'a Proxy {
+    let link = link_to(cluster, Role::Scheduler);
+    link.strike_next(Condition::Strands("PUT ", u64::MAX));
+    let function =
+        json!({"language": "sql", "text": "select block_number, n * 2 as n from numbers"});
+    let submit = json!({"function": {"function": function, "into": table}});
+    let (run, submit) = (run.parse().unwrap(), serde_json::from_value(submit).unwrap());
+    until_sent(|| cluster.block_on(one_try(cluster).submit(&run, &submit)));
+    link
+}
+
+#[test]
+fn a_refused_submit_never_runs_though_an_earlier_try_arrives_later() {
+    let cluster = start_full();
+    let link = link_to(&cluster, Role::Scheduler);
+    link.set(Condition::Strands("PUT ", u64::MAX));
+    cluster.run("run f.sql --into u --id second --detach").exits(3);
+    make_room(&cluster);
     deliver_the_first_try(link);
 
+    cluster.run("status second").exits(2);
+    cluster.ok("run f.sql --into u --id second");
+}
+
+#[test]
+fn a_refused_repeat_settles_a_submit_whose_outcome_was_unknown() {
+    let cluster = start_full();
+    let link = lose_a_submit(&cluster, "second", "u");
+    cluster.run("run f.sql --into u --id second").exits(3);
+    make_room(&cluster);
+    deliver_the_first_try(link);
+
+    cluster.run("status second").exits(2);
+}
+
+#[test]
+fn a_submit_whose_outcome_is_unknown_says_how_to_settle_it() {
+    let cluster = start();
+    cluster.ok("user add ann --write u");
+    let link = link_to(&cluster, Role::Scheduler);
+    link.set(Condition::Strands("PUT ", 1));
+    let direct: Connection =
+        serde_json::from_slice(&fs::read(cluster.path("ann.json")).unwrap()).unwrap();
+    cluster.write(
+        "ann.json",
+        json!(Connection { schedulers: vec![link.url()], ..direct }).to_string(),
+    );
+    let submit = cluster.spawn("run f.sql --into u --id r --cluster ann.json");
+    eventually("a try is held up", || (link.spoiled() > 0).then_some(()).ok_or("not yet"));
+    cluster.ok("user revoke ann");
+    submit.finish().exits(4).says("repeat this command with `--id r`").says("rebundle cancel r");
+}
+
+#[test]
+fn a_cancel_whose_outcome_was_unknown_spares_the_next_run_under_that_id() {
+    let cluster = start_full();
+    cluster.run("run f.sql --into u --id second").exits(3);
+    let link = link_to(&cluster, Role::Scheduler);
+    link.set(Condition::Strands("POST /api/v1/runs/second/cancel", u64::MAX));
+    let (run, client) = ("second".parse().unwrap(), one_try(&cluster));
+    until_sent(|| cluster.block_on(client.cancel(&run)));
+    cluster.ok("cancel first");
+    cluster.run("wait first").exits(1);
+    cluster.ok("run f.sql --into u --id second --detach");
+    deliver_the_first_try(link);
+
+    cluster.node("worker-1").wake();
     cluster.ok("wait second");
-    submit.exits(4).says("repeat this command with `--id second`");
 }
 
 #[test]
@@ -69,14 +157,7 @@ fn a_late_copy_of_a_submit_runs_nothing_again() {
 fn a_submit_that_exited_4_and_arrives_after_its_fix_is_superseded() {
     let cluster = start();
     cluster.import_numbers("numbers", 0..2);
-    cluster.write("buggy.sql", "select block_number, n * 2 as n from numbers");
-    cluster.node("worker-1").pause();
-    cluster.ok("run f.sql --into t --id fixed --detach");
-    let link = link_to(&cluster, Role::Scheduler);
-    link.set(Condition::Strands("PUT ", u64::MAX));
-    cluster.run("run buggy.sql --into t --id buggy").exits(4);
-    cluster.node("worker-1").wake();
-    cluster.ok("wait fixed");
+    let link = lose_a_submit(&cluster, "buggy", "t");
     cluster.ok("run f.sql --into t");
     deliver_the_first_try(link);
 
@@ -88,14 +169,8 @@ fn a_submit_that_exited_4_and_arrives_after_its_fix_is_superseded() {
 fn a_submit_that_exited_4_and_was_cancelled_never_runs() {
     let cluster = start();
     cluster.import_numbers("numbers", 0..2);
-    cluster.node("worker-1").pause();
-    cluster.ok("run f.sql --into t --id first --detach");
-    let link = link_to(&cluster, Role::Scheduler);
-    link.set(Condition::Strands("PUT ", u64::MAX));
-    cluster.run("run f.sql --into u --id second").exits(4).says("rebundle cancel second");
+    let link = lose_a_submit(&cluster, "second", "u");
     assert!(cluster.ok("cancel second").stdout.contains("withdrawn"));
-    cluster.node("worker-1").wake();
-    cluster.ok("wait first");
     deliver_the_first_try(link);
 
     cluster.run("status second").exits(2);

@@ -7,6 +7,7 @@ mod changing_sources;
 mod clickhouse;
 mod commands;
 mod commits;
+mod copies;
 mod dry_runs;
 mod durability;
 mod exactness;

@@ -1,11 +1,16 @@
 //! A request or a command does what it says, or says that it could not.
 
+use std::thread;
+use std::time::{Duration, Instant};
+
 use rebundle_model::api::nodes::Role;
+use rebundle_model::api::runs::RunStatus;
 use rebundle_testkit::{Cluster, Signal};
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
 use crate::http_api::ask;
+use crate::with_numbers;
 
 fn with_a_table() -> Cluster {
     let cluster = Cluster::start("");
@@ -84,4 +89,50 @@ fn a_command_that_may_no_longer_follow_its_run_exits_4() {
     following.until_it_says("Run ");
     cluster.ok("user revoke ann");
     following.finish().exits(4).says("cannot follow run r");
+}
+
+#[test]
+fn following_gives_up_on_a_frozen_scheduler_before_its_request_times_out() {
+    let cluster = with_numbers("--workers 0", 1);
+    let following = cluster.spawn("run double.sql --into t --id r --give-up-after 1s");
+    following.until_it_says("Run ");
+    cluster.signal(cluster.active(Role::Scheduler), Signal::STOP);
+    let frozen = Instant::now();
+    following.finish().exits(4).says("`rebundle wait r`");
+    assert!(frozen.elapsed() < Duration::from_secs(60));
+}
+
+/// Nothing can hold a status between its reads, so many race with many resumes.
+#[test]
+fn a_status_counts_the_bundles_that_it_lists_while_its_run_is_resumed() {
+    let cluster = with_numbers("", 3);
+    cluster.write("f.sql", "select block_number, 1 / (block_number % 1000) as n from numbers");
+    cluster.run("run f.sql --into t --id r").exits(1);
+    let read = |query: &str| {
+        let (status, body) =
+            ask(&cluster, Method::GET, &format!("/api/v1/runs/r?{query}"), &Value::Null);
+        status.is_success().then(|| serde_json::from_str::<RunStatus>(&body).unwrap())
+    };
+    let resume = |revision| {
+        let path = format!("/api/v1/runs/r/resume?revision={revision}");
+        assert_eq!(ask(&cluster, Method::POST, &path, &Value::Null).0, StatusCode::OK);
+        read("wait_ms=60000");
+    };
+    let check = || {
+        let Some(RunStatus { counts, bundles: Some(bundles), .. }) = read("bundles=true") else {
+            return;
+        };
+        for (state, count) in counts.by_state() {
+            let listed = bundles.iter().filter(|it| it.state == state).count();
+            assert_eq!(listed as u64, count, "{counts:?} beside {bundles:?}");
+        }
+    };
+    for revision in 0..20 {
+        thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| (0..4).for_each(|_| check()));
+            }
+            resume(revision);
+        });
+    }
 }

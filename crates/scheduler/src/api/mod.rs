@@ -21,6 +21,7 @@ use axum::{Extension, Json, Router};
 use rebundle_model::Problem;
 use rebundle_model::api::users::WebSession;
 use rebundle_node::http::Catalogs;
+use rebundle_node::http::receipts::{Receipts, answer_once};
 use rebundle_node::{ApiError, Caller, now};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{Modify, OpenApi};
@@ -92,6 +93,7 @@ pub fn router(app: Arc<App>, health: Health) -> Router {
     let (own, mut description) = described_routes().split_for_parts();
     description.merge(health::routes().into_openapi());
     let mut router = own
+        .route_layer(from_fn_with_state(Receipts::new(app.state.clone()), answer_once))
         .route_layer(from_fn_with_state(app.clone(), only_while_active))
         .route("/api/v1/openapi.json", get(Json(description)));
     for collection in CATALOG_COLLECTIONS {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Extension;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use rebundle_model::api::reservations::SubmitQuery;
+use rebundle_model::api::reservations::{CancelQuery, SubmitQuery};
 use rebundle_model::api::revisions::RevisionQuery;
 use rebundle_model::api::runs::{
     BundleDetail, BundleState, BundleStatus, Cancelled, DryRun, FunctionRun, ListQuery,
@@ -211,9 +211,10 @@ async fn logs(app: Shared, Path(run): Path<RunId>) -> ApiResult<RunLogs> {
 
 /// Stop new work on a run, and settle what it has sealed
 ///
-/// An ID that is reserved, and not accepted yet, is withdrawn. Its revision is 0.
+/// An ID that is reserved, and not accepted yet, is withdrawn. Its revision is 0, as a new run's is,
+/// so give `seq` too: what `GET /api/v1/reservations/{run}` answers.
 #[utoipa::path(post, path = "/api/v1/runs/{run}/cancel", tag = "runs",
-    params(("run" = RunId, Path), RevisionQuery),
+    params(("run" = RunId, Path), RevisionQuery, CancelQuery),
     responses((status = OK, body = Cancelled), (status = "default", body = Problem)))]
 async fn cancel(
     app: Shared,
@@ -221,13 +222,18 @@ async fn cancel(
     headers: HeaderMap,
     Path(run): Path<RunId>,
     revision: Revision,
+    Query(CancelQuery { seq }): Query<CancelQuery>,
 ) -> ApiResult<Cancelled> {
     let found = owned(&app, &caller, &run, "cancel it").await;
+    if found.as_ref().is_ok_and(|status| seq.is_some_and(|seq| status.seq > seq)) {
+        let problem = Problem::conflict(format!("run `{run}` was submitted after this cancel"));
+        return Err(problem.hint("cancel it again if you still want this").into());
+    }
     if !is_unknown(&found)? {
         let Json(status) = give(Order::Cancel, &app, &caller, run, revision).await?;
         return Ok(Json(Cancelled::Run(Box::new(status))));
     }
-    let problem = match app.catalogs.withdraw(&run, &headers).await {
+    let problem = match app.catalogs.withdraw(&run, seq, &headers).await {
         Ok(withdrawal) if withdrawal.withdrawn => {
             tracing::info!(%run, user = %caller.name(), "withdrew a submit");
             return Ok(Json(Cancelled::NotAccepted(withdrawal)));

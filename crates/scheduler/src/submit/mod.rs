@@ -12,14 +12,12 @@ mod limits;
 mod sample;
 mod target;
 
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use backon::{ConstantBuilder, Retryable};
 use futures::future::try_join_all;
 use itertools::Itertools;
-use parking_lot::Mutex;
 use rebundle_catalog_core::columns;
 use rebundle_model::api::runs::{DryRun, FunctionRun, RunStatus, Submit};
 use rebundle_model::plan::Language;
@@ -31,10 +29,9 @@ use rebundle_model::{
     UserName,
 };
 use rebundle_node::http::BodyCredit;
-use rebundle_node::{FairSemaphore, now};
+use rebundle_node::{FairSemaphore, Turns, now};
 use rebundle_scheduler_core::{CheckedRun, Command, Described, Submission, Submitted};
 use sha2::{Digest, Sha256};
-use tokio::sync::Mutex as AsyncMutex;
 use uuid::Uuid;
 
 use self::bundles::Chosen;
@@ -58,8 +55,7 @@ pub struct Submitter {
     targets: Targets,
     checker: Checker,
     unchecked: FairSemaphore,
-    /// One lock for each run ID that is being submitted.
-    turns: Mutex<HashMap<RunId, Weak<AsyncMutex<()>>>>,
+    turns: Turns<RunId>,
 }
 
 /// All that the check of one request found.
@@ -87,7 +83,7 @@ impl Submitter {
             targets,
             checker,
             unchecked,
-            turns: Mutex::default(),
+            turns: Turns::default(),
         })
     }
 
@@ -104,7 +100,7 @@ impl Submitter {
             let _credit = credit;
             // Otherwise a retry could be told "refused, nothing left behind" while the first try
             // goes on to be accepted.
-            let _turn = self.turn(&run).lock_owned().await;
+            let _turn = self.turns.take(&run).await;
             let outcome =
                 until_current(|| self.attach_or_start(&run, seq, &user, submit.clone())).await;
             match &outcome {
@@ -146,14 +142,6 @@ impl Submitter {
             columns: checked.columns,
             sample: checked.preview,
         })
-    }
-
-    fn turn(&self, run: &RunId) -> Arc<AsyncMutex<()>> {
-        let mut turns = self.turns.lock();
-        turns.retain(|_, turn| turn.strong_count() > 0);
-        let turn = turns.get(run).and_then(Weak::upgrade).unwrap_or_default();
-        turns.insert(run.clone(), Arc::downgrade(&turn));
-        turn
     }
 
     async fn attach_or_start(

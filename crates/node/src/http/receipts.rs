@@ -1,0 +1,218 @@
+//! Gives every copy of a changing request the first one's answer.
+//!
+//! A request that names a key has its answer recorded before it is sent. So a refusal is final: no
+//! copy acts later, when there is room or the obstacle has gone. And the copy of a request that has
+//! acted is not refused for what it did itself.
+//!
+//! A process can stop between the act and the record. So a request is noted before it begins, and
+//! a copy that finds only that note, and is then refused, says that the outcome is unknown.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{FromRequestParts, Request, State as Shared};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use rebundle_model::api::receipts::{FINAL_HEADER, KEY_HEADER};
+use rebundle_model::state::Change;
+use rebundle_model::{Problem, UserName};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tokio::sync::Mutex;
+
+use super::{ApiError, Json, body};
+use crate::turns::{Turn, Turns};
+use crate::{Caller, Ended, State};
+
+/// A receipt goes when its user has got this many more.
+const RECEIPTS_PER_USER: u64 = 10_000;
+/// A larger success is not kept, and a longer refusal is cut.
+const MAX_KEPT_BYTES: usize = 16 << 10;
+
+pub struct Receipts {
+    state: State,
+    per_user: u64,
+    requests: Turns<String>,
+    /// How many receipts each user has got, with those that are not durable yet.
+    counts: Mutex<HashMap<UserName, u64>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Receipt {
+    Begun,
+    Succeeded(String),
+    Failed(u16, Problem),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Keeps {
+    /// For a submit, whose copy attaches to the run if there is one.
+    OnlyRefusal,
+    /// For an answer with a token in it.
+    AllButSuccess,
+    All,
+}
+
+/// None for a request that changes nothing, or that does no harm however often it comes.
+fn keeps(head: &Parts) -> Option<Keeps> {
+    let segments: Vec<_> = head.uri.path().strip_prefix("/api/v1/")?.split('/').collect();
+    match (head.method.as_str(), segments.as_slice()) {
+        ("GET" | "HEAD", _)
+        | (_, ["reservations", _] | ["dry-run" | "gc" | "sessions" | "uploads"])
+        | (_, ["tables", _, "mend-metadata"]) => None,
+        ("PUT", ["runs", _]) => Some(Keeps::OnlyRefusal),
+        ("POST", ["users"]) => Some(Keeps::AllButSuccess),
+        _ => Some(Keeps::All),
+    }
+}
+
+/// A digest of the request's key, if it names one.
+pub fn key(headers: &HeaderMap) -> Option<String> {
+    headers.get(KEY_HEADER).map(|key| const_hex::encode(&Sha256::digest(key)[..16]))
+}
+
+/// The middleware.
+pub async fn answer_once(
+    Shared(receipts): Shared<Arc<Receipts>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let (mut head, body) = request.into_parts();
+    let Some((keeps, key)) = keeps(&head).zip(key(&head.headers)) else {
+        return Ok(next.run(Request::from_parts(head, body)).await);
+    };
+    let user = Caller::from_request_parts(&mut head, &()).await?.name();
+    let id =
+        const_hex::encode(Sha256::digest(format!("{user} {key} {} {}", head.method, head.uri)));
+    let turn = Arc::new(receipts.requests.take(&id).await);
+    let earlier = receipts.find(&receipt_key(&id)).await?;
+    let mut entry = Entry { receipts, user, id, turn, exists: earlier.is_some() };
+    let may_have_acted = match earlier {
+        None => false,
+        Some(Receipt::Begun) => true,
+        Some(Receipt::Succeeded(json)) => {
+            body::discard(body.into_data_stream()).await;
+            return Ok(finally(([(CONTENT_TYPE, "application/json")], json)));
+        }
+        Some(Receipt::Failed(status, problem)) => {
+            body::discard(body.into_data_stream()).await;
+            let status = StatusCode::from_u16(status).unwrap_or(StatusCode::SERVICE_UNAVAILABLE);
+            return Ok(finally((status, Json(problem))));
+        }
+    };
+    if !may_have_acted && keeps != Keeps::OnlyRefusal {
+        entry.write(Receipt::Begun).await?;
+    }
+
+    let (head, answer) = next.run(Request::from_parts(head, body)).await.into_parts();
+    let answer = to_bytes(answer, usize::MAX).await.map_err(lost)?;
+    if head.status.is_success() && keeps == Keeps::All && answer.len() <= MAX_KEPT_BYTES {
+        entry.write(Receipt::Succeeded(String::from_utf8_lossy(&answer).into())).await?;
+    } else if let Some(refusal) = refusal(head.status, &answer) {
+        if may_have_acted {
+            let unknown = Problem::unavailable(format!(
+                "an earlier copy of this request may have taken effect, and this one was refused: \
+                 {refusal}"
+            ))
+            .hint("look before you ask again");
+            entry.write(Receipt::Failed(503, unknown.clone())).await?;
+            return Ok(finally(ApiError(unknown)));
+        }
+        entry.write(Receipt::Failed(head.status.as_u16(), refusal)).await?;
+    } else {
+        return Ok(Response::from_parts(head, answer.into()));
+    }
+    Ok(finally(Response::from_parts(head, Body::from(answer))))
+}
+
+/// A body that did not arrive says nothing about the request.
+fn refusal(status: StatusCode, answer: &[u8]) -> Option<Problem> {
+    if !status.is_client_error() || status == StatusCode::REQUEST_TIMEOUT {
+        return None;
+    }
+    let mut problem: Problem = serde_json::from_slice(answer).ok()?;
+    for text in problem.hint.iter_mut().chain([&mut problem.message]) {
+        text.truncate(text.floor_char_boundary(MAX_KEPT_BYTES / 2));
+    }
+    Some(problem)
+}
+
+fn finally(answer: impl IntoResponse) -> Response {
+    ([(FINAL_HEADER, HeaderValue::from_static("true"))], answer).into_response()
+}
+
+fn lost(error: impl std::fmt::Display) -> Problem {
+    Problem::unavailable(format!("the answer was lost: {error}"))
+}
+
+fn receipt_key(id: &str) -> String {
+    format!("receipt/{id}")
+}
+
+/// One copy's hold on its request's receipt.
+#[derive(Clone)]
+struct Entry {
+    receipts: Arc<Receipts>,
+    user: UserName,
+    id: String,
+    turn: Arc<Turn>,
+    exists: bool,
+}
+
+impl Entry {
+    /// The next copy waits until this can be read, even if this copy's sender hangs up.
+    async fn write(&mut self, receipt: Receipt) -> Result<(), Problem> {
+        let Self { receipts, user, id, turn, exists } = self.clone();
+        self.exists = true;
+        let written = tokio::spawn(async move {
+            let _turn = turn;
+            let change = Change::put(receipt_key(&id), &receipt);
+            if exists {
+                receipts.state.commit(vec![change]).await
+            } else {
+                receipts.add(&user, &id, change).await
+            }
+        });
+        Ok(written.await.map_err(lost)??)
+    }
+}
+
+impl Receipts {
+    pub fn new(state: State) -> Arc<Self> {
+        Self::keeping(RECEIPTS_PER_USER, state)
+    }
+
+    /// Every process that opens this state must keep the same number.
+    pub fn keeping(per_user: u64, state: State) -> Arc<Self> {
+        Arc::new(Self { state, per_user, requests: Turns::default(), counts: Mutex::default() })
+    }
+
+    async fn find<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, Ended> {
+        let record = self.state.get(key).await?.map(|record| serde_json::from_slice(&record));
+        record.transpose().map_err(|error| self.state.undecodable(format!("{key}: {error}")))
+    }
+
+    /// Puts a new receipt in its user's ring, in the place of the oldest.
+    async fn add(&self, user: &UserName, id: &str, receipt: Change) -> Result<(), Ended> {
+        let count_key = format!("receipts-of/{user}");
+        let mut counts = self.counts.lock().await;
+        let count = match counts.get(user) {
+            Some(count) => *count,
+            None => self.find(&count_key).await?.unwrap_or_default(),
+        };
+        let place = format!("{count_key}/{}", count % self.per_user);
+        let oldest: Option<String> = self.find(&place).await?;
+        let mut changes = Vec::from_iter(oldest.map(|id| Change::delete(receipt_key(&id))));
+        changes.extend([receipt, Change::put(place, &id), Change::put(count_key, &(count + 1))]);
+        counts.insert(user.clone(), count + 1);
+        let durable = self.state.commit(changes);
+        drop(counts);
+        durable.await
+    }
+}

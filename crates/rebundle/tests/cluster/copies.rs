@@ -1,0 +1,95 @@
+//! A proxy may repeat any request, at once or much later. The copy gets the first one's answer.
+
+use rebundle_model::api::receipts::{FINAL_HEADER, KEY_HEADER};
+use rebundle_model::api::runs::RunState;
+use rebundle_testkit::Cluster;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::with_numbers;
+
+/// Always with one key, so that what is sent twice is a copy. The status, and the body.
+fn send(cluster: &Cluster, method: Method, path: &str, body: &Value) -> (u16, String) {
+    let connection = cluster.connection();
+    let url = format!("{}/api/v1/{path}", connection.schedulers[0]);
+    let request = rebundle_client::http_client(&url, None).unwrap().request(method, url);
+    let request = request.bearer_auth(connection.token.expose()).header(KEY_HEADER, "key");
+    cluster.block_on(async {
+        let answer = request.json(body).send().await.unwrap();
+        assert!(answer.status().is_success() || answer.headers().contains_key(FINAL_HEADER));
+        (answer.status().as_u16(), answer.text().await.unwrap())
+    })
+}
+
+fn post(cluster: &Cluster, path: &str) -> (u16, String) {
+    send(cluster, Method::POST, path, &Value::Null)
+}
+
+fn submit(cluster: &Cluster, run: &str, seq: &str) -> (u16, String) {
+    let function = json!({"language": "sql", "text": "select block_number, n from numbers"});
+    let body = json!({"function": {"function": function, "into": run}});
+    send(cluster, Method::PUT, &format!("runs/{run}?seq={seq}"), &body)
+}
+
+#[test]
+fn a_refused_submit_or_resume_stays_refused_when_there_is_room() {
+    let mut cluster = with_numbers("--workers 0 --max-active 1 --max-queued 0", 1);
+    cluster.ok("run double.sql --into t --id stopped --detach");
+    cluster.ok("cancel stopped");
+    cluster.run("wait stopped").exits(1);
+    cluster.ok("run double.sql --into u --id busy --detach");
+    let (_, seq) = post(&cluster, "reservations/new");
+    let both = |it: &Cluster| [submit(it, "new", &seq), post(it, "runs/stopped/resume?revision=1")];
+    let refusals = both(&cluster);
+    assert_eq!(refusals.each_ref().map(|(status, _)| *status), [429, 429]);
+
+    cluster.kill();
+    cluster.up("");
+    cluster.ok("cancel busy");
+    cluster.run("wait busy").exits(1);
+    assert_eq!(both(&cluster), refusals);
+    cluster.run("status new").exits(2);
+    assert_eq!(cluster.status("stopped").state, RunState::Cancelled);
+}
+
+#[test]
+fn a_refused_close_does_not_act_once_the_run_has_failed() {
+    let cluster = with_numbers("", 2);
+    cluster.write("f.sql", "select block_number, 1 / (block_number - 1000) as n from numbers");
+    cluster.ok("faults --drop-reply 1");
+    cluster.ok("run f.sql --into t --id r --detach");
+    let refusal = post(&cluster, "runs/r/close?revision=0");
+    assert_eq!(refusal.0, 409);
+    cluster.ok("faults --clear");
+    cluster.run("wait r").exits(1);
+
+    assert_eq!(post(&cluster, "runs/r/close?revision=0"), refusal);
+    assert!(cluster.status("r").resumable);
+}
+
+#[test]
+fn the_copy_of_a_change_is_not_refused_for_what_the_first_did() {
+    let cluster = with_numbers("--workers 0", 1);
+    cluster.ok("user add ann");
+    for (collection, name) in [("tables", "numbers"), ("users", "ann")] {
+        let (_, revision) =
+            send(&cluster, Method::GET, &format!("revisions/{collection}"), &Value::Null);
+        let path = format!("{collection}/{name}?revision={revision}");
+        let [first, copy] = [(); 2].map(|()| send(&cluster, Method::DELETE, &path, &Value::Null));
+        assert_eq!((first.0, &first), (200, &copy));
+    }
+}
+
+#[test]
+fn a_withdrawal_holds_for_a_copy_of_its_reservation_and_for_no_later_one() {
+    let cluster = with_numbers("--workers 0", 1);
+    let (_, seq) = post(&cluster, "reservations/r");
+    cluster.ok("cancel r");
+    assert_eq!(post(&cluster, "reservations/r").1, seq);
+    assert_eq!(submit(&cluster, "r", &seq).0, 409);
+
+    let (_, later) =
+        crate::http_api::ask(&cluster, Method::POST, "/api/v1/reservations/r", &Value::Null);
+    assert_eq!(post(&cluster, &format!("runs/r/cancel?revision=0&seq={seq}")).0, 200);
+    assert_eq!(submit(&cluster, "r", &later).0, 200);
+}
