@@ -17,6 +17,7 @@ use uuid::Uuid;
 
 use crate::checks::Bucket;
 use crate::isolation::Isolation;
+use crate::notes::Notes;
 use crate::settings::{KeyPair, Layers, Log, Tls, base_url};
 use crate::state::Home;
 use crate::users::rotation::Holder;
@@ -85,7 +86,8 @@ async fn set_up(cluster: &Cluster) -> Result<(), Halt> {
 
     let home = |role| Home::new(state_store.clone(), cluster.id, role);
     let (catalog, scheduler) = (home(Role::Catalog), home(Role::Scheduler));
-    let directory = Directory::new(state_store.clone(), data_store.clone(), cluster.id);
+    let directory =
+        Directory::new(state_store.clone(), data_store.clone(), Notes::default(), cluster.id);
     let tokens = [
         (Caller::Operator, &cluster.operator_token),
         (Caller::Scheduler, &cluster.scheduler_token),

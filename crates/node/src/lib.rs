@@ -14,6 +14,7 @@ mod isolation;
 pub mod link;
 pub mod logs;
 mod node;
+mod notes;
 pub mod ports;
 pub mod register;
 pub mod settings;

@@ -30,6 +30,7 @@ use crate::http::listener::Listener;
 use crate::http::{Answers, BodyCredit, Json, body, release};
 use crate::isolation::Isolation;
 use crate::link::Dialer;
+use crate::notes::Notes;
 use crate::settings::KeyPair;
 use crate::state::{Anchor, Home};
 use crate::users::{Directory, Gateway};
@@ -52,6 +53,7 @@ struct Inner {
     store: AmazonS3,
     state_store: Arc<AmazonS3>,
     home: Home,
+    notes: Notes,
     directory: Directory,
     witness: Arc<Witness>,
     routes: OnceLock<Router>,
@@ -86,6 +88,7 @@ impl Node {
         let mut registry = Registry::with_prefix("rebundle");
         let active = Gauge::default();
         registry.register("active", "1 on the active node, 0 on a standby", active.clone());
+        let notes = Notes::open(&settings, role);
         let node = Self(Arc::new(Inner {
             role,
             url: listener.url.clone(),
@@ -95,8 +98,10 @@ impl Node {
             directory: Directory::new(
                 state_store.clone(),
                 Arc::new(store.clone()),
+                notes.clone(),
                 settings.cluster,
             ),
+            notes,
             settings,
             witness: Arc::default(),
             routes: OnceLock::new(),
@@ -151,22 +156,52 @@ impl Node {
     /// Waits until no other process is active, and takes its place. A node does this once.
     pub async fn take_over(&self) -> anyhow::Result<State> {
         let store = Arc::new(self.store().clone());
-        let anchor = Anchor { store, settings: self.settings(), role: self.0.role };
+        let notes = self.0.notes.clone();
+        let anchor = Anchor { store, notes, settings: self.settings(), role: self.0.role };
         anchor.knock().await.map_err(Ended::into_error)?;
         let mut state = self.0.home.take_over(self.url()).await?;
         anchor.claim(&mut state).await.map_err(Ended::into_error)?;
         self.0.witness.answer_for(self.0.role, state.clone()).await.map_err(Ended::into_error)?;
         let settings = self.settings();
         // The data bucket keeps its format, so that a backup of the state is a way back.
-        let state_bucket = Bucket::new(&self.0.state_store, settings.state_access());
-        state_bucket.raise_format(settings.cluster).await?;
+        // And an older catalog would go on changing the tokens where this release no longer looks.
+        if self.0.role == Role::Catalog {
+            let state_bucket = Bucket::new(&self.0.state_store, settings.state_access());
+            state_bucket.raise_format(settings.cluster).await?;
+        }
         let first_revision = state.epoch().first_revision();
         while first_revision > 0 && self.directory().raise_revision(first_revision).await.is_err() {
             tokio::time::sleep(RETRY_PAUSE).await;
         }
+        self.watch_tokens(&state).await.map_err(Ended::into_error)?;
         self.metrics(|registry| state.register_metrics(registry));
         tracing::info!(epoch = state.epoch().0, version = state.version().0, "took over the state");
         Ok(state)
+    }
+
+    /// Ends the term, now or later, if the store has lost a change to the tokens.
+    async fn watch_tokens(&self, state: &State) -> Result<(), Ended> {
+        let (node, term) = (self.clone(), state.term().clone());
+        let lost = Ended::Halted(Halt::until_accepted(
+            "the state lacks a change that was made to the tokens",
+            &format!("bring back the latest `state/{}/tokens/`", self.settings().cluster),
+            state.restores(),
+        ));
+        let whole = tokio::select! {
+            whole = self.directory().whole_revision() => whole,
+            ended = term.over() => return Err(ended),
+        };
+        let Some(revision) = whole else {
+            term.end(lost.clone());
+            return Err(lost);
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = term.over() => {}
+                () = node.directory().until_a_loss(revision) => term.end(lost),
+            }
+        });
+        Ok(())
     }
 
     /// Serves these routes while the node is not active. All others still answer 503.

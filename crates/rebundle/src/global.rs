@@ -77,6 +77,14 @@ impl Global {
         }
         let connection = self.connection()?;
         connection.ca_certificate.as_deref().map(rebundle_s3::trust).transpose()?;
+        if let Some(folder) = self.file().and_then(|file| up::leads_elsewhere(&file, &connection)) {
+            let cause = format!(
+                "the connection file is in {}, and no `up` runs there at its addresses. Start that \
+                 and use its addresses, or move the file out if it is for another cluster",
+                folder.display()
+            );
+            return Ok(Client::new(connection)?.known_down(cause));
+        }
         Client::new(connection)
     }
 

@@ -51,6 +51,8 @@ pub struct Settings {
     /// number works once, so it is safe to leave in a file. See `journal/restores.md`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub accept_older_state: u16,
+    /// Where a catalog or scheduler notes how far the cluster has come, and which tokens are revoked.
+    pub notes_dir: Option<PathBuf>,
     /// The keys to `store` that analysts receive.
     pub read_only_store: Option<KeyPair>,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -242,6 +244,7 @@ impl Settings {
             state_store: None,
             allow_shared_state: false,
             accept_older_state: 0,
+            notes_dir: None,
             read_only_store: None,
             tls: Tls::default(),
             log: Log::default(),
@@ -310,7 +313,9 @@ impl NodeArgs {
             .flag("worker.slots", self.slots)
             .flag("worker.slot_memory", self.slot_memory.map(|size| size.as_u64()))
             .flag("log.format", self.log_format);
-        let settings = Settings::from_layers(&layers)?;
+        let mut settings = Settings::from_layers(&layers)?;
+        let beside_the_file = || self.config.as_ref().map(|it| it.with_added_extension("notes"));
+        settings.notes_dir = settings.notes_dir.or_else(beside_the_file);
         crate::tls::trust_for_store(&settings.tls)?;
         Ok(settings)
     }

@@ -7,7 +7,8 @@
 //! one state, only one can ever acknowledge a change.
 //!
 //! A data bucket that is full or down must not stop `drop`, `gc` or `status`. Changes then go on
-//! unmarked, and the last is marked as soon as it can be.
+//! unmarked, and the last is marked as soon as it can be. Meanwhile each is counted in the node's
+//! [`Notes`]. At other times those follow within a second, in case both buckets go back together.
 //!
 //! A process that starts knocks, and the active one answers with a change. So a copy of a state that
 //! is in use lacks one by the time that its lease has run out, and the original goes on.
@@ -20,20 +21,23 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
-use rebundle_model::state::Change;
+use rebundle_model::state::{Change, StateVersion};
 use rebundle_s3::{Creation, create_marked};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
 use super::writer::Batch;
 use super::{Ended, State, Term};
 use crate::checks::{Bucket, json};
+use crate::notes::Notes;
 use crate::register::{Reading, Register};
 use crate::{Halt, Settings};
 
 const RESTORES_KEY: &str = "anchor/restores";
+const NOTE: &str = "term.json";
 /// Marks are deleted this many at a time.
 const MARKS_KEPT: u64 = 100;
 /// How long a change waits for its mark. Enough for a request that is lost to be sent again.
@@ -49,6 +53,16 @@ struct Holder {
     term: Uuid,
     /// The highest `accept_older_state` that has been used.
     restores: u16,
+    /// The version at which an older release left the state.
+    upgraded_at: Option<StateVersion>,
+}
+
+/// How far this node's last term came.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    term: Uuid,
+    restores: u16,
+    counted: u64,
 }
 
 fn count_key(term: Uuid) -> String {
@@ -57,6 +71,7 @@ fn count_key(term: Uuid) -> String {
 
 pub(crate) struct Anchor<'a> {
     pub store: Arc<dyn ObjectStore>,
+    pub notes: Notes,
     pub settings: &'a Settings,
     pub role: Role,
 }
@@ -80,7 +95,8 @@ impl Anchor<'_> {
         let restores = claimed.inspect_err(|ended| term.end(ended.clone()))?;
         state.restores = restores;
         state.epoch = state.epoch.after_restores(restores);
-        let marks = Arc::new(self.marks_of(term.id));
+        let marks = Arc::new(Marks { restores, ..self.marks_of(term.id) });
+        marks.note().await;
         assert!(state.progress.marks.set(marks.clone()).is_ok(), "a term claims the bucket once");
         // A handle on the state would keep the term from ending with its owner.
         let queue = state.queue.downgrade();
@@ -97,14 +113,33 @@ impl Anchor<'_> {
     async fn take_from_holder(&self, state: &State) -> Result<u16, Ended> {
         let (own, accepted) = (state.term.id, self.settings.accept_older_state);
         let recorded: Option<u16> = record(state, RESTORES_KEY).await?;
+        let note: Option<Note> = self.notes.get(NOTE).await;
+        let noted = note.as_ref().map_or(0, |note| note.restores);
+        let refuse = async |witness: &str| {
+            // A process that has been deposed lacks its successor's changes too.
+            state.confirm().await?;
+            Err(Ended::Halted(self.refusal(witness, recorded, noted).await?))
+        };
         loop {
             let (seen, holder) = self.holder(self.role).await?;
             let used = holder.as_ref().map_or(0, |holder| holder.restores);
-            let restores = recorded.unwrap_or(0).max(used).max(accepted);
+            let mut restores = recorded.unwrap_or(0).max(used).max(accepted);
+            if let Some(holder) = &holder
+                && self.was_abandoned_for(holder, state).await?
+            {
+                restores = restores.max(used.max(noted).saturating_add(1));
+            }
+            if let Some(note) = note.as_ref().filter(|note| note.restores >= restores)
+                && record(state, &count_key(note.term)).await? < Some(note.counted)
+            {
+                return refuse("this node, by its `notes_dir`,").await;
+            }
+            let upgraded_at = holder.as_ref().and_then(|holder| holder.upgraded_at);
+            let upgraded_at = state.is_upgrade.then_some(state.inherited).or(upgraded_at);
             let previous = holder.map(|it| it.term).filter(|term| *term != own);
             if let Some(previous) = previous {
                 let counted = record(state, &count_key(previous)).await?;
-                let allowed = if accepted > used { Some(u64::MAX) } else { counted };
+                let allowed = if restores > used { Some(u64::MAX) } else { counted };
                 let marks = self.marks_of(previous);
                 if !self
                     .bucket()
@@ -112,9 +147,7 @@ impl Anchor<'_> {
                     .await
                     .map_err(Ended::Halted)?
                 {
-                    // A process that has been deposed lacks its successor's changes too.
-                    state.confirm().await?;
-                    return Err(Ended::Halted(self.refusal(recorded).await?));
+                    return refuse("the data bucket").await;
                 }
             }
             state
@@ -124,7 +157,7 @@ impl Anchor<'_> {
                 ])
                 .await?;
             let (register, holder) =
-                (self.register(self.role), json(&Holder { term: own, restores }));
+                (self.register(self.role), json(&Holder { term: own, restores, upgraded_at }));
             // After an error it may have counted, and then the next try finds its number taken.
             let written = self.bucket().patiently(|| register.write(&seen, holder.clone())).await;
             if written.map_err(Ended::Halted)?.is_some() {
@@ -134,6 +167,18 @@ impl Anchor<'_> {
                 return Ok(restores);
             }
         }
+    }
+
+    /// Whether the operator went back from the `holder`'s upgrade, and has used `state` since.
+    async fn was_abandoned_for(&self, holder: &Holder, state: &State) -> Result<bool, Ended> {
+        if !state.is_upgrade || holder.upgraded_at.is_none_or(|it| state.inherited <= it) {
+            return Ok(false);
+        }
+        // If the holder is at work, it takes the knock away.
+        sleep(3 * WATCH_EVERY).await;
+        let knock = self.marks_of(holder.term).path(KNOCK);
+        let is_unanswered = || rebundle_s3::is_listed(&*self.store, &knock);
+        self.bucket().patiently(is_unanswered).await.map_err(Ended::Halted)
     }
 
     async fn holder(&self, role: Role) -> Result<(Reading, Option<Holder>), Ended> {
@@ -150,8 +195,13 @@ impl Anchor<'_> {
     }
 
     /// A state has `recorded` nothing until this release has served it.
-    async fn refusal(&self, recorded: Option<u16>) -> Result<Halt, Ended> {
-        let mut used = recorded.unwrap_or(0);
+    async fn refusal(
+        &self,
+        witness: &str,
+        recorded: Option<u16>,
+        noted: u16,
+    ) -> Result<Halt, Ended> {
+        let mut used = recorded.unwrap_or(0).max(noted);
         let advice = match recorded {
             Some(_) => "check `state_store`, and bring back the state's latest contents",
             None => {
@@ -163,19 +213,11 @@ impl Anchor<'_> {
         for role in [Role::Catalog, Role::Scheduler] {
             used = self.holder(role).await?.1.map_or(used, |holder| used.max(holder.restores));
         }
-        Ok(Halt::new(
-            format!(
-                "the store has gone back in time: the data bucket has been used with a newer state \
-                 than this {}'s, or with another copy of it",
-                self.role
-            ),
-            format!(
-                "{advice}. To accept the loss, as after restoring a backup, stop every node and \
-                 start the catalogs and schedulers \
-                 with `accept_older_state = {0}`, or REBUNDLE_ACCEPT_OLDER_STATE={0}",
-                used.saturating_add(1)
-            ),
-        ))
+        let role = self.role;
+        let evidence = format!(
+            "{witness} has been used with a newer state than this {role}'s, or with another copy of it"
+        );
+        Ok(Halt::until_accepted(&evidence, advice, used))
     }
 
     fn bucket(&self) -> Bucket<'_> {
@@ -188,7 +230,8 @@ impl Anchor<'_> {
 
     fn marks_of(&self, term: Uuid) -> Marks {
         let folder = format!("anchor/{}/marks/{term}", self.role).into();
-        Marks { store: self.store.clone(), folder, term, tally: Arc::default() }
+        let (store, notes) = (self.store.clone(), self.notes.clone());
+        Marks { store, notes, folder, term, restores: 0, tally: Arc::default() }
     }
 }
 
@@ -201,8 +244,10 @@ async fn record<T: DeserializeOwned>(state: &State, key: &str) -> Result<Option<
 #[derive(Clone)]
 pub(super) struct Marks {
     store: Arc<dyn ObjectStore>,
+    notes: Notes,
     folder: Path,
     term: Uuid,
+    restores: u16,
     tally: Arc<Tally>,
 }
 
@@ -211,6 +256,7 @@ struct Tally {
     /// The groups that are durable in the state.
     counted: AtomicU64,
     made: AtomicU64,
+    noted: Mutex<Option<u64>>,
     /// While set, no change waits for its mark.
     is_refused: AtomicBool,
 }
@@ -229,6 +275,17 @@ impl Marks {
         }
         if term.is_over() {
             std::future::pending().await
+        }
+        if self.tally.made.load(Ordering::Relaxed) < number {
+            self.note().await;
+        }
+    }
+
+    async fn note(&self) {
+        let mut noted = self.tally.noted.lock().await;
+        let counted = self.tally.counted.load(Ordering::Relaxed);
+        if noted.replace(counted) != Some(counted) {
+            self.notes.put(NOTE, &Note { term: self.term, restores: self.restores, counted }).await;
         }
     }
 
@@ -298,6 +355,10 @@ impl Marks {
         let knock = self.path(KNOCK);
         let mut due = 0;
         while timeout(WATCH_EVERY, term.over()).await.is_err() {
+            tokio::spawn({
+                let marks = self.clone();
+                async move { marks.note().await }
+            });
             let counted = self.tally.counted.load(Ordering::Relaxed);
             if self.tally.made.load(Ordering::Relaxed) < std::mem::replace(&mut due, counted) {
                 self.mark(counted, &term).await;

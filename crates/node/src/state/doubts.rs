@@ -50,8 +50,14 @@ impl Doubts {
 
 /// Makes the state independent of every log object that it has replayed.
 pub(super) async fn leave_the_log(db: &Db) -> Result<(), Error> {
-    touch(db).await?;
-    flush(db).await
+    let before = db.manifest().replay_after_wal_id();
+    // No write comes first. Behind an object that the store then drops, it would make that a loss.
+    flush(db).await?;
+    if db.manifest().replay_after_wal_id() == before {
+        touch(db).await?;
+        flush(db).await?;
+    }
+    Ok(())
 }
 
 /// A write that changes nothing, since a flush with no rows would do nothing.

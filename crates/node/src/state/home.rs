@@ -155,11 +155,14 @@ impl Home {
                 Some(Stamp::Later { format, .. }) if format > FORMAT_VERSION => {
                     newer_format(&format!("the {}'s state", self.role), format)
                 }
-                Some(Stamp::Format1(version) | Stamp::Later { version, .. }) => {
+                Some(stamp @ (Stamp::Format1(version) | Stamp::Later { version, .. })) => {
                     // The last writer may have been killed in the middle of a write to its log.
                     doubts::leave_the_log(&db).await?;
                     doubts.settle(&db).await?;
-                    return Ok(version);
+                    return Ok((
+                        version,
+                        !matches!(stamp, Stamp::Later { format: FORMAT_VERSION, .. }),
+                    ));
                 }
                 None => missing(self.role),
             };
@@ -169,8 +172,8 @@ impl Home {
             ended = term.over() => Err(Setback::Ended(ended)),
             version = last_write => version,
         };
-        let inherited: StateVersion = match inherited {
-            Ok(version) => version,
+        let (inherited, is_upgrade) = match inherited {
+            Ok(found) => found,
             Err(setback) => {
                 writer::close(&db).await;
                 return Err(setback);
@@ -207,6 +210,7 @@ impl Home {
             term: term.clone(),
             reader: Reader::new(guard),
             inherited,
+            is_upgrade,
             queue,
             progress,
         })

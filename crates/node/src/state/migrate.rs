@@ -14,7 +14,7 @@ const RECORDS_PER_BATCH: usize = 2000;
 
 /// Goes with every write. A node that was already standing by when the state was upgraded has
 /// passed its check of the bucket, so this is what stops it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(untagged)]
 pub(super) enum Stamp {
     Format1(StateVersion),

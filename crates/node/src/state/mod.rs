@@ -71,6 +71,8 @@ pub struct State {
     reader: Reader,
     /// The version that earlier terms left.
     inherited: StateVersion,
+    /// Whether a release with an older format wrote that.
+    is_upgrade: bool,
     /// Unbounded here because the state machines bound what they have in flight.
     queue: mpsc::UnboundedSender<Batch>,
     progress: Arc<Progress>,

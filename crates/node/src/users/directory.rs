@@ -11,19 +11,21 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
-use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::revisions::{Collection, ERA};
 use rebundle_model::api::users::{NewUser, User};
 use rebundle_model::connection::Secret;
 use rebundle_model::{Problem, UnixMillis, UserName};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::watch;
+use tokio::time::sleep;
 use uuid::Uuid;
 
 use super::Caller;
-use super::revocations::Revocations;
+use super::traces::{CHANGES, REVOKED, Traces, trace};
 use crate::Halt;
 use crate::checks::{Bucket, json};
+use crate::notes::Notes;
 use crate::register::{self, Register};
 use crate::settings::KeyPair;
 
@@ -33,6 +35,7 @@ const FRESH_FOR: Duration = Duration::from_secs(1);
 const READ_EVERY: Duration = Duration::from_secs(5);
 /// How long a request waits for the store before it is told to try again.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// This much of a token's hash is public, and names it. The other 128 bits are not.
 const ID_DIGITS: usize = 32;
 const MAX_ANALYSTS: usize = 10_000;
@@ -79,12 +82,32 @@ struct Stored {
     accounts: Accounts,
     /// The serial of the last write to each analyst who was added or revoked lately.
     changed: BTreeMap<UserName, u64>,
-    /// The IDs of tokens that were revoked while the data bucket could not record it.
+    /// The IDs of tokens that are revoked, until a node has seen that in the data bucket.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     unrecorded: BTreeSet<String>,
 }
 
 impl Stored {
+    /// Its name among the [`CHANGES`].
+    fn mark(&self) -> String {
+        let tokens: String = self.accounts.keys().map(|hash| id(hash)).collect();
+        format!("{}-{}", self.serial, id(&hash(&tokens)))
+    }
+
+    fn revocations(&self) -> BTreeSet<String> {
+        self.unrecorded.iter().map(|id| trace(REVOKED, id)).collect()
+    }
+
+    /// Whether one of the marked `changes` is later, or shows that a serial has been used twice.
+    fn lacks_one_of(&self, mut changes: BTreeSet<String>) -> bool {
+        changes.insert(self.mark());
+        let serials = changes.iter().filter_map(|mark| mark.split('-').next()?.parse::<u64>().ok());
+        // Accepting a loss begins another era.
+        let mut serials = serials.filter(|serial| serial / ERA == self.serial / ERA);
+        let mut seen = BTreeSet::new();
+        serials.any(|serial| serial > self.serial || !seen.insert(serial))
+    }
+
     /// Notes a change to an analyst, unless there has been another since revision `seen`.
     fn claim(&mut self, name: &UserName, seen: u64) -> Result<(), Problem> {
         let forgotten = self.serial.saturating_sub(WRITES_REMEMBERED);
@@ -124,7 +147,8 @@ fn keys_from(token_hash: &str) -> KeyPair {
 
 pub(crate) struct Directory {
     store: Arc<dyn ObjectStore>,
-    revocations: Revocations,
+    traces: Traces,
+    marks_changes: bool,
     /// The cluster's part of the state.
     folder: Path,
     latest: watch::Sender<Option<Arc<Reading>>>,
@@ -133,15 +157,26 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    pub fn new(store: Arc<dyn ObjectStore>, data: Arc<dyn ObjectStore>, cluster: Uuid) -> Self {
+    pub fn new(
+        store: Arc<dyn ObjectStore>,
+        data: Arc<dyn ObjectStore>,
+        notes: Notes,
+        cluster: Uuid,
+    ) -> Self {
         let folder = format!("state/{cluster}").into();
         Self {
             store,
-            revocations: Revocations(data),
+            traces: Traces::new(data, notes),
+            marks_changes: true,
             folder,
             latest: watch::Sender::default(),
             turn: Default::default(),
         }
+    }
+
+    /// The loss of what this one changes goes unnoticed.
+    pub fn without_marks(self) -> Self {
+        Self { marks_changes: false, ..self }
     }
 
     fn register(&self) -> Register<'_> {
@@ -201,23 +236,57 @@ impl Directory {
 
     /// Never returns.
     pub async fn follow_changes(&self) {
+        let read = async {
+            loop {
+                sleep(READ_EVERY).await;
+                let _logged = self.read().await;
+            }
+        };
+        // Apart, so that a data bucket that hangs holds up no reading.
+        let record = async {
+            let mut recorded = None;
+            loop {
+                sleep(READ_EVERY).await;
+                let Some(latest) = self.latest.borrow().clone() else { continue };
+                if recorded.as_ref() != Some(&latest.stored) && self.record(&latest.stored).await {
+                    recorded = Some(latest.stored.clone());
+                }
+            }
+        };
+        tokio::join!(read, record);
+    }
+
+    /// Makes up for traces that could not be left, or were lost. False if that has to be repeated.
+    async fn record(&self, seen: &Stored) -> bool {
+        let tick_off = |stored: &mut Stored| {
+            stored.unrecorded.retain(|id| !seen.unrecorded.contains(id));
+            Ok(())
+        };
+        self.traces.exchange(seen.revocations()).await && self.update(tick_off).await.is_ok()
+    }
+
+    /// The present revision, or None if the store has lost a change. It outwaits any outage.
+    pub async fn whole_revision(&self) -> Option<u64> {
         loop {
-            tokio::time::sleep(READ_EVERY).await;
-            let _logged = self.record_revocations().await;
+            // In this order, since a change is marked after it is stored.
+            if let Ok(changes) = self.traces.names(CHANGES).await
+                && let Ok(reading) = self.read().await
+            {
+                return (!reading.stored.lacks_one_of(changes)).then_some(reading.stored.serial);
+            }
+            sleep(RETRY_PAUSE).await;
         }
     }
 
-    async fn record_revocations(&self) -> Result<(), Problem> {
-        let unrecorded = self.read().await?.stored.unrecorded.clone();
-        let recorded = self.revocations.add(&unrecorded).await;
-        if recorded.is_empty() {
-            return Ok(());
+    /// Looks again whenever the revision is no longer the one that was `whole`.
+    pub async fn until_a_loss(&self, mut whole: u64) {
+        loop {
+            sleep(READ_EVERY).await;
+            if self.latest.borrow().as_ref().is_some_and(|it| it.stored.serial != whole) {
+                let Some(revision) = self.whole_revision().await else { return };
+                whole = revision;
+            }
         }
-        self.update(|stored| {
-            stored.unrecorded.retain(|id| !recorded.contains(id));
-            Ok(())
-        })
-        .await
     }
 
     /// Makes every lower revision too old.
@@ -353,14 +422,19 @@ impl Directory {
             } else if stored == reading.stored && !has_tried {
                 return Ok(());
             }
-            // First, so that a restore undoes no revocation. But a full bucket must not prevent one.
             let before = reading.stored.accounts.keys();
             let gone = before.filter(|hash| !stored.accounts.contains_key(*hash));
-            let gone: BTreeSet<_> = gone.map(|hash| id(hash).to_owned()).collect();
-            stored.unrecorded.extend(&gone - &self.revocations.add(&gone).await);
+            stored.unrecorded.extend(gone.map(|hash| id(hash).to_owned()));
             match self.register().write(&reading.seen, json(&stored)).await {
-                // This brings the node's own copy up to date.
-                Ok(Some(_)) => return self.read().await.map(drop),
+                Ok(Some(_)) => {
+                    // Only now, or a revocation that was cut off would take effect at some later
+                    // start. And a data bucket that is full or down must not prevent one.
+                    let mut traces = stored.revocations();
+                    traces.extend(self.marks_changes.then(|| trace(CHANGES, &stored.mark())));
+                    let _or_else_later = self.traces.add(traces).await;
+                    // This brings the node's own copy up to date.
+                    return self.read().await.map(drop);
+                }
                 Ok(None) => has_tried = true,
                 Err(error) => return Err(unavailable(error.into())),
             }
@@ -406,7 +480,7 @@ impl Directory {
             let tokens = stored.accounts.len();
             let is_known = |hash| known.is_some_and(|it| it.stored.accounts.contains_key(hash));
             if !stored.accounts.keys().all(is_known) {
-                let revoked = self.revocations.token_ids().await?;
+                let revoked = self.traces.names(REVOKED).await?;
                 stored.accounts.retain(|hash, _| !revoked.contains(id(hash)));
             }
             if stored.accounts.len() == tokens {
@@ -456,8 +530,12 @@ mod tests {
 
     #[tokio::test]
     async fn a_late_copy_of_inits_write_does_not_bring_back_the_first_tokens() {
-        let directory =
-            Directory::new(Arc::new(InMemory::new()), Arc::new(InMemory::new()), Uuid::nil());
+        let directory = Directory::new(
+            Arc::new(InMemory::new()),
+            Arc::new(InMemory::new()),
+            Notes::default(),
+            Uuid::nil(),
+        );
         let first = new_token();
         directory.create(&[(Caller::Operator, &first)]).await.unwrap();
         directory.issue(&Caller::Operator).await.unwrap();
@@ -476,7 +554,8 @@ mod tests {
         });
         let path = format!("state/{}/tokens.json", Uuid::nil()).into();
         store.put(&path, old.clone().into()).await.unwrap();
-        let directory = || Directory::new(store.clone(), store.clone(), Uuid::nil());
+        let directory =
+            || Directory::new(store.clone(), store.clone(), Notes::default(), Uuid::nil());
         let second = directory().issue(&Caller::Worker).await.unwrap();
         assert_eq!(store.get(&path).await.unwrap().bytes().await.unwrap(), old);
         assert_eq!(

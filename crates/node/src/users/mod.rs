@@ -2,9 +2,9 @@
 
 mod directory;
 mod gateway;
-mod revocations;
 pub mod rotation;
 mod routes;
+mod traces;
 
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;

@@ -11,6 +11,7 @@ use rebundle_model::connection::Secret;
 use super::{Caller, Directory};
 use crate::Settings;
 use crate::checks::Bucket;
+use crate::notes::Notes;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Holder {
@@ -52,7 +53,8 @@ pub async fn replace_if_unknown(
     holder: Holder,
     token: &Secret,
 ) -> anyhow::Result<Option<Secret>> {
-    let directory = connect(settings)?;
+    // The state may yet be refused, and the newer one brought back.
+    let directory = connect(settings)?.without_marks();
     if directory.account(token.expose()).await?.is_some() {
         return Ok(None);
     }
@@ -81,5 +83,5 @@ async fn directory(settings: &Settings) -> anyhow::Result<Directory> {
 fn connect(settings: &Settings) -> anyhow::Result<Directory> {
     let store = Arc::new(rebundle_s3::connect(settings.state_access())?);
     let data = Arc::new(rebundle_s3::connect(&settings.store)?);
-    Ok(Directory::new(store, data, settings.cluster))
+    Ok(Directory::new(store, data, Notes::default(), settings.cluster))
 }

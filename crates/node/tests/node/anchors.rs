@@ -12,9 +12,9 @@ use rebundle_testkit::Condition;
 
 use crate::cluster::{Fixture, empty_store, soon};
 
-type Backup = Vec<(Path, Bytes)>;
+pub type Backup = Vec<(Path, Bytes)>;
 
-async fn back_up(access: &StoreAccess) -> Backup {
+pub async fn back_up(access: &StoreAccess) -> Backup {
     let store = rebundle_s3::connect(access).unwrap();
     let mut backup = Vec::new();
     for object in store.list(None).try_collect::<Vec<_>>().await.unwrap() {
@@ -44,13 +44,13 @@ async fn on_copy(
     Ok((soon(node.take_over()).await?, (node, server, dir)))
 }
 
-fn refusal<T>(outcome: anyhow::Result<T>) -> String {
+pub fn refusal<T>(outcome: anyhow::Result<T>) -> String {
     let Halt(problem) = outcome.err().expect("it took over").downcast().unwrap();
     assert!(problem.message.starts_with("the store has gone back in time"), "{problem}");
     problem.hint.unwrap()
 }
 
-fn change(key: &str) -> Vec<Change> {
+pub fn change(key: &str) -> Vec<Change> {
     vec![Change::put(key.into(), &1)]
 }
 

@@ -270,3 +270,25 @@ async fn a_slow_reader_of_a_register_outlasts_the_pruning_of_what_it_listed() {
     }
     assert_eq!(reading.await.unwrap().value.unwrap(), "new");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_and_then_its_successor_may_each_be_killed_in_any_write() {
+    for fatal in 0.. {
+        let world = World::new().await;
+        let (store, state) = world.active("a").await;
+        state.commit(vec![put("k", 1)]).await.unwrap();
+        store.set(Fault::KillsIn("/wal/", 0));
+        assert!(timeout(Duration::from_secs(1), state.commit(vec![put("cut", 1)])).await.is_err());
+        let (second, successor) = world.standby("b", Fault::KillsIn("/db/", fatal));
+        let has_survived = timeout(Duration::from_mins(1), successor).await.is_ok();
+        second.set(Fault::HANG);
+        assert_eq!(store.lose_what_was_half_kept().await, 1);
+
+        let (_, third) = world.active("c").await;
+        assert_eq!(third.get("k").await.unwrap().unwrap(), b"1", "{fatal}");
+        if has_survived {
+            assert!(fatal > 3);
+            break;
+        }
+    }
+}

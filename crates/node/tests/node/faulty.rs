@@ -37,6 +37,8 @@ pub enum Fault {
     /// The process dies in the PUT with this number. That half keeps a new object, and destroys an
     /// old one.
     KillsAt(u64),
+    /// Likewise, after this many more PUTs of a path that contains this. Then every request hangs.
+    KillsIn(&'static str, u64),
     /// Reads of a path that contains this get a 404, though it is listed.
     Denies(&'static str),
     /// The next PUT is answered 409 and stores nothing.
@@ -164,6 +166,16 @@ impl ObjectStore for Faulty {
                 self.inner.put_opts(path, body, opts).await?;
                 self.half_kept.lock().push(path.clone());
                 return std::future::pending().await;
+            }
+            (Fault::KillsIn(part, left), _) if path.as_ref().contains(part) => {
+                self.set(
+                    left.checked_sub(1).map_or(Fault::HANG, |left| Fault::KillsIn(part, left)),
+                );
+                if left == 0 {
+                    self.inner.put_opts(path, body, opts).await?;
+                    self.half_kept.lock().push(path.clone());
+                    return std::future::pending().await;
+                }
             }
             (Fault::Full, _) => return Err(broken()),
             (Fault::LoseReplies, _) if serial.is_multiple_of(3) => {

@@ -9,6 +9,7 @@ mod faulty;
 mod http;
 mod links;
 mod migration;
+mod notes;
 mod receipts;
 mod releases;
 mod scans;

@@ -17,12 +17,12 @@ use serde_json::json;
 
 use crate::cluster::{Fixture, http, soon};
 
-async fn call(node: &Node, token: &Secret, method: Method, path: &str) -> Response {
+pub async fn call(node: &Node, token: &Secret, method: Method, path: &str) -> Response {
     let request = http().request(method, format!("{}{path}", node.url()));
     request.bearer_auth(token.expose()).send().await.unwrap()
 }
 
-async fn add(node: &Node, token: &Secret, name: &str) -> Response {
+pub async fn add(node: &Node, token: &Secret, name: &str) -> Response {
     let request =
         http().post(format!("{}/api/v1/users?revision=0", node.url())).bearer_auth(token.expose());
     request.json(&json!({"name": name, "writable": ["team.*"]})).send().await.unwrap()
@@ -193,6 +193,8 @@ async fn the_tokens_of_a_cluster_that_is_not_upgraded_yet_are_left_alone() {
     let identity = json!({"format": 2, "cluster": fixture.cluster.id}).to_string();
     let store = rebundle_s3::connect(&fixture.store.access()).unwrap();
     store.put(&"identity.json".into(), identity.into()).await.unwrap();
+    // It is the catalog that changes them.
+    let _upgraded = fixture.active(Role::Scheduler).await;
     let refusal = rotation::issue(&fixture.settings(Role::Catalog), Holder::Worker).await;
     assert!(refusal.unwrap_err().to_string().contains("an older release"));
 }

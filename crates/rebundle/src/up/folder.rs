@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rebundle_model::Problem;
-use rebundle_model::connection::Secret;
+use rebundle_model::connection::{Connection, Secret, is_loopback};
 use rebundle_node::init::Cluster;
 use rebundle_node::users::rotation::Holder;
 use serde::{Deserialize, Serialize};
@@ -206,6 +206,20 @@ fn folder_of(file: &Path) -> Option<PathBuf> {
 /// may then be those of another cluster: the one that the folder was copied from, or to.
 pub fn left_behind(file: &Path) -> Option<PathBuf> {
     folder_of(file).filter(|root| !is_held(&root.join(CURRENT_FILE)))
+}
+
+/// The folder, if `file` is another connection file in one, and names a local cluster other than the
+/// one that runs there. It may have been copied with the folder, and would then reach the original.
+pub fn leads_elsewhere(file: &Path, connection: &Connection) -> Option<PathBuf> {
+    let file = file.canonicalize().ok()?;
+    let root = file.ancestors().find(|it| it.join(SAVED_FILE).is_file())?;
+    let is_local = |url: &String| url.parse().is_ok_and(|url| is_loopback(&url));
+    let own =
+        fs::read(root.join(CONNECTION_FILE)).ok().filter(|_| is_held(&root.join(CURRENT_FILE)));
+    let own = own.and_then(|own| serde_json::from_slice::<Connection>(&own).ok());
+    let is_own =
+        own.is_some_and(|own| connection.catalogs.iter().any(|it| own.catalogs.contains(it)));
+    (connection.catalogs.iter().all(is_local) && !is_own).then(|| root.to_owned())
 }
 
 /// If `config` is a node's file in a local cluster's folder, the next `up` there will use `token`.

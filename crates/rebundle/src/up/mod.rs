@@ -22,7 +22,7 @@ use tokio::time::sleep;
 use crate::global::Global;
 use crate::output::{self, counted, note};
 use folder::{Folder, Saved};
-pub use folder::{is_running_beside, left_behind, remember_token, write_private};
+pub use folder::{is_running_beside, leads_elsewhere, left_behind, remember_token, write_private};
 use options::Options;
 use rebundle_node::ports::Port;
 use supervisor::Supervisor;
