@@ -35,6 +35,6 @@ for an engine that reads too much, and analysts from before 0.3.0 count as such.
 | Keep the tokens in the data bucket | Workers could forge them |
 | **Keep only the revocations there** | Chosen. They can only take rights away |
 
-A revocation writes an empty object under `revoked/` before it changes the tokens. A node lists those
-whenever it reads tokens that it has not seen, and writes them back without the revoked ones. So
-revoking now needs both stores. Nothing can help if both buckets go back together and `revoked/` is not kept.
+A revocation changes the tokens, and then writes an empty object under `revoked/`. A node lists those
+whenever it reads tokens that it has not seen, and writes them back without the revoked ones. Its
+[notes](restores.md#a-third-place) have them too.

@@ -20,8 +20,7 @@ It costs one PUT to the data store in each group, in series with the state's, an
 node. The effect on the commit rate has not been measured.
 
 At first a change waited for its mark however long that took. Then a full data bucket stopped the `drop` and `gc` that
-would have freed it. Now changes go on unmarked after 5 s, and the last is marked later. That gives up noticing a second
-fault during the first, and keeps the cluster working through one.
+would have freed it. Now changes go on unmarked after 5 s, and the last is marked later.
 
 A copy that lacks nothing looks like a move. To tell them apart while the original runs:
 
@@ -31,8 +30,22 @@ A copy that lacks nothing looks like a move. To tell them apart while the origin
 | Mark a change every few seconds | An idle state would never be still enough to copy |
 | **A starting node knocks, and the active one answers with a change** | Chosen. The copy then lacks it, and no takeover waits longer |
 
-If the original is stopped, the copy takes over and the original halts when it returns. Nothing is noticed if both
-buckets go back together with every node stopped, since no trace of the newer state is left anywhere.
+If the original is stopped, the copy takes over and the original halts when it returns.
+
+## A third place
+
+The data bucket is no witness while it is full or down, if it goes back too, or if it is the state's own bucket.
+
+| Option | Verdict |
+|---|---|
+| Confirm nothing until it is marked | A full bucket stops the `drop` that would free it, and the revocation of a leaked token |
+| Mark by deleting objects that were stored in advance | Works only while it is full, and only until they run out. Not built |
+| A third bucket | More to set up, and it is probably restored with the others |
+| **Notes on each node's own disk** | Chosen. They can only halt a node or end a token, so their loss harms nothing |
+
+A note has the term, its count of changes, and the names in `revoked/` and `anchor/tokens/`. It is synced before the
+answer whenever the data bucket has not taken the mark, and otherwise once a second, so that commits wait for no disk.
+A standby has no note of another's term, so the loss may show only when the node that was active next takes over.
 
 ## Accepting
 

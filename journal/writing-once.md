@@ -53,6 +53,4 @@ time with a node down, and every row was there.
 
 ## What is left
 
-- Two kills in a row can still halt a node with nothing lost: one that half writes a log object, and one of its successor
-  between its first write and its flush, if the store then drops that object.
 - A store that lists wrongly is not allowed for.

@@ -7,4 +7,4 @@
   takes it.
 - **Test:** `users::a_token_is_revoked_while_the_data_bucket_is_full_or_down_and_that_is_recorded_later`. It failed
   before the fix.
-- **Cost:** A restore before it is recorded revives the token. The log warns of that.
+- **Cost:** Until then, only [the nodes' notes](unmarked-changes-go-back-unnoticed.md) keep a restore from reviving it.

@@ -1,14 +1,9 @@
-# An upload needed no checksum
+# An upload without a checksum was never checked
 
-Found by an independent test of imports. An HTTP caller named none, a bit flipped on the way, and the wrong value was
-committed.
-
-**Cause.** `checksums` was optional.
-
-**Fix.** It is required.
-
-**Test.** `a_signed_address_takes_only_its_own_content_and_only_once`. That test and two others asked for an address
-without a checksum, and now give one. This case was not seen to fail without the fix, but the original reproduction,
-which fails on 0.2.0, now passes.
-
-**Cost.** HTTP callers compute a CRC-64/NVME.
+- **Found by:** An independent test of imports.
+- **How it showed:** An HTTP caller named none, a bit flipped on the way, and the wrong value was committed.
+- **Cause:** The import never compared the object with the digest in its key.
+- **Fix:** It does, for each upload that comes without the checksums of its columns. Requiring `checksums` was tried
+  first, and broke programs that follow 0.2.0's manual.
+- **Test:** `an_upload_without_a_checksum_is_imported_only_if_it_has_its_digest`.
+- **Cost:** The catalog reads such a file twice, and its digest must be true.

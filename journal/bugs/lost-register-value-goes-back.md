@@ -6,5 +6,5 @@
 - **Cause:** A seal counted for whichever value was listed last before it.
 - **Fix:** A seal follows its value directly, so the loss shows, and a node that starts halts on it.
 - **Test:** `cut_off::a_register_that_has_lost_its_value_gives_no_older_one`. It failed before the fix.
-- **Cost:** A seal whose reply is lost costs the whole write again. The loss of the last seal still looks like a write
-  that was cut off.
+- **Cost:** A seal whose reply is lost costs the whole write again. The loss of the last seal
+  [shows elsewhere](lost-newest-tokens-go-unnoticed.md).

@@ -1,11 +1,13 @@
-# A source of an earlier release has no checksums (open)
+# A source of an earlier release had no checksums
 
 - **Found by:** A review of the fixes for damaged sources.
-- **How it shows:** 0.1.0 or 0.2.0 imported a file without page checksums. A bit flips on the store's disk, and a run
-  commits the wrong value.
+- **How it showed:** 0.1.0 or 0.2.0 imported a file without page checksums. A bit flipped on the store's disk, and a run
+  committed the wrong value.
 - **Cause:** Those releases recorded no checksum that a reader of a few columns can use.
-- **What was tried:** Importing the source again, without `--append`, records them. The catalog could do that itself
-  after the upgrade, and check an upload against the digest in its key. That was not built: the first run would wait
-  until all of the source had been read, and earlier damage to a file in place would be recorded as right.
-- **Test:** `known_issues::data::damage_to_a_source_that_an_earlier_release_imported_is_not_committed`, which is expected
-  to fail.
+- **Fix:** The catalog records them after the upgrade. It reads uploads before their first use, and compares each with
+  the digest in its key. One that differs gets a checksum that it fails, until a sound copy is imported. Files in place
+  are read in the background, since nothing could show their earlier damage.
+- **Test:** `upgrades::damage_to_a_source_that_an_earlier_release_imported_is_not_committed`, with damage before and
+  after the upgrade.
+- **Cost:** The first use of an uploaded source waits until the catalog has read it twice. A run that begins before the
+  background read has ended may not check files in place.

@@ -2,8 +2,8 @@
 
 - **Found by:** An independent test of the operator's tools.
 - **How it showed:** The manual's steps emptied the only bucket, and with it `revoked/`.
-- **Cause:** The steps assumed two buckets.
-- **Fix:** They now name what to replace when there is one.
-- **Test:** The black-box test restores one bucket in that way. The first script passes only with the new steps, which
-  are its control.
+- **Cause:** Nothing else knew of the revocation.
+- **Fix:** The nodes' [notes](../restores.md#a-third-place) do, and they fill `revoked/` again. The steps also name what
+  to replace in one bucket.
+- **Test:** `revocation::both_buckets_going_back_together_halts_and_revives_no_token_or_link`.
 - **Cost:** None.

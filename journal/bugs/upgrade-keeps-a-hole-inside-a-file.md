@@ -15,4 +15,4 @@
   before the fix, and passes now.
 - **Cost:** The first use of a large source without ranges in its names waits for that read. What `--blocks` or the name
   of an uploaded file had vouched for was not recorded, so a first run into another sparse table can be refused until
-  the source is imported again. Bundles that an older release had already sealed are committed as they are.
+  the source is imported again.

@@ -19,7 +19,9 @@ use crate::records::{
 use crate::staged::{self, Checked, ToCheck, Verdict};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Note, Rare, Records, Result, Sabotaged, coverage, keys, runs, unchanged, undo};
+use crate::{
+    Note, Rare, Records, Result, Sabotaged, coverage, doubts, keys, runs, unchanged, undo,
+};
 
 /// What a commit comes to, before its files are looked at.
 #[expect(clippy::large_enum_variant, reason = "most are swaps")]
@@ -269,6 +271,9 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         }
         match (manifest, &run.rolls_back) {
             (Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Unchanged(_), None) => {
+                if held.is_some() && doubts::are_awaited(self.txn, &job.run, run)? {
+                    return Ok(Ruling::Answer(JobAnswer::Doubted));
+                }
                 let flaw = match staged::flaw(run.opened.table, job, manifest) {
                     None => coverage::shortfall(self.txn, run, job, held.as_ref())?,
                     flaw => flaw,

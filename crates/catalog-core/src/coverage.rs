@@ -5,10 +5,12 @@
 //! which. A bundle finds it by the job that made its rows, which a rollback keeps.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
+use itertools::Itertools;
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{
-    BlockRange, BlockSet, BundleId, BundleSet, Coverage, JobId, RunId, TableId, list_ranges,
+    BlockRange, BlockSet, BundleId, BundleSet, Coverage, JobId, RunId, RunSeq, TableId, list_ranges,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -68,8 +70,16 @@ pub(crate) fn is_of_format_1(
         && records.find(&keys::imported_holes(id, version))?.is_none())
 }
 
-/// What the imports that a run of an older format read were unsure of, as far as that can be told.
-fn unsure_of_inputs(records: &dyn Records, id: &RunId) -> Result<BlockSet> {
+/// What the imports behind a run of an older format were unsure of, as far as that can be told.
+/// `known` has the answers so far.
+fn unsure_of_inputs(
+    records: &dyn Records,
+    id: &RunId,
+    known: &mut BTreeMap<RunId, BlockSet>,
+) -> Result<BlockSet> {
+    if let Some(unsure) = known.get(id) {
+        return Ok(unsure.clone());
+    }
     let run = read::run(records, id)?;
     let writer = records.find(&keys::writer(run.opened.table, run.opened.seq))?;
     let inputs = writer.iter().filter_map(Writer::recipe).flat_map(|recipe| &recipe.inputs);
@@ -78,8 +88,12 @@ fn unsure_of_inputs(records: &dyn Records, id: &RunId) -> Result<BlockSet> {
         unsure = unsure.union(&unsure_since(records, input)?);
     }
     for source in run.sources {
+        let input = inputs.clone().find(|input| input.id == source);
+        for (maker, blocks) in makers(records, source, input, run.opened.seq)? {
+            unsure = unsure.union(&unsure_of_inputs(records, &maker, known)?.intersection(&blocks));
+        }
         // Format 1 did not record the version, so it is known only if there was no other.
-        let version = match inputs.clone().find(|input| input.id == source) {
+        let version = match input {
             Some(input) => input.version,
             None if is_of_format_1(records, source, TableVersion(2))? => continue,
             None => TableVersion(1),
@@ -88,16 +102,33 @@ fn unsure_of_inputs(records: &dyn Records, id: &RunId) -> Result<BlockSet> {
             unsure = unsure.union(&of_import(records, source, version)?.1.unsure);
         }
     }
+    known.insert(id.clone(), unsure.clone());
     Ok(unsure)
+}
+
+/// The runs whose rows a `reader` found in a target, and where. Under format 1, which recorded no
+/// `input`, each is taken to have replaced those before it.
+fn makers(
+    records: &dyn Records,
+    target: TableId,
+    input: Option<&Input>,
+    reader: RunSeq,
+) -> Result<Vec<(RunId, BlockSet)>> {
+    let mut writers = records.all(keys::writers_after(target, RunSeq(0)))?;
+    writers.retain(|it| it.seq < reader && it.recipe().is_some());
+    let in_turn = writers.iter().flat_map(|writer| {
+        writer.bundles.ranges().iter().map(|it| (it.start..it.end, writer.seq.0))
+    });
+    let marks = input.map_or_else(|| in_turn.collect(), |input| input.marks.map());
+    let blocks = marks.iter().map(|(it, seq)| (*seq, BlockRange { start: it.start, end: it.end }));
+    let mut blocks = blocks.into_group_map();
+    let found = |writer: Writer| Some((writer.run, blocks.remove(&writer.seq.0)?.into()));
+    Ok(writers.into_iter().filter_map(found).collect())
 }
 
 /// What a source is unsure of now, in the bundles whose files have not changed since they were read.
 fn unsure_since(records: &dyn Records, input: &Input) -> Result<BlockSet> {
-    let is_source =
-        |it: &Table| matches!(it.kind, TableKind::Imported(_)) && it.retains(it.version);
-    let Some(table) = read::table_with_id(records, input.id)?.filter(is_source) else {
-        return Ok(BlockSet::default());
-    };
+    let Some(table) = whole_import(records, input.id)? else { return Ok(BlockSet::default()) };
     let (then, now) = (input.marks.map(), lineage::marks(records, &table)?);
     let unchanged = then.iter().flat_map(|(read, mark)| {
         let same = now.overlapping(read).filter(move |(_, other)| *other == mark);
@@ -107,6 +138,32 @@ fn unsure_since(records: &dyn Records, input: &Input) -> Result<BlockSet> {
         })
     });
     Ok(of_import(records, table.id, table.version)?.1.unsure.intersection(&unchanged.collect()))
+}
+
+/// The blocks of a run that its imports now lack. Those may be holes that it took for covered, in a
+/// version that has since expired. `known` has what each import covers.
+fn gaps_since(
+    records: &dyn Records,
+    id: &RunId,
+    known: &mut BTreeMap<TableId, BlockSet>,
+) -> Result<BlockSet> {
+    let (run, mut gaps) = (read::run(records, id)?, BlockSet::default());
+    for source in run.sources {
+        let Some(table) = whole_import(records, source)? else { continue };
+        if let Entry::Vacant(place) = known.entry(source) {
+            let (covered, holes) = of_import(records, source, table.version)?;
+            place.insert(BlockSet::from(&covered).difference(&holes.missing));
+        }
+        gaps = gaps.union(&BlockSet::from(&run.bundles).difference(&known[&source]));
+    }
+    Ok(gaps)
+}
+
+/// None for a target, and for a source that is being purged.
+pub(crate) fn whole_import(records: &dyn Records, id: TableId) -> Result<Option<Table>> {
+    let is_source =
+        |it: &Table| matches!(it.kind, TableKind::Imported(_)) && it.retains(it.version);
+    Ok(read::table_with_id(records, id)?.filter(is_source))
 }
 
 /// The blocks that these bundles of a target were made from.
@@ -122,6 +179,7 @@ pub(crate) fn of_bundles<'a>(
     contents.iter().for_each(|it| by_run.entry(&it.made_by().run).or_default().push(it));
     let recorded = records.find_many(by_run.keys().map(|run| keys::run_holes(run)))?;
     let (mut missing, mut unsure, mut quiet) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut known, mut sources) = (BTreeMap::new(), BTreeMap::new());
     for ((run, made), holes) in by_run.into_iter().zip(recorded) {
         let blocks: BlockSet = made.iter().map(|it| it.made_by().bundle.blocks()).collect();
         let unrecorded = || {
@@ -133,7 +191,10 @@ pub(crate) fn of_bundles<'a>(
         unsure.extend(blocks.intersection(&holes.unsure).ranges());
         let mut had_no_rows = holes.unsure.difference(&holes.partly);
         if !holes.is_of_every_bundle {
-            had_no_rows = had_no_rows.union(&unsure_of_inputs(records, run)?);
+            let doubts = unsure_of_inputs(records, run, &mut known)?;
+            let gaps = gaps_since(records, run, &mut sources)?.difference(&spans(&made));
+            unsure.extend(blocks.intersection(&doubts.union(&gaps)).ranges());
+            had_no_rows = had_no_rows.union(&doubts);
         }
         quiet.extend(blocks.intersection(&had_no_rows).ranges());
     }

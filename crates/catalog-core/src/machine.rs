@@ -305,6 +305,9 @@ impl Catalog {
                 Command::Doubt(table, version, blocks) => {
                     crate::doubts::record(txn, table, version, &blocks).map(|()| Answer::Done)
                 }
+                Command::AddChecksums(table, version, files) => {
+                    crate::doubts::add_checksums(txn, table, version, &files).map(|()| Answer::Done)
+                }
                 Command::Swept(sweeps) => collect::swept(txn, sweeps).map(|()| Answer::Done),
             };
             Ok(Action::Answer(peer, crate::unless_unreadable(answer)?))

@@ -8,7 +8,7 @@ use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::job::Outcome;
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::state::{Change, Ticket};
-use rebundle_model::table::TableVersion;
+use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{BlockSet, JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
 
 use crate::records::{Offer, Sweep};
@@ -51,6 +51,8 @@ pub enum Command {
     WithdrawOffers(Vec<Offer>),
     /// What a survey of this version has found, for [`crate::doubts`].
     Doubt(TableId, TableVersion, BlockSet),
+    /// Files of this version, with the checksums that an earlier release did not record.
+    AddChecksums(TableId, TableVersion, Vec<SourceFile>),
     /// The collector has been through these areas.
     Swept(Vec<Sweep>),
 }

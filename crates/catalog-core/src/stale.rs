@@ -242,6 +242,9 @@ pub(crate) fn stale(
             // Format 2 kept nothing at a publish, and `bequeath` waits for the purge.
             if !is_known && now.as_ref().is_some_and(|it| it.id == table.id) {
                 let old = whole(records, input)?;
+                if old.is_none() {
+                    note(reason("was an earlier table, whose own sources are unknown"), bundles);
+                }
                 inherited.extend(old.map(|old| bequest(records, &old)).transpose()?);
             }
             if let Some(old) = inherited.iter().find(|it| it.table == input.id) {

@@ -278,8 +278,8 @@ async fn uploads(
     Json(UploadRequest { table, digests, checksums, revision }): Json<UploadRequest>,
 ) -> EncodedResult {
     caller.require_write(&table)?;
-    if checksums.len() != digests.len() {
-        return Err(Problem::invalid("give one checksum for each digest").into());
+    if !checksums.is_empty() && checksums.len() != digests.len() {
+        return Err(Problem::invalid("give one checksum for each digest, or none").into());
     }
     let cost = digests.len() as u64 * BYTES_PER_UPLOAD;
     let credit = shared.node.answers().credit(&caller.name(), cost).await?;
@@ -290,7 +290,8 @@ async fn uploads(
             other => unreachable!("a request for places was answered with {other:?}"),
         };
     let mut uploads = Vec::with_capacity(places.len());
-    for (place, checksum) in places.iter().zip(&checksums) {
+    for (number, place) in places.iter().enumerate() {
+        let checksum = checksums.get(number).map(String::as_str);
         uploads.push(shared.bucket.offer_upload(place.to_string(), checksum).await?);
         tokio::task::consume_budget().await;
     }

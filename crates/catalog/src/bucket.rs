@@ -39,8 +39,8 @@ impl Bucket {
 
     /// An address that can create the object, with a body of that checksum. It outlives its user's
     /// token, so it must never be able to replace a file.
-    pub async fn offer_upload(&self, key: String, checksum: &str) -> Result<Upload> {
-        let signed = rebundle_s3::create_headers(Some(checksum)).ok_or_else(|| {
+    pub async fn offer_upload(&self, key: String, checksum: Option<&str>) -> Result<Upload> {
+        let signed = rebundle_s3::create_headers(checksum).ok_or_else(|| {
             Problem::invalid("each checksum must be a CRC-64/NVME: 8 bytes, in Base64")
         })?;
         let text = |value: &HeaderValue| value.to_str().expect("it is ASCII").to_owned();

@@ -36,6 +36,9 @@ pub async fn of_version<T: Serialize>(
 ) -> Result<Encoded> {
     caller.require_scheduler().or_else(|_| caller.require_user())?;
     surveys::wait_for_name(shared, &name).await?;
+    if *caller == Caller::Scheduler {
+        surveys::wait_for_those_behind(shared, &name).await?;
+    }
     shared.state.confirm().await?;
     let snapshot = shared.state.snapshot().await?;
     let table = Stored::At(snapshot.clone()).read(move |it| read::table(it, &name)).await?;
@@ -54,8 +57,7 @@ pub async fn pinned(
     Path((id, version)): Path<(TableId, TableVersion)>,
 ) -> EncodedResult {
     caller.require_scheduler()?;
-    let as_pinned = move |table| Table { version, ..table };
-    surveys::wait(&shared, move |it| Ok(read::table_with_id(it, id)?.map(as_pinned))).await?;
+    surveys::wait_for_version(&shared, id, version).await?;
     let table = shared.read(move |records| read::table_with_id(records, id)).await?;
     let (key, bucket) = (format!("listing {id} {version:?}"), shared.bucket.name.clone());
     let build = |credit: Credit| {

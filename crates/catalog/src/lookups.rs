@@ -16,7 +16,7 @@ use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::job::DataFile;
 use rebundle_model::{JobId, Problem, ProblemKind};
 use rebundle_s3::{ErrorKind, Missing};
-use rebundle_sources::stores::Content;
+use rebundle_sources::stores::{Content, WITNESS};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
@@ -27,8 +27,6 @@ pub const READS_AT_ONCE: usize = 32;
 const ROUND: Duration = Duration::from_secs(5);
 /// A result that nobody has asked for in this long is dropped.
 const KEPT_FOR: Duration = Duration::from_hours(1);
-/// Every data bucket has it. While it cannot be read either, no file is to blame.
-const WITNESS: &str = "identity.json";
 
 pub struct Lookups {
     store: Arc<dyn ObjectStore>,

@@ -149,8 +149,8 @@ pub enum JobAnswer {
     Open,
     /// Still open, as the catalog is at its limit of swaps.
     Deferred,
-    /// Still open, as a file was not found, and not yet for long enough to be sure. That is the
-    /// job's own trouble, and no sign of a busy catalog.
+    /// Still open, as a file was not found, and not yet for long enough to be sure, or its input has
+    /// yet to be surveyed. That is the job's own trouble, and no sign of a busy catalog.
     Doubted,
     /// The request broke the protocol, such as with a second manifest under one ID.
     Rejected(String),

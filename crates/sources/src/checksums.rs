@@ -3,11 +3,13 @@
 use std::collections::HashMap;
 
 use rebundle_columnar::{Footer, Input, chunk_crcs};
-use rebundle_model::Problem;
 use rebundle_model::api::tables::Import;
+use rebundle_model::connection::StoreAccess;
+use rebundle_model::layout::UploadKey;
 use rebundle_model::table::SourceFile;
+use rebundle_model::{Problem, ProblemKind};
 
-use crate::stores::{footer, read_problem};
+use crate::stores::{Content, footer, read_problem, unless_unreadable};
 
 /// The files of the previous version that have checksums.
 pub struct Recorded<'a>(HashMap<(&'a str, &'a str, &'a str), &'a SourceFile>);
@@ -33,13 +35,55 @@ pub fn inherit(file: &mut SourceFile, recorded: Option<&SourceFile>) {
     }
 }
 
-/// Reads a file whole, unless it has its checksums.
+/// Reads a file whole, unless it has its checksums. Refuses an upload that is not what its key says.
 pub async fn record(input: &mut Input, footer: &Footer) -> Result<(), Problem> {
     input.file.footer_crc.get_or_insert(footer.crc());
     if input.file.origin.chunk_crcs.is_empty() {
+        if is_spoilt_upload(input).await? {
+            let message = format!("{} does not have the digest in its key", input.file.key);
+            return Err(Problem::invalid(message).hint(
+                "it was damaged on its way, or that is not its XXH3-128. `rebundle import` uploads \
+                 it under another key; nothing was imported",
+            ));
+        }
         input.file.origin.chunk_crcs = chunk_crcs(input, footer).await.map_err(read_problem)?;
     }
     Ok(())
+}
+
+async fn is_spoilt_upload(Input { store, file }: &Input) -> Result<bool, Problem> {
+    let Some(key) = UploadKey::parse(&file.key) else { return Ok(false) };
+    let content = Content::read(&**store, &file.key, Some(&file.etag), |_| Ok(())).await;
+    let as_problem = |error: anyhow::Error| {
+        error.downcast().unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
+    };
+    match content.map_err(as_problem) {
+        Ok(content) => Ok(!key.is_for(content.hash.digest128())),
+        // Every reader compares an upload that has another ETag with its digest.
+        Err(Problem { kind: ProblemKind::Conflict, .. }) => Ok(false),
+        Err(problem) => Err(problem),
+    }
+}
+
+/// A file of an earlier release, with the checksums that it lacked. None if it cannot be read.
+///
+/// An upload that is damaged already gets a checksum that its footer fails, so that nothing reads it.
+pub async fn make_up(
+    access: &StoreAccess,
+    mut input: Input,
+) -> Result<Option<SourceFile>, Problem> {
+    let read = async {
+        let footer = footer(&input).await?;
+        if is_spoilt_upload(&input).await? {
+            return Ok((!footer.crc(), Vec::new()));
+        }
+        Ok((footer.crc(), chunk_crcs(&input, &footer).await.map_err(read_problem)?))
+    };
+    let Some((footer_crc, chunk_crcs)) = unless_unreadable(access, read.await).await? else {
+        return Ok(None);
+    };
+    (input.file.footer_crc, input.file.origin.chunk_crcs) = (Some(footer_crc), chunk_crcs);
+    Ok(Some(input.file))
 }
 
 /// Whether the file has the checksums that were recorded, if any were.

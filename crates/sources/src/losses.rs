@@ -41,7 +41,11 @@ pub(crate) async fn refuse(
     let kept: BlockSet = kept.iter().map(|file| file.input.file.blocks).collect();
 
     let (before, after) = (previous.listing.coverage(), &next.coverage.blocks);
-    let lost = (before.known.difference(after)).union(&before.blocks.difference(&after.widened()));
+    let mut lost = before.known.difference(after);
+    // With the same files, bundles that were only unsure have turned out to be gaps.
+    if gone.values().any(|files| !files.is_empty()) {
+        lost = lost.union(&before.blocks.difference(&after.widened()));
+    }
     // A hole that is found inside a file that stays was there before.
     let lost = lost.difference(&kept);
     if !lost.is_empty() {

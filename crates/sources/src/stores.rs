@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStore};
+use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt};
 use rebundle_columnar::{Footer, Input};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::job::DataFile;
@@ -19,6 +19,8 @@ use rebundle_s3::{ErrorKind, Missing, Refusal};
 use tokio_util::io::ReaderStream;
 use xxhash_rust::xxh3::Xxh3;
 
+/// Every data bucket has it. While it cannot be read either, no file is to blame.
+pub const WITNESS: &str = "identity.json";
 /// The client goes on trying each of these for half a minute.
 const READS_OF_A_LOST_FILE: u32 = 3;
 const PAUSE: Duration = Duration::from_secs(1);
@@ -42,6 +44,18 @@ pub fn inputs(
 
 pub async fn footer(Input { store, file }: &Input) -> Result<Footer, Problem> {
     Footer::read(store, &file.key, file.bytes, &file.etag).await.map_err(read_problem)
+}
+
+/// None if it is the file that cannot be read, and not the whole store that is down. One that is
+/// lost can seem to be an outage for good.
+pub async fn unless_unreadable<T>(
+    access: &StoreAccess,
+    read: Result<T, Problem>,
+) -> Result<Option<T>, Problem> {
+    if read.as_ref().is_err_and(|problem| problem.kind == ProblemKind::Unavailable) {
+        rebundle_s3::connect(access)?.head(&WITNESS.into()).await.map_err(store_problem)?;
+    }
+    Ok(read.ok())
 }
 
 pub fn store_problem(error: impl Borrow<object_store::Error>) -> Problem {

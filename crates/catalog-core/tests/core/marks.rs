@@ -217,10 +217,10 @@ fn a_copy_that_format_2_published_keeps_its_sources_when_its_original_is_purged(
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_copy_whose_original_was_purged_under_format_2_is_marked_stale() {
+fn a_copy_whose_original_was_purged_under_format_2_is_marked_stale() {
     let stale = stale_after_copies(|_| (), Harness::as_in_format_2);
-    assert!(!stale.is_empty(), "known issue: nothing records the copy's sources");
+    let reason = "the source `swaps` was an earlier table, whose own sources are unknown";
+    assert_eq!(stale, [format!("0:3000 {reason}")]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use object_store::ObjectStoreExt;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::revisions::Collection;
-use rebundle_model::api::tables::ImportFlags;
+use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::state::Change;
 use rebundle_model::{BundleId, list_ranges};
 use rebundle_node::Node;
@@ -15,8 +15,9 @@ use rebundle_testkit::write_parquet;
 use crate::cluster::{Cluster, id};
 
 /// One file with a row in each of three bundles' blocks, but for a `hole`. All are vouched for.
-async fn import(cluster: &Cluster, key: &str, hole: std::ops::Range<u32>) {
+async fn import(cluster: &Cluster, key: &str, hole: std::ops::Range<u32>) -> Import {
     let blocks = UInt32Array::from_iter_values((0..3000).filter(|block| !hole.contains(block)));
+    let end = u64::from(blocks.value(blocks.len() - 1)) + 1;
     let batch = RecordBatch::try_from_iter([("block_number", Arc::new(blocks) as ArrayRef)]);
     let (batch, local) = (batch.unwrap(), tempfile::NamedTempFile::new().unwrap());
     write_parquet(local.path(), &batch);
@@ -24,15 +25,28 @@ async fn import(cluster: &Cluster, key: &str, hole: std::ops::Range<u32>) {
     let mut import = crate::import_of(&cluster.identity.store.bucket, [key.to_owned()]);
     import.listing.covered = (0..3).map(BundleId).collect();
     let file = &mut import.listing.files[0];
-    (file.bytes, file.rows, file.blocks.end) = (bytes.len() as u64, batch.num_rows() as u64, 3000);
+    (file.bytes, file.rows, file.blocks.end) = (bytes.len() as u64, batch.num_rows() as u64, end);
     file.etag = cluster.bucket.put(&key.into(), bytes.into()).await.unwrap().e_tag.unwrap();
     let flags = ImportFlags { vouch: true, replace: true, ..ImportFlags::default() };
     let revision = cluster.client.revision(Collection::Tables).await.unwrap();
     cluster.client.import(&id("logs"), &import, flags, revision).await.unwrap();
+    import
 }
 
 async fn unsure(cluster: &mut Cluster) -> String {
     list_ranges(cluster.listing("logs").await.unsure.ranges())
+}
+
+/// Restarts the catalog without the records that an earlier release did not keep.
+async fn upgraded(cluster: Cluster) -> Cluster {
+    cluster.node.stop();
+    let node = Node::start(Role::Catalog, cluster.node.settings().clone()).await.unwrap();
+    let state = node.take_over().await.unwrap();
+    let keys = state.scan("in/").await.unwrap().into_iter().map(|(key, _)| key);
+    let unknown_then = keys.filter(|key| key.contains("/doubts/"));
+    state.commit(unknown_then.map(|key| Change { key, value: None }).collect()).await.unwrap();
+    node.stop();
+    cluster.restart().await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -45,15 +59,29 @@ async fn a_hole_that_an_earlier_release_took_for_covered_is_unsure_also_after_a_
     import(&cluster, "second.parquet", 1200..1400).await;
     assert_eq!(unsure(&mut cluster).await, "none");
 
-    cluster.node.stop();
-    let node = Node::start(Role::Catalog, cluster.node.settings().clone()).await.unwrap();
-    let state = node.take_over().await.unwrap();
-    let keys = state.scan("in/").await.unwrap().into_iter().map(|(key, _)| key);
-    let unknown_then = keys.filter(|key| key.contains("/doubts/"));
-    state.commit(unknown_then.map(|key| Change { key, value: None }).collect()).await.unwrap();
-    node.stop();
-    let mut cluster = cluster.restart().await;
+    let mut cluster = upgraded(cluster).await;
     assert_eq!(unsure(&mut cluster).await, "1200:1400");
     cluster.client.restore(&id("logs")).await.unwrap();
     assert_eq!(unsure(&mut cluster).await, "500:2500");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_that_an_earlier_release_claimed_from_a_name_are_unsure_and_may_be_given_up() {
+    let (access, _running) = crate::stand_in().await;
+    let cluster = Cluster::start(access).await;
+    let mut same = import(&cluster, "logs_1_20240131.parquet", 1000..3000).await;
+    let mut cluster = upgraded(cluster).await;
+    assert_eq!(unsure(&mut cluster).await, "1000:3000");
+    same.listing.covered = (0..1).map(BundleId).collect();
+    let revision = cluster.client.revision(Collection::Tables).await.unwrap();
+    cluster.client.import(&id("logs"), &same, ImportFlags::default(), revision).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_away_at_the_upgrade_vouches_for_nothing() {
+    let (access, _running) = crate::stand_in().await;
+    let cluster = Cluster::start(access).await;
+    import(&cluster, "away.parquet", 1200..1400).await;
+    cluster.bucket.delete(&"away.parquet".into()).await.unwrap();
+    assert_eq!(unsure(&mut upgraded(cluster).await).await, "0:3000");
 }

@@ -2,13 +2,14 @@
 //!
 //! A small object takes one PUT. A larger one goes in parts, and is aborted if dropped.
 //! Either way it counts only once the store has acknowledged it. A PUT whose reply is lost is made
-//! again under a new key. A part or completion whose reply is lost fails the object.
+//! again under a new key. A part or completion whose reply is lost fails the object, and so does a part
+//! that cannot be read back.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutPayload};
 use rebundle_model::{Problem, layout};
@@ -22,6 +23,7 @@ use crate::{Error, Io, Limits};
 
 /// S3's limit.
 const MAX_PARTS: usize = 10_000;
+const PROBES_AT_ONCE: usize = 8;
 
 pub(super) struct Upload {
     store: Arc<dyn ObjectStore>,
@@ -184,7 +186,8 @@ impl Sender {
     ) -> Result<Option<Stored>, Error> {
         let (io, path) = (self.io.clone(), self.path.clone());
         let failed = |error| Error::store(&path, error);
-        let (mut held, mut parts, mut is_whole) = (Vec::<Batch>::new(), 0, false);
+        let (mut held, mut is_whole) = (Vec::<Batch>::new(), false);
+        let (mut part_starts, mut end) = (Vec::new(), 0);
         let mut in_flight = FuturesUnordered::new();
         while !is_whole || !in_flight.is_empty() {
             let bytes: usize = held.iter().map(|batch| batch.credit.bytes()).sum();
@@ -203,7 +206,7 @@ impl Sender {
                         continue;
                     }
                 }
-                () = io.part_is_due(bytes, parts == 0), if bytes > 0 => {}
+                () = io.part_is_due(bytes, part_starts.is_empty()), if bytes > 0 => {}
                 else => std::future::pending().await,
             }
             let (payload, credits) = join(std::mem::take(&mut held));
@@ -213,8 +216,10 @@ impl Sender {
                 let (path, put) = io.timed(Use::Sending, bytes, created).await.map_err(failed)?;
                 return Ok(put.e_tag.map(|etag| Stored { path, etag }));
             }
-            parts += 1;
-            if parts > MAX_PARTS {
+            // An empty last part has no byte to read.
+            part_starts.push(if bytes == 0 { 0 } else { end });
+            end += bytes as u64;
+            if part_starts.len() > MAX_PARTS {
                 let gigabytes = *self.stored.borrow() / 1_000_000_000;
                 let message = format!("one file of output is over {gigabytes} GB");
                 let hint =
@@ -234,7 +239,13 @@ impl Sender {
         let multipart = self.multipart.as_mut().expect("parts were sent");
         let stored = multipart.complete().await.map_err(failed)?;
         self.multipart = None;
-        Ok(stored.e_tag.map(|etag| Stored { path, etag }))
+        let Some(etag) = stored.e_tag else { return Ok(None) };
+        // MinIO can complete an upload without a part that a load balancer has sent twice.
+        let read = |start| rebundle_s3::read_range(&*self.store, &path, &etag, start..start + 1);
+        let mut reads = stream::iter(part_starts).map(read).buffer_unordered(PROBES_AT_ONCE);
+        while reads.try_next().await.map_err(failed)?.is_some() {}
+        drop(reads);
+        Ok(Some(Stored { path, etag }))
     }
 }
 

@@ -14,9 +14,9 @@ use futures::{FutureExt, StreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
-    UploadPart,
+    CopyOptions, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload,
+    PutResult, Result, UploadPart,
 };
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
@@ -30,13 +30,15 @@ use rebundle_model::table::SourceFile;
 
 pub const EVERY_BLOCK: BlockRange = BlockRange { start: 0, end: u64::MAX };
 
-/// Its replies are copies, as over a network. It discards the parts of uploads.
+/// Its replies are copies, as over a network. It discards the parts of uploads, and reads zeros there.
 #[derive(Debug, Default)]
 pub struct Watched {
-    inner: InMemory,
+    pub inner: InMemory,
     pub latency: Duration,
     pub reads: AtomicUsize,
     pub down: AtomicBool,
+    /// Of an upload in parts, only the first part can be read.
+    pub loses_parts: bool,
     pub aborted: Arc<AtomicBool>,
 }
 
@@ -65,6 +67,16 @@ impl ObjectStore for Watched {
         }
         if self.down.load(Relaxed) {
             return Err(outage());
+        }
+        if let Some(GetRange::Bounded(range)) = options.range.clone()
+            && self.inner.head(path).await?.size == 0
+        {
+            if self.loses_parts && range.start > 0 {
+                return Err(outage());
+            }
+            let zeros = Bytes::from(vec![0; (range.end - range.start) as usize]);
+            let payload = GetResultPayload::Stream(futures::stream::iter([Ok(zeros)]).boxed());
+            return Ok(GetResult { payload, range, ..self.inner.get(path).await? });
         }
         let mut reply = self.inner.get_opts(path, options).await?;
         if let GetResultPayload::Stream(stream) = reply.payload {

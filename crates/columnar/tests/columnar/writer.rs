@@ -229,3 +229,12 @@ async fn a_jobs_upload_in_parts_leaves_a_mark_for_collection() {
     writer.finish().await.unwrap();
     store.head(&format!("{key}{}", rebundle_model::layout::BEGUN).into()).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_the_store_completes_without_one_of_its_parts_fails() {
+    let (batch, store) = (hashes(400_000), Watched { loses_parts: true, ..Watched::default() });
+    let options = write_options(&batch, 8 << 20);
+    let mut writer = FileWriter::new(Arc::new(store), "file".into(), &options).unwrap();
+    writer.write(&batch).await.unwrap();
+    assert!(matches!(writer.finish().await, Err(Error::Store { .. })));
+}

@@ -180,7 +180,9 @@ pub struct UploadRequest {
     pub table: TableName,
     /// Each file's XXH3-128, as 32 hex digits.
     pub digests: Vec<String>,
-    /// Each file's CRC-64/NVME, in Base64. The store then refuses any other content.
+    /// Each file's CRC-64/NVME, in Base64. The store then refuses any other content. Without
+    /// them, the import compares each file with its digest.
+    #[serde(default)]
     pub checksums: Vec<String>,
     /// The one that the import will give. A late copy of this request then holds no file.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -108,10 +108,15 @@ pub fn rot(cluster: &Cluster, job: &str) {
 pub fn rot_at(cluster: &Cluster, file: &object_store::path::Path, place: fn(&[u8]) -> usize) {
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
     let bytes = cluster.block_on(async { store.get(file).await?.bytes().await }).unwrap();
-    let on_disk = find(&cluster.path("cluster/store"), &bytes).unwrap();
+    rot_bytes(cluster, &bytes, place(&bytes));
+}
+
+/// Likewise, of the file that has these bytes. The store need not be running.
+pub fn rot_bytes(shell: &Shell, bytes: &[u8], place: usize) {
+    let on_disk = find(&shell.path("cluster/store"), bytes).unwrap();
     let mut stored = fs::read(&on_disk).unwrap();
     let at = stored.windows(bytes.len()).position(|it| it == bytes).unwrap();
-    stored[at + place(&bytes)] ^= 1;
+    stored[at + place] ^= 1;
     fs::write(on_disk, stored).unwrap();
 }
 

@@ -127,6 +127,10 @@ fn a_copy_of_the_folder_does_not_reach_the_original() {
     }
     cluster.run("drop numbers --cluster copy").exits(4).says("no `up` of this release is running");
     cluster.run("token new worker --config copy/nodes/catalog-1.toml").exits(2);
+    cluster.ok("user add ada --write '*' --out cluster/ada.json");
+    cluster.ok("table numbers --cluster cluster/ada.json");
+    fs::copy(cluster.path("cluster/ada.json"), cluster.path("copy/ada.json")).unwrap();
+    cluster.run("drop numbers --cluster copy/ada.json").exits(4).says("no `up` runs there");
     cluster.ok("table numbers");
 }
 

@@ -7,16 +7,22 @@ use rebundle_model::FORMAT_VERSION;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::connection::Connection;
+use rebundle_node::register::Register;
 use rebundle_testkit::{Cluster, Shell, numbers};
 use serde_json::Value;
 
 use crate::swaps;
+use crate::unchanged::rot_bytes;
 
 pub fn format_1() -> Cluster {
     left_in_format(1)
 }
 
 pub fn left_in_format(format: u32) -> Cluster {
+    Cluster::start_in(unpacked(format), "")
+}
+
+fn unpacked(format: u32) -> Shell {
     // However long ago the folder was made, its runs have not expired.
     let shell = Shell::default().env("REBUNDLE_SCHEDULER__RUN_EXPIRY", "36500d");
     let archive =
@@ -25,7 +31,7 @@ pub fn left_in_format(format: u32) -> Cluster {
     assert!(
         unpack.args(["-xzf", &archive]).current_dir(shell.path("")).status().unwrap().success()
     );
-    Cluster::start_in(shell, "")
+    shell
 }
 
 fn each_format() -> impl Iterator<Item = Cluster> {
@@ -154,4 +160,47 @@ fn a_run_of_format_2_is_still_guarded_against_shrinking() {
     cluster.run("wait guarded").exits(1);
     assert_eq!(cluster.status("guarded").rows_refused, Some(1));
     assert_eq!(cluster.numbers("guarded"), times(2));
+}
+
+#[test]
+fn damage_to_a_source_that_an_earlier_release_imported_is_not_committed() {
+    // In each of that folder's files, this byte is part of a value of `n`.
+    const PLACE: usize = 177;
+    let (running, stopped) = (left_in_format(2), unpacked(2));
+    running.ok("query 'select count(*) from numbers'");
+    let store = rebundle_s3::connect(&running.connection().store).unwrap();
+    let upload = running.objects("uploads/default/numbers").remove(0).into();
+    let bytes = running.block_on(async { store.get(&upload).await?.bytes().await }).unwrap();
+    rot_bytes(&running, &bytes, PLACE);
+    rot_bytes(&stopped, &bytes, PLACE);
+    for cluster in [running, Cluster::start_in(stopped, "")] {
+        cluster.ok("faults --clear");
+        let run = cluster.run("run double.sql --into fresh");
+        assert!(matches!(run.code, 1 | 2), "{}", run.stderr);
+        assert!(run.code == 2 || cluster.numbers("fresh").iter().all(|it| times(2).contains(it)));
+        cluster.run("query 'select sum(n) from numbers'").says("is not a readable Parquet file");
+    }
+}
+
+#[test]
+fn an_upgrade_is_made_again_once_the_older_release_has_gone_on() {
+    const STATE: &str = "cluster/store/rebundle-state";
+    let mut cluster = left_in_format(2);
+    // As if the first upgrade had begun from less than the folder holds.
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    for role in [Role::Catalog, Role::Scheduler] {
+        cluster.active(role);
+        let register = Register::new(&store, format!("anchor/{role}/holder").into());
+        let lowered = register.update(|holder| {
+            let mut holder: Value = serde_json::from_slice(holder?).unwrap();
+            holder["upgraded_at"] = (holder["upgraded_at"].as_u64().unwrap() - 1).into();
+            Some(holder.to_string().into())
+        });
+        cluster.block_on(lowered).unwrap();
+    }
+    cluster.kill();
+    std::fs::remove_dir_all(cluster.path(STATE)).unwrap();
+    std::fs::rename(unpacked(2).path(STATE), cluster.path(STATE)).unwrap();
+    cluster.up("");
+    assert_eq!(cluster.numbers("retained"), times(3));
 }

@@ -14,14 +14,14 @@ use rebundle_columnar::Input;
 use rebundle_model::api::tables::Import;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::schema::SourceColumn;
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Coverage, Problem, ProblemKind};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Coverage, Problem};
 
 use self::census::Census;
 use self::spacing::{Spacing, length};
 use crate::columns::{LOG_INDEX, first_of};
 use crate::names::{self, MAX_BLOCKS, Named};
 use crate::steps::scanning;
-use crate::stores::inputs;
+use crate::stores::{inputs, unless_unreadable};
 use crate::{File, blocks};
 
 /// How many times longer than any other nearby a stretch without rows may be by chance.
@@ -120,34 +120,24 @@ impl Survey {
     }
 }
 
-/// The blocks inside the files of a version that it is sure of, and that their rows do not vouch for.
+/// The blocks that a version is sure of, and that neither its files' rows nor their names vouch for.
 ///
-/// A file that is lost or damaged is passed over, since no run can read it either. None if all are.
-pub async fn doubts(access: &StoreAccess, version: &Import) -> anyhow::Result<Option<BlockSet>> {
+/// A file that is lost or damaged vouches for none, since it may be put back.
+pub async fn doubts(access: &StoreAccess, version: &Import) -> anyhow::Result<BlockSet> {
     let (Import { columns, block_column, listing }, survey) = (version, Survey::default());
     let with_rows = listing.files.iter().filter(|file| file.rows > 0).cloned();
     let add = |input: Input| {
-        let (survey, name) = (survey.clone(), block_column.clone());
+        let (survey, name, access) = (survey.clone(), block_column.clone(), access.clone());
         let (blocks, column) = (input.file.blocks, blocks::column(columns, block_column));
         let file = File::kept(input);
         async move {
-            match survey.add(&file.name, file.input, Some(blocks), column, &name).await {
-                Ok(_) => Ok(true),
-                Err(problem) if problem.kind == ProblemKind::Unavailable => Err(problem.into()),
-                Err(_) => {
-                    survey.findings().exact.push(blocks);
-                    Ok(false)
-                }
-            }
+            let added = survey.add(&file.name, file.input, Some(blocks), column, &name).await;
+            Ok(unless_unreadable(&access, added).await?)
         }
     };
-    let were_read = scanning(inputs(access, with_rows)?, || (), add).await?;
-    if !were_read.is_empty() && !were_read.contains(&true) {
-        return Ok(None);
-    }
+    scanning(inputs(access, with_rows)?, || (), add).await?;
     let found = survey.coverage((&[], &Coverage::default()), columns, block_column).await?;
-    let spanned: BlockSet = listing.files.iter().map(|file| file.blocks).collect();
-    Ok(Some(spanned.difference(&found.known).intersection(&listing.coverage().known)))
+    Ok(listing.coverage().known.difference(&found.known))
 }
 
 async fn census(

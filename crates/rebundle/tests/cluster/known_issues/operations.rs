@@ -7,18 +7,18 @@ use crate::with_numbers;
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn both_buckets_going_back_together_is_noticed() {
+fn both_buckets_and_every_nodes_notes_going_back_together_is_noticed() {
     let mut cluster = with_numbers("", 1);
     cluster.ok("run double.sql --into t");
     cluster.kill();
-    let (store, backup) = (cluster.path("cluster/store"), cluster.path("backup"));
-    copy_folder(&store, &backup);
+    let (folder, backup) = (cluster.path("cluster"), cluster.path("backup"));
+    copy_folder(&folder, &backup);
     cluster.up("");
     cluster.ok("run triple.sql --into t");
     let confirmed = cluster.numbers("t");
     cluster.kill();
-    fs::remove_dir_all(&store).unwrap();
-    fs::rename(&backup, &store).unwrap();
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(&backup, &folder).unwrap();
     cluster.up("");
     assert_eq!(cluster.numbers("t"), confirmed, "known issue: the older rows are served");
 }

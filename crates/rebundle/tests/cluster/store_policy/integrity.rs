@@ -1,7 +1,8 @@
 //! Bytes that are damaged on their way to the store, or arrive late, spoil nothing.
 
 use object_store::ObjectStoreExt;
-use rebundle_model::api::tables::UploadRequest;
+use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::tables::{Import, UploadRequest};
 use rebundle_testkit::{
     Cluster, Condition, Deployment, Layout, Minio, Proxy, Shell, eventually, numbers,
 };
@@ -123,7 +124,6 @@ fn a_signed_address_takes_only_its_own_content_and_only_once() {
         let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
         let stored = cluster.block_on(async { store.get(&bound.key.into()).await?.bytes().await });
         assert_eq!(stored.unwrap(), "mine");
-        assert!(offer(vec![]).is_err());
         assert!(offer(vec!["not a checksum".into()]).is_err());
         assert!(offer(vec![crc.finish(); 2]).is_err());
     }
@@ -151,4 +151,39 @@ fn an_import_passes_over_a_key_that_someone_else_filled_and_then_changes_nothing
     let before = cluster.objects("uploads/default/second");
     cluster.ok("import second first");
     assert_eq!(cluster.objects("uploads/default/second"), before);
+}
+
+#[test]
+fn an_upload_without_a_checksum_is_imported_only_if_it_has_its_digest() {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("model", 0..1);
+    let (client, store) =
+        (cluster.client(), rebundle_s3::connect(&cluster.connection().store).unwrap());
+    cluster.block_on(async {
+        let model =
+            Import::try_from(client.table_files(&"model".parse().unwrap()).await.unwrap()).unwrap();
+        let key = &model.listing.files[0].key;
+        let sound = store.get(&key.as_str().into()).await.unwrap().bytes().await.unwrap();
+        for (name, flip) in [("sound", 0), ("damaged", 1)] {
+            let (table, digests) =
+                (name.parse().unwrap(), vec![key.rsplit('/').next().unwrap()[..32].into()]);
+            let request = UploadRequest { table, digests, checksums: Vec::new(), revision: None };
+            let offer = client.uploads(&request).await.unwrap().remove(0);
+            let mut body = sound.to_vec();
+            body[0] ^= flip;
+            let put = rebundle_client::http_client(&offer.url, None).unwrap().put(&offer.url);
+            let put = offer.headers.iter().fold(put, |it, (name, value)| it.header(name, value));
+            let stored = put.body(body).send().await.unwrap();
+
+            let mut import = model.clone();
+            let file = &mut import.listing.files[0];
+            (file.key, file.etag) = (offer.key, stored.headers()["etag"].to_str().unwrap().into());
+            (file.footer_crc, file.origin) = Default::default();
+            let revision = client.revision(Collection::Tables).await.unwrap();
+            match client.import(&request.table, &import, Default::default(), revision).await {
+                Ok(_) => assert_eq!(name, "sound"),
+                Err(error) => assert!(flip == 1 && error.to_string().contains("digest"), "{error}"),
+            }
+        }
+    });
 }
