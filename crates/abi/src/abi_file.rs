@@ -9,7 +9,8 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{Deserializer, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::Value;
 
-use crate::signature::{Kind, tidy};
+use crate::signature::Kind;
+use crate::solidity::signatures;
 
 /// An event or a function.
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -30,96 +31,6 @@ pub fn read(text: &str) -> Result<Vec<Item>, String> {
         }
         Some(_) => signatures(text),
     }
-}
-
-/// How a declaration may begin, besides `name(`.
-const KEYWORDS: &str = "abstract constructor contract enum error event fallback function import \
-                        interface library modifier pragma receive struct type using";
-/// Those that hold other declarations.
-const CONTAINERS: [&str; 4] = ["abstract", "contract", "interface", "library"];
-
-/// Each ends at its semicolon, with its body, or where the next line starts another.
-fn signatures(text: &str) -> Result<Vec<Item>, String> {
-    let (mut declarations, mut pending) = (Vec::new(), String::new());
-    let (mut brackets, mut braces) = (0_usize, 0_usize);
-    let mut rest = text;
-    while let Some(next) = rest.chars().next() {
-        if let Some(comment) = rest.strip_prefix("//") {
-            rest = comment.trim_start_matches(|c| c != '\n');
-            continue;
-        }
-        if let Some(comment) = rest.strip_prefix("/*") {
-            rest = comment.split_once("*/").map_or("", |(_, after)| after);
-            pending.push(' ');
-            continue;
-        }
-        rest = &rest[next.len_utf8()..];
-        let ends = match next {
-            '{' if braces == 0 && CONTAINERS.contains(&first_word(&pending)) => true,
-            '{' | '}' => {
-                braces = if next == '{' { braces + 1 } else { braces.saturating_sub(1) };
-                braces == 0 && first_word(&pending) != "import"
-            }
-            _ if braces > 0 => false,
-            ';' => true,
-            '\n' if brackets == 0 && starts_declaration(rest, &pending) => true,
-            _ => {
-                brackets =
-                    (brackets + usize::from(next == '(')).saturating_sub((next == ')').into());
-                pending.push(next);
-                false
-            }
-        };
-        if ends {
-            declarations.push(std::mem::take(&mut pending));
-        }
-    }
-    declarations.push(pending);
-    declarations.iter().filter_map(|text| signature(&tidy(text)).transpose()).collect()
-}
-
-fn first_word(text: &str) -> &str {
-    let is_name = |c: char| c.is_alphanumeric() || matches!(c, '_' | '$');
-    text.trim_start().split(|c| !is_name(c)).next().unwrap_or_default()
-}
-
-fn is_keyword(word: &str) -> bool {
-    KEYWORDS.split_whitespace().any(|keyword| keyword == word)
-}
-
-fn starts_declaration(line: &str, before: &str) -> bool {
-    let line = line.trim_start_matches([' ', '\t']).lines().next().unwrap_or_default();
-    let word = first_word(line);
-    let is_call = !matches!(word, "" | "returns" | "override")
-        && line.trim_start()[word.len()..].trim_start().starts_with('(');
-    is_keyword(word) || is_call && before.contains('(')
-}
-
-/// Without the modifiers and results that follow its parameters.
-fn up_to_parameters(function: &str) -> &str {
-    let mut depth = 0;
-    let end = function.find(|c| {
-        depth += i32::from(c == '(') - i32::from(c == ')');
-        c == ')' && depth == 0
-    });
-    end.map_or(function, |end| &function[..=end])
-}
-
-fn signature(text: &str) -> Result<Option<Item>, String> {
-    let word = first_word(text);
-    if text.is_empty() || is_keyword(word) && !matches!(word, "event" | "function") {
-        return Ok(None);
-    }
-    let head = text.split_once('(').map_or("", |(head, _)| head);
-    let (kind, name) = match head.split_whitespace().collect::<Vec<_>>()[..] {
-        ["function"] => return Ok(None),
-        ["event", name] => (Some(Kind::Event), name),
-        ["function", name] => (Some(Kind::Call), name),
-        [name] => (None, name),
-        _ => return Err(format!("`{text:.80}` is neither JSON nor a signature")),
-    };
-    let text = if kind == Some(Kind::Call) { up_to_parameters(text) } else { text };
-    Ok(Some(Item { kind, name: name.into(), signature: text.into() }))
 }
 
 /// The items in a JSON value of any kind.

@@ -22,6 +22,7 @@ mod rewrite;
 mod rows;
 mod signature;
 mod slices;
+mod solidity;
 mod spelling;
 mod types;
 mod typing;

@@ -197,6 +197,9 @@ fn cause(error: impl ToString) -> String {
     let error = error.to_string();
     match error.lines().last().map(str::trim) {
         None | Some("" | "^") => "it is not Solidity syntax".into(),
+        Some(reason) if reason.starts_with("invalid type string") => {
+            format!("{reason}; {NAMED_TYPE}")
+        }
         Some(reason) => reason.into(),
     }
 }

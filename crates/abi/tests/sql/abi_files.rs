@@ -127,6 +127,41 @@ async fn signatures_are_read_as_solidity_writes_them() {
 }
 
 #[tokio::test]
+async fn types_that_a_file_declares_are_written_out() {
+    let session = with_file(
+        r#"uint256 constant WAD = 1e18;
+        type Id is bytes32;
+        interface IERC20 {}
+        library L {
+            enum Key { A }
+            function url(Key k) public pure returns (string memory) { return "https://a\"}"; }
+        }
+        abstract contract Pool is Base {
+            uint256 public total;
+            enum Side { Buy, Sell }
+            struct Key {
+                IERC20[] tokens; // both
+                Side side;
+            }
+            struct Tree { Tree[] left; Tree[] right; }
+            event Swap(Id indexed id, Key[2] keys, L.Key other);
+            function swap(Key calldata key, Side Side) external;
+            event Plant(Tree tree);
+            event Other(Imported value);
+        }"#,
+    );
+    let same = "SELECT call_selector('token.swap') = call_selector('swap((address[],uint8),uint8)') \
+        AND event_topic('token.Swap') = event_topic('Swap(bytes32,(address[],uint8)[2],uint8)')";
+    assert_eq!(rows(&session, same).await, ["true"]);
+    for call in
+        ["event_topic('token.Plant')", "event_topic('token.Other')", "call_selector('token.url')"]
+    {
+        let refusal = refusal(&session, &format!("SELECT {call}")).await;
+        assert!(refusal.contains("write a struct as the tuple"), "{refusal}");
+    }
+}
+
+#[tokio::test]
 async fn a_size_with_a_leading_zero_gives_no_selector() {
     for types in ["uint08", "bytes04", "(bool, int016)"] {
         let refusal = refusal(&session(), &format!("SELECT call_selector('f0({types})')")).await;

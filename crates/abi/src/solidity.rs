@@ -1,0 +1,212 @@
+//! Reads Solidity's declarations, or a list of signatures, and writes out the types that they declare.
+
+use std::collections::BTreeMap;
+
+use crate::abi_file::Item;
+use crate::signature::{Kind, tidy};
+
+/// How a declaration may begin, besides `name(`.
+const KEYWORDS: &str = "abstract constructor contract enum error event fallback function import \
+                        interface library modifier pragma receive struct type using";
+/// Those that hold other declarations.
+const CONTAINERS: [&str; 4] = ["abstract", "contract", "interface", "library"];
+
+struct Declaration {
+    /// The head of the contract around it, or nothing.
+    container: String,
+    /// Without its body, unless it is a struct.
+    text: String,
+}
+
+pub fn signatures(text: &str) -> Result<Vec<Item>, String> {
+    let declarations = declarations(text);
+    let (mut types, mut items) = (Types::of(&declarations), Vec::new());
+    for Declaration { container, text } in &declarations {
+        let is_variable = !container.is_empty() || text.contains(" constant ");
+        let mut item = match signature(text) {
+            Ok(Some(item)) => item,
+            Err(cause) if !is_variable => return Err(cause),
+            Ok(None) | Err(_) => continue,
+        };
+        // A library's selectors keep the names of types.
+        if first_word(container) != "library" || item.kind == Some(Kind::Event) {
+            let contract = introduced(container).map_or("", |it| it.1);
+            item.signature =
+                types.write_out(&item.signature, contract, 0).unwrap_or(item.signature);
+        }
+        items.push(item);
+    }
+    Ok(items)
+}
+
+/// Each ends at its semicolon, with its body, or where the next line starts another.
+fn declarations(text: &str) -> Vec<Declaration> {
+    let mut container = String::new();
+    let (mut declarations, mut pending) = (Vec::new(), String::new());
+    let (mut brackets, mut braces) = (0_usize, 0_usize);
+    let mut rest = text;
+    while let Some(next) = rest.chars().next() {
+        if let Some(comment) = rest.strip_prefix("//") {
+            rest = comment.trim_start_matches(|c| c != '\n');
+            continue;
+        }
+        if let Some(comment) = rest.strip_prefix("/*") {
+            rest = comment.split_once("*/").map_or("", |(_, after)| after);
+            pending.push(' ');
+            continue;
+        }
+        rest = &rest[next.len_utf8()..];
+        if matches!(next, '"' | '\'') {
+            rest = after_string(rest, next).unwrap_or(rest);
+        }
+        let opens = next == '{' && braces == 0 && CONTAINERS.contains(&first_word(&pending));
+        let closes = next == '}' && braces == 0;
+        if braces > 0 && next != '}' && first_word(&pending) == "struct" || next == '{' {
+            pending.push(if next == '{' { ' ' } else { next });
+        }
+        let ends = match next {
+            _ if opens => true,
+            '{' | '}' => {
+                braces = if next == '{' { braces + 1 } else { braces.saturating_sub(1) };
+                braces == 0 && first_word(&pending) != "import"
+            }
+            _ if braces > 0 => false,
+            ';' => true,
+            '\n' if brackets == 0 && starts_declaration(rest, &pending) => true,
+            _ => {
+                brackets =
+                    (brackets + usize::from(next == '(')).saturating_sub((next == ')').into());
+                pending.push(next);
+                false
+            }
+        };
+        if ends {
+            let text = tidy(&std::mem::take(&mut pending));
+            declarations.push(Declaration { container: container.clone(), text: text.clone() });
+            if opens || closes {
+                container = if opens { text } else { String::new() };
+            }
+        }
+    }
+    declarations.push(Declaration { container, text: tidy(&pending) });
+    declarations
+}
+
+/// What follows the `quote` that ends a string, if its line has one.
+fn after_string(text: &str, quote: char) -> Option<&str> {
+    let mut is_escaped = false;
+    let end = text.find(|c| {
+        let ends = c == '\n' || c == quote && !is_escaped;
+        is_escaped = c == '\\' && !is_escaped;
+        ends
+    });
+    text[end?..].strip_prefix(quote)
+}
+
+fn is_name(c: char) -> bool {
+    c.is_alphanumeric() || matches!(c, '_' | '$')
+}
+
+fn first_word(text: &str) -> &str {
+    text.trim_start().split(|c| !is_name(c)).next().unwrap_or_default()
+}
+
+fn is_keyword(word: &str) -> bool {
+    KEYWORDS.split_whitespace().any(|keyword| keyword == word)
+}
+
+fn starts_declaration(line: &str, before: &str) -> bool {
+    let line = line.trim_start_matches([' ', '\t']).lines().next().unwrap_or_default();
+    let word = first_word(line);
+    let is_call = !matches!(word, "" | "returns" | "override")
+        && line.trim_start()[word.len()..].trim_start().starts_with('(');
+    is_keyword(word) || is_call && before.contains('(')
+}
+
+/// Without the modifiers and results that follow its parameters.
+fn up_to_parameters(function: &str) -> &str {
+    let mut depth = 0;
+    let end = function.find(|c| {
+        depth += i32::from(c == '(') - i32::from(c == ')');
+        c == ')' && depth == 0
+    });
+    end.map_or(function, |end| &function[..=end])
+}
+
+fn signature(text: &str) -> Result<Option<Item>, String> {
+    let word = first_word(text);
+    if text.is_empty() || is_keyword(word) && !matches!(word, "event" | "function") {
+        return Ok(None);
+    }
+    let head = text.split_once('(').map_or("", |(head, _)| head);
+    let (kind, name) = match head.split_whitespace().collect::<Vec<_>>()[..] {
+        ["function"] => return Ok(None),
+        ["event", name] => (Some(Kind::Event), name),
+        ["function", name] => (Some(Kind::Call), name),
+        [name] => (None, name),
+        _ => return Err(format!("`{text:.80}` is neither JSON nor a signature")),
+    };
+    let text = if kind == Some(Kind::Call) { up_to_parameters(text) } else { text };
+    Ok(Some(Item { kind, name: name.into(), signature: text.into() }))
+}
+
+/// Of all that a file's types are written out to. A struct may hold itself, or double at each level.
+const MAX_WRITTEN_BYTES: usize = 4 << 20;
+const MAX_DEPTH: usize = 32;
+
+/// What each declared name stands for, by its contract. The file's own have an empty one.
+struct Types<'a> {
+    declared: BTreeMap<(&'a str, &'a str), String>,
+    bytes_left: usize,
+}
+
+impl<'a> Types<'a> {
+    fn of(declarations: &'a [Declaration]) -> Self {
+        let declared = declarations.iter().filter_map(|Declaration { container, text }| {
+            let (keyword, name, rest) = introduced(text)?;
+            let meaning = match keyword {
+                "enum" => "uint8".into(),
+                "contract" | "interface" => "address".into(),
+                "type" => rest.trim().strip_prefix("is ")?.into(),
+                "struct" => {
+                    format!("({})", rest.trim_end_matches([';', ' ']).replace(';', ",").trim())
+                }
+                _ => return None,
+            };
+            Some(((introduced(container).map_or("", |it| it.1), name), meaning))
+        });
+        Self { declared: declared.collect(), bytes_left: MAX_WRITTEN_BYTES }
+    }
+
+    /// An inherited or imported name is left as it is, for the signature's parser to refuse.
+    fn write_out(&mut self, text: &str, contract: &str, depth: usize) -> Option<String> {
+        self.bytes_left = self.bytes_left.checked_sub(text.len()).filter(|_| depth < MAX_DEPTH)?;
+        let mut pieces = text.split_inclusive(['(', ',']);
+        let mut written = pieces.next()?.to_owned();
+        for piece in pieces.map(str::trim_start) {
+            let (name, rest) = piece.split_at(piece.find(|c| !is_name(c) && c != '.').unwrap_or(0));
+            let places =
+                name.split_once('.').map_or(vec![(contract, name), ("", name)], |it| vec![it]);
+            let find = |place: &(&str, &str)| {
+                Some((place.0.to_owned(), self.declared.get(place)?.clone()))
+            };
+            match places.iter().find_map(find) {
+                Some((home, tuple)) if tuple.starts_with('(') => {
+                    written += &self.write_out(&tuple, &home, depth + 1)?;
+                }
+                Some((_, plain)) => written += &plain,
+                None => written += name,
+            }
+            written += rest;
+            written += if rest.ends_with(',') { " " } else { "" };
+        }
+        Some(written)
+    }
+}
+
+/// A declaration's keyword, its name, and the rest.
+fn introduced(text: &str) -> Option<(&str, &str, &str)> {
+    let (keyword, rest) = text.strip_prefix("abstract ").unwrap_or(text).split_once(' ')?;
+    let name = first_word(rest);
+    Some((keyword, name, &rest[name.len()..]))
+}
