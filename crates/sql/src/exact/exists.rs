@@ -10,44 +10,30 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{
     Join, JoinType, LogicalPlan, LogicalPlanBuilder, build_join_schema, lit,
 };
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig};
+
+use super::rule::Rule;
 
 /// Runs just after subqueries are made joins.
-#[derive(Debug)]
-pub struct KeepAColumn;
+pub const KEEP_A_COLUMN: Rule =
+    Rule { name: "keep_a_column", order: ApplyOrder::BottomUp, rewrite: keep_a_column };
 
-impl OptimizerRule for KeepAColumn {
-    fn name(&self) -> &str {
-        "keep_a_column"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        _: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        match &plan {
-            LogicalPlan::Join(join)
-                if join.join_type == JoinType::LeftMark
-                    && let LogicalPlan::SubqueryAlias(rows) = &*join.right
-                    && rows.schema.fields().is_empty() =>
-            {
-                let one =
-                    LogicalPlanBuilder::from(Arc::clone(&rows.input)).project([lit(1_i64)])?;
-                let right = Arc::new(one.alias(rows.alias.clone())?.build()?);
-                let schema =
-                    build_join_schema(join.left.schema(), right.schema(), &join.join_type)?;
-                Ok(Transformed::yes(LogicalPlan::Join(Join {
-                    right,
-                    schema: schema.into(),
-                    ..join.clone()
-                })))
-            }
-            _ => Ok(Transformed::no(plan)),
+fn keep_a_column(plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    match &plan {
+        LogicalPlan::Join(join)
+            if join.join_type == JoinType::LeftMark
+                && let LogicalPlan::SubqueryAlias(rows) = &*join.right
+                && rows.schema.fields().is_empty() =>
+        {
+            let one = LogicalPlanBuilder::from(Arc::clone(&rows.input)).project([lit(1_i64)])?;
+            let right = Arc::new(one.alias(rows.alias.clone())?.build()?);
+            let schema = build_join_schema(join.left.schema(), right.schema(), &join.join_type)?;
+            Ok(Transformed::yes(LogicalPlan::Join(Join {
+                right,
+                schema: schema.into(),
+                ..join.clone()
+            })))
         }
+        _ => Ok(Transformed::no(plan)),
     }
 }

@@ -30,6 +30,7 @@ mod overflow;
 mod products;
 mod qualifiers;
 mod ranges;
+mod rule;
 mod shorthands;
 mod sort_inputs;
 mod sort_names;
@@ -86,7 +87,7 @@ use self::ranges::WideRanges;
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
 };
-use self::ties::{NameTies, check_outer_columns};
+use self::ties::{NAME_TIES, check_outer_columns};
 use self::times::{RefuseZonelessTimes, WholeTimes};
 use self::trials::TryAccumulators;
 pub use self::trials::try_calls;
@@ -162,10 +163,12 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
         rules[keys] = Arc::new(ExtractSafeKeys::default());
     }
     if patches.has(Patch::SameNames) {
-        rules.insert(place(&rules, "decorrelate_predicate_subquery"), Arc::new(NameTies));
+        rules.insert(place(&rules, "decorrelate_predicate_subquery"), Arc::new(NAME_TIES));
     }
-    rules
-        .insert(place(&rules, "decorrelate_predicate_subquery") + 1, Arc::new(exists::KeepAColumn));
+    rules.insert(
+        place(&rules, "decorrelate_predicate_subquery") + 1,
+        Arc::new(exists::KEEP_A_COLUMN),
+    );
     let mut physical = state.physical_optimizers().to_vec();
     if patches.has(Patch::UnorderedJoins) {
         let sides = physical.iter().position(|rule| rule.name() == JoinSelection::new().name());

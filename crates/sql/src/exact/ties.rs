@@ -15,38 +15,28 @@ use datafusion::logical_expr::utils::{
     conjunction, find_out_reference_exprs, merge_schema, split_conjunction,
 };
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection};
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig};
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
 
 use super::refuse;
+use super::rule::Rule;
 
 const TIE: &str = "__tie";
 
 /// Gives a tied column a name of its own, if anything else in its subquery has the same. It runs
 /// just before subqueries become joins, in each pass, since later rules take the names away.
-#[derive(Debug)]
-pub struct NameTies;
+pub const NAME_TIES: Rule =
+    Rule { name: "name_ties", order: ApplyOrder::TopDown, rewrite: in_subquery };
 
-impl OptimizerRule for NameTies {
-    fn name(&self) -> &str {
-        "name_ties"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::TopDown)
-    }
-
-    fn rewrite(
-        &self,
-        plan: LogicalPlan,
-        config: &dyn OptimizerConfig,
-    ) -> Result<Transformed<LogicalPlan>> {
-        // Both a lateral subquery and one in an expression are visited as this node.
-        let LogicalPlan::Subquery(subquery) = &plan else { return Ok(Transformed::no(plan)) };
-        let shared = shared_names(&subquery.subquery)?;
-        plan.map_children(|inner| name_ties(inner, false, &shared, config))
-    }
+fn in_subquery(
+    plan: LogicalPlan,
+    config: &dyn OptimizerConfig,
+) -> Result<Transformed<LogicalPlan>> {
+    // Both a lateral subquery and one in an expression are visited as this node.
+    let LogicalPlan::Subquery(subquery) = &plan else { return Ok(Transformed::no(plan)) };
+    let shared = shared_names(&subquery.subquery)?;
+    plan.map_children(|inner| name_ties(inner, false, &shared, config))
 }
 
 /// The names that more than one table or expression gives to a column.

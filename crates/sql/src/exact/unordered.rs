@@ -66,13 +66,13 @@ impl PhysicalOptimizerRule for UnorderedJoins {
 
 /// Its input, with nothing said of its order.
 #[derive(Debug)]
-struct Unordered {
+pub struct Unordered {
     input: Arc<dyn ExecutionPlan>,
     properties: Arc<PlanProperties>,
 }
 
 impl Unordered {
-    fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+    pub fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
         let properties = PlanProperties::clone(input.properties());
         let properties = properties.with_eq_properties(EquivalenceProperties::new(input.schema()));
         Arc::new(Self { input, properties: Arc::new(properties) })

@@ -68,3 +68,15 @@ async fn a_subtotal_keeps_its_aggregates_order_over_rows_sorted_by_the_keys() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn a_union_whose_arms_select_a_column_twice_can_be_sorted() {
+    let arm = |first| format!("SELECT {first} AS k, gas AS x, gas AS y FROM blocks");
+    let sql =
+        format!("SELECT * FROM ({} UNION ALL {}) ORDER BY y, x, k", arm("300 - gas"), arm("gas"));
+    expect(&[
+        (&sql, "0|300|300 100|100|100 100|200|200 200|100|100 200|200|200 300|300|300"),
+        (&format!("{sql} LIMIT 1"), "100|100|100"),
+    ])
+    .await;
+}
