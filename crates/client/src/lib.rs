@@ -86,13 +86,16 @@ impl Client {
         self.down.clone().map_or(Ok(()), |cause| Err(Error::Unreachable { role, cause }))
     }
 
-    /// For reading files. An analyst's store is any catalog, so this takes the active one.
+    /// For reading files. An analyst's store is any catalog, so this begins with the active one.
     pub async fn with_live_store(mut self) -> Result<Self> {
         if self.catalogs.nodes.iter().any(|catalog| catalog.url == self.connection.store.endpoint) {
             self.catalog::<NodeStatus>(Request::get("node")).await?;
+            let store = &mut Arc::make_mut(&mut self.connection).store;
             if let Some(catalog) = self.catalogs.last_answered() {
-                Arc::make_mut(&mut self.connection).store.endpoint.clone_from(&catalog.url);
+                store.endpoint.clone_from(&catalog.url);
             }
+            let urls = self.catalogs.nodes.iter().map(|catalog| catalog.url.clone());
+            store.other_endpoints = urls.filter(|url| *url != store.endpoint).collect();
         }
         Ok(self)
     }

@@ -106,6 +106,7 @@ fn client(urls: &[&str]) -> Client {
         credentials: None,
         region: "us-east-1".into(),
         bucket: "bucket".into(),
+        other_endpoints: Vec::new(),
     };
     Client::new(Connection {
         iceberg_uri: urls[0].clone(),

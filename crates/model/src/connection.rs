@@ -51,6 +51,9 @@ pub struct StoreAccess {
     pub credentials: Option<Credentials>,
     pub region: String,
     pub bucket: String,
+    /// Where else these keys can read, when `endpoint` fails: an analyst's other catalogs.
+    #[serde(skip)]
+    pub other_endpoints: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]

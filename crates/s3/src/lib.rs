@@ -8,6 +8,7 @@ mod checksum;
 mod create;
 mod credentials;
 mod error;
+mod failover;
 mod hedge;
 mod missing;
 mod read;
@@ -71,13 +72,7 @@ pub fn connect(access: &StoreAccess) -> Result<AmazonS3, Problem> {
 
 /// A client for another bucket behind the same endpoint and keys.
 pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Problem> {
-    let endpoint = Url::parse(&access.endpoint)
-        .ok()
-        .filter(|url| matches!(url.scheme(), "http" | "https"))
-        .ok_or_else(|| {
-            Problem::invalid(format!("the store's endpoint {:?} is not a URL", access.endpoint))
-                .hint("write it like `https://s3.us-east-1.amazonaws.com`")
-        })?;
+    let endpoint = parse_endpoint(&access.endpoint)?;
     // These go into URLs and headers unescaped.
     let in_name = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
     for (field, text) in [("bucket", bucket), ("region", &access.region)] {
@@ -86,13 +81,43 @@ pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Pr
                 .hint("use letters, digits, `-`, `.` and `_`"));
         }
     }
+    let credentials = credentials::provider(access)?;
+    let builder = if access.other_endpoints.is_empty() {
+        AmazonS3Builder::new().with_http_connector(transport::Connector)
+    } else {
+        AmazonS3Builder::new().with_http_connector(failover::Connector::new(access, &credentials)?)
+    };
+    builder
+        .with_client_options(client_options(&endpoint)?)
+        .with_retry(RETRY)
+        .with_endpoint(endpoint)
+        .with_virtual_hosted_style_request(false)
+        .with_bucket_name(bucket)
+        .with_region(&access.region)
+        .with_credentials(credentials)
+        // The store verifies this CRC, which costs a small part of the SHA-256 of a signed payload.
+        .with_checksum_algorithm(Checksum::CRC64NVME)
+        .with_unsigned_payload(true)
+        .with_conditional_put(S3ConditionalPut::ETagMatch)
+        .build()
+        .map_err(|error| Problem::invalid(format!("cannot set up the store's client: {error}")))
+}
+
+fn parse_endpoint(text: &str) -> Result<Url, Problem> {
+    Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(|| {
+        Problem::invalid(format!("the store's endpoint {text:?} is not a URL"))
+            .hint("write it like `https://s3.us-east-1.amazonaws.com`")
+    })
+}
+
+fn client_options(endpoint: &Url) -> Result<ClientOptions, Problem> {
     let plaintext = endpoint.scheme() == "http";
     let mut options = ClientOptions::new()
         .with_allow_http(plaintext)
         .with_no_system_certificates(plaintext)
         .with_connect_timeout(CONNECT_TIMEOUT)
         .with_timeout_disabled();
-    if is_loopback(&endpoint) {
+    if is_loopback(endpoint) {
         // The only way to ignore HTTP_PROXY is to name another proxy, and exclude ourselves from it.
         options = options.with_proxy_url(endpoint.as_str()).with_proxy_excludes(LOOPBACK);
     }
@@ -101,19 +126,5 @@ pub fn connect_bucket(access: &StoreAccess, bucket: &str) -> Result<AmazonS3, Pr
             .into_iter()
             .fold(options, ClientOptions::with_root_certificate);
     }
-    AmazonS3Builder::new()
-        .with_client_options(options)
-        .with_http_connector(transport::Connector)
-        .with_retry(RETRY)
-        .with_endpoint(endpoint)
-        .with_virtual_hosted_style_request(false)
-        .with_bucket_name(bucket)
-        .with_region(&access.region)
-        .with_credentials(credentials::provider(access)?)
-        // The store verifies this CRC, which costs a small part of the SHA-256 of a signed payload.
-        .with_checksum_algorithm(Checksum::CRC64NVME)
-        .with_unsigned_payload(true)
-        .with_conditional_put(S3ConditionalPut::ETagMatch)
-        .build()
-        .map_err(|error| Problem::invalid(format!("cannot set up the store's client: {error}")))
+    Ok(options)
 }

@@ -237,6 +237,7 @@ mod tests {
             credentials: None,
             region: "us-east-1".into(),
             bucket: "bucket".into(),
+            other_endpoints: Vec::new(),
         });
         let slow_line = async {
             let accept = tokio::task::spawn_blocking(move || {

@@ -25,6 +25,7 @@ fn launcher(root: &TempDir) -> Launcher {
         credentials: None,
         region: "local".into(),
         bucket: "rebundle".into(),
+        other_endpoints: Vec::new(),
     };
     let mut settings = Settings::new(uuid::Uuid::nil(), store);
     settings.worker.slot_memory = bytesize::ByteSize(MEMORY);

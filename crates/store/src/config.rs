@@ -74,6 +74,7 @@ impl Config {
             session_token: None,
             credentials: None,
             region: "us-east-1".into(),
+            other_endpoints: Vec::new(),
             bucket: self.buckets.first().cloned().unwrap_or_default(),
         }
     }

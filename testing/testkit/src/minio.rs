@@ -60,6 +60,7 @@ impl Minio {
             credentials: None,
             region: "us-east-1".into(),
             bucket: BUCKET.into(),
+            other_endpoints: Vec::new(),
         }
     }
 

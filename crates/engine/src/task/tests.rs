@@ -69,6 +69,7 @@ async fn a_consumer_that_panics_or_never_answers_leaves_the_others_to_finish() {
         credentials: None,
         region: "unused".into(),
         bucket: "unused".into(),
+        other_endpoints: Vec::new(),
     };
     let setup = SlotSetup {
         store,

@@ -31,6 +31,7 @@ pub fn in_memory(fault: Fault) -> (Arc<Faulty>, StoreAccess) {
         credentials: None,
         region: String::new(),
         bucket: "b".into(),
+        other_endpoints: Vec::new(),
     };
     (Faulty::over(&Arc::new(InMemory::new()), fault), access)
 }

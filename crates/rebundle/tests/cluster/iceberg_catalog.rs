@@ -106,6 +106,7 @@ fn a_load_needs_a_token_and_gives_out_only_keys_that_cannot_write() {
                 credentials: None,
                 region: setting("client.region"),
                 bucket: operator.store.bucket.clone(),
+                other_endpoints: Vec::new(),
             };
             assert_eq!(given, *keys);
             assert!(!loaded.to_string().contains(operator.store.secret_key.expose()));

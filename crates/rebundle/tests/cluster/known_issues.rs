@@ -3,4 +3,3 @@
 
 mod operations;
 mod python;
-mod requests;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod black_box;
+mod catalog_reads;
 mod chance;
 mod changing_sources;
 mod clickhouse;
