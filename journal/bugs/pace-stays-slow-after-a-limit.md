@@ -1,12 +1,17 @@
-# The pace stays slow after a catalog's limit ends
+# The pace stayed slow after a catalog's limit had ended
 
-This is open.
+Found by the simulator, in one seed of a million.
 
-**Found by:** The simulator, in one seed of a million, on other code than today's.
-
-**How it shows:** A limit of 20 requests a minute took the gap between the scheduler's requests past 9 s. Half an hour after the limit
+**How it showed.** A limit of 20 requests a minute took the gap between the scheduler's requests past 9 s. Half an hour after the limit
 had ended, it was still 2.5 s.
 
-**Cause:** The gap eases by 1% with each prompt answer, and never with time. Only a pause in requests clears it.
+**Cause.** The gap eased by 1% with each prompt answer, and never with time. The wider it was, the fewer answers came.
+Late answers did not ease it at all.
 
-**Test:** `known_issue_ten_minutes_of_prompt_answers_end_a_slow_pace`, expected to fail.
+**Fix.** After three minutes without a refusal, each answer takes a quarter off the gap, however late it is. The widest
+gap is then gone in under ten minutes.
+
+**Test.** `ten_minutes_without_a_refusal_end_the_slowest_pace_even_if_answers_are_late`.
+
+**Cost.** A lasting limit of under about 15 requests a minute is probed every few minutes, so a larger share of its few
+requests is refused.

@@ -1,8 +1,9 @@
 //! Finds how often the catalog can be asked, from how it answers.
 //!
 //! Late answers lengthen the time for which part-filled batches gather. Refusals also set a least
-//! gap between any two requests. Prompt answers shorten both again. A lost reply, or a single late
-//! one, is a fault of the link and changes neither.
+//! gap between any two requests. Prompt answers shorten both again, and after minutes without a
+//! refusal any answer shortens the gap by much. A lost reply, or a single late one, is a fault of the
+//! link and changes neither.
 //!
 //! The time for which the catalog waited on the store makes no answer late. It limits only how many
 //! requests are in flight, so that a queue of lookups never outlasts the wait for a reply.
@@ -23,6 +24,10 @@ const LONGEST_GAP: Duration = Duration::from_secs(60);
 const BACK_OFF: f64 = 1.5;
 const MARGIN: f64 = 1.25;
 const EASE_GAP: f64 = 0.99;
+/// A limit that has refused nothing for this long has probably ended. At a wide gap, answers are too
+/// few for the usual easing to find that out.
+const CALM: Duration = Duration::from_secs(180);
+const EASE_GAP_WHEN_CALM: f64 = 0.75;
 const EASE_LINGER: f64 = 0.9;
 /// After this long without a request, what was learnt of the limit is stale.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
@@ -49,6 +54,8 @@ pub(crate) struct Pace {
     last_sent: Option<Tick>,
     last_batch: Option<Tick>,
     backed_off: Option<RequestId>,
+    /// When the newest request had been sent at the last refusal.
+    last_refused: Tick,
     /// When each was sent, and its commits unless it was a control request.
     unanswered: BTreeMap<RequestId, (Tick, Option<usize>)>,
     answered_at: VecDeque<Tick>,
@@ -133,11 +140,14 @@ impl Pace {
         let wait = wait.saturating_sub(lookups);
         let quickest = self.quickest.map_or(wait, |quickest| quickest.min(wait));
         self.quickest = Some(quickest);
+        if now - self.last_refused > CALM {
+            self.ease_gap(EASE_GAP_WHEN_CALM);
+        }
         if swaps_are_limited {
             self.linger = None;
         } else if wait <= quickest + LATE_BY + PER_COMMIT * commits.unwrap_or(0) as u32 {
             self.late_in_a_row = 0;
-            self.gap = self.gap.map(|gap| gap.mul_f64(EASE_GAP)).filter(|gap| *gap > FIRST_GAP / 2);
+            self.ease_gap(EASE_GAP);
             let eased = self.linger.map(|linger| linger.mul_f64(EASE_LINGER));
             self.linger = eased.filter(|linger| *linger > LEAST_LINGER);
         } else if commits.is_some() {
@@ -152,11 +162,16 @@ impl Pace {
         }
     }
 
+    fn ease_gap(&mut self, factor: f64) {
+        self.gap = self.gap.map(|gap| gap.mul_f64(factor)).filter(|gap| *gap > FIRST_GAP / 2);
+    }
+
     pub(super) fn refused(&mut self, id: RequestId) {
         if self.unanswered.remove(&id).is_none() {
             return;
         }
         self.requests_refused += 1;
+        self.last_refused = self.last_sent.unwrap_or_default();
         // Requests that left before the last back-off say nothing about the pace since.
         if self.backed_off.is_some_and(|newest| id <= newest) {
             return;
@@ -183,17 +198,28 @@ mod tests {
 
     use super::*;
 
+    fn send(pace: &mut Pace) -> (Tick, RequestId) {
+        let id = RequestId { epoch: Epoch(1), serial: pace.requests_sent };
+        let now = pace.not_before();
+        pace.sent(now, id, Some(1));
+        (now, id)
+    }
+
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_ten_minutes_of_prompt_answers_end_a_slow_pace() {
-        let mut pace = Pace { gap: Some(Duration::from_secs(9)), ..Pace::default() };
-        let end = Tick(0) + Duration::from_secs(600);
-        while pace.gap.is_some() && pace.not_before() < end {
-            let (now, id) =
-                (pace.not_before(), RequestId { epoch: Epoch(1), serial: pace.requests_sent });
-            pace.sent(now, id, Some(1));
-            pace.answered(now, id, Duration::ZERO, false);
+    fn ten_minutes_without_a_refusal_end_the_slowest_pace_even_if_answers_are_late() {
+        for wait in [Duration::ZERO, LATE_BY * 2] {
+            let mut pace = Pace { quickest: Some(Duration::ZERO), ..Pace::default() };
+            while pace.gap < Some(LONGEST_GAP) {
+                let (_, id) = send(&mut pace);
+                pace.refused(id);
+            }
+            let began = pace.not_before();
+            while pace.gap.is_some() && pace.not_before() < began + Duration::from_secs(600) {
+                let (now, id) = send(&mut pace);
+                pace.answered(now + wait, id, Duration::ZERO, false);
+                assert!(now - began > CALM / 2 || pace.gap > Some(LONGEST_GAP / 2));
+            }
+            assert_eq!(pace.gap, None);
         }
-        assert!(pace.gap < Some(Duration::from_secs(1)), "known issue: the gap is {:?}", pace.gap);
     }
 }
