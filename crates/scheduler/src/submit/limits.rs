@@ -1,16 +1,21 @@
-//! Refusals that need nothing but the request, and so come at once.
+//! Refusals that need nothing but the request or its sources' listings, and so come before its check.
 
 use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{FunctionRun, MAX_FUNCTION_BYTES};
 use rebundle_model::plan::Language;
-use rebundle_model::{Problem, TableName};
+use rebundle_model::table::SourceFile;
+use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableName};
 
 use super::bundles;
 
 /// The most tables that one function reads.
 pub const MAX_SOURCES: usize = 32;
+/// A lease lists the files of its bundle, and must cross a link as one message.
+const MAX_LEASE_BYTES: i64 = 256 << 20;
+/// More than the field names and numbers of one file take in a message.
+const FIXED_BYTES_PER_FILE: usize = 200;
 /// A slot shows that it is alive only a few times a second.
 const SHORTEST_TASK_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -67,4 +72,74 @@ fn check_source_count(sources: &[TableName]) -> Result<(), Problem> {
         .hint("combine some of them in an earlier run"));
     }
     Ok(())
+}
+
+/// Appends can pile up any number of files in one bundle.
+pub fn check_leases<'a>(
+    files: impl Iterator<Item = &'a SourceFile>,
+    bundles: &BundleSet,
+) -> Result<(), Problem> {
+    let changes = files.flat_map(|file| {
+        let (BlockRange { start, end }, bytes) = (file.blocks, bytes_in_lease(file) as i64);
+        let [first, last] =
+            [start, end.saturating_sub(1)].map(|it| BundleId::of_block(it).blocks());
+        [(first.start, bytes), (last.end, -bytes)]
+    });
+    let mut bytes = 0;
+    for ((start, change), (end, _)) in changes.sorted_unstable().tuple_windows() {
+        bytes += change;
+        let blocks = BlockRange { start, end };
+        if bytes > MAX_LEASE_BYTES && start < end && bundles.overlaps(blocks) {
+            return Err(Problem::invalid(format!(
+                "the names and checksums of the files that hold blocks {blocks} take {} MiB, and \
+                 the limit for one bundle is {} MiB",
+                bytes >> 20,
+                MAX_LEASE_BYTES >> 20
+            ))
+            .hint("merge the source's files or sort them by block, and import it again"));
+        }
+    }
+    Ok(())
+}
+
+/// An upper bound.
+fn bytes_in_lease(SourceFile { bucket, key, etag, origin, .. }: &SourceFile) -> usize {
+    let texts = [bucket, key, etag].into_iter().chain(&origin.name);
+    FIXED_BYTES_PER_FILE + texts.map(String::len).sum::<usize>() + 5 * origin.chunk_crcs.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::repeat_n;
+
+    use rebundle_model::table::Origin;
+
+    use super::*;
+
+    fn file(start: u64, end: u64) -> SourceFile {
+        SourceFile {
+            bucket: "data".into(),
+            key: "key".into(),
+            bytes: 1,
+            rows: 1,
+            etag: "etag".into(),
+            footer_crc: None,
+            blocks: BlockRange { start, end },
+            origin: Origin { name: Some("x".repeat(1 << 20)), ..Origin::default() },
+        }
+    }
+
+    #[test]
+    fn only_a_bundle_whose_files_would_not_fit_a_lease_is_refused() {
+        let files = [file(0, 2000), file(1990, 2010), file(2500, 9000)];
+        let check = |each, start, end| {
+            let files = files.iter().flat_map(|file| repeat_n(file, each));
+            check_leases(files, &BundleSet::covering([BlockRange { start, end }]))
+        };
+        check(127, 0, 9000).unwrap();
+        check(200, 0, 1000).unwrap();
+        check(200, 3000, 9000).unwrap();
+        assert!(check(200, 0, 9000).unwrap_err().message.contains("1000:2000 take 400 MiB"));
+        assert!(check(200, 2000, 9000).unwrap_err().message.contains("2000:3000 take 400 MiB"));
+    }
 }

@@ -221,6 +221,7 @@ impl Submitter {
         let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
         let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
         let chosen = bundles::choose(request, &sources, &self.targets.coverage(relevant).await?)?;
+        limits::check_leases(listings.iter().flat_map(|listing| &listing.files), &chosen.bundles)?;
 
         let earlier_lock = match (&request.redo, request.function.language) {
             (Some(redo), Language::Python) => self.runs.lock(&redo.run, &request.function).await?,
