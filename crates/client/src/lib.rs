@@ -37,9 +37,9 @@ pub use http::http_client;
 pub use service::Patience;
 use service::{Effect, Node, Request, Service};
 
-/// Extra time for a request that resolves a function's dependencies, or walks the store.
+/// Extra time for a request that walks the store.
 const SLOW: Duration = Duration::from_secs(15 * 60);
-/// For a request that has the catalog read a whole table. One that falls silent is not waited for.
+/// For a request that has a node read a whole table. One that falls silent is not waited for.
 const READING: Duration = Duration::from_hours(7 * 24);
 
 /// Cheap to clone.
@@ -116,7 +116,7 @@ impl Client {
         let send = || {
             let path = format!("runs/{run}?seq={seq}");
             self.scheduler(
-                Request::new(Method::PUT, path, Effect::Idempotent).json(submit).taking(SLOW),
+                Request::new(Method::PUT, path, Effect::Idempotent).json(submit).taking(READING),
             )
         };
         let refusal = match send().await {
@@ -143,7 +143,7 @@ impl Client {
 
     pub async fn dry_run(&self, run: &FunctionRun) -> Result<DryRun> {
         let request = Request::new(Method::POST, "dry-run", Effect::Reads);
-        self.scheduler(request.json(run).taking(SLOW)).await
+        self.scheduler(request.json(run).taking(READING)).await
     }
 
     /// Newest first.
