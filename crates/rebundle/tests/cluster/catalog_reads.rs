@@ -13,7 +13,8 @@ use crate::revocation::{read_json, with_analysts};
 fn an_analysts_read_goes_on_at_the_next_catalog() {
     let cluster = with_analysts("--catalogs 2");
     let ann = read_json(&cluster, "ann.json");
-    let active = cluster.node(Role::Catalog, |node| node.active).url.unwrap();
+    let active_url = || cluster.node(Role::Catalog, |node| node.active).url.unwrap();
+    let active = active_url();
     let link = cluster.block_on(Proxy::start(active["http://".len()..].parse().unwrap()));
     let route = |url: &String| if *url == active { link.url() } else { url.clone() };
     let catalogs = ann.catalogs.iter().map(route).collect();
@@ -38,6 +39,11 @@ fn an_analysts_read_goes_on_at_the_next_catalog() {
         assert_eq!(query.finish().exits(0).stdout, sum);
         export.finish().exits(0);
         verify.finish().exits(0);
-        assert!(link.spoiled() > spoiled || matches!(condition, Condition::Refuses(..)));
+        // The proxy does not count refusals, and a command begins at whichever catalog is active.
+        assert!(
+            link.spoiled() > spoiled
+                || matches!(condition, Condition::Refuses(..))
+                || active_url() != active
+        );
     }
 }
