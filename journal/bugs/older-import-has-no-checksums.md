@@ -8,6 +8,6 @@
   the digest in its key. One that differs gets a checksum that it fails, until a sound copy is imported. Files in place
   are read in the background, since nothing could show their earlier damage.
 - **Test:** `upgrades::damage_to_a_source_that_an_earlier_release_imported_is_not_committed`, with damage before and
-  after the upgrade.
+  after the upgrade. It failed before the fix.
 - **Cost:** The first use of an uploaded source waits until the catalog has read it twice. A run that begins before the
   background read has ended may not check files in place.

@@ -7,5 +7,5 @@
   at all.
 - **Fix:** Such a commit stays open until the survey is recorded, and the catalog surveys every version that an unclosed
   run reads. A sealed bundle still has the older release's meaning of its SQL, as that run's committed bundles do.
-- **Test:** `an_older_run_erases_no_rows_where_its_source_turns_out_to_have_a_hole`.
+- **Test:** `an_older_run_erases_no_rows_where_its_source_turns_out_to_have_a_hole`. It fails with the fix switched off.
 - **Cost:** Those commits wait for the survey.

@@ -6,5 +6,5 @@
   own client repeats no part, but a balancer can.
 - **Fix:** The worker reads the first byte of each part after the completion, and otherwise the task is run again.
   Reading whole files back would double the store's traffic.
-- **Test:** `a_file_that_the_store_completes_without_one_of_its_parts_fails`.
+- **Test:** `a_file_that_the_store_completes_without_one_of_its_parts_fails`. It fails with the fix switched off.
 - **Cost:** One small GET a part. A part that is left on just enough drives to be read still passes.

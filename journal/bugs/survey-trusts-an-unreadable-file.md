@@ -6,6 +6,6 @@
 - **Cause:** The survey assumed that no run could ever read the first, and took the second for an outage.
 - **Fix:** A file that cannot be read while the store answers vouches for nothing.
 - **Test:** `a_file_that_is_away_at_the_upgrade_vouches_for_nothing`. The 503 was tried only with the first
-  reproduction.
+  reproduction. The test fails with the fix switched off.
 - **Cost:** Its blocks are unsure until the source is imported again. Meanwhile the tables that were made from it count
   as having no rows there, so they are not protected from another source's hole in those blocks.

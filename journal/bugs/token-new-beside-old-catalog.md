@@ -5,5 +5,5 @@
   catalog revoked was back.
 - **Cause:** The scheduler's takeover raised the bucket's format, which is what `token` goes by.
 - **Fix:** Only a catalog raises it.
-- **Test:** `the_tokens_of_a_cluster_that_is_not_upgraded_yet_are_left_alone`.
+- **Test:** `the_tokens_of_a_cluster_that_is_not_upgraded_yet_are_left_alone`. It fails with the fix switched off.
 - **Cost:** None.
