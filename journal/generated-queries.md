@@ -63,6 +63,12 @@ differed: one for each of the first three faults, and six by dialect. Later ones
 | 22000 to 22079 | 0109e13 with every mend but the window's | 40,000 | 1, by `query` | 5.9% | 0.9% |
 | 30000 to 30199 | f3ccd8a, with every mend above | 100,000 | 0 | 6.1% | 1.0% |
 | 61000 to 61059, with the wider forms | 5d51334 | 30,000 | 0, and a false report | 6.0% | 0.8% |
+| 84 of 910000 to 910119 | 0.3.0, with the check of hashes | 42,000 | 0 | 4.9% | 0.5% |
+| 920000 to 920035 | 0.3.0, also with sorts kept above unions | 18,000 | 0 | 5.1% | 0.8% |
+
+So 0.3.0 refused 5.0% of 60,000, where 0.2.0 had refused 6.1% of 100,000. The generator has more forms now, so the two mixes differ.
+The aim was 100,000, and time ran out. Three batches of twelve seeds are not counted: in each, `import` took one seed's sound shards of
+`logs` for copies, which ended the batch.
 
 In the false report, DuckDB's spelling of one form was the same as a key beside it in a `CUBE`. It has another now.
 
