@@ -26,6 +26,8 @@ pub(crate) fn plain(name: &str) -> String {
 
 /// With its block, each of these names a log.
 pub(crate) const LOG_INDEX: [&str; 4] = ["logindex", "logidx", "evtindex", "eventindex"];
+pub(crate) const CHAIN: [&str; 5] =
+    ["chainid", "chain", "blockchain", "network", "metanetworkname"];
 
 /// The column that has the first of these [`plain`] names that any has.
 pub(crate) fn first_of(columns: &[SourceColumn], names: &[&str]) -> Option<SourceColumn> {

@@ -16,6 +16,8 @@ pub struct Named<'a> {
     pub blocks: BlockRange,
     /// A part number follows the range, so other files may hold rows of the same blocks.
     pub is_part: bool,
+    /// That number, if it is as bare as in `_2`. Copies are named so too, but none is `_0`.
+    pub bare_number: Option<u64>,
     /// What the name says the rows are, such as `ethereum__logs__`.
     pub dataset: &'a str,
 }
@@ -42,12 +44,13 @@ static SIZED: LazyLock<Regex> =
 static DATE: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"^20[0-9]{2}(0[1-9]|1[0-2])(0[1-9]|[12][0-9]|3[01])$"));
 
-/// What follows a range in a shard's name. `_2`, `_v2` and ` (1)` are how copies are named.
+/// What follows a range in a shard's name. `_v2` and ` (1)` are how copies are named.
 static PART: LazyLock<Regex> = LazyLock::new(|| {
     pattern(
-        r"(?i)^[-_.]+((part|shard|chunk)[-_.]?[0-9]+|0[0-9]{2,}|[0-9]+[-_]of[-_][0-9]+)([-_.]|$)",
+        r"(?i)^[-_.]+((part|shard|chunk|batch)[-_.]?[0-9]+|0[0-9]{2,}|[0-9]+[-_]of[-_][0-9]+)([-_.]|$)",
     )
 });
+static BARE_PART: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[-_.]+([0-9]{1,3})(?:\.|$)"));
 /// The end of a number and a separator, as before the day in `2024-01-31`.
 static AFTER_NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern(r"(^|[^[:alnum:]])[0-9]+[-_.:]$"));
 static BEFORE_NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[-_.:][0-9]"));
@@ -72,7 +75,10 @@ pub fn parse(path: &str) -> Option<Named<'_>> {
         let blocks = BlockRange { start, end: start.checked_add(size)? };
         (start.is_multiple_of(size).then_some(blocks)?, "", "")
     };
-    Some(Named { blocks, is_part: PART.is_match(rest), dataset })
+    let is_marked = PART.is_match(rest);
+    let bare_number = BARE_PART.captures(rest).filter(|_| !is_marked);
+    let bare_number = bare_number.and_then(|found| found[1].parse().ok());
+    Some(Named { blocks, is_part: is_marked || bare_number.is_some(), bare_number, dataset })
 }
 
 fn between(first: &str, last: &str) -> Option<BlockRange> {
@@ -99,7 +105,8 @@ mod tests {
             ("chain_1_1000_to_1999.parquet", 1000, 2000, true),
             ("logs__0_to_999-00001-of-00004.parquet", 0, 1000, false),
             ("logs__0_to_999_v2.parquet", 0, 1000, true),
-            ("logs__0_to_999_2.parquet", 0, 1000, true),
+            ("logs__0_to_999_2.parquet", 0, 1000, false),
+            ("logs__0_to_999_batch2.parquet", 0, 1000, false),
             ("logs__0_to_999_20240131.parquet", 0, 1000, true),
             ("0000000000-0000001000 (1).parquet", 0, 1000, true),
             ("0017881390/0017881390-0017882786-32ee9457/logs.parquet", 17881390, 17882787, true),

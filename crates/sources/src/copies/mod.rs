@@ -16,7 +16,7 @@ use regex::Regex;
 
 pub(crate) use self::names::refuse as refuse_by_name;
 use self::tallies::{Indexes, NO_KEY, Row, Rows, Seen};
-use crate::columns::{LOG_INDEX, are_raw_logs, first_of};
+use crate::columns::{CHAIN, LOG_INDEX, are_raw_logs, first_of};
 use crate::passes::{Entries, Passes};
 use crate::steps::{Progress, concurrently};
 use crate::stores::footer;
@@ -25,7 +25,8 @@ use crate::{File, Version, blocks};
 /// Some extractors count logs within a transaction, and some files hold several chains.
 const TRANSACTION: [&str; 5] =
     ["transactionindex", "txindex", "transactionhash", "txhash", "evttxhash"];
-const CHAIN: [&str; 5] = ["chainid", "chain", "blockchain", "network", "metanetworkname"];
+/// A call's place in its transaction.
+const TRACE: [&str; 2] = ["traceaddress", "calltraceaddress"];
 /// A table of uncles has one of these, and their hashes where a table of blocks has its own.
 const UNCLE: [&str; 4] = ["uncleindex", "uncleposition", "nephewhash", "nephewnumber"];
 /// Columns that describe an extraction, and so differ between two of the same rows.
@@ -33,28 +34,43 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
     let words =
         "extract|ingest|export|fetch|sync|insert|updat|scrap|loaded|load_|etl|batch_id|run_id";
     let loaders = "_|airbyte|ab_|dlt_|fivetran|gs_|hoodie|peerdb|sdc_|partition|file|version$";
-    Regex::new(&format!("(?i)^_({loaders})|_at$|(^|_)({words})|file_?name|source_file"))
+    Regex::new(&format!("(?i)^_({loaders})|_at$|(^|_)({words})|modified|file_?name|source_file"))
         .expect("it is valid")
 });
+
+/// So many distinct rows in a row are not all in two shards by chance.
+const COPIED_ROWS: usize = 32;
+
+/// What a table's rows are, as far as its columns tell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Logs,
+    Transactions,
+    Blocks,
+}
 
 pub(crate) async fn refuse(version: &Version<'_>, progress: &dyn Progress) -> anyhow::Result<()> {
     let (new, contested) = new_and_contested(version.files);
     let all = Comparison::of(version, &contested, progress).await?;
-    let index = first_of(version.columns, &LOG_INDEX);
-    let what = if index.is_some() { "logs" } else { "transactions" };
+    let column = |names: &[&str]| first_of(version.columns, names);
+    let has_blocks = column(&["parenthash"]).is_some() && column(&UNCLE).is_none();
+    let names = ["blockhash", "evtblockhash"].into_iter().chain(has_blocks.then_some("hash"));
+    let hash = column(&names.collect_vec());
+    let indexes = [
+        (column(&LOG_INDEX), Kind::Logs),
+        (column(&TRANSACTION), Kind::Transactions),
+        (hash.clone().filter(|_| has_blocks), Kind::Blocks),
+    ];
     let mut is_keyed = false;
-    if let Some(index) = index.or_else(|| first_of(version.columns, &TRANSACTION)) {
+    if let Some((index, kind)) = indexes.into_iter().find_map(|(it, kind)| Some((it?, kind))) {
         let indexed = all.with_column(&index);
-        is_keyed = indexed.refuse_keys(&contested, index, what).await?
+        is_keyed = indexed.refuse_keys(&contested, index, kind).await?
             && indexed.files.len() == all.files.len();
     }
     if !is_keyed {
         all.refuse_rows(&contested).await?;
     }
-    let of_blocks = first_of(version.columns, &["parenthash"]).map(|_| "hash");
-    let of_blocks = of_blocks.filter(|_| first_of(version.columns, &UNCLE).is_none());
-    let names = ["blockhash", "evtblockhash"].into_iter().chain(of_blocks).collect_vec();
-    if let Some(hash) = first_of(version.columns, &names) {
+    if let Some(hash) = hash {
         let touched = Comparison::of(version, &new, progress).await?;
         touched.with_column(&hash).refuse_forks(&new, hash).await?;
     }
@@ -161,15 +177,20 @@ impl<'a> Comparison<'a> {
         Ok(found)
     }
 
-    /// Refuses a log or transaction that two files hold. Returns whether its key tells rows apart.
+    /// Refuses a key that two files hold. Returns whether it tells rows apart.
     async fn refuse_keys(
         &self,
         blocks: &BlockSet,
         index: SourceColumn,
-        what: &str,
+        kind: Kind,
     ) -> anyhow::Result<bool> {
         let shared = self.shared();
-        let is_log = first_of(std::slice::from_ref(&index), &LOG_INDEX).is_some();
+        let is_log = kind == Kind::Logs;
+        let what = match kind {
+            Kind::Logs => "logs",
+            Kind::Transactions => "transactions",
+            Kind::Blocks => "hash",
+        };
         let more = [first_of(&shared, &TRANSACTION), first_of(&shared, &CHAIN)];
         let mut key = vec![index];
         let mut blocks = self.repeats(blocks, &key).await?;
@@ -179,6 +200,8 @@ impl<'a> Comparison<'a> {
                 key.push(column);
             }
         }
+        // Here a null is a value: the transaction's own call.
+        key.extend(first_of(&shared, &TRACE).filter(|_| kind == Kind::Transactions));
         if key.len() > 1 {
             blocks = self.repeats(&blocks, &key).await?;
         }
@@ -201,7 +224,7 @@ impl<'a> Comparison<'a> {
             several += usize::from(is_in_one_file || self.are_dealt(block, rows));
             if let Some((a, b)) = pairs.next() {
                 // A cut between two files may fall inside one transaction.
-                let is_cut = !is_log
+                let is_cut = kind == Kind::Transactions
                     && a.content != b.content
                     && seams.insert([a.file.min(b.file), a.file.max(b.file)]);
                 spread += usize::from(!is_cut);
@@ -219,13 +242,16 @@ impl<'a> Comparison<'a> {
     }
 
     /// Refuses a file if others have half of its rows, in the blocks that others have rows of.
-    /// Shards of a table without a key have some equal rows by chance.
+    /// Also refuses a stretch of blocks whose every row is in two files, as where two unsorted
+    /// exports meet. Shards of a table without a key have some equal rows by chance.
     async fn refuse_rows(&self, blocks: &BlockSet) -> anyhow::Result<()> {
         let mut tallies = vec![(0_u64, 0_u64, None); self.files.len()];
+        let mut stretch = 0;
         let count = |block, rows: &[(Row, u32)]| {
             // A file that has all of its rows twice is a copy all the same.
             let counts = rows.iter().map(|(row, count)| (row.file, *count)).into_group_map();
             if counts.len() == 1 {
+                stretch = 0;
                 return Ok(());
             }
             let least = counts.into_iter().map(|(file, counts)| match counts[..] {
@@ -237,17 +263,28 @@ impl<'a> Comparison<'a> {
                 let [m, n, p, q] = [*m, *n, least[&a.file], least[&b.file]].map(u64::from);
                 self.are_rivals(a.file, b.file) && (m == n || m * q == n * p)
             };
+            let (mut is_copied, mut pair) = (true, None);
             for equal in rows.chunk_by(|a, b| a.0.content == b.0.content) {
+                stretch += 1;
                 for row in equal {
                     let (twins, rows, example) = &mut tallies[row.0.file as usize];
                     *rows += 1;
-                    if let Some((other, _)) = equal.iter().find(|other| are_twins(row, other)) {
+                    let twin = equal.iter().find(|other| are_twins(row, other));
+                    is_copied &= twin.is_some();
+                    if let Some((other, _)) = twin {
                         *twins += 1;
+                        pair = Some((row.0.file, other.file));
                         example.get_or_insert((row.0.file, other.file, block));
                     }
                 }
             }
-            Ok(())
+            if !is_copied {
+                stretch = 0;
+            }
+            match pair.filter(|_| stretch >= COPIED_ROWS) {
+                Some((a, b)) => Err(self.refusal(a, b, "rows", block)),
+                None => Ok(()),
+            }
         };
         self.each_key(blocks, (&[], &self.content()), count).await?;
         let mut copies = tallies.into_iter().filter(|(twins, rows, _)| 2 * twins >= *rows);

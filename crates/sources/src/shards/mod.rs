@@ -4,65 +4,98 @@
 //! is what the folder has, not what is imported: leaving a file out with `--only` is a choice.
 
 mod folder;
+mod indexes;
 mod manifests;
 mod parts;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::{Arc, Mutex};
+use std::collections::{BTreeMap, HashSet};
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::datatypes::{DataType, UInt64Type};
 use itertools::Itertools;
+use rebundle_model::Problem;
 use rebundle_model::layout::UploadKey;
-use rebundle_model::{BlockRange, Problem};
 
 use self::folder::Folder;
+use self::indexes::lacked_share;
 use self::parts::{Part, Writer};
-use crate::columns::{LOG_INDEX, are_raw_logs, first_of};
-use crate::steps::{concurrently, scanning};
-use crate::{File, Version, blocks, names};
+use crate::columns::{CHAIN, are_raw_logs, first_of};
+use crate::steps::concurrently;
+use crate::{File, Version, names};
 
 /// Smaller parts may have an empty one among them by chance.
 const EVEN_ROWS: u64 = 30;
-/// A missing shard takes logs from all over, so a stretch of blocks shows it.
-const PROBED_BLOCKS: u64 = 10_000;
+/// A little over one shard of three. Logs that lack more have most likely been filtered.
+const MOST_LACKED: f64 = 0.37;
 
 pub(crate) async fn refuse(version: &Version<'_>) -> anyhow::Result<()> {
-    // An upload's key says nothing of its folder. The command has looked there.
-    let is_placed = |file: &&File| UploadKey::parse(&file.input.file.key).is_none();
-    let new = version.files.iter().filter(|file| file.schema.is_some()).filter(is_placed);
-    let mut by_folder = BTreeMap::<&str, Vec<&File>>::new();
-    new.for_each(|file| by_folder.entry(folder::split(&file.name).0).or_default().push(file));
+    let (new, kept): (Vec<_>, Vec<_>) = version.files.iter().partition(|it| it.schema.is_some());
+    let kept: HashSet<_> = kept.iter().map(|file| folder::split(&file.name).1).collect();
+    let (mut placed, mut uploaded) = (Beside::new(), Beside::new());
+    for file in new {
+        let is_upload = UploadKey::parse(&file.input.file.key).is_some();
+        let (path, name) = folder::split(&file.name);
+        let by_folder = if is_upload { &mut uploaded } else { &mut placed };
+        by_folder.entry(path).or_default().insert(name, file);
+    }
+    let store = |files: &BTreeMap<_, &File>| Some(files.values().next()?.input.store.clone());
     // A partitioned export has its manifest above the partitions.
     let mut paths = BTreeMap::new();
-    for (&path, files) in &by_folder {
+    for (&path, files) in &placed {
         let above = std::iter::successors(Some(path), |&it| {
             folder::is_partition(it).then(|| folder::parent(it))
         });
-        paths.extend(above.map(|path| (path.to_owned(), files[0].input.store.clone())));
+        paths.extend(above.filter_map(|path| Some((path.to_owned(), store(files)?))));
     }
     let list = |(path, store)| Folder::list(path, store);
     let folders = concurrently(paths.into_iter().collect(), || (), list).await?;
 
+    let mut groups = Vec::new();
     for folder in &folders {
+        let Folder { path, names, .. } = folder;
         if let Some((manifest, name)) = manifests::find_missing(folder, &folders).await? {
-            let Folder { path, .. } = folder;
             return Err(refusal(format!("{path}{name} is missing, though {manifest} lists it")));
         }
-        let Some(files) = by_folder.get(&*folder.path) else { continue };
-        let files: HashMap<_, _> =
-            files.iter().map(|it| (folder::split(&it.name).1, *it)).collect();
-        let parts = folder.names.iter().flat_map(|name| Part::all(name));
+        let names = names.iter().map(String::as_str).collect();
+        groups.extend(placed.remove(&**path).map(|files| Group { path, names, files }));
+    }
+    // Of an upload's folder, only the names that came with the uploads are known.
+    let of_uploads = uploaded.into_iter().map(|(path, files)| Group {
+        path,
+        names: files.keys().copied().collect(),
+        files,
+    });
+    groups.extend(of_uploads);
+
+    let has_chains = first_of(version.columns, &CHAIN).is_some();
+    for Group { path, names, files } in &groups {
+        let parts = names.iter().flat_map(|name| Part::all(name));
+        let parts = parts.filter(|part| !(has_chains && part.is_of_a_chain()));
         let series = parts.into_group_map_by(|part| (part.series, parts::extension(part.name)));
         for parts in series.into_values().sorted_by_key(|parts| (parts[0].name, parts[0].series)) {
             let files = parts.iter().filter_map(|part| files.get(part.name).copied()).collect_vec();
             if !files.is_empty() {
-                refuse_holes(version, folder, &parts, &files).await?;
+                refuse_holes(version, path, &parts, &files).await?;
             }
         }
-        refuse_uncounted(version, folder, &files).await?;
+    }
+    if are_raw_logs(version.columns) {
+        // Each shard may have a numbered folder of its own.
+        let family = |group: &&Group| group.path.replace(|it: char| it.is_ascii_digit(), "");
+        let families = groups.iter().into_group_map_by(family);
+        for (_, groups) in families.into_iter().sorted_by(|a, b| a.0.cmp(&b.0)) {
+            refuse_uncounted(version, &groups, &kept).await?;
+        }
     }
     Ok(())
+}
+
+/// New files, by folder and name.
+type Beside<'a> = BTreeMap<&'a str, BTreeMap<&'a str, &'a File>>;
+
+/// The new `files` of a folder, and the `names` of all that it has.
+struct Group<'a> {
+    path: &'a str,
+    names: Vec<&'a str>,
+    files: BTreeMap<&'a str, &'a File>,
 }
 
 fn refusal(cause: String) -> anyhow::Error {
@@ -74,7 +107,7 @@ fn refusal(cause: String) -> anyhow::Error {
 /// `parts` are one series as the folder has it, and `files` those of them that are imported.
 async fn refuse_holes(
     version: &Version<'_>,
-    folder: &Folder,
+    path: &str,
     parts: &[Part<'_>],
     files: &[&File],
 ) -> anyhow::Result<()> {
@@ -99,7 +132,7 @@ async fn refuse_holes(
         let is_late = is_first && (1..=present).contains(&lowest) && files.len() == parts.len();
         if is_late && let Some(evidence) = lacks_parts(version, files, lowest, present).await? {
             let name = part.sibling(0);
-            return Err(refusal(format!("{}{name} is missing, and {evidence}", folder.path)));
+            return Err(refusal(format!("{path}{name} is missing, and {evidence}")));
         }
         return Ok(());
     };
@@ -107,7 +140,7 @@ async fn refuse_holes(
     let is_unsorted = is_unsorted(files);
     let is_few = missing <= present;
     // A task writes nothing to a partition that it has no rows of.
-    let is_partition = folder::is_partition(&folder.path);
+    let is_partition = folder::is_partition(path);
     let evidence = match part.writer {
         Writer::Counted(total) => format!("the names count {total} parts"),
         Writer::BigQuery | Writer::DuckDb if is_few || is_unsorted => {
@@ -135,7 +168,7 @@ async fn refuse_holes(
             }
         }
     };
-    let name = format!("{}{}", folder.path, part.sibling(first));
+    let name = format!("{path}{}", part.sibling(first));
     Err(refusal(match missing - 1 {
         0 => format!("{name} is missing, and {evidence}"),
         more => format!("{name} and {more} more are missing, and {evidence}"),
@@ -145,23 +178,49 @@ async fn refuse_holes(
 /// Raw logs are seldom filtered, so they show a missing shard whatever the files' names are.
 async fn refuse_uncounted(
     version: &Version<'_>,
-    folder: &Folder,
-    files: &HashMap<&str, &File>,
+    groups: &[&Group<'_>],
+    kept: &HashSet<&str>,
 ) -> anyhow::Result<()> {
-    let extensions: HashSet<_> = files.keys().map(|name| parts::extension(name)).collect();
-    let is_left_out = |name: &String| {
-        !name.starts_with(['.', '_'])
-            && extensions.contains(parts::extension(name))
-            && !files.contains_key(&**name)
-    };
-    if !are_raw_logs(version.columns) || folder.names.iter().any(is_left_out) {
-        return Ok(());
+    let mut left_out = HashSet::new();
+    for Group { names, files, .. } in groups {
+        let extensions: HashSet<_> = files.keys().map(|name| parts::extension(name)).collect();
+        let is_left_out = |name: &&str| {
+            !name.starts_with(['.', '_'])
+                && extensions.contains(parts::extension(name))
+                && !files.contains_key(name)
+                && !kept.contains(name)
+        };
+        left_out.extend(names.iter().copied().filter(is_left_out).map(parts::stem));
     }
-    let files = files.values().copied().collect_vec();
-    match lacks_parts(version, &files, 1, files.len() as u64).await? {
-        Some(evidence) => Err(refusal(format!("{} lacks a file, since {evidence}", folder.path))),
-        None => Ok(()),
+    for export in exports(groups.iter().flat_map(|group| group.files.values().copied()).collect()) {
+        let stems = export.iter().map(|file| parts::stem(folder::split(&file.name).1));
+        let may_be_left_out = match stems.collect_vec().into_iter().all_equal_value() {
+            Ok(stem) => left_out.contains(stem),
+            Err(_) => !left_out.is_empty(),
+        };
+        if !may_be_left_out
+            && let Some(evidence) = lacks_parts(version, &export, 1, export.len() as u64).await?
+        {
+            let one = &export[0].name;
+            return Err(refusal(format!("it lacks a file beside {one}, since {evidence}")));
+        }
     }
+    Ok(())
+}
+
+/// A folder may hold many exports. The shards of one overlap by more than a seam.
+fn exports(files: Vec<&File>) -> Vec<Vec<&File>> {
+    let (mut exports, mut reach) = (Vec::<Vec<_>>::new(), 0);
+    let with_rows = files.into_iter().filter(|file| file.input.file.rows > 0);
+    for file in with_rows.sorted_by_key(|file| (file.input.file.blocks, &file.name)) {
+        let blocks = file.input.file.blocks;
+        match exports.last_mut().filter(|_| blocks.start + 1 < reach) {
+            Some(export) => export.push(file),
+            None => exports.push(vec![file]),
+        }
+        reach = reach.max(blocks.end);
+    }
+    exports
 }
 
 /// The evidence, if unsorted `files` lack about as many logs as the `missing` parts would hold.
@@ -175,8 +234,11 @@ async fn lacks_parts(
         return Ok(None);
     }
     let holes = missing as f64 / (missing + present) as f64;
-    // Logs that are lost from the end of a block leave no hole in its indexes.
-    let fits = |share: &f64| (holes / 4.0..=(1.5 * holes).min(0.3)).contains(share);
+    // A shard that is missing is not much smaller than the smallest that is there.
+    let rows = || files.iter().map(|file| file.input.file.rows as f64);
+    let smallest = rows().fold(f64::MAX, f64::min) * files.len() as f64 / rows().sum::<f64>();
+    let least = holes * (smallest / 1.5).max(0.25);
+    let fits = |share: &f64| (least..=(1.5 * holes).min(MOST_LACKED)).contains(share);
     Ok(lacked_share(version, files, holes).await?.filter(fits).map(lacking))
 }
 
@@ -194,55 +256,4 @@ fn is_unsorted(files: &[&File]) -> bool {
     let bounds = files.iter().map(|file| file.input.file.blocks).sorted();
     let inside = bounds.tuple_windows().filter(|(a, b)| b.start + 1 < a.end).count();
     2 * inside >= files.len().max(1)
-}
-
-/// The share of logs that the source lacks, in a stretch of `files`, by the holes in its indexes.
-///
-/// None if the rows cannot tell: they have no index, or so many blocks have none of them that
-/// the `holes`, as a share of the parts, may have held those.
-async fn lacked_share(
-    version: &Version<'_>,
-    files: &[&File],
-    holes: f64,
-) -> anyhow::Result<Option<f64>> {
-    let Some(index) = first_of(version.columns, &LOG_INDEX) else {
-        return Ok(None);
-    };
-    let starts = files.iter().map(|file| file.input.file.blocks.start).sorted().collect_vec();
-    let start = starts[starts.len() / 2];
-    let end = files.iter().map(|file| file.input.file.blocks.end).fold(start, u64::max);
-    let probed = BlockRange { start, end: end.min(start + PROBED_BLOCKS) };
-    let columns = [blocks::column(version.columns, version.block_column), vec![index]].concat();
-    let inputs = version.files.iter().map(|file| file.input.clone());
-    let inputs = inputs.filter(|input| input.file.blocks.overlaps(probed)).collect();
-
-    // For each block, its rows and how many its highest index implies.
-    let counts = vec![(0_u64, 0_u64); (probed.end - start) as usize];
-    let counts = Arc::new(Mutex::new(counts));
-    let count = |input| {
-        let (columns, counts) = (columns.clone(), counts.clone());
-        let (block_column, index) = (version.block_column.to_owned(), columns[1].name.clone());
-        let add = move |batch: &RecordBatch, blocks: &[i64]| {
-            let Ok(indexes) = arrow::compute::cast(&batch[&index], &DataType::UInt64) else {
-                return Ok(());
-            };
-            let mut counts = counts.lock().expect("no holder panics");
-            for (block, index) in blocks.iter().zip(indexes.as_primitive::<UInt64Type>()) {
-                let place = (*block as u64).wrapping_sub(start) as usize;
-                if let (Some((rows, implied)), Some(index)) = (counts.get_mut(place), index) {
-                    (*rows, *implied) = (*rows + 1, index.saturating_add(1).max(*implied));
-                }
-            }
-            Ok(())
-        };
-        async move { Ok(blocks::scan(input, columns, &block_column, Some(probed), add).await?) }
-    };
-    scanning(inputs, || (), count).await?;
-
-    let counts = counts.lock().expect("no holder panics");
-    let lacked: f64 = counts.iter().map(|(rows, it)| it.saturating_sub(*rows) as f64).sum();
-    let implied: f64 = counts.iter().map(|(_, implied)| *implied as f64).sum();
-    let quiet = counts.iter().filter(|(rows, _)| *rows == 0).count() as f64 / counts.len() as f64;
-    let is_whole = quiet < holes / 2.0 && counts.iter().all(|(rows, implied)| rows == implied);
-    Ok((lacked > 0.0 || is_whole).then(|| lacked / implied))
 }

@@ -40,6 +40,10 @@ static FORMS: LazyLock<[(Regex, Writer); 5]> = LazyLock::new(|| {
 static NUMBER: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"([0-9]+)(?:[^[:alnum:]]|$)").expect("it is valid"));
 
+static BEFORE_CHAIN_ID: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)(^|[^a-z])(chain|network)([-_]?id)?[-_=.]?$").expect("it is valid")
+});
+
 impl<'a> Part<'a> {
     /// Any number in a name may be the one that counts the parts. Its series is then the names that
     /// begin alike, since what follows may number the pieces of each part.
@@ -73,6 +77,11 @@ impl<'a> Part<'a> {
         Some(Self { name, series: (before, after), number: number.parse().ok()?, writer })
     }
 
+    /// As in `chain_5`.
+    pub fn is_of_a_chain(&self) -> bool {
+        self.writer == Writer::Unknown && BEFORE_CHAIN_ID.is_match(self.series.0)
+    }
+
     /// The name of the part with this number, as far as it can be known.
     pub fn sibling(&self, number: u64) -> String {
         let (before, after) = self.series;
@@ -86,6 +95,11 @@ impl<'a> Part<'a> {
 /// An unfinished download has another, and so is no part of the export.
 pub fn extension(name: &str) -> &str {
     name.rsplit_once('.').unwrap_or_default().1
+}
+
+/// What stands before a name's first digit. It tells one dataset's files from another's.
+pub fn stem(name: &str) -> &str {
+    name.split(|it: char| it.is_ascii_digit()).next().unwrap_or_default()
 }
 
 #[cfg(test)]

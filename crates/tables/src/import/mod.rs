@@ -68,7 +68,7 @@ pub async fn import(
     options: &ImportOptions,
     progress: &dyn Progress,
 ) -> anyhow::Result<Imported> {
-    let (access, flags) = (&client.connection().store, options.flags);
+    let (access, mut flags) = (&client.connection().store, options.flags);
     let revision = client.revision(Collection::Tables).await?;
     let previous = previous(client, table).await?;
     let appended = previous.as_ref().filter(|_| flags.append);
@@ -127,6 +127,8 @@ pub async fn import(
         let version =
             Version { access, files, columns: &columns, block_column, coverage: &coverage };
         version.check(previous.as_ref(), flags, progress).await?;
+        // The catalog cannot see which of the folder's files are empty, or were left out.
+        flags.allow_missing_shards = true;
     }
     let files =
         upload::place_in_store(client, table, (previous.is_none(), revision), files, progress)

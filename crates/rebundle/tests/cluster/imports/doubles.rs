@@ -166,3 +166,54 @@ fn a_block_has_one_hash() {
     );
     cluster.ok("import chains chains");
 }
+
+#[test]
+fn unsorted_exports_without_a_key_that_share_a_few_blocks_are_refused() {
+    let cluster = Cluster::start("--workers 0");
+    for (folder, start) in [("shared", 990), ("sound", 1000)] {
+        for (day, rows) in [("mon", logs(0..1000, 7)), ("tue", logs(start..2000, 7))] {
+            for part in 0..4 {
+                let file = format!("{folder}/{day}-{part}");
+                write_logs(&cluster, &file, &shard(&rows, part, 4), &[N]);
+            }
+        }
+    }
+    refused(&cluster, "shared", "two copies");
+    cluster.ok("import sound sound");
+}
+
+#[test]
+fn a_block_or_a_trace_is_not_doubled_by_a_column_that_differs() {
+    let cluster = Cluster::start("--workers 0");
+    let blocks: [Column; 2] = [("hash", |block, _| block + 1), ("parent_hash", |block, _| block)];
+    let traces: [Column; 2] =
+        [("transaction_index", |_, index| index / 3), ("trace_address", |_, index| index % 3)];
+    for (name, columns, per_block, differing) in [
+        ("blocks", &blocks[..], 1, "total_difficulty"),
+        ("traces", &traces, 6, "gas"),
+        ("rows", &[N], 6, "last_modified"),
+    ] {
+        let versions: [Column; 2] = [(differing, |_, _| 1), (differing, |_, _| 2)];
+        let [old, new] = versions.map(|column| [columns, &[column]].concat());
+        for (folder, start) in [(name.into(), 999), (format!("sound_{name}"), 1000)] {
+            write_logs(&cluster, &format!("{folder}/a"), &logs(0..1000, per_block), &old);
+            write_logs(&cluster, &format!("{folder}/b"), &logs(start..2000, per_block), &new);
+        }
+        refused(&cluster, name, "block 999");
+        cluster.ok(&format!("import {name} sound_{name}"));
+    }
+}
+
+#[test]
+fn bare_numbers_after_a_range_are_parts_if_they_start_at_zero() {
+    let cluster = Cluster::start("--workers 0");
+    for (folder, suffix, first) in [("bare", "", 0), ("batch", "batch", 0), ("copies", "", 1)] {
+        for part in 0..3 {
+            let file = format!("{folder}/0_to_999_{suffix}{}", first + part);
+            write_logs(&cluster, &file, &shard(&logs(0..1000, 4), part, 3), &[N]);
+        }
+    }
+    cluster.ok("import bare bare");
+    cluster.ok("import batch batch");
+    refused(&cluster, "copies", "blocks 0:1000");
+}

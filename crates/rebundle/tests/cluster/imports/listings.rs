@@ -126,3 +126,14 @@ fn columns_past_the_limit_are_refused_with_the_limit() {
     let refusal = put((&cluster, cluster.client()), "wide", &import, ImportFlags::default());
     assert!(refusal.unwrap_err().message.ends_with("the limit is 4 MiB"));
 }
+
+#[test]
+fn uploads_whose_names_show_a_missing_shard_are_refused() {
+    let (cluster, mut import) = cluster();
+    for (part, file) in import.listing.files.iter_mut().enumerate() {
+        file.origin.name = Some(format!("export/logs-{part:05}-of-00004.parquet"));
+    }
+    let put = |flags| put((&cluster, cluster.client()), "new", &import, flags);
+    assert!(put(ImportFlags::default()).unwrap_err().message.contains("count 4 parts"));
+    put(ImportFlags { allow_missing_shards: true, ..ImportFlags::default() }).unwrap();
+}

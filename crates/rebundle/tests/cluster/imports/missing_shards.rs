@@ -1,9 +1,11 @@
 //! A first import sees a missing shard wherever the folder shows it, and only there.
 
 use std::fs;
+use std::sync::Arc;
 
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use rebundle_model::api::tables::TableSummary;
-use rebundle_testkit::{Cluster, python_script};
+use rebundle_testkit::{Cluster, python_script, write_parquet};
 use serde_json::json;
 
 use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_logs};
@@ -189,4 +191,75 @@ fn an_append_of_one_file_is_checked_too() {
     day("monday", 2000, 0..3).exits(0);
     day("anew", 3000, 1..3).exits(2).says("000000000000.parquet is missing");
     day("onwards", 3000, 3..6).exits(0);
+}
+
+#[test]
+fn raw_logs_show_a_missing_last_shard_whatever_else_their_folder_holds() {
+    let cluster = Cluster::start("--workers 0");
+    let raw: &[Column] = &[INDEX, ("topic0", N.1), ("data", N.1)];
+    let export = |prefix: &str, start: i64, parts, of| {
+        for part in 0..parts {
+            let rows = shard(&logs(start..start + 1000, 11), part, of);
+            write_logs(&cluster, &format!("{prefix}-{part:012}"), &rows, raw);
+        }
+    };
+    export("three/logs", 0, 2, 3);
+    refused(&cluster, "three", "lacks a file", "incomplete");
+
+    export("days/mon", 0, 7, 8);
+    export("days/tue", 1000, 8, 8);
+    export("days/wed", 2000, 8, 8);
+    refused(&cluster, "days", "days/mon-", "incomplete");
+    write_logs(&cluster, "days/blocks-0", &logs(0..3000, 1), &[N]);
+    cluster.run("import logs days --only '[mtw]*'").exits(2).says("days/mon-");
+
+    for part in [0, 1, 2, 4, 5, 6, 7] {
+        let rows = shard(&logs(0..1000, 11), part, 8);
+        write_logs(&cluster, &format!("folders/shard={part}/logs"), &rows, raw);
+        let hex = rows.iter().map(|(_, index)| format!("{index:#x}"));
+        let blocks: ArrayRef = Arc::new(Int64Array::from_iter_values(rows.iter().map(|it| it.0)));
+        let columns = ["block_number", "topic0", "data"].map(|name| (name, blocks.clone()));
+        let index = ("logIndex", Arc::new(StringArray::from_iter_values(hex)) as ArrayRef);
+        let batch = RecordBatch::try_from_iter(columns.into_iter().chain([index])).unwrap();
+        write_parquet(&cluster.path(format!("hex/{part}f2c.parquet")), &batch);
+    }
+    refused(&cluster, "folders", "lacks a file", "incomplete");
+    refused(&cluster, "hex", "lacks a file", "incomplete");
+
+    export("daily/0", 0, 8, 8);
+    let locations = both_ways(&cluster, "daily");
+    let append =
+        |place: usize| cluster.run(&format!("import s{place} {} --append", locations[place]));
+    for (parts, code) in [(0, 0), (7, 2), (8, 0)] {
+        export("daily/1", 1000, parts, 8);
+        both_ways(&cluster, "daily");
+        append(0).exits(code);
+        append(1).exits(code);
+    }
+}
+
+#[test]
+fn the_ids_of_chains_count_no_parts() {
+    let cluster = Cluster::start("--workers 0");
+    let ids: [fn(i64, i64) -> i64; 4] = [|_, _| 1, |_, _| 2, |_, _| 3, |_, _| 5];
+    for id in ids {
+        let file = format!("in/chain_{}", id(0, 0));
+        write_logs(&cluster, &file, &logs(0..1000, 3), &[INDEX, ("chain_id", id)]);
+    }
+    assert_eq!(cluster.json::<TableSummary>("import logs in").rows, 12_000);
+}
+
+#[test]
+fn raw_logs_that_count_from_one_or_lack_less_than_a_shard_are_whole() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..1000, 20);
+    let from_one: Vec<_> = all.iter().map(|(block, index)| (*block, index + 1)).collect();
+    let no_spam: Vec<_> = all.into_iter().filter(|(_, index)| *index != 7).collect();
+    for (folder, rows, parts) in [("from_one", from_one, 19), ("no_spam", no_spam, 8)] {
+        for part in 0..parts {
+            let raw = [INDEX, ("topic0", N.1), ("data", N.1)];
+            write_logs(&cluster, &format!("{folder}/{part:012}"), &shard(&rows, part, parts), &raw);
+        }
+        cluster.ok(&format!("import {folder} {folder}"));
+    }
 }
