@@ -26,6 +26,8 @@ pub enum ExitCause {
     },
     /// Its scratch files took more than their disk had left.
     DiskNearlyFull,
+    /// The same, on a disk that would be full without them too.
+    DiskFilledByOthers,
     TooManyThreads {
         limit: i64,
     },
@@ -45,11 +47,21 @@ impl From<ExitStatus> for ExitCause {
     }
 }
 
+pub(crate) fn full_disk() -> Failure {
+    let cause = "other files have filled the scratch disk (`worker.scratch`)";
+    Failure { cause: cause.into(), detail: None }
+}
+
 impl Exit {
+    /// What is wrong with this machine, if that ended the slot.
+    pub fn unfitness(&self) -> Option<Failure> {
+        (self.cause == ExitCause::DiskFilledByOthers).then(full_disk)
+    }
+
     /// What to tell the owner of the function that was running. None if it is not to blame.
     pub fn failure(&self) -> Option<Failure> {
         let cause = match &self.cause {
-            ExitCause::Stopped => return None,
+            ExitCause::Stopped | ExitCause::DiskFilledByOthers => return None,
             ExitCause::OutOfMemory { limit } => {
                 format!("the function used more than its slot's {} of memory", ByteSize(*limit))
             }

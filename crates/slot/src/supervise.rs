@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::future::pending;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::StreamExt;
 use rebundle_model::slot_link::{FromSlot, SlotSetup, ToSlot};
+use rebundle_model::worker_link::{Ending, Failure, Report};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,6 +17,7 @@ use tokio::time::timeout;
 use tokio_util::codec::{FramedRead, LinesCodec};
 use tokio_util::sync::CancellationToken;
 
+use crate::exit::full_disk;
 use crate::scratch::Scratch;
 use crate::{Exit, ExitCause, watchdog};
 
@@ -24,6 +27,8 @@ const MESSAGES_AHEAD: usize = 64;
 const STDERR_BYTES_KEPT: usize = 4096;
 /// How long a dead slot's pipes may stay open, held by a descendant that left its group.
 const LAST_WORDS: Duration = Duration::from_secs(2);
+/// `ENOSPC`, in the words that every library passes on.
+const NO_SPACE: &str = "No space left on device";
 
 /// A running slot. Dropping it kills the process and its descendants.
 pub struct Slot {
@@ -96,7 +101,8 @@ async fn watch(
 ) -> Exit {
     let pid = child.id().expect("not waited for yet").cast_signed();
     let mut stdin = child.stdin.take().expect("piped");
-    let mut reader = tokio::spawn(read(child.stdout.take().expect("piped"), tell.clone()));
+    let stdout = child.stdout.take().expect("piped");
+    let mut reader = tokio::spawn(read(stdout, tell.clone(), pid, setup.scratch.clone()));
     let stderr = tokio::spawn(tail(child.stderr.take().expect("piped")));
     let mut output_ended = false;
     let garbled = async {
@@ -159,17 +165,37 @@ async fn write_line(stdin: &mut ChildStdin, message: &impl Serialize) {
 async fn read(
     stdout: ChildStdout,
     tell: mpsc::Sender<Result<FromSlot, Exit>>,
+    pid: i32,
+    scratch: PathBuf,
 ) -> Result<(), String> {
     let mut lines = FramedRead::new(stdout, LinesCodec::new_with_max_length(MAX_MESSAGE_BYTES));
     while let Some(line) = lines.next().await {
         match serde_json::from_str(&line.map_err(|error| error.to_string())?) {
-            Ok(message) => drop(tell.send(Ok(message)).await),
+            Ok(mut message) => {
+                if let FromSlot::Report(Report::Ended { ending, .. }) = &mut message {
+                    excuse(ending, watchdog::others_filled_the_disk(pid, &scratch)).await;
+                }
+                drop(tell.send(Ok(message)).await);
+            }
             // It died in mid-line.
             Err(error) if error.is_eof() => {}
             Err(error) => return Err(error.to_string()),
         }
     }
     Ok(())
+}
+
+/// A function is not to blame for a write that others left no room for.
+pub(crate) async fn excuse(
+    ending: &mut Ending,
+    others_filled_the_disk: impl Future<Output = bool>,
+) {
+    if let Ending::Failed(Failure { cause, detail }) = ending
+        && detail.as_ref().unwrap_or(cause).contains(NO_SPACE)
+        && others_filled_the_disk.await
+    {
+        *ending = Ending::Unfit(full_disk());
+    }
 }
 
 async fn tail(mut stderr: ChildStderr) -> String {

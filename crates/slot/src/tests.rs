@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::slot_link::{FromSlot, ToSlot};
+use rebundle_model::worker_link::{Ending, Failure};
 use rebundle_node::Settings;
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use crate::watchdog::scratch_headroom;
+use crate::supervise::excuse;
+use crate::watchdog::{Disk, scratch_headroom};
 use crate::{Exit, ExitCause, Launcher, Slot};
 
 const MEMORY: u64 = 64 << 20;
@@ -83,9 +85,41 @@ async fn nested_nameless_and_empty_files_count_towards_the_scratch_limit() {
 
 #[test]
 fn a_slot_gets_half_of_a_small_disk_and_an_empty_one_is_never_to_blame() {
-    assert_eq!(scratch_headroom(10, 90, 1000), Ok(40));
-    assert_eq!(scratch_headroom(51, 49, 1000), Err(ExitCause::DiskNearlyFull));
-    assert_eq!(scratch_headroom(0, 0, 1000), Ok(0));
+    assert_eq!(headroom_in_mib(10, 90, 100), Ok(40));
+    assert_eq!(headroom_in_mib(51, 49, 100), Err(ExitCause::DiskNearlyFull));
+    assert_eq!(headroom_in_mib(0, 0, 100), Ok(0));
+}
+
+fn headroom_in_mib(used: u64, free: u64, size: u64) -> Result<u64, ExitCause> {
+    let disk = Disk { size: size << 20, free: free << 20 };
+    scratch_headroom(used << 20, disk, 64 << 30).map(|bytes| bytes >> 20)
+}
+
+#[test]
+fn a_full_disk_is_the_fault_of_whoever_filled_it() {
+    for (used, free, size, is_own) in [
+        (1, 0, 64, false),
+        (100, 50, 1_000_000, false),
+        (64, 0, 64, true),
+        (6, 4, 100, true),
+        (2000, 0, 1_000_000, true),
+    ] {
+        let cause = headroom_in_mib(used, free, size).unwrap_err();
+        let exit = Exit { cause, stderr: String::new() };
+        assert_eq!((exit.failure().is_some(), exit.unfitness().is_none()), (is_own, is_own));
+    }
+}
+
+#[tokio::test]
+async fn only_a_write_that_others_left_no_room_for_is_excused() {
+    let no_space = "OSError: [Errno 28] No space left on device";
+    for (error, is_full, is_excused) in
+        [(no_space, true, true), (no_space, false, false), ("ValueError", true, false)]
+    {
+        let mut ending = Ending::Failed(Failure { cause: error.into(), detail: None });
+        excuse(&mut ending, async { is_full }).await;
+        assert_eq!(matches!(ending, Ending::Unfit(_)), is_excused, "{error}");
+    }
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@
 
 use std::fs::{self, Metadata};
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -28,6 +29,8 @@ const SCRATCH_BYTES_PER_SECOND: f64 = 4e9;
 const LONGEST_SCRATCH_PAUSE: Duration = Duration::from_secs(2);
 /// What even an empty file counts as, so that a disk's bytes run short before its inodes do.
 const LEAST_FILE_BYTES: u64 = 32 << 10;
+/// A disk is full if less than a twentieth is left, taken to within these bytes.
+const FULL_BELOW: Range<u64> = 2 << 20..1 << 30;
 
 /// Returns once the family of `pid` holds more than `limit` bytes, or has too many threads.
 pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
@@ -57,14 +60,8 @@ pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
 /// It also returns once `folder` has been removed, so that the slot is replaced.
 pub async fn scratch(pid: i32, folder: &Path, limit: u64) -> ExitCause {
     loop {
-        let folder = folder.to_owned();
-        let measured = spawn_blocking(move || {
-            let folder = fs::canonicalize(folder).ok()?;
-            Some((file_bytes(pid, &folder), free_bytes(&folder)))
-        });
-        // The task itself fails only while the runtime shuts down.
-        let Ok(Some((used, free))) = measured.await else { return ExitCause::Stopped };
-        let pause = match scratch_headroom(used, free, limit) {
+        let Some((used, disk)) = measure(pid, folder).await else { return ExitCause::Stopped };
+        let pause = match scratch_headroom(used, disk, limit) {
             Ok(headroom) => Duration::from_secs_f64(headroom as f64 / SCRATCH_BYTES_PER_SECOND),
             Err(cause) => return cause,
         };
@@ -72,17 +69,52 @@ pub async fn scratch(pid: i32, folder: &Path, limit: u64) -> ExitCause {
     }
 }
 
-pub(crate) fn scratch_headroom(used: u64, free: u64, limit: u64) -> Result<u64, ExitCause> {
-    let by_limit = limit.checked_sub(used).ok_or(ExitCause::OutOfScratch { limit })?;
-    // A byte that is written is both one more used and one less free.
-    let by_disk = free.checked_sub(used).ok_or(ExitCause::DiskNearlyFull)? / 2;
-    Ok(by_limit.min(by_disk))
+pub async fn others_filled_the_disk(pid: i32, folder: &Path) -> bool {
+    measure(pid, folder).await.is_some_and(|(used, disk)| disk.is_full_without(used))
 }
 
-fn free_bytes(folder: &Path) -> u64 {
-    // A tmpfs without a size reports no blocks at all.
-    let disk = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0);
-    disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+/// The bytes of the family's files, and their disk. None once `folder` has been removed.
+async fn measure(pid: i32, folder: &Path) -> Option<(u64, Disk)> {
+    let folder = folder.to_owned();
+    let measured = spawn_blocking(move || {
+        let folder = fs::canonicalize(folder).ok()?;
+        Some((file_bytes(pid, &folder), Disk::of(&folder)))
+    });
+    // The task itself fails only while the runtime shuts down.
+    measured.await.ok()?
+}
+
+pub(crate) fn scratch_headroom(used: u64, disk: Disk, limit: u64) -> Result<u64, ExitCause> {
+    let by_limit = limit.checked_sub(used).ok_or(ExitCause::OutOfScratch { limit })?;
+    match disk.free.checked_sub(used) {
+        // A byte that is written is both one more used and one less free.
+        Some(spare) => Ok(by_limit.min(spare / 2)),
+        None if disk.is_full_without(used) => Err(ExitCause::DiskFilledByOthers),
+        None => Err(ExitCause::DiskNearlyFull),
+    }
+}
+
+/// In bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct Disk {
+    pub size: u64,
+    pub free: u64,
+}
+
+impl Disk {
+    fn of(folder: &Path) -> Self {
+        // A tmpfs without a size reports no blocks at all.
+        let disk = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0);
+        disk.map_or(Self { size: u64::MAX, free: u64::MAX }, |disk| Self {
+            size: disk.f_blocks.saturating_mul(disk.f_frsize),
+            free: disk.f_bavail.saturating_mul(disk.f_frsize),
+        })
+    }
+
+    /// What a slot writes does not change this, so a function cannot pass its blame on.
+    fn is_full_without(self, used: u64) -> bool {
+        self.free.saturating_add(used) < (self.size / 20).clamp(FULL_BELOW.start, FULL_BELOW.end)
+    }
 }
 
 /// What is under `folder`, and the files that have no name, as temporary ones often don't.

@@ -134,7 +134,11 @@ impl Worker {
                 }
             };
             tracing::info!(slot = index, cause = ?exit.cause, stderr = exit.stderr, "a slot ended");
-            post.send(Input::Event(Event::SlotDied(index, exit.failure()))).await?;
+            let event = match exit.unfitness() {
+                Some(failure) => Event::SlotUnfit(index, failure),
+                None => Event::SlotDied(index, exit.failure()),
+            };
+            post.send(Input::Event(event)).await?;
             sleep_until(restart_at).await;
             post.send(Input::SlotIsDue(index)).await
         });

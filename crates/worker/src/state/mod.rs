@@ -55,6 +55,8 @@ pub enum Event {
     FromSlot(usize, FromSlot),
     /// Comes after the slot's last message, with a failure if its function may be to blame.
     SlotDied(usize, Option<Failure>),
+    /// It died of something that is wrong with this machine.
+    SlotUnfit(usize, Failure),
     Tick,
     Drain,
 }
@@ -134,7 +136,8 @@ impl WorkerState {
             Event::FromScheduler(message) => self.hear_scheduler(message),
             Event::SlotStarted(slot) => self.slot_started(slot),
             Event::FromSlot(slot, message) => self.hear_slot(slot, message),
-            Event::SlotDied(slot, failure) => self.slot_died(slot, failure),
+            Event::SlotDied(slot, failure) => self.slot_died(slot, failure.map(Ending::Failed)),
+            Event::SlotUnfit(slot, failure) => self.slot_died(slot, Some(Ending::Unfit(failure))),
             Event::Tick => self.tick(now),
             Event::Drain => self.drain(),
         }

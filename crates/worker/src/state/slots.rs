@@ -276,11 +276,11 @@ impl WorkerState {
         }
     }
 
-    pub(super) fn slot_died(&mut self, slot: usize, failure: Option<Failure>) {
+    pub(super) fn slot_died(&mut self, slot: usize, failure: Option<Ending>) {
         let running = self.slots[slot].running();
         let SlotState { life, tasks, .. } = std::mem::take(&mut self.slots[slot]);
         let failure = match life {
-            Life::Killed(reason) => reason,
+            Life::Killed(reason) => reason.map(Ending::Failed),
             // A drained slot exits by itself.
             Life::Up | Life::Down => failure.filter(|_| !self.is_draining()),
         };
@@ -296,8 +296,8 @@ impl WorkerState {
             }
             let ending = match failure.as_ref().filter(|_| place == running) {
                 None => Ending::Released,
-                Some(failure) if alone => Ending::Failed(failure.clone()),
-                Some(_) => Ending::Unshared,
+                Some(Ending::Failed(_)) if !alone => Ending::Unshared,
+                Some(ending) => ending.clone(),
             };
             self.end_task(task, &ending);
         }

@@ -247,6 +247,17 @@ fn a_crash_fails_a_lone_attempt_and_spares_the_one_that_waits() {
 }
 
 #[test]
+fn a_slot_that_its_machine_ends_uses_no_try() {
+    for runs in [&["a"][..], &["a", "b"]] {
+        let mut rig = Rig::new(1);
+        rig.lease(1, runs);
+        let lines = rig.step(Event::SlotUnfit(0, crash().unwrap()));
+        assert_eq!(lines.len(), runs.len());
+        assert!(lines.iter().all(|line| line.contains("Unfit")), "{lines:?}");
+    }
+}
+
+#[test]
 fn a_crash_in_a_shared_task_blames_nobody() {
     let mut rig = Rig::new(1);
     rig.lease(1, &["a", "b"]);
