@@ -2,7 +2,8 @@
 //!
 //! One 404 does not show it. A machine of a store that has just restarted denies, for some seconds,
 //! what was written while it was away, and a gateway may answer 404 while its store is down.
-//! A listing is right or fails.
+//! A store that has too few drives up denies an object for as long as that lasts. A listing is right
+//! or fails.
 
 use std::time::Duration;
 
@@ -13,30 +14,37 @@ use tokio::time::{Instant, sleep};
 
 use crate::{ErrorKind, Missing};
 
-/// An object that is listed and denied for longer is lost. Twice what MinIO has been seen to take.
+/// After this a denial of what is listed is an outage. Twice what a restart of MinIO has taken.
 const DENIED_FOR: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// As [`ObjectStore::get_opts`], except that `NotFound` can be believed.
 pub async fn get(store: &dyn ObjectStore, path: &Path, options: GetOptions) -> Result<GetResult> {
+    confirmed(store, path, || store.get_opts(path, options.clone())).await
+}
+
+async fn confirmed<T, Read: Future<Output = Result<T>>>(
+    store: &dyn ObjectStore,
+    path: &Path,
+    read: impl Fn() -> Read,
+) -> Result<T> {
+    let outage = |message: String| Error::Generic { store: "S3", source: message.into() };
     let began = Instant::now();
     loop {
-        let denial = match store.get_opts(path, options.clone()).await {
+        let denial = match read().await {
             Err(denial @ Error::NotFound { .. }) => denial,
             other => return other,
         };
         match is_listed(store, path).await {
             Ok(true) if began.elapsed() < DENIED_FOR => sleep(PAUSE).await,
-            Ok(_) => return Err(denial),
+            Ok(true) => return Err(outage(format!("the store lists {path}, but cannot read it"))),
+            Ok(false) => return Err(denial),
             Err(error) => {
                 return Err(match ErrorKind::of(&error) {
                     ErrorKind::Missing(Missing::Bucket) => error,
                     // These keys will never get a better answer.
                     ErrorKind::Refused(_) => denial,
-                    _ => {
-                        let source = format!("cannot tell whether {path} exists: {error}").into();
-                        Error::Generic { store: "S3", source }
-                    }
+                    _ => outage(format!("cannot tell whether {path} exists: {error}")),
                 });
             }
         }
@@ -53,5 +61,24 @@ pub async fn is_listed(store: &dyn ObjectStore, path: &Path) -> Result<bool> {
         // Another object has a key that no `Path` can hold.
         Some(Err(Error::InvalidPath { .. })) | None => Ok(false),
         Some(next) => Ok(next?.location == *path),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::ObjectStoreExt;
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_object_that_is_listed_is_never_missing_however_long_it_is_denied() {
+        let (store, path) = (InMemory::new(), Path::from("folder/key"));
+        let deny =
+            || async { Err::<(), _>(Error::NotFound { path: "".into(), source: "404".into() }) };
+        let verdict = async || ErrorKind::of(&confirmed(&store, &path, deny).await.unwrap_err());
+        assert_eq!(verdict().await, ErrorKind::Missing(Missing::Object));
+        store.put(&path, "rows".into()).await.unwrap();
+        assert_eq!(verdict().await, ErrorKind::Transient);
     }
 }
