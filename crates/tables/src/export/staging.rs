@@ -10,6 +10,8 @@ use rebundle_model::Problem;
 use tempfile::TempDir;
 
 const NAME: &str = ".partial";
+/// Lies among the files while only some are there. It is no Parquet, so readers fail on it.
+const INCOMPLETE: &str = "INCOMPLETE.parquet";
 const SYNCS_AT_ONCE: usize = 16;
 
 /// Dropping it removes the files that it still has.
@@ -77,7 +79,9 @@ impl Staging {
         self.files.close();
         let moved = move_up(&aside, names);
         let emptied = fs::remove_dir_all(aside.join(NAME));
-        let back = put_in_place(&aside, &dir);
+        let back = put_in_place(&aside, &dir).map_err(|error| {
+            io::Error::new(error.kind(), format!("{error}; the folder is now {}", aside.display()))
+        });
         // The folder is the user's, who may have put something else into it.
         guard.disable_cleanup(back.is_err());
         back.and(moved).and(emptied)
@@ -129,18 +133,24 @@ fn put_in_place(whole: &Path, dir: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Out of the staging folder, one by one. After an error none is left in `dir`.
+/// Out of the staging folder, one by one. After an error none is left in `dir`, and after a kill
+/// no reader takes those that are for the table.
 fn move_up<'a>(dir: &Path, names: impl IntoIterator<Item = &'a String>) -> io::Result<()> {
-    let mut moved = Vec::new();
-    for name in names {
-        if let Err(error) = fs::rename(dir.join(NAME).join(name), dir.join(name)) {
-            moved.into_iter().for_each(|name| drop(fs::remove_file(dir.join(name))));
-            return Err(error);
-        }
-        moved.push(name);
+    let (mark, mut moved) = (dir.join(INCOMPLETE), Vec::new());
+    let warning = "This export was stopped, and lacks files. Empty the folder, and export again.\n";
+    let outcome = fs::write(&mark, warning).and_then(|()| sync(&mark)).and_then(|()| {
+        sync_folder(dir);
+        names.into_iter().try_for_each(|name| {
+            fs::rename(dir.join(NAME).join(name), dir.join(name)).map(|()| moved.push(name))
+        })
+    });
+    if outcome.is_err() {
+        moved.into_iter().try_for_each(|name| fs::remove_file(dir.join(name)))?;
     }
     sync_folder(dir);
-    Ok(())
+    let unmarked = fs::remove_file(mark);
+    sync_folder(dir);
+    outcome.and(unmarked)
 }
 
 impl Drop for Staging {
@@ -187,30 +197,52 @@ mod tests {
         assert!(names(dir.path()).is_empty());
     }
 
-    /// With two files. The folder is looked at before each is moved, as a kill would leave it.
-    fn fill(step: impl FnOnce(Staging, &Path, &mut dyn Iterator<Item = &String>), fault: &str) {
-        let parent = tempfile::tempdir().unwrap();
-        let dir = parent.path().join("out");
-        let (staging, files) = (Staging::claim(&dir).unwrap(), ["a", "b"].map(String::from));
+    /// With two files. `look` sees the folder before each is moved, as a kill would leave it.
+    fn fill<T>(
+        dir: &Path,
+        step: impl FnOnce(Staging, &mut dyn Iterator<Item = &String>) -> T,
+        look: impl Fn(),
+    ) -> T {
+        let (staging, files) = (Staging::claim(dir).unwrap(), ["a", "b"].map(String::from));
         for name in &files {
             staging.files().make(name, |path| fs::write(path, name)).unwrap().unwrap();
         }
-        let inode = fs::metadata(&dir).unwrap().ino();
-        let look = |_: &&String| assert!(!dir.join("a").exists(), "{fault}");
-        step(staging, &dir, &mut files.iter().inspect(look));
-        assert_eq!((names(&dir).len(), fs::metadata(&dir).unwrap().ino()), (2, inode));
+        step(staging, &mut files.iter().inspect(|_| look()))
     }
 
     #[test]
     fn a_folder_that_was_there_shows_all_files_or_none_and_stays_the_same_folder() {
-        fill(|staging, _, names| staging.move_in(names).unwrap(), "one file shows alone");
+        let parent = tempfile::tempdir().unwrap();
+        let dir = parent.path().join("out");
+        fs::create_dir(&dir).unwrap();
+        let inode = fs::metadata(&dir).unwrap().ino();
+        let look = || assert!(!dir.join("a").exists(), "one file shows alone");
+        fill(&dir, |staging, names| staging.move_in(names), look).unwrap();
+        assert_eq!((names(&dir).len(), fs::metadata(&dir).unwrap().ino()), (2, inode));
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_a_folder_that_cannot_be_set_aside_shows_all_files_or_none() {
-        let fault = "known issue: a kill leaves some of an export's files in a mount";
-        fill(|_staging, dir, names| move_up(dir, names).unwrap(), fault);
+    fn a_folder_that_cannot_be_set_aside_is_unreadable_until_it_has_all_files() {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path();
+        let look = || assert!(!fs::read(dir.join(INCOMPLETE)).unwrap().ends_with(b"PAR1"));
+        fill(dir, |_staging, names| move_up(dir, names), look).unwrap();
+        assert_eq!(names(dir).len(), 2);
+    }
+
+    #[test]
+    fn a_folder_that_cannot_be_put_back_is_kept_and_named() {
+        let parent = tempfile::tempdir().unwrap();
+        let dir = parent.path().join("out");
+        let step = |staging: Staging, names: &mut dyn Iterator<Item = &String>| {
+            fs::write(dir.join("notes"), "the user's").unwrap();
+            staging.move_in(names)
+        };
+        let another_claims_it = || fs::create_dir_all(dir.join(NAME)).unwrap();
+        let error = fill(&dir, step, another_claims_it).unwrap_err().to_string();
+        let (_, aside) = error.split_once("the folder is now ").unwrap();
+        assert_eq!(fs::read(Path::new(aside).join("notes")).unwrap(), b"the user's");
+        assert_eq!(names(&dir), [NAME]);
     }
 
     #[test]
