@@ -96,7 +96,9 @@ def reader_of(result: Any) -> pa.RecordBatchReader:
 def pandas_reader(pandas: Any, frame: Any) -> pa.RecordBatchReader:
     # An index of evenly spaced numbers is kept as a range, which Arrow makes no column of.
     index = frame.index
-    if isinstance(index, pandas.RangeIndex) and index.name not in (None, *frame.columns):
+    if isinstance(index, pandas.RangeIndex) and index.name in frame.columns:
+        frame = frame.set_axis(pandas.Index(index.to_numpy(), name=index.name))
+    elif isinstance(index, pandas.RangeIndex) and index.name is not None:
         frame = frame.reset_index()
     for name, column in frame.items():
         check_objects(pandas, name, column)
@@ -121,6 +123,9 @@ def pandas_reader(pandas: Any, frame: Any) -> pa.RecordBatchReader:
 def check_objects(pandas: Any, name: str, column: Any) -> None:
     """pyarrow gives objects the type of the first, and forces the others into it."""
     column = getattr(column.dtype, "categories", column)
+    # pyarrow ends each value at its first zero byte, and numpy has dropped those at its end.
+    if column.dtype.kind == "S":
+        raise unstorable(name, "numpy's padded bytes", "keep them as objects: no `.astype(bytes)`")
     if column.dtype == "object":
         check_alike(pandas, name, list(column))
 
@@ -233,9 +238,24 @@ def no_rows(schema: pa.Schema) -> pa.RecordBatch:
     return pa.RecordBatch.from_arrays([pa.nulls(0, field.type) for field in schema], schema=schema)
 
 
+def without_spare_index(batch: pa.RecordBatch) -> pa.RecordBatch:
+    """pyarrow numbers a level of an index that has no name, and one that has a column's."""
+    levels = [name for name in batch.schema.names if PANDAS_INDEX.fullmatch(name)]
+    for column in batch.schema.pandas_metadata.get("columns", ()):
+        level, name = column.get("field_name"), column.get("name")
+        if level in levels and batch.schema.names.count(name) == 1:
+            ours, theirs = batch[level], batch[name]
+            if not ours.equals(theirs) and ours.to_pylist() != theirs.to_pylist():
+                raise Misuse(
+                    f"the pandas index and a column are both named `{name}`, and differ",
+                    "rename one, or drop the index with `.reset_index(drop=True)`",
+                )
+    return batch.select([at for at, name in enumerate(batch.schema.names) if name not in levels])
+
+
 def slices_of(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
     if batch.schema.pandas_metadata:
-        batch = batch.select([n for n in batch.schema.names if not PANDAS_INDEX.fullmatch(n)])
+        batch = without_spare_index(batch)
     for field in batch.schema:
         check_arrow_type(field.name, field)
     schema = pa.schema([plain(field) for field in batch.schema])

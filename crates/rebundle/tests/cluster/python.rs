@@ -52,6 +52,7 @@ fn every_kind_of_result_gives_the_same_rows_inside_the_sandbox() {
         ("polars", "import polars; return polars.from_arrow(batch).lazy().sort('n').collect()"),
         ("pandas", "return batch.to_pandas().sample(frac=1)"),
         ("indexed", "return batch.to_pandas().set_index('n')"),
+        ("twice", "return batch.to_pandas().set_index('n', drop=False)"),
         ("duckdb", "import duckdb; return duckdb.sql('select * from batch')"),
         ("asyncio", "import asyncio; return asyncio.run(asyncio.sleep(0, batch))"),
     ];
@@ -169,6 +170,16 @@ fn mistakes_are_refused_at_submit_and_leave_nothing() {
             "asks for pyarrow <2",
         ),
         (format!("# /// script\n# requires-python = '<3'\n# ///{same}"), "asks for Python <3"),
+        (
+            "def transform(batch):\n df = batch.to_pandas()\n \
+             return df.groupby(['block_number', df.n + 7])[['n']].sum()"
+                .into(),
+            "both named `n`",
+        ),
+        (
+            "def transform(batch): return (batch.to_pandas() + [0, 7]).rename_axis('n')".into(),
+            "both named `n`",
+        ),
         (format!("os._exit(3){same}"), "exited with code 3"),
         (format!("COLUMNS = ['blocknumber']{same}"), "did you mean `block_number`?"),
         (format!("COLUMNS = 'n'{same}"), "`COLUMNS` is not a list"),

@@ -58,10 +58,15 @@ fn values_that_arrow_would_change_are_refused_or_stored_exactly() {
     let cluster = with_python("", 1);
     let duckdb = |x| format!("__import__('duckdb').sql(\"SELECT 0 AS block_number, {x} AS x\")");
     let objects = "(pl := __import__('polars')).LazyFrame({'block_number': [0], 'x': [object()]})";
+    // What `.astype(bytes)` makes in pandas 2.
+    let padded = "(pd := __import__('pandas.api.internals')).api.internals.create_dataframe_from_blocks(\
+        [((np := __import__('numpy')).array([[b'a\\0b']]), np.array([0]))], \
+        pd.RangeIndex(1), pd.Index(['x'])).assign(block_number=0)";
     let give = |result: &str| {
         run(&cluster, "t", &format!("def transform_bundle(numbers): return {result}"), "")
     };
     for (result, cause) in [
+        (padded.into(), "`x` holds numpy's padded bytes"),
         (duckdb("[-1000::BIGNUM]"), "DuckDB's BIGNUM"),
         (duckdb("'12:00:00+05'::TIMETZ"), "DuckDB's TIME WITH TIME ZONE"),
         (duckdb("{'a': '101'::BIT}"), "DuckDB's BIT"),
