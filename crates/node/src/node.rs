@@ -50,6 +50,7 @@ struct Inner {
     role: Role,
     settings: Settings,
     url: String,
+    tls: Option<crate::tls::Server>,
     store: AmazonS3,
     state_store: Arc<AmazonS3>,
     home: Home,
@@ -92,6 +93,7 @@ impl Node {
         let node = Self(Arc::new(Inner {
             role,
             url: listener.url.clone(),
+            tls: listener.tls.clone(),
             store: store.clone(),
             state_store: state_store.clone(),
             home: Home::new(state_store.clone(), settings.cluster, role),
@@ -155,6 +157,23 @@ impl Node {
 
     /// Waits until no other process is active, and takes its place. A node does this once.
     pub async fn take_over(&self) -> anyhow::Result<State> {
+        let mut expiry = Box::pin(crate::tls::expiry(self.0.tls.clone()));
+        let state = tokio::select! {
+            biased;
+            ended = &mut expiry => return Err(ended.into_error()),
+            state = self.claim_the_role() => state?,
+        };
+        let term = state.term().clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = term.over() => {}
+                ended = expiry => term.end(ended),
+            }
+        });
+        Ok(state)
+    }
+
+    async fn claim_the_role(&self) -> anyhow::Result<State> {
         let store = Arc::new(self.store().clone());
         let notes = self.0.notes.clone();
         let anchor = Anchor { store, notes, settings: self.settings(), role: self.0.role };

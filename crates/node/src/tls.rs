@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rustls::CertificateError::{Expired, ExpiredContext};
@@ -14,13 +15,31 @@ use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use rustls_platform_verifier::Verifier;
 
-use crate::Halt;
 use crate::settings::Tls;
+use crate::{Ended, Halt};
 
 const SUPPORTED: &str = "the default provider has the default protocol versions";
+/// The clock may be set, so no single sleep would do.
+const EXPIRY_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct Server {
+    pub config: Arc<ServerConfig>,
+    certificate: CertificateDer<'static>,
+}
+
+/// Returns once the certificate that a node serves has expired. The node then starts again, with
+/// one that has been renewed, or halts.
+pub(crate) async fn expiry(server: Option<Server>) -> Ended {
+    let Some(Server { certificate, .. }) = server else { return std::future::pending().await };
+    while !has_expired(&certificate) {
+        tokio::time::sleep(EXPIRY_PAUSE).await;
+    }
+    Ended::Deposed("its `tls.certificate` has expired".into())
+}
 
 /// None for a node that serves plain HTTP.
-pub(crate) fn server(tls: &Tls) -> Result<Option<Arc<ServerConfig>>, Halt> {
+pub(crate) fn server(tls: &Tls) -> Result<Option<Server>, Halt> {
     let (Some(certificate), Some(key_file)) = (&tls.certificate, &tls.key) else {
         return Ok(None);
     };
@@ -31,13 +50,14 @@ pub(crate) fn server(tls: &Tls) -> Result<Option<Arc<ServerConfig>>, Halt> {
     }
     let key = PrivateKeyDer::from_pem_file(key_file)
         .map_err(|error| unusable("tls.key", key_file, error))?;
+    let certificate = chain[0].clone();
     let config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
         .with_safe_default_protocol_versions()
         .expect(SUPPORTED)
         .with_no_client_auth()
         .with_single_cert(chain, key)
         .map_err(|error| unusable("tls.key", key_file, error))?;
-    Ok(Some(Arc::new(config)))
+    Ok(Some(Server { config: Arc::new(config), certificate }))
 }
 
 /// Trusts the system's authorities, and `tls.ca_certificate`.

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use anyhow::Context;
 use axum::Router;
@@ -18,7 +17,7 @@ const BACKLOG: u32 = 16_384;
 
 pub(crate) struct Listener {
     socket: TcpListener,
-    tls: Option<Arc<rustls::ServerConfig>>,
+    pub tls: Option<crate::tls::Server>,
     /// Where others reach it.
     pub url: String,
 }
@@ -45,7 +44,7 @@ impl Listener {
         let server = axum_server::Server::from_listener(self.socket).handle(handle);
         let service = router.into_make_service();
         match self.tls {
-            Some(config) => {
+            Some(crate::tls::Server { config, .. }) => {
                 let tls = RustlsAcceptor::new(RustlsConfig::from_config(config));
                 server.acceptor(tls.acceptor(NoDelayAcceptor)).serve(service).await
             }

@@ -1,5 +1,7 @@
 //! The routes that every node has, and the shape of refusals.
 
+use std::time::{Duration, SystemTime};
+
 use rebundle_model::api::nodes::{NodeStatus, Role};
 use rebundle_model::{Problem, ProblemKind};
 use rebundle_node::http::MAX_BODY_BYTES;
@@ -116,4 +118,34 @@ async fn an_expired_certificate_halts_and_an_authoritys_key_stays_in_its_file() 
     assert_eq!(rebundle_node::authority(tls).unwrap().unwrap(), certificate);
     let halt = Node::start(Role::Catalog, settings).await.err().unwrap();
     assert!(halt.downcast::<rebundle_node::Halt>().unwrap().to_string().ends_with("has expired"));
+}
+
+#[tokio::test]
+async fn a_node_whose_certificate_expires_gives_up_its_role_or_its_wait_for_it() {
+    // However slow the machine, one of these lasts until both nodes are in their places.
+    for life in (1..).map(|doublings| Duration::from_secs(1 << doublings)) {
+        let fixture = Fixture::new().await;
+        let (key, file) = (rcgen::KeyPair::generate().unwrap(), fixture.dir.path().join("pem"));
+        let mut brief = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+        brief.not_after = (SystemTime::now() + life).into();
+        let certificate = brief.self_signed(&key).unwrap().pem();
+        std::fs::write(&file, format!("{certificate}{}", key.serialize_pem())).unwrap();
+        let start = |role| {
+            let mut settings = fixture.settings(role);
+            [settings.tls.certificate, settings.tls.key] = [(); 2].map(|()| Some(file.clone()));
+            Node::start(role, settings)
+        };
+        let begun = async {
+            let (active, standby) = (start(Role::Catalog).await?, start(Role::Scheduler).await?);
+            anyhow::Ok((active.take_over().await?, active, standby))
+        };
+        let (state, _active, standby) = match begun.await {
+            Err(error) if error.to_string().ends_with("has expired") => continue,
+            begun => begun.unwrap(),
+        };
+        tokio::time::sleep(life).await;
+        assert!(soon(state.ended()).await.to_string().ends_with("has expired"));
+        let refusal = soon(standby.take_over()).await.err().unwrap();
+        return assert!(refusal.to_string().ends_with("has expired"), "{refusal}");
+    }
 }
