@@ -9,11 +9,14 @@ change already. Both ask which targets lie behind some rows, through any number 
 | Keep the records of purged tables, and follow the marks that were read | Exact, but no table's history could ever be deleted, and each question reads all of them |
 | Record the ancestry of each input when a run opens | Chosen. It never changes, and goes with the run that made the rows |
 
-An ancestry has one entry for each target, with the newest version that was read and the mark of the rows, as ranges of blocks.
+An ancestry has one entry for each target, with the marks of the rows that were read, as ranges of blocks.
 Imports are left out, so a run on imported sources records nothing. Rows that were read take the place of earlier rows of the same
 table behind them, so a daily cycle through a staging table does not grow. Each copy that is published adds one entry.
 
-Two paths may have read one bundle in two states. One of them is then not its present one, and the entry says only that.
+Two paths may have read one bundle in two states, and the entry then has both marks.
+
+A mark names a run, so the table's own history says what lies behind it. The first design kept the newest version that was read
+instead. That refused sound redos and missed others, since [a version does not say whose rows a bundle had](bugs/redo-goes-by-versions.md).
 
 Runs of formats 1 and 2 recorded none. For them the present inputs of the table between are still followed, with the faults above.
 

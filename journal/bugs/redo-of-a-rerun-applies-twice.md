@@ -7,7 +7,7 @@ redo or repair of the rerun read the new `t`.
 
 **Cause:** Only rows that were read after this very run's first commit counted as its own.
 
-**Fix:** So do those of each earlier run that read the same rows.
+**Fix:** So do those of each earlier run that read the same rows, or has the same function.
 
 **Test:** `a_redo_does_not_read_the_change_that_an_earlier_run_made_of_the_same_rows`. It failed without the fix.
 

@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeMap;
-use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BundleSet, TableId, TableName};
+use rebundle_model::{BlockRange, BundleSet, RunSeq, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -19,8 +18,6 @@ use crate::{Records, Result, read};
 
 /// The mark of a bundle that the table lacked.
 const ABSENT: u64 = 0;
-/// The mark of a bundle that was read in two states. One of them is not its present one.
-const MIXED: u64 = u64::MAX;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Ancestry(Vec<Ancestor>);
@@ -30,16 +27,12 @@ struct Ancestor {
     id: TableId,
     /// Those under which it was read.
     names: BTreeSet<TableName>,
+    #[schema(value_type = Vec<(BlockRange, Vec<u64>)>)]
     readings: Vec<(BlockRange, Reading)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-struct Reading {
-    /// The newest that was read.
-    version: TableVersion,
-    mark: u64,
-}
-
+/// The marks of the rows that were read. Two paths may have found a bundle in two states.
+type Reading = BTreeSet<u64>;
 type Readings = RangeMap<u64, Reading>;
 
 /// An ancestry that is being put together.
@@ -52,15 +45,10 @@ impl Draft {
             let (names, known) = self.0.entry(ancestor.id).or_default();
             names.extend(ancestor.names.iter().cloned());
             for (blocks, new) in ancestor.within(bundles) {
-                let both = |(part, old): (&Range<u64>, &Reading)| {
-                    let mark = if old.mark == new.mark { new.mark } else { MIXED };
-                    (
-                        overlap(part, &blocks),
-                        Reading { version: old.version.max(new.version), mark },
-                    )
-                };
+                let both =
+                    |(part, old): (&Range<u64>, &Reading)| (overlap(part, &blocks), old | new);
                 let both: Vec<_> = known.overlapping(&blocks).map(both).collect();
-                known.insert(blocks, new);
+                known.insert(blocks, new.clone());
                 known.extend(both);
             }
         }
@@ -70,11 +58,11 @@ impl Draft {
     fn add_itself(&mut self, input: &Input, bundles: &BundleSet) {
         let (names, known) = self.0.entry(input.id).or_default();
         names.insert(input.name.clone());
-        let (marks, version) = (input.marks.map(), input.version);
+        let marks = input.marks.map();
         for blocks in bundles.ranges().iter().map(|it| it.start..it.end) {
-            known.insert(blocks.clone(), Reading { version, mark: ABSENT });
+            known.insert(blocks.clone(), [ABSENT].into());
             for (part, &mark) in marks.overlapping(&blocks) {
-                known.insert(overlap(part, &blocks), Reading { version, mark });
+                known.insert(overlap(part, &blocks), [mark].into());
             }
         }
     }
@@ -89,11 +77,11 @@ impl Draft {
 }
 
 impl Ancestor {
-    fn within(&self, bundles: &BundleSet) -> impl Iterator<Item = (Range<u64>, Reading)> {
+    fn within(&self, bundles: &BundleSet) -> impl Iterator<Item = (Range<u64>, &Reading)> {
         bundles.ranges().iter().flat_map(|it| {
             let first = self.readings.partition_point(|(blocks, _)| blocks.end <= it.start);
             let parts = self.readings[first..].iter().take_while(|(part, _)| part.start < it.end);
-            parts.map(|(part, its)| (part.start.max(it.start)..part.end.min(it.end), *its))
+            parts.map(|(part, its)| (part.start.max(it.start)..part.end.min(it.end), its))
         })
     }
 }
@@ -117,19 +105,39 @@ impl Ancestry {
         draft.finish()
     }
 
-    /// The bundles that were made from a table at `since` or later.
-    pub(crate) fn made_from(&self, table: TableId, since: TableVersion) -> BundleSet {
-        let readings = self.readings(table).filter(|(_, it)| it.version >= since);
-        BundleSet::covering(readings.map(|(blocks, _)| *blocks))
+    /// Each table, with the names that it was read under and the bundles that were made from it.
+    pub(crate) fn tables(
+        &self,
+    ) -> impl Iterator<Item = (TableId, &BTreeSet<TableName>, BundleSet)> {
+        let bundles = |it: &Ancestor| BundleSet::covering(it.readings.iter().map(|it| it.0));
+        self.0.iter().map(move |it| (it.id, &it.names, bundles(it)))
     }
 
-    /// The bundles that were made from any table that `counts`, given its names.
-    pub(crate) fn made_from_any(
+    pub(crate) fn made_from(&self, table: TableId) -> BundleSet {
+        BundleSet::covering(self.readings(table).map(|(blocks, _)| *blocks))
+    }
+
+    /// The runs of a table whose rows were read, and where.
+    fn runs_of(&self, table: TableId, bundles: &BundleSet) -> Vec<(RunSeq, BundleSet)> {
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        for ancestor in self.0.iter().filter(|it| it.id == table) {
+            for (Range { start, end }, marks) in ancestor.within(bundles) {
+                for &mark in marks.iter().filter(|it| **it != ABSENT) {
+                    found.entry(RunSeq(mark)).or_default().push(BlockRange { start, end });
+                }
+            }
+        }
+        found.into_iter().map(|(run, ranges)| (run, BundleSet::covering(ranges))).collect()
+    }
+
+    /// Every run of `history`'s table that has had a part in these rows, and where.
+    pub(crate) fn runs_behind(
         &self,
-        counts: impl Fn(TableId, &BTreeSet<TableName>) -> bool,
-    ) -> BundleSet {
-        let ancestors = self.0.iter().filter(|it| counts(it.id, &it.names));
-        BundleSet::covering(ancestors.flat_map(|it| &it.readings).map(|(blocks, _)| *blocks))
+        records: &dyn Records,
+        history: &History,
+        bundles: &BundleSet,
+    ) -> Result<Runs> {
+        runs_behind(records, history, self.runs_of(history.table, bundles))
     }
 
     /// The bundles that were made from other rows of a table than those which it has `now`.
@@ -139,7 +147,7 @@ impl Ancestry {
             let blocks = blocks.start..blocks.end;
             let present = now.overlapping(&blocks).map(|(part, it)| (overlap(part, &blocks), *it));
             let parts = present.chain(now.gaps(&blocks).map(|part| (part, ABSENT)));
-            let parts = parts.filter(|(_, mark)| *mark != reading.mark);
+            let parts = parts.filter(|(_, mark)| reading.iter().any(|it| it != mark));
             changed.extend(parts.map(|(Range { start, end }, _)| BlockRange { start, end }));
         }
         BundleSet::covering(changed)
@@ -148,6 +156,29 @@ impl Ancestry {
     fn readings(&self, table: TableId) -> impl Iterator<Item = &(BlockRange, Reading)> {
         self.0.iter().filter(move |it| it.id == table).flat_map(|it| &it.readings)
     }
+}
+
+/// Runs, each with some bundles.
+pub(crate) type Runs = BTreeMap<RunSeq, BundleSet>;
+
+/// These runs of a table, and its others whose rows they read, directly or through other tables.
+pub(crate) fn runs_behind(
+    records: &dyn Records,
+    history: &History,
+    mut pending: Vec<(RunSeq, BundleSet)>,
+) -> Result<Runs> {
+    let (mut found, mut walk) = (Runs::new(), Walk::new(records));
+    while let Some((run, bundles)) = pending.pop() {
+        let known = found.entry(run).or_default();
+        let bundles = bundles.difference(known);
+        *known = BundleSet::covering(known.ranges().iter().chain(bundles.ranges()).copied());
+        let Some(writer) = history.find(run).filter(|_| !bundles.is_empty()) else { continue };
+        pending.extend(history.read_by(run, &bundles));
+        for input in lineage::inputs(records, writer)?.iter().filter(|it| it.id != history.table) {
+            pending.extend(walk.input(input, &bundles)?.runs_of(history.table, &bundles));
+        }
+    }
+    Ok(found)
 }
 
 /// Formats 1 and 2 recorded no ancestry. For their runs, that of their sources' present rows has to do.
@@ -181,16 +212,16 @@ impl<'a> Walk<'a> {
             let inputs = lineage::inputs(self.records, history.get(run))?;
             // An update's own table is followed through the basis.
             for input in inputs.iter().filter(|it| it.id != history.table) {
-                match &input.ancestry {
-                    Some(recorded) => draft.add(recorded, &bundles),
-                    None => draft.add(&self.presume(input, &bundles)?, &bundles),
-                }
+                draft.add(&self.input(input, &bundles)?, &bundles);
             }
         }
         Ok(draft.finish())
     }
 
-    fn presume(&mut self, input: &Input, bundles: &BundleSet) -> Result<Ancestry> {
+    fn input(&mut self, input: &Input, bundles: &BundleSet) -> Result<Ancestry> {
+        if let Some(recorded) = &input.ancestry {
+            return Ok(recorded.clone());
+        }
         Ok(match read::table_with_id(self.records, input.id)? {
             Some(Table { kind: TableKind::Imported(_), .. }) => Ancestry::default(),
             Some(table) => self.table(&table)?.and(input, bundles),

@@ -53,7 +53,7 @@ impl History {
             updates().zip(progress).filter_map(|(it, its)| Some((it.seq, its?.first_swap?)));
         let begun = Arc::new(begun.collect());
         let mut writers: BTreeMap<_, _> = writers.into_iter().map(|it| (it.seq, it)).collect();
-        presume_origins(table, &mut writers);
+        presume_origins(&mut writers);
         let mut beneath = BTreeMap::new();
         for writer in writers.values() {
             let Some(recipe) = writer.recipe().filter(|it| it.is_update) else { continue };
@@ -134,6 +134,15 @@ impl History {
         self.beneath.get(&update)?.get(&bundle.first_block()).copied().map(RunSeq)
     }
 
+    /// The runs whose rows an update read among `bundles`, and where.
+    pub(crate) fn read_by(&self, update: RunSeq, bundles: &BundleSet) -> Vec<(RunSeq, BundleSet)> {
+        let marks = self.beneath.get(&update).into_iter().flat_map(RangeMap::iter);
+        let part = |(&Range { start, end }, &run)| {
+            (RunSeq(run), BundleSet::covering([BlockRange { start, end }]).intersection(bundles))
+        };
+        marks.map(part).filter(|(_, its)| !its.is_empty()).collect()
+    }
+
     /// A function run, then the one that it redoes, and so on.
     pub(crate) fn origins(&self, run: RunSeq) -> impl Iterator<Item = RunSeq> {
         std::iter::successors(Some(run), |it| self.recipe(*it).redo_of)
@@ -167,15 +176,22 @@ impl History {
         let succeeds = |it: &RunSeq| {
             self.age(*it) >= self.age(run) && !self.has_crossed(self.age(*it), self.age(run))
         };
-        basis.contains(&run) || successors.iter().any(succeeds)
+        let is_twin = |it: &RunSeq| {
+            self.recipe(*it).digest == self.recipe(run).digest && self.precedes(run, self.age(*it))
+        };
+        basis.contains(&run) || successors.iter().any(succeeds) || basis.iter().any(is_twin)
     }
 
     /// Whether an update with another function was sent before `other` had changed anything, and so
     /// cannot have been meant to finish it.
     fn has_crossed(&self, update: RunSeq, other: RunSeq) -> bool {
+        self.recipe(update).digest != self.recipe(other).digest && self.precedes(update, other)
+    }
+
+    /// Whether an update read its table before another had changed anything.
+    fn precedes(&self, update: RunSeq, other: RunSeq) -> bool {
         let read = self.recipe(update).inputs.iter().find(|it| it.id == self.table);
-        self.recipe(update).digest != self.recipe(other).digest
-            && read.zip(self.begun.get(&other)).is_some_and(|(read, begun)| read.version < *begun)
+        read.zip(self.begun.get(&other)).is_some_and(|(read, begun)| read.version < *begun)
     }
 
     /// The update that has applied the function of `update` in a bundle since that one read it.

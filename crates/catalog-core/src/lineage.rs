@@ -24,6 +24,7 @@ use utoipa::ToSchema;
 
 use crate::ancestry::Ancestry;
 use crate::history::{History, overlap};
+use crate::mixtures::Leftover;
 use crate::records::{Content, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
@@ -194,6 +195,7 @@ pub(crate) fn input(
     pin: &TablePin,
     bundles: &BundleSet,
     target: &TableName,
+    is_known_whole: bool,
 ) -> Result<Input> {
     let source = records.require(&keys::table(pin.id))?;
     let input = |marks: MarkMap, ancestry| Input {
@@ -208,12 +210,13 @@ pub(crate) fn input(
     }
     let history = History::load(records, pin.id)?;
     let is_update = source.name == *target && source.retired.is_none();
+    let is_excused = |it: &Leftover| is_known_whole || (is_update && it.is_of_an_update(&history));
     // The inner error is the refusal.
     let read = |version| -> Result<Result<_>> {
         let held = read::partitions_in(records, &source, version, bundles)?;
         let bases = history.bases(&held);
         let found = mixtures::leftovers(records, &history, &bases, version)?;
-        Ok(match found.iter().find(|it| !(is_update && it.is_of_an_update(&history))) {
+        Ok(match found.iter().find(|it| !is_excused(it)) {
             Some(leftover) => Err(leftover.refusal(&history, &source.name)),
             None => Ok((held, bases)),
         })

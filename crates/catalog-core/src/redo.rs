@@ -7,17 +7,17 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Open, Opened};
-use rebundle_model::schema::Columns;
-use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::schema::{Column, Columns};
+use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Problem, RunId, RunSeq, TableId, TableName, list_ranges};
 
-use crate::ancestry::Ancestry;
+use crate::ancestry::{self, Ancestry, Runs};
 use crate::history::{Bases, History};
-use crate::lineage::{self, Input};
-use crate::records::{Run, Table, TableKind};
+use crate::lineage::{self, Input, Marks};
+use crate::records::{Content, Run, Table, TableKind};
 use crate::store::Typed;
 use crate::writers::{Recipe, Writer};
-use crate::{Records, Result, keys, mixtures, read, runs, stale, undo};
+use crate::{Records, Result, columns, keys, mixtures, read, runs, stale, undo};
 
 const ANOTHER_RUN: &str = "give `rebundle run` a function that makes the rows which you want";
 
@@ -36,11 +36,16 @@ pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Re
     let (own, is_repair) = (origin.opened.table, redo.repair.is_some());
     let input = input_of(records, own, origin.opened.seq, name)?;
     let has_its_change = |table: &Table| {
-        let since = first_made(records, id, name, &origin.bundles)?;
-        let ancestry = Ancestry::of(records, table)?;
-        Result::Ok(
-            table.id == own || since.is_some_and(|it| !ancestry.made_from(own, it).is_empty()),
-        )
+        let held = read::partitions_in(records, table, table.version, &origin.bundles)?;
+        let history = History::load(records, table.id)?;
+        let marks = Marks::of(&history.marks(&held, Content::changed_by));
+        let ancestry = Some(Ancestry::behind(records, &history, &history.bases(&held))?);
+        let now =
+            Input { name: name.clone(), id: table.id, version: table.version, marks, ancestry };
+        Result::Ok(table.id == own || has_change_of(records, id, &now, &origin.bundles)?)
+    };
+    let has_its_change = |it: &Table| {
+        if matches!(it.kind, TableKind::Target(_)) { has_its_change(it) } else { Ok(false) }
     };
     let mut table = None;
     if let Some(input) = &input {
@@ -52,7 +57,9 @@ pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Re
             && (stale::is_heir(records, own, input)?
                 || now.as_ref().map_or(Ok(false), has_its_change)?);
         table = match (read, now) {
-            (Some(read), _) if needs_original && read.retains(input.version) => {
+            (Some(read), _)
+                if needs_original && read.retains(input.version) && has_its_change(&read)? =>
+            {
                 Some(Table { version: input.version, ..read })
             }
             (Some(read), _) if needs_original => Some(read),
@@ -92,46 +99,59 @@ fn twice(redo: &Redo, name: &TableName) -> Problem {
     })
 }
 
-/// The first version of a run's target that had its rows, or others that were made from the rows
-/// which it read under `name` in some of `bundles`. A rerun may have found them unchanged.
-fn first_made(
+/// Whether some of `bundles` of a source were made from a run's rows, through whatever tables, or
+/// from those of an earlier run that a rerun found unchanged. It is not so of the rows that it read.
+fn has_change_of(
     records: &dyn Records,
     id: &RunId,
-    name: &TableName,
+    now: &Input,
     bundles: &BundleSet,
-) -> Result<Option<TableVersion>> {
-    let Opened { table, seq, .. } = read::run(records, id)?.opened;
-    let own = input_of(records, table, seq, name)?;
-    let mut writers = records.all(keys::writers_after(table, RunSeq(0)))?;
-    writers.retain(|writer| {
-        let (shared, inputs) = (writer.bundles.intersection(bundles), writer.recipe());
-        let mut pairs = inputs.iter().flat_map(|it| &it.inputs).cartesian_product(&own);
-        writer.seq < seq && pairs.any(|(its, own)| !its.shared_with(own, &shared).is_empty())
-    });
-    let loaded = runs::load_many(records, writers.iter().map(|it| &it.run).chain([id]))?;
-    Ok(loaded.values().filter_map(|(_, progress)| progress.first_swap).min())
+) -> Result<bool> {
+    let Run { opened: Opened { table, seq, .. }, digest, .. } = read::run(records, id)?;
+    let Some(ancestry) = now.ancestry.as_ref().filter(|it| !it.made_from(table).is_empty()) else {
+        return Ok(false);
+    };
+    let (history, then) =
+        (History::load(records, table)?, input_of(records, table, seq, &now.name)?);
+    let same = then.iter().map(|it| it.shared_with(now, bundles)).next().unwrap_or_default();
+    let bundles = bundles.difference(&same);
+    let mut before = Runs::new();
+    for (run, its) in ancestry::runs_behind(records, &history, vec![(seq, bundles.clone())])? {
+        before.insert(history.age(run), its);
+    }
+    let behind = ancestry.runs_behind(records, &history, &bundles)?;
+    Ok(behind.iter().any(|(&run, its)| {
+        let Some(recipe) = history.find(run).and_then(Writer::recipe) else { return run == seq };
+        let mut pairs = recipe.inputs.iter().cartesian_product(&then);
+        let is_alike = recipe.digest == digest
+            || (run < seq
+                && pairs.any(|(its_own, then)| !its_own.shared_with(then, its).is_empty()));
+        let is_new = before.get(&history.age(run)).is_none_or(|it| !its.difference(it).is_empty());
+        (history.find(seq).is_some() && history.have_one_origin(run, seq)) || (is_alike && is_new)
+    }))
 }
 
-/// Refuses a redo that would read rows which were made from its origin's, through whatever tables.
-pub(crate) fn refuse_to_read_its_own(
+/// What a redo reads of a source. Refused if that has its origin's change already.
+pub(crate) fn input(
     records: &dyn Records,
     redo: &Redo,
-    input: &Input,
-    bundles: &BundleSet,
-) -> Result<()> {
+    pin: &TablePin,
+    request: &Open,
+) -> Result<Input> {
     let origin = read::run(records, &redo.run)?;
-    let own = origin.opened.table;
-    let Some(ancestry) = &input.ancestry else { return Ok(()) };
-    // An update's own change is found in the basis.
-    if input.id == own && !origin.builds_on_target() {
-        return Err(twice(redo, &input.name));
-    }
-    let Some(since) = first_made(records, &redo.run, &input.name, bundles)? else { return Ok(()) };
-    let mut changed = ancestry.made_from(own, since);
-    if let Some(then) = input_of(records, own, origin.opened.seq, &input.name)? {
-        changed = changed.difference(&then.shared_with(input, &changed));
-    }
-    if changed.is_empty() { Ok(()) } else { Err(twice(redo, &input.name)) }
+    let (own, is_repair) = (origin.opened.table, redo.repair.is_some());
+    let then = input_of(records, own, origin.opened.seq, &pin.name)?;
+    // That version was whole when it was first read, whatever has been undone since.
+    let is_as_read =
+        is_repair && then.is_some_and(|it| (it.id, it.version) == (pin.id, pin.version));
+    let input = lineage::input(records, pin, &request.bundles, &request.target, is_as_read)?;
+    // An update's own change is found in the basis, and its repair follows one that was checked.
+    let has_its_change = match pin.id == own {
+        true if !origin.builds_on_target() => true,
+        true if is_repair => false,
+        _ => has_change_of(records, &redo.run, &input, &request.bundles)?,
+    };
+    if has_its_change { Err(twice(redo, &pin.name)) } else { Ok(input) }
 }
 
 /// What a run read under a name. For a repair, it is what its origin read, if that is the same table.
@@ -416,7 +436,11 @@ impl Newcomer<'_> {
             return Ok(());
         }
         let mut leftovers = mixtures::leftovers(records, history, bases, table.version)?;
-        leftovers.retain(|it| it.is_of_an_update(history) && !self.is_alike(history, it.run));
+        leftovers.retain(|it| {
+            let is_its_rest = self.is_alike(history, it.run)
+                && self.request.bundles.difference(&it.bundles).is_empty();
+            it.is_of_an_update(history) && !is_its_rest
+        });
         for leftover in leftovers.iter().rev() {
             let id = &history.get(history.age(leftover.run)).run;
             let (run, progress) = runs::load(records, id)?;
@@ -425,11 +449,19 @@ impl Newcomer<'_> {
             let lost = bases.bundles(&lost, |basis| basis[0] == top);
             if history.recipe(top).is_repair {
                 let (name, blocks) = (&table.name, list_ranges(lost.ranges()));
+                let TableKind::Target(target) = &table.kind else {
+                    panic!("a run wrote to a source")
+                };
+                let is_added =
+                    |it: &&Column| columns::named(&run.opened.columns, &it.name).is_none();
+                let added = target.columns().iter().filter(is_added);
+                let nulls = added.flat_map(|it| shlex::try_quote(&it.name));
+                let nulls = nulls.map(|it| format!(" --null-if-missing {it}")).join("");
                 return Err(Problem::conflict(format!(
                     "blocks {blocks} of `{name}` are half repaired, and lack the change of run `{id}`"
                 ))
                 .hint(format!(
-                    "first go on with `rebundle redo {id} --repair {} --allow-shrink {}`",
+                    "first go on with `rebundle redo {id} --repair {} --allow-shrink {}{nulls}`",
                     history.get(top).run,
                     lost.as_options()
                 )));

@@ -83,13 +83,28 @@ fn log(records: &dyn Records, name: &TableName) -> Result<(Vec<LoggedEdit>, Vec<
     Ok((log, moot))
 }
 
-/// The tables that have been published under a name, or have lost it to a publish or a drop.
-pub(crate) fn bearers(records: &dyn Records, name: &TableName) -> Result<BTreeSet<TableId>> {
-    let tables = |edit: LoggedEdit| match edit.kind {
-        EditKind::Published { replaced, .. } => [Some(edit.table), replaced],
-        _ => [Some(edit.table), None],
-    };
-    Ok(records.all(keys::edits(name))?.into_iter().flat_map(tables).flatten().collect())
+/// The revision at which a table last took or lost `name`, if a log shows that it had it. A move
+/// aside is logged under the name that it took, which may be one of `others`.
+pub(crate) fn last_borne(
+    records: &dyn Records,
+    table: TableId,
+    name: &TableName,
+    others: &BTreeSet<TableName>,
+) -> Result<Option<u64>> {
+    let present = read::table_with_id(records, table)?.map(|it| it.name);
+    let mut revisions = Vec::new();
+    for logged in others.iter().chain(&present).chain([name]).collect::<BTreeSet<_>>() {
+        let shows_it = |edit: &LoggedEdit| match &edit.kind {
+            EditKind::Published { from, .. } if edit.table == table => {
+                from == name || logged == name
+            }
+            EditKind::Published { replaced, .. } => *replaced == Some(table) && logged == name,
+            _ => edit.table == table && logged == name,
+        };
+        let edits = records.all(keys::edits(logged))?;
+        revisions.extend(edits.into_iter().filter(shows_it).map(|it| it.revision));
+    }
+    Ok(revisions.into_iter().max())
 }
 
 /// The name whose restore would now give `table` the name `wanted` back.

@@ -122,11 +122,10 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let is_repair = redo.is_some_and(|it| it.repair.is_some());
             for source in sources {
                 check_pin(txn, source, is_repair)?;
-                let input = lineage::input(txn, source, &request.bundles, &request.target)?;
-                if let Some(redo) = redo {
-                    redo::refuse_to_read_its_own(txn, redo, &input, &request.bundles)?;
-                }
-                inputs.push(input);
+                inputs.push(match redo {
+                    Some(redo) => redo::input(txn, redo, source, request)?,
+                    None => lineage::input(txn, source, &request.bundles, &request.target, false)?,
+                });
                 pins.insert(source.id, source.version);
             }
             columns::check(columns, block_column)?;

@@ -3,8 +3,8 @@
 //! A bundle's inputs are those of every run in its basis. A table that was made from the one that
 //! it was then published over also inherits that one's, whose own records will be purged.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::undo::Stale;
 use rebundle_model::{
@@ -180,16 +180,32 @@ pub(crate) fn bequeath(txn: &mut Txn, old: &Table) -> Result<()> {
     Ok(())
 }
 
+/// The bundles of `new` that were made from a table which had `old`'s name before it, other than by
+/// way of `old`. A table that has had the name has accounted for those that had it before.
+fn made_from_earlier(
+    records: &dyn Records,
+    ancestry: &Ancestry,
+    new: &Table,
+    old: &Table,
+) -> Result<BundleSet> {
+    let own_turn = restore::last_borne(records, new.id, &old.name, &BTreeSet::new())?;
+    let (from_old, behind_old) = (ancestry.made_from(old.id), Ancestry::of(records, old)?);
+    let mut found = Vec::new();
+    for (id, names, bundles) in ancestry.tables().filter(|it| ![new.id, old.id].contains(&it.0)) {
+        let turn = restore::last_borne(records, id, &old.name, names)?;
+        if turn.or(names.contains(&old.name).then_some(0)) > own_turn {
+            let by_way_of_old = from_old.intersection(&behind_old.made_from(id));
+            found.extend_from_slice(bundles.difference(&by_way_of_old).ranges());
+        }
+    }
+    Ok(BundleSet::covering(found))
+}
+
 /// A copy that is older than a change to its original would take that change away.
 pub(crate) fn refuse_to_publish(records: &dyn Records, new: &Table, old: &Table) -> Result<()> {
     let ancestry = Ancestry::of(records, new)?;
-    let bearers = restore::bearers(records, &old.name)?;
-    let from_any = ancestry.made_from_any(|id, names| {
-        id != new.id && (bearers.contains(&id) || names.contains(&old.name))
-    });
-    let from_earlier = from_any.difference(&ancestry.made_from_any(|id, _| id == old.id));
-    // A table that has had the name has accounted for its own forerunners.
-    if !from_earlier.is_empty() && !bearers.contains(&new.id) {
+    let from_earlier = made_from_earlier(records, &ancestry, new, old)?;
+    if !from_earlier.is_empty() {
         let blocks = list_ranges(from_earlier.ranges());
         let (new, old) = (&new.name, &old.name);
         return Err(Problem::conflict(format!(

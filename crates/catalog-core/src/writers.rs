@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rangemap::RangeMap;
 use rebundle_model::state::{Change, Record};
-use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
+use rebundle_model::{BundleSet, RunId, RunSeq};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -61,7 +61,7 @@ impl Writer {
 
 /// Takes a run that may have been a redo for one: it applies the function of an earlier run to the same
 /// rows, within that run's blocks. For an update, those are rows that another redo has made again. To miss one would leave rows behind that a rollback is to undo.
-pub(crate) fn presume_origins(table: TableId, writers: &mut BTreeMap<RunSeq, Writer>) {
+pub(crate) fn presume_origins(writers: &mut BTreeMap<RunSeq, Writer>) {
     // For each function, the last run that applied it to each block.
     let mut last = BTreeMap::<String, RangeMap<u64, RunSeq>>::new();
     let mut tops = RangeMap::<u64, RunSeq>::new();
@@ -75,11 +75,16 @@ pub(crate) fn presume_origins(table: TableId, writers: &mut BTreeMap<RunSeq, Wri
             std::iter::successors(first, |it| recipe(it).redo_of)
         };
         let (top, oldest) = (origins(&tops).next(), origins(&tops).last());
+        // Only format 1, which recorded no inputs, let an update be redone.
+        let is_repair_of = |it: RunSeq| {
+            let is_between = oldest < Some(it) && Some(it) < top;
+            own.inputs.is_empty() && is_between && *bundles != writers[&it].bundles
+        };
         let origin = origins(last).find(|it| {
             let mut sources = recipe(it).inputs.iter().zip(&own.inputs);
             bundles.difference(&writers[it].bundles).is_empty()
-                && (!own.is_update || (oldest < Some(*it) && Some(*it) < top))
-                && sources.all(|(its, own)| own.id == table || its.has_same_rows(own, bundles))
+                && (!own.is_update || is_repair_of(*it))
+                && sources.all(|(its, own)| its.has_same_rows(own, bundles))
         });
         for runs in [last, &mut tops] {
             runs.extend(bundles.ranges().iter().map(|it| (it.start..it.end, seq)));

@@ -1,8 +1,9 @@
 //! What rows were made from is known, whatever has become of the tables between.
 
 use rebundle_catalog_core::read;
+use rebundle_model::catalog_link::Open;
 
-use crate::harness::{Harness, RETENTION, id};
+use crate::harness::{Harness, RETENTION, columns, committed, id};
 use crate::marks::decoded;
 use crate::redo::{of, repair};
 
@@ -10,6 +11,14 @@ impl Harness {
     fn purge(&mut self) {
         self.wait(RETENTION);
         self.collect();
+    }
+
+    /// A run over three bundles, with the function of the run `like`.
+    fn join(&mut self, [run, like]: [&str; 2], from: &[&str], into: &str) {
+        let open = self.submit(run, into, 0..3, columns(), from);
+        self.try_open(&Open { digest: format!("digest of {like}"), ..open }).unwrap();
+        (0..3).for_each(|bundle| assert_eq!(self.land(run, bundle), committed(7)));
+        self.close(run);
     }
 
     #[track_caller]
@@ -162,4 +171,80 @@ fn what_runs_of_format_1_read_is_presumed_from_their_order() {
     catalog.as_in_format_1();
     catalog.derive("fix", "logs", "swaps", 1..2);
     catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
+}
+
+#[test]
+fn a_table_that_has_had_the_name_is_no_excuse_for_a_later_copy_in_it() {
+    let mut catalog = Harness::new();
+    catalog.import("logs", &[0, 1, 2]).unwrap();
+    catalog.derive("first", "logs", "draft", 0..3);
+    catalog.publish("draft", "swaps").unwrap();
+    catalog.publish("swaps", "spare").unwrap();
+    catalog.derive("bug", "logs", "swaps", 0..3);
+    catalog.derive("copy", "swaps", "spare", 0..3);
+    publish_a_fix(&mut catalog);
+    catalog.refuses_to_publish("spare", "an earlier `swaps`");
+}
+
+#[test]
+fn an_earlier_table_is_known_once_it_is_moved_aside_and_beside_the_present_one() {
+    let mut catalog = decoded();
+    catalog.publish("swaps", "old").unwrap();
+    catalog.derive("fix", "logs", "swaps", 0..3);
+    for (run, from) in [("copy", &["old"][..]), ("join", &["old", "swaps"])] {
+        catalog.join([run, run], from, "next");
+        catalog.refuses_to_publish("next", "an earlier `swaps`");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_of_an_earlier_table_is_known_beside_a_fix_that_was_made_from_it() {
+    let mut catalog = staged();
+    catalog.derive("fix", "swaps", "fixed", 0..3);
+    catalog.publish("fixed", "swaps").unwrap();
+    catalog.join(["join", "join"], &["stage", "swaps"], "next");
+    assert!(catalog.publish("next", "swaps").is_err(), "known issue: `stage` lacks the fix");
+}
+
+#[test]
+fn a_redo_may_read_rows_that_came_from_its_table_without_its_change() {
+    let mut catalog = decoded();
+    catalog.derive("out", "swaps", "stage", 0..3);
+    catalog.derive("back", "stage", "swaps", 0..3);
+    catalog.roll_back("back");
+    catalog.derive("out-again", "swaps", "stage", 0..3);
+    catalog.redo("again", of("back"), "stage", 0..3).unwrap();
+}
+
+#[test]
+fn a_rerun_has_the_change_of_its_function_whatever_it_read() {
+    let mut catalog = staged();
+    catalog.derive("relabel", "logs", "swaps", 0..3);
+    catalog.join(["again", "change"], &["swaps"], "stage");
+    catalog.derive("back", "next", "swaps", 0..3);
+    catalog.refuses_to_redo("again", ["swaps", "stage"]);
+}
+
+#[test]
+fn a_repair_reads_the_repaired_rows_of_an_original() {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.redo("mend-old", repair("bug", "bug"), "logs", 0..1).unwrap();
+    catalog.publish("swaps", "old").unwrap();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
+    let old = catalog.table("old");
+    assert_eq!(catalog.read_by("mend"), format!("{} {}", old.id, old.version.0));
+}
+
+#[test]
+fn a_repair_reads_rows_that_were_undone_after_its_run_had_read_them() {
+    let mut catalog = decoded();
+    catalog.derive("base", "logs", "prices", 0..3);
+    catalog.derive("out", "prices", "swaps", 0..3);
+    catalog.derive("back", "swaps", "prices", 0..3);
+    catalog.roll_back("out");
+    catalog.derive("out-again", "prices", "swaps", 0..3);
+    catalog.open_redo("mend", repair("back", "back"), ["swaps", "prices"], 0..1).unwrap();
 }

@@ -351,6 +351,7 @@ fn no_other_update_reads_a_bundle_that_is_half_repaired() {
     catalog.redo("first", repair("bug", "add"), "logs", 1..2).unwrap();
     let hint = catalog.open_over("other", "swaps", "swaps", 0..3).unwrap_err().hint.unwrap();
     assert!(hint.contains("redo add --repair first --allow-shrink --blocks 1000:2000"), "{hint}");
+    assert!(!catalog.open_like("daily", "add", "swaps", 0..3));
     catalog.redo("second", repair("add", "first"), "swaps", 1..2).unwrap();
     catalog.derive("later", "swaps", "swaps", 0..3);
 }
@@ -403,7 +404,7 @@ fn an_update_is_not_rolled_back_from_under_its_repair_by_an_earlier_release() {
     catalog.derive("add", "swaps", "swaps", 0..3);
     catalog.redo("first", of("bug"), "logs", 1..2).unwrap();
     catalog.redo("second", of("add"), "swaps", 1..2).unwrap();
-    catalog.as_in_format_2();
+    catalog.as_in_format_1();
     let problem = catalog.open_rollback("undo", "add").unwrap_err();
     assert!(problem.message.contains("run `second` has made the rows to undo again"), "{problem}");
 }
@@ -415,4 +416,35 @@ fn the_update_that_follows_a_repair_has_not_taken_its_blocks() {
     catalog.open_redo("first", repair("bug", "add"), ["logs", "swaps"], 1..2).unwrap();
     let remains = fates::remains(&catalog.state, &id("first")).unwrap().unwrap();
     assert_eq!(remains.left.as_options(), "--blocks 1000:2000");
+}
+
+#[test]
+fn an_older_twin_leaves_no_mark() {
+    let mut catalog = decoded();
+    assert!(["part", "whole"].iter().all(|it| catalog.open_like(it, "add", "swaps", 0..2)));
+    assert_eq!([catalog.land("part", 0), catalog.land("whole", 1)], [7, 7].map(committed));
+    assert_eq!(catalog.stale("swaps"), NONE);
+}
+
+#[test]
+fn a_second_update_under_format_2_is_no_redo() {
+    let mut catalog = decoded();
+    catalog.derive("add", "swaps", "swaps", 0..3);
+    catalog.redo("again", of("bug"), "logs", 0..2).unwrap();
+    catalog.redo("second", of("add"), "swaps", 0..2).unwrap();
+    catalog.as_in_format_2();
+    catalog.roll_back("add");
+    assert_eq!(catalog.stale("swaps"), NONE);
+}
+
+#[test]
+fn the_way_on_from_a_half_repaired_bundle_names_the_columns_that_were_added_since() {
+    let mut catalog = decoded();
+    catalog.derive("add", "swaps", "swaps", 0..3);
+    catalog.write_with("wider", 2..3, &[column("fee", ColumnType::Int)]);
+    catalog.redo("first", repair("bug", "add"), "logs", 1..2).unwrap();
+    let output = [columns(), vec![column("fee", ColumnType::Int)]].concat();
+    let other = catalog.submit("other", "swaps", 0..3, output, &["swaps"]);
+    let hint = catalog.try_open(&other).unwrap_err().hint.unwrap();
+    assert!(hint.ends_with("--blocks 1000:2000 --null-if-missing fee`"), "{hint}");
 }
