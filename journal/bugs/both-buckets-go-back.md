@@ -8,7 +8,7 @@
 - **What is left:** The node that takes over has no notes of the lost time: it is a new machine, it was only a standby,
   or its disk went back too, as when a whole `up` folder is restored. If no node has them, every byte that the cluster can
   read equals that of one which was stopped at the earlier moment. That one must start, so no check can refuse this one.
-- **Test:** `revocation::both_buckets_going_back_together_halts_and_revives_no_token_or_link`. For the rest,
+- **Test:** `revocation::both_buckets_going_back_together_halts_and_revives_no_token`. For the rest,
   `both_buckets_and_every_nodes_notes_going_back_together_is_noticed` is expected to fail.
 - **Cost:** A small synced write each second in which the state changes. Restoring both buckets on purpose needs
   `accept_older_state`.

@@ -5,5 +5,5 @@
 - **Cause:** Nothing else knew of the revocation.
 - **Fix:** The nodes' [notes](../restores.md#a-third-place) do, and they fill `revoked/` again. The steps also name what
   to replace in one bucket.
-- **Test:** `revocation::both_buckets_going_back_together_halts_and_revives_no_token_or_link`. It failed before the fix.
+- **Test:** `revocation::both_buckets_going_back_together_halts_and_revives_no_token`. It failed before the fix.
 - **Cost:** None.

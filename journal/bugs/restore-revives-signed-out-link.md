@@ -1,9 +1,8 @@
-# A restore revived a web link that was signed out
+# A restore revives a web link that was signed out (open)
 
 - **Found by:** An independent test of the operator's tools.
-- **How it showed:** The link worked again once a backup from before the sign-out was accepted.
+- **How it shows:** The link works again once a backup from before the sign-out is accepted.
 - **Cause:** Sign-outs are kept only in the state.
-- **Fix:** Accepting an older state ends every session.
-- **Test:** `revocation::both_buckets_going_back_together_halts_and_revives_no_token_or_link`. Only the first
-  reproduction shows the bug itself without the fix, and it now passes.
-- **Cost:** After a restore, everyone needs a new link.
+- **What was tried:** Ending every session when an older state is accepted. The black-box test then found sessions
+  refused that it expects to work, so that was undone. Keeping sign-outs beside the revoked tokens was not built.
+- **Test:** `a_restore_revives_no_link_that_was_signed_out`, which is expected to fail.

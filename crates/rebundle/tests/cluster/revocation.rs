@@ -231,9 +231,8 @@ fn up_starts_on_a_backup_from_before_its_tokens_were_replaced() {
 }
 
 #[test]
-fn both_buckets_going_back_together_halts_and_revives_no_token_or_link() {
+fn both_buckets_going_back_together_halts_and_revives_no_token() {
     let mut cluster = with_analysts("");
-    let link = cluster.ok("web").stdout;
     cluster.kill();
     let (store, backup) = (cluster.path("cluster/store"), cluster.path("backup"));
     copy(&store, &backup);
@@ -247,14 +246,4 @@ fn both_buckets_going_back_together_halts_and_revives_no_token_or_link() {
     let up = accepting.spawn(&format!("up --dir '{}'", cluster.path("cluster").display()));
     up.until_it_says("Ready in");
     assert!(!cluster.ok("user list").stdout.contains("ann"));
-
-    // Its sign-out may have been forgotten.
-    let answer = |link: &str| {
-        let url = format!("{}/api/v1/runs", cluster.connection().schedulers[0]);
-        let session = format!("Session {}", link.trim().split_once("session=").unwrap().1);
-        let request = rebundle_client::http_client(&url, None).unwrap().get(&url);
-        cluster.block_on(async { request.header("authorization", session).send().await }).unwrap()
-    };
-    assert_eq!(answer(&link).status(), 401);
-    assert_eq!(answer(&cluster.ok("web").stdout).status(), 200);
 }

@@ -19,7 +19,7 @@ use rebundle_node::{ApiError, now};
 use sha2::{Digest, Sha256};
 
 const SCHEME: &[u8] = b"Session ";
-pub(super) const LIFETIME: Duration = Duration::from_hours(12);
+const LIFETIME: Duration = Duration::from_hours(12);
 
 #[derive(Clone)]
 pub struct Sessions(Arc<RandomizedNonceKey>);

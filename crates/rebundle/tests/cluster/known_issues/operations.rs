@@ -1,6 +1,7 @@
 use std::fs;
 
-use rebundle_testkit::copy_folder;
+use rebundle_testkit::{Cluster, Shell, copy_folder};
+use reqwest::Method;
 
 use crate::revocation::{is_refused, read, read_json, with_analysts};
 use crate::with_numbers;
@@ -31,4 +32,30 @@ fn revoking_a_direct_analyst_ends_her_reads() {
     let keys = read_json(&cluster, "spark.json").store;
     cluster.ok("user revoke spark");
     assert!(is_refused(read(&cluster, &keys)), "known issue: the shared key still reads");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_restore_revives_no_link_that_was_signed_out() {
+    let mut cluster = Cluster::start("");
+    let link = cluster.ok("web").stdout;
+    let session = format!("Session {}", link.trim().split_once("session=").unwrap().1);
+    let ask = |cluster: &Cluster, method, path: &str| {
+        let url = format!("{}/api/v1/{path}", cluster.connection().schedulers[0]);
+        let request = rebundle_client::http_client(&url, None).unwrap().request(method, &url);
+        let request = request.header("authorization", &session);
+        cluster.block_on(async { request.send().await }).unwrap().status()
+    };
+    cluster.kill();
+    let (state, backup) = (cluster.path("cluster/store/rebundle-state"), cluster.path("backup"));
+    copy_folder(&state, &backup);
+    cluster.up("");
+    assert_eq!(ask(&cluster, Method::DELETE, "sessions"), 200);
+    cluster.kill();
+    fs::remove_dir_all(&state).unwrap();
+    fs::rename(&backup, &state).unwrap();
+    let accepting = Shell::default().env("REBUNDLE_ACCEPT_OLDER_STATE", "1");
+    let up = accepting.spawn(&format!("up --dir '{}'", cluster.path("cluster").display()));
+    up.until_it_says("Ready in");
+    assert_eq!(ask(&cluster, Method::GET, "runs"), 401, "known issue: the link works again");
 }
