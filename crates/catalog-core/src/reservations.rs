@@ -8,7 +8,7 @@
 //! therefore kept off every other run's bundles.
 
 use rebundle_model::api::reservations::Withdrawal;
-use rebundle_model::catalog_link::Open;
+use rebundle_model::catalog_link::{Open, OpenKind};
 use rebundle_model::{
     BundleSet, Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UserName,
 };
@@ -19,6 +19,7 @@ use crate::probes::Sabotage;
 use crate::records::Table;
 use crate::store::Typed;
 use crate::txn::Txn;
+use crate::writers::Act;
 use crate::{Rare, Records, Result, Sabotaged, keys, overwrites, runs};
 
 /// One user's, for one run ID. One more takes the place of the oldest.
@@ -201,6 +202,12 @@ pub fn check(
     if undone.is_some_and(|undone| seq < undone) {
         return Err(Problem::conflict("the rollback was sent before the run that it names")
             .hint("nothing was started; submit it again if you still want it"));
+    } else if let Some(restore) = overtaking_restore(txn, request, target.id, seq)? {
+        return Err(Problem::conflict(format!(
+            "run `{restore}` was sent after this undo, and restores `{}` to a time before it",
+            target.name
+        ))
+        .hint("nothing was started; submit it again if you still want it"));
     } else if let Some(other) = unordered.find(|it| it.bundles.intersects(&request.bundles)) {
         txn.rare(Rare::OpenBehindUnorderedRun);
         return Err(Problem::conflict(format!(
@@ -222,6 +229,21 @@ pub fn check(
         .hint(reserve_first(run)));
     }
     Ok(place)
+}
+
+/// A restore that covers this undo, and chose its bundles before the undo was known. It would not
+/// put back what the undo took from any other.
+fn overtaking_restore(
+    txn: &mut Txn,
+    request: &Open,
+    table: TableId,
+    seq: RunSeq,
+) -> Result<Option<RunId>> {
+    if matches!(request.kind, OpenKind::Function { .. }) {
+        return Ok(None);
+    }
+    let mut newer = txn.all(keys::writers_after(table, seq))?.into_iter();
+    Ok(newer.find(|it| matches!(it.act, Act::Restore(to) if to < seq)).map(|it| it.run))
 }
 
 /// For an open that can no longer be refused.

@@ -76,6 +76,23 @@ fn a_late_rollback_is_not_done_where_its_runs_rows_stay() {
 }
 
 #[test]
+fn an_undo_that_a_later_restore_has_overtaken_is_refused() {
+    let mut catalog = written_by(&["first"]);
+    catalog.write("kept", "swaps", 1..2, 2);
+    catalog.write("bad", "swaps", 1..2, 3);
+    let reserve =
+        Command::Reserve { run: id("late"), user: id("ada"), on_arrival: false, key: None };
+    let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
+    catalog.undo("back", OpenKind::Restore(id("kept"))).unwrap();
+    for kind in [OpenKind::Rollback(id("first")), OpenKind::Restore(id("first"))] {
+        let open = catalog.submit("late", "swaps", 0..0, vec![], &[]);
+        let problem = catalog.try_open(&Open { kind, seq: Some(seq), ..open }).unwrap_err();
+        assert!(problem.message.contains("`back` was sent after this undo"), "{problem}");
+    }
+    assert_eq!(catalog.roll_back("first"), [committed(0)]);
+}
+
+#[test]
 fn only_the_operator_restores_over_the_runs_of_others() {
     let mut catalog = written_by(&["good", "adas"]);
     let mut restore = |user| {
