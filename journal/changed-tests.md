@@ -127,3 +127,18 @@ run. Copies of an edit are told apart in the HTTP layer, which it does not model
 | A zero hash fails its bundle | Any hash in two bundles is refused at the submit | Yes, and for every hash |
 | 64 digits are decimal | Only with a sign or other evidence | Yes, by the new rule. The refusal has its own cases |
 | An undo goes back to repairs | Its last update has the first one's function | Yes. Any other is now refused there, which is tested |
+
+### The last changes for 0.3.0
+
+These were read, and not run, by the same reviewer.
+
+| Test | Change | As strict? |
+|---|---|---|
+| The query generator's imports | They have `--allow-duplicates` | Yes for the answers, which DuckDB judges on the same rows. **But its sound sources were refused as copies**, and it no longer tries that guard |
+| A signed address | An offer with no checksums is no longer refused | Yes, by the new rule. A new test requires that the import refuses a damaged upload of that kind |
+| An update under its repair by an earlier release | Format 1, not format 2 | Yes, by the new rule. Under format 2 the rollback is now accepted, and a new test requires that |
+| Both buckets go back | The expected failure also restores the nodes' notes | Yes. The earlier case is a plain test, and requires the halt |
+| Damage to an older source, a purged original, a marker's pin, the slow pace, an analyst's read | Expected failures became plain tests | Yes. Each asserts the same outcome or more |
+| Copies of requests without a key | Two of the five are expected failures again | The resume, the close and the drop have no test without a key |
+| The writer's store | It reads zeros where it discarded a part | Yes. The writer now reads each part back, and a lost one has its own test |
+| Two refusals of signatures | Their hints are longer | Yes |
