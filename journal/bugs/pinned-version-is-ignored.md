@@ -11,4 +11,5 @@ same.
 
 **Test:** `mistakes_are_refused_at_submit_and_leave_nothing`.
 
-**Cost:** None. Markers are evaluated [since a later fix](markers-are-not-evaluated.md).
+**Cost:** Markers are not evaluated: one of a package's lines with markers must hold.
+`a_marker_decides_which_pin_a_prepared_interpreter_must_meet` is expected to fail.

@@ -5,15 +5,11 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use pep440_rs::{Version, VersionSpecifiers};
-use pep508_rs::{MarkerEnvironment, MarkerTree};
 use rebundle_model::Problem;
 use serde::Deserialize;
 use tokio::process::Command;
 
-use crate::metadata::Metadata;
-
-/// A marker is parsed by recursion.
-const MAX_MARKER_BYTES: usize = 500;
+use crate::metadata::{Metadata, Requirement};
 
 /// By each package's normalised name.
 pub type Versions = BTreeMap<String, String>;
@@ -30,7 +26,6 @@ pub struct Interpreter {
     installed: Versions,
     /// Such as `3.12.4`.
     release: String,
-    markers: MarkerEnvironment,
     prefixes: Vec<PathBuf>,
     path: Vec<PathBuf>,
 }
@@ -64,28 +59,18 @@ impl Interpreter {
             .hint("allow that version in the `# /// script` block, or ask the operator for yours"))
         };
         check("Python", metadata.requires_python.as_deref().unwrap_or_default(), &self.release)?;
-        let mut versions = Versions::new();
-        for wanted in metadata.requirements() {
+        let (all, mut versions) = (metadata.requirements(), Versions::new());
+        for wanted in &all {
             let Some(has) = self.installed.get(&wanted.name) else { continue };
-            if wanted.marker.map_or(Ok(true), |marker| self.meets(marker))? {
-                check(&wanted.name, wanted.versions, has)?;
+            let holds = |it: &Requirement| check(&it.name, it.versions, has);
+            // Of a package's lines with markers, any may be the one for this interpreter.
+            let mut choices = all.iter().filter(|it| it.has_marker && it.name == wanted.name);
+            if !(wanted.has_marker && choices.any(|it| holds(it).is_ok())) {
+                holds(wanted)?;
             }
-            // The function can import it, whichever Python its line is for.
-            versions.insert(wanted.name, has.clone());
+            versions.insert(wanted.name.clone(), has.clone());
         }
         Ok(versions)
-    }
-
-    fn meets(&self, marker: &str) -> Result<bool, Problem> {
-        let unreadable = |why: String| {
-            Problem::invalid(format!("cannot read the marker of a dependency: {why}"))
-                .hint("write it like `numpy<2; python_version < '3.12'`")
-        };
-        if marker.len() > MAX_MARKER_BYTES {
-            return Err(unreadable(format!("it has over {MAX_MARKER_BYTES} characters")));
-        }
-        let tree = marker.parse::<MarkerTree>().map_err(|error| unreadable(error.to_string()))?;
-        Ok(tree.evaluate(&self.markers, &[]))
     }
 
     /// Never a whole prefix, nor a folder that an editable install points to: either may be a
