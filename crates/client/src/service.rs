@@ -231,6 +231,9 @@ impl Service {
                                     cause: problem.message,
                                 });
                             }
+                            // The probe was let in, and so may a copy have been that a proxy sent.
+                            may_have_acted |= problem.kind == ProblemKind::Unauthenticated
+                                && request.effect != Effect::Reads;
                             return Err(
                                 self.unless_in_doubt(problem.into(), may_have_acted && !is_final)
                             );

@@ -232,3 +232,11 @@ async fn after_a_try_without_an_answer_only_a_final_refusal_counts() {
         assert_eq!(node.received.load(SeqCst), 2);
     }
 }
+
+#[tokio::test]
+async fn a_token_that_ends_between_the_probe_and_a_change_leaves_its_outcome_unknown() {
+    let refusal = Some(Problem::new(rebundle_model::ProblemKind::Unauthenticated, "revoked"));
+    let (_, url) = Script { refusal, ..Script::active() }.serve().await;
+    let error = client(&[&url]).drop_table(&table()).await.unwrap_err();
+    assert!(matches!(error, Error::Unknown { .. }), "{error:?}");
+}

@@ -265,24 +265,24 @@ impl Directory {
         self.traces.exchange(seen.revocations()).await && self.update(tick_off).await.is_ok()
     }
 
-    /// The present revision, or None if the store has lost a change. It outwaits any outage.
-    pub async fn whole_revision(&self) -> Option<u64> {
+    /// The mark of the present revision, or None if the store has lost a change. It outwaits any outage.
+    pub async fn whole_revision(&self) -> Option<String> {
         loop {
             // In this order, since a change is marked after it is stored.
             if let Ok(changes) = self.traces.names(CHANGES).await
                 && let Ok(reading) = self.read().await
             {
-                return (!reading.stored.lacks_one_of(changes)).then_some(reading.stored.serial);
+                return (!reading.stored.lacks_one_of(changes)).then(|| reading.stored.mark());
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
     /// Looks again whenever the revision is no longer the one that was `whole`.
-    pub async fn until_a_loss(&self, mut whole: u64) {
+    pub async fn until_a_loss(&self, mut whole: String) {
         loop {
             sleep(READ_EVERY).await;
-            if self.latest.borrow().as_ref().is_some_and(|it| it.stored.serial != whole) {
+            if self.latest.borrow().as_ref().is_some_and(|it| it.stored.mark() != whole) {
                 let Some(revision) = self.whole_revision().await else { return };
                 whole = revision;
             }

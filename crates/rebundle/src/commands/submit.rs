@@ -246,6 +246,11 @@ async fn start(
             return Err(Exit::new(Code::Failed, message, hint).into());
         }
         note("It has ended already, and is not run again. For a new run, choose another `--id`");
+    } else if status.counts.committed > 0
+        && let Some(undone) = client.undone(&status).await?
+    {
+        let hint = format!("`rebundle cancel {id}`, and submit it again under another `--id`");
+        return Err(Exit::new(Code::Failed, format!("run {id}: {}", undone.reason), &hint).into());
     }
     if args.detach {
         return global.show(&json!({ "run": id }), |_| id.to_string());

@@ -25,6 +25,8 @@ pub(crate) struct CommitQueue {
     asks: VecDeque<JobId>,
     /// A reply that was no longer awaited has said that these are open.
     heard_open: BTreeSet<JobId>,
+    /// The catalog has rejected a commit of each.
+    rejected: BTreeSet<JobId>,
     awaited: BTreeMap<RequestId, Batch>,
 }
 
@@ -63,6 +65,7 @@ impl CommitQueue {
     /// Returns since when it was unresolved, if it was.
     pub(super) fn settle(&mut self, job: &JobId) -> Option<Tick> {
         self.heard_open.remove(job);
+        self.rejected.remove(job);
         let since = self.jobs.remove(job).expect("a job is settled once")?;
         self.by_unresolved_since.remove(&(since, job.clone()));
         Some(since)
@@ -88,6 +91,15 @@ impl CommitQueue {
 
     pub(super) fn ask(&mut self, job: JobId) {
         self.asks.push_back(job);
+    }
+
+    pub(super) fn reject(&mut self, job: JobId) {
+        self.rejected.insert(job.clone());
+        self.ask(job);
+    }
+
+    pub(super) fn is_rejected(&self, job: &JobId) -> bool {
+        self.rejected.contains(job)
     }
 
     pub(super) fn pop_commit(&mut self) -> Option<JobId> {

@@ -80,6 +80,11 @@ impl Scheduler {
                 JobAnswer::Open | JobAnswer::Deferred | JobAnswer::Doubted if batch.is_none() => {
                     self.catalog.queue.hear_open(job);
                 }
+                JobAnswer::Open if self.catalog.queue.is_rejected(&job) => {
+                    // Such as a job that yields to a run which the catalog's state has lost.
+                    let reason = "the catalog has rejected its commit; submit the run again".into();
+                    self.settle(&job, Outcome::Conflicted { reason }, false);
+                }
                 JobAnswer::Open => {}
                 JobAnswer::Deferred | JobAnswer::Doubted => drop(reasons.insert(job, answer)),
                 JobAnswer::Rejected(ref reason) => {
@@ -101,7 +106,7 @@ impl Scheduler {
                     }
                     // A state that was restored may lack the manifest that the catalog has recorded.
                     Some(JobAnswer::Rejected(_)) => {
-                        self.catalog.queue.ask(job);
+                        self.catalog.queue.reject(job);
                         continue;
                     }
                     Some(_) => deferred += 1,
