@@ -217,3 +217,17 @@ fn bare_numbers_after_a_range_are_parts_if_they_start_at_zero() {
     cluster.ok("import batch batch");
     refused(&cluster, "copies", "blocks 0:1000");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_few_doubled_rows_without_a_key_are_refused() {
+    let cluster = Cluster::start("--workers 0");
+    for (day, blocks) in [("monday", 0..1002), ("tuesday", 1000..2000)] {
+        for part in 0..2 {
+            let rows = shard(&logs(blocks.clone(), 4), part, 2);
+            write_logs(&cluster, &format!("in/{day}-{part}"), &rows, &[N]);
+        }
+    }
+    let code = cluster.run("import logs in").code;
+    assert_eq!(code, 2, "known issue: the eight rows of two blocks are there twice");
+}

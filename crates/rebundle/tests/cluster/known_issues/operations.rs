@@ -59,3 +59,20 @@ fn a_restore_revives_no_link_that_was_signed_out() {
     up.until_it_says("Ready in");
     assert_eq!(ask(&cluster, Method::GET, "runs"), 401, "known issue: the link works again");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_connection_file_that_lies_elsewhere_does_not_reach_a_copy_of_the_folder() {
+    let mut cluster = with_numbers("", 1);
+    cluster.ok("user add ada --out ada.json");
+    cluster.kill();
+    copy_folder(&cluster.path("cluster"), &cluster.path("copy"));
+    let copy = cluster.spawn("up --dir copy");
+    copy.until_it_says("Ready in");
+    // The copy takes the original's ports if they are still free, which no test can ensure.
+    let mut hers = read_json(&cluster, "copy/cluster.json");
+    hers.token = read_json(&cluster, "ada.json").token;
+    cluster.write("ada.json", serde_json::to_string(&hers).unwrap());
+    let code = cluster.run("table numbers --cluster ada.json").code;
+    assert_ne!(code, 0, "known issue: the copy takes the original's tokens");
+}
