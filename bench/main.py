@@ -10,6 +10,7 @@ import dataclasses
 import functools
 import json
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -28,14 +29,16 @@ import pool
 import report
 from polars_peer import Rows, Run
 from report import OURS
-from work import RELEASE, WORKS, A, Job, Timing
+from work import RELEASE, WORKS, A, C, Job, Timing
 
 PEERS = {"polars": list(WORKS), "polars-fused": ["dozen"], "spark": ["A", "B"]}
+C_DEFAULTS = "C-defaults"
+STANDARD = [*WORKS, C_DEFAULTS]
 SMALL_CHAIN = ["--bundles", "1", "--mean-rows", "1000"]
 SUBMIT_SHARE = 0.1
 BUNDLES, MEAN_ROWS = 200, 190_000
 SET_WORKS = decoder_sets.works()
-WORK_HELP = f"""what to time: {", ".join(WORKS)} or small; or SET, SET/FORM, SET/FORM/DECODER or
+WORK_HELP = f"""what to time: {", ".join(STANDARD)} or small; or SET, SET/FORM, SET/FORM/DECODER or
 SET/FORM/each, with a set of {", ".join(decoder_sets.SETS)} and a form of {", ".join(mainnet.FORMS)}"""
 
 Check = Callable[[list[Job], Path, bool], int]
@@ -48,7 +51,7 @@ def arguments() -> argparse.Namespace:
         description=__doc__,
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
-    add, works = parser.add_argument, [*WORKS, "small"]
+    add, works = parser.add_argument, [*STANDARD, "small"]
     add(
         "--work",
         nargs="+",
@@ -111,6 +114,13 @@ class Chain:
         command += self.options if exact else [*self.options, "--allow-rounding"]
         counts = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
         return sum(int(line.split()[1]) for line in counts.splitlines())
+
+
+def with_defaults(job: Job, folder: Path) -> Job:
+    """The same Python function, but called for each block and never split."""
+    file = folder / job.file.name
+    file.write_text(re.sub(r"(?m)^(BATCH_ROWS|STATEFUL) = .*\n", "", job.file.read_text()))
+    return Job(file)
 
 
 def staggered(nodes: cluster.Cluster) -> Run:
@@ -207,7 +217,9 @@ class Bench:
         with self.source(chain.generate(), self.args.peers, polars_jobs.rows) as started:
             for work in works:
                 peers = {name: run for name, run in started.items() if work in PEERS[name]}
-                self.time(work, WORKS[work], self.engines(peers, baseline=work != "C"), chain.check)
+                jobs = [with_defaults(C, chain.folder)] if work == C_DEFAULTS else WORKS[work]
+                engines = self.engines(peers, baseline=not jobs[0].is_python)
+                self.time(work, jobs, engines, chain.check)
 
     def decoder_sets(self, works: list[decoder_sets.Work]) -> None:
         bundles, rows = (
@@ -232,7 +244,7 @@ class Bench:
 def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> report.Results:
     cores = cluster.set_aside(args.cores)
     scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.scratch)))
-    python = ["--python", sys.executable] if "C" in args.work else []
+    python = ["--python", sys.executable] if {"C", C_DEFAULTS} & set(args.work) else []
     binary, options = args.binary.resolve(), args.up + python + distant.options(args.store)
     up = cluster.running(binary, scratch / "cluster", cores, options)
     bench = Bench(args, scratch, cores, {OURS: stack.enter_context(up)})
@@ -242,7 +254,7 @@ def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> report.Res
         old, folder = args.baseline.resolve(), scratch / "baseline"
         up = distant.baseline(old, binary, args.store, folder, cores, args.up)
         bench.clusters["baseline"] = stack.enter_context(up)
-    if standard := [work for work in args.work if work in WORKS]:
+    if standard := [work for work in args.work if work in STANDARD]:
         bench.standard(standard)
     if works := [work for name in args.work for work in SET_WORKS.get(name, [])]:
         bench.decoder_sets(list(dict.fromkeys(works)))
