@@ -3,6 +3,115 @@
 These stood in the manual, and describe the commits that they name. The data path, the store client, the
 scheduler's tail and takeover have changed since most were taken. `docs/performance.md` has the commands that take them again.
 
+## Release 0.2.0
+
+On 8 cores, on seeds that nothing was tuned on. **Most of the goals are missed**, and on decoders that
+nobody tuned on, rebundle is about level with Polars.
+
+| Work | Against | Times as fast | Range of the pairs | By CPU time | Goal |
+|---|---|---|---|---|---|
+| The dozen | Polars | 3.38 | 3.24 to 3.47 | 3.44 | 6: **missed** |
+| Realistic twelve, cryo's files | Polars | 2.25 | 1.97 to 2.40 | 2.30 | 4: **missed** |
+| Realistic twelve, hex | Polars | 2.46 | 2.16 to 2.51 | 2.49 | 3: **missed** |
+| Held-out twelve, cryo's files | Polars | 1.01 | 0.95 to 1.01 | 1.08 | 4: **missed** |
+| Held-out twelve, hex | Polars | 1.14 | 1.02 to 1.14 | 1.18 | 3: **missed** |
+| A | Polars | 2.25 | 1.95 to 3.13 | 1.62 | 2: met, but not in the worst pair |
+| B | Polars | 1.67 | 1.49 to 1.67 | 1.26 | 1.5: met, but not in the worst pair |
+| C | Polars | 1.14 | 0.90 to 1.32 | 0.81 | 1.1: met, but not in the worst pair |
+| The dozen | 0.1.0 | 1.47 | 1.35 to 1.55 | 1.45 | 2.5: **missed** |
+| Realistic twelve, cryo's files | 0.1.0 | 1.60 | 1.40 to 1.82 | 1.50 | |
+| Realistic twelve, hex | 0.1.0 | 1.53 | 1.34 to 1.72 | 1.56 | |
+| Held-out twelve, cryo's files | 0.1.0 | **0.87** | 0.83 to 1.04 | 0.84 | |
+| Held-out twelve, hex | 0.1.0 | 1.04 | 0.86 to 1.09 | 1.01 | |
+| A | 0.1.0 | 1.16 | 1.03 to 1.23 | 1.15 | |
+| B | 0.1.0 | **0.98** | 0.90 to 1.09 | 0.95 | |
+
+A, B and C meet their goals only by the clock. In those runs the Polars pool kept about five of its
+eight cores busy, and by CPU time all three would miss. The output is at most 4% larger than Polars'.
+
+| Work | Result | Goal |
+|---|---|---|
+| [Each realistic decoder alone](#each-realistic-decoder-alone) | 0.40 to 1.54 times as fast as Polars | 1.5: **missed** by eleven of the twelve |
+| The dozen, 100 ms from its store | 1.79 times its time on a near store | 1.3 at most: **missed** |
+| [Digests](#reruns-in-020), when every bundle changes | 1.5% more CPU time | 5% at most: met, but not in the worst pair |
+
+### Every run of 0.2.0
+
+```sh
+bench/run --seed 7201 --bundles 120 --work dozen --baseline PATH_TO_0.1.0
+bench/run --seed 7202 --bundles 48 --work holdout/lz4 holdout/hex --baseline PATH_TO_0.1.0
+bench/run --seed 7203 --bundles 48 --work realistic/lz4 realistic/hex --baseline PATH_TO_0.1.0
+bench/run --seed 7204 --bundles 120 --work A B C --baseline PATH_TO_0.1.0
+bench/run --seed 7205 --bundles 24 --mean-rows 1900000 --hot-share 0 --work dozen --peers --store near   # then 100ms
+```
+
+Release builds (Rust 1.95) of f8bdc94 and 0.1.0, on fewer bundles than the default. The machine was
+virtual, with 32 AMD EPYC (family 25) cores and Linux 6.18. It ran nothing else, but its host had other
+tenants. The two stores of the last command did not take turns, and its untimed exports ran in parallel.
+
+| Work | Engine | Wall s | Median | CPU s | Output MB | Read MB |
+|---|---|---|---|---|---|---|
+| The dozen | rebundle | 4.73, 4.52, 4.54 | 4.54 | 34.9 | 4,369 | 3,539 |
+| | `polars` | 15.34, 15.05, 15.76 | 15.34 | 120.1 | 4,346 | |
+| | 0.1.0 | 6.37, 7.00, 6.70 | 6.70 | 50.7 | 4,399 | 4,046 |
+| `holdout/lz4` | rebundle | 4.01, 4.18, 3.84 | 4.01 | 28.5 | 452 | 2,119 |
+| | `polars` | 4.05, 4.17, 3.64 | 4.05 | 30.9 | 451 | |
+| | 0.1.0 | 4.17, 3.48, 3.49 | 3.49 | 23.9 | 450 | 3,540 |
+| `holdout/hex` | rebundle | 6.51, 6.82, 8.30 | 6.82 | 51.0 | 468 | 4,210 |
+| | `polars` | 7.32, 7.77, 8.50 | 7.77 | 60.1 | 456 | |
+| | 0.1.0 | 6.91, 7.41, 7.10 | 7.10 | 51.6 | 464 | 5,998 |
+| `realistic/lz4` | rebundle | 2.46, 2.61, 2.98 | 2.61 | 18.7 | 731 | 1,723 |
+| | `polars` | 5.41, 6.27, 5.87 | 5.87 | 43.1 | 737 | |
+| | 0.1.0 | 3.48, 4.74, 4.18 | 4.18 | 28.1 | 730 | 2,402 |
+| `realistic/hex` | rebundle | 4.29, 3.63, 3.76 | 3.76 | 27.7 | 732 | 3,337 |
+| | `polars` | 9.26, 9.10, 9.29 | 9.26 | 69.0 | 735 | |
+| | 0.1.0 | 5.75, 6.23, 5.42 | 5.75 | 43.1 | 731 | 3,138 |
+| A | rebundle | 1.59, 1.70, 1.59 | 1.59 | 11.3 | 929 | 2,355 |
+| | `polars` | 3.58, 3.31, 4.98 | 3.58 | 18.3 | 926 | |
+| | 0.1.0 | 1.85, 1.75, 1.96 | 1.85 | 13.0 | 938 | 2,266 |
+| B | rebundle | 1.11, 1.14, 1.06 | 1.11 | 7.8 | 263 | 2,339 |
+| | `polars` | 1.86, 1.90, 1.58 | 1.86 | 9.8 | 254 | |
+| | 0.1.0 | 1.21, 1.02, 1.09 | 1.09 | 7.4 | 256 | 2,278 |
+| C | rebundle | 4.73, 4.81, 5.43 | 4.81 | 35.8 | 931 | 2,489 |
+| | `polars` | 6.23, 5.48, 4.90 | 5.48 | 29.1 | 925 | |
+| The dozen, on bundles of 100 MB | rebundle, `near` | 6.02, 6.44, 6.52 | 6.44 | 45.5 | 5,502 | 5,048 |
+| | rebundle, `100ms` | 11.54, 13.25, 11.02 | 11.54 | 51.9 | 5,501 | 6,212 |
+
+A timing of A and B with `--store 30ms` was cut short after the warm-up of A, which took 4.85 s.
+`spark`, `polars-fused` and the small bundle have only [older figures](#against-polars-and-spark).
+There, much of the dozen's lead came of shared scans, which `REBUNDLE_SCHEDULER__SHARE_SCANS=false` turns off.
+
+### Each realistic decoder alone
+
+```sh
+bench/run --seed 7106 --bundles 24 --work realistic/lz4/each
+```
+
+Medians of three runs of a slightly earlier build, db1f8b8. Ours are only 0.23 to 0.56 s, so a run's
+fixed cost weighs on them.
+
+| Decoder | Times as fast as Polars | Decoder | Times as fast as Polars |
+|---|---|---|---|
+| `token_transfers` | 1.54 | `bridge_messages` | 0.82 |
+| `router_approvals` | 1.12 | `batch_transfers` | 0.81 |
+| `dex_trades` | 1.08 | `pool_reserves` | 0.75 |
+| `stablecoin_flows` | 1.01 | `seaport_payments` | 0.74 |
+| `v3_swaps` | 0.98 | `nft_transfers` | 0.72 |
+| `weth_flows` | 0.93 | `ens_registrations` | 0.40 |
+
+### Reruns in 0.2.0
+
+Functions with a bug fill the dozen's tables, and the fix is timed. These are of
+`bench/run rerun --comparing off learn --changed 100 --store-total 0 --seed 7206 --bundles 40 --hot-share 0`, on the build and machine of [the runs above](#every-run-of-020):
+
+| `scheduler.comparing` | Wall s | CPU s | Median CPU s | Read MB | Written MB |
+|---|---|---|---|---|---|
+| `off` | 2.59, 2.53, 2.39 | 8.80, 8.76, 8.97 | 8.80 | 697 | 914 |
+| `learn` | 1.63, 1.97, 1.96 | 8.57, 8.93, 9.63 | 8.93 | 843 | 915 |
+
+These short runs do not keep the cores busy, so CPU time is the measure. Its pairs range from 3% less
+to 7% more.
+
 ## Against Polars and Spark
 
 These are of 0.1.0 or just before, and `baseline` is 4c9dbe8, the first commit at which a run worked
