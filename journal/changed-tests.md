@@ -142,3 +142,6 @@ These were read, and not run, by the same reviewer.
 | Copies of requests without a key | Two of the five are expected failures again | The resume, the close and the drop have no test without a key |
 | The writer's store | It reads zeros where it discarded a part | Yes. The writer now reads each part back, and a lost one has its own test |
 | Two refusals of signatures | Their hints are longer | Yes |
+
+`a_worker_tells_restarted_nodes_that_the_store_has_gone_back` failed once nodes kept notes: if those had caught up, they told of the loss before
+the worker could, and asked for `accept_older_state`. The nodes now restart without their notes, and the halt must name another node as its witness.

@@ -104,9 +104,13 @@ fn a_store_that_goes_back_in_time_stops_the_nodes_that_are_running() {
 fn a_worker_tells_restarted_nodes_that_the_store_has_gone_back() {
     let cluster = restored_from_a_backup();
     NODES[..2].iter().for_each(|name| cluster.node(name).kill());
-    NODES[..2].iter().for_each(|name| cluster.node(name).start());
+    // As on new machines. Their notes would tell them too, if those had caught up.
+    for node in NODES[..2].iter().map(|name| cluster.node(name)) {
+        std::fs::remove_dir_all(node.config.with_added_extension("notes")).unwrap();
+        node.start();
+    }
     cluster.node("store").start();
-    cluster.node("scheduler-1").halts_saying("the store has gone back in time");
+    cluster.node("scheduler-1").halts_saying("the store has gone back in time: another node saw");
 
     // The operator accepts the loss, as the message says to.
     NODES.iter().for_each(|name| cluster.node(name).kill());
