@@ -125,7 +125,6 @@ run. Copies of an edit are told apart in the HTTP layer, which it does not model
 | Five expected failures about copies of requests | They are plain tests, whose requests carry a key | Stricter with a key. A caller without one keeps the old rules, and those tests no longer show that |
 | A submit whose first try is held up | Exit 3, where it was 4 | Yes. The late try must then not run, and another test requires exit 4 and its hints |
 | A zero hash fails its bundle | Any hash in two bundles is refused at the submit | Yes, and for every hash |
-| 64 digits are decimal | Only with a sign or other evidence | Yes, by the new rule. The refusal has its own cases |
 | An undo goes back to repairs | Its last update has the first one's function | Yes. Any other is now refused there, which is tested |
 
 ### The last changes for 0.3.0

@@ -251,17 +251,15 @@ fn decimal_number<'a>(text: &'a str, column: &dyn Array) -> Result<&'a str> {
     Ok(text)
 }
 
-/// Fails on 64 decimal digits, which may be a word of bare hex, unless their neighbours show a
-/// column of decimal numbers: some have another length, and none is such a word.
+/// Fails where a word of bare hex stands beside one that would be read as a decimal number. That no
+/// decimal number stands there shows nothing, since a batch may be a single row.
 fn check_one_base(texts: &StringViewArray) -> Result<()> {
-    let all = || texts.iter().flatten().map(str::trim).filter(|it| !it.is_empty());
     let is_word = |text: &&str| text.len() == 2 * WORD && is_hex(text);
-    let Some(unclear) = all().filter(is_word).find(|it| hex_number(it).is_none()) else {
-        return Ok(());
-    };
-    let has_hex = all().filter(is_word).any(|it| hex_number(it).is_some());
-    let has_decimal = all().any(|it| !is_word(&it) && hex_number(it).is_none());
-    if has_hex || !has_decimal { two_bases(unclear) } else { Ok(()) }
+    let words = || texts.iter().flatten().map(str::trim).filter(is_word);
+    match words().find(|it| hex_number(it).is_none()) {
+        Some(text) if words().any(|it| hex_number(it).is_some()) => two_bases(text),
+        _ => Ok(()),
+    }
 }
 
 fn two_bases<T>(text: &str) -> Result<T> {

@@ -12,7 +12,6 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use crate::integer::type_name;
 use crate::planner::word_cast;
 use crate::refusal;
-use crate::types::WORD;
 
 const MAX_DECIMAL_DIGITS: usize = 76;
 
@@ -99,9 +98,6 @@ pub fn keep_wide_numbers(expr: &mut Expr) -> ControlFlow<()> {
         if is_narrow || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
             continue;
         }
-        // Without a sign, these might be a word of bare hex.
-        let number =
-            if number.len() == 2 * WORD && sign.is_empty() { format!("+{digits}") } else { number };
         let exact = match digits.len() {
             len @ ..=MAX_DECIMAL_DIGITS => format!("CAST('{number}' AS DECIMAL({len}, 0))"),
             _ => format!("to_{}('{number}')", type_name(!sign.is_empty())),
