@@ -27,7 +27,7 @@ The refusal names the hash and both bundles. The earlier rule that failed any bu
 | Keep an index of hashes with each table | Saves reading the columns, but not the merge. It needs a new kind of stored file, for imports and every commit |
 | **Check all hashes at submit** | Chosen |
 
-**Not checked:** A join that turns one table's hashes into base64 to meet another's text. The first pass takes them for different.
+A key that is written as neither bytes nor hex [skips the first pass](respelt-hash-in-two-bundles.md).
 
 **Test:** `a_hash_that_would_tie_rows_of_two_bundles_is_refused`, and `repeats_are_found_across_scratch_files`.
 

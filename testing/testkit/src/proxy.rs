@@ -70,6 +70,7 @@ struct Link {
     /// Held while a piece of an upload takes its time.
     line: Mutex<()>,
     occasions: AtomicU64,
+    gets: AtomicU64,
     spoiled: AtomicU64,
     answered_too_late: AtomicU64,
     half_kept: parking_lot::Mutex<Vec<String>>,
@@ -86,6 +87,7 @@ impl Proxy {
             condition,
             line: Mutex::default(),
             occasions: 0.into(),
+            gets: 0.into(),
             spoiled: 0.into(),
             answered_too_late: 0.into(),
             half_kept: Vec::new().into(),
@@ -120,6 +122,11 @@ impl Proxy {
         self.set(Condition::Healthy);
         self.link.occasions.store(0, Relaxed);
         self.set(condition);
+    }
+
+    /// How many GETs it was sent.
+    pub fn gets(&self) -> u64 {
+        self.link.gets.load(Relaxed)
     }
 
     /// How many requests were refused, stranded, stalled or damaged, or had their reply lost or changed.
@@ -212,6 +219,7 @@ impl Connection<'_> {
                     self.link.spoiled.fetch_add(1, Relaxed);
                 }
             }
+            self.link.gets.fetch_add(request.starts_with(b"GET ").into(), Relaxed);
             let is_put = request.starts_with(b"PUT ");
             match self.link.now() {
                 _ if length == 0 => return server.shutdown().await,

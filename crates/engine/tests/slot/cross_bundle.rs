@@ -1,9 +1,12 @@
 //! A function whose rows would depend on where bundles end is refused, unless that is meant.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray};
+use rebundle_model::Problem;
 use rebundle_model::worker_link::Ending;
+use rebundle_testkit::Condition;
 
 use crate::data::{Shape, logs};
 use crate::harness::{Table, World};
@@ -232,4 +235,93 @@ fn a_list_of_hashes_is_refused_only_if_some_bundle_gives_it_a_null() {
     let mut rows = world.rows(&slot.attempt(&run, run.all()).results);
     rows.sort();
     assert_eq!(rows, ["1000|true", "1001|false"]);
+}
+
+#[test]
+fn a_hash_in_two_bundles_is_found_in_any_spelling() {
+    let world = World::new();
+    let mut slot = world.slot();
+    slot.per_bundle = false;
+    let txs = hashed(&world, "txs", &[(1999, Some(0))], false);
+    let (postgres, base64) = (format!("\\x{:064}", 0), format!("{:A<43}=", ""));
+    for (text, fees, on) in [
+        (&postgres, "fees", "f.tx_hash = '\\x' || encode(t.tx_hash, 'hex')"),
+        (&base64, "fees", "decode(f.tx_hash, 'base64') = t.tx_hash"),
+        (&base64, "(SELECT decode(tx_hash, 'base64') AS h FROM fees)", "f.h = t.tx_hash"),
+    ] {
+        let sql = format!("SELECT t.block_number FROM txs t JOIN {fees} f ON {on}");
+        let [near, far] = [1000, 2000].map(|block| {
+            let blocks: ArrayRef = Arc::new(Int64Array::from(vec![block, 5000]));
+            let hashes: ArrayRef = Arc::new(StringArray::from(vec![Some(text.as_str()), None]));
+            let rows = RecordBatch::try_from_iter([("block_number", blocks), ("tx_hash", hashes)]);
+            world.table("fees", &[rows.unwrap()], 500)
+        });
+        let problem = slot.check(&sql, &[&txs, &far], None, 0).err().expect(&sql);
+        assert!(problem.message.contains("1000:2000 and in 2000:3000"), "{sql}: {problem:?}");
+        let run = slot.submit(&sql, &[&txs, &near]);
+        assert_eq!(world.rows(&slot.complete(&run, run.all()).results), ["1999"], "{sql}");
+    }
+}
+
+#[test]
+fn a_file_of_many_bundles_is_not_read_again_for_each() {
+    let world = World::new();
+    let rows: Vec<_> = (1..=2000).rev().map(|bundle| (bundle * 1000, Some(0))).collect();
+    let txs = hashed(&world, "txs", &rows, false);
+    let (access, link) = world.access_over(Condition::Healthy);
+    let mut slot = world.slot_with(access, 512 << 20, Duration::from_secs(3600));
+    slot.per_bundle = false;
+    let grouped = |kept| {
+        format!("SELECT min(block_number) AS block_number FROM txs WHERE {kept} GROUP BY tx_hash")
+    };
+    slot.submit(&grouped(format!("tx_hash <> 0x{:064}", 0)), &[&txs]);
+    let list = "SELECT tx_hash FROM txs WHERE block_number = 1";
+    slot.submit(&format!("SELECT block_number FROM txs WHERE tx_hash NOT IN ({list})"), &[&txs]);
+    let problem = slot.check(&grouped("block_number > 1998000".into()), &[&txs], None, 0);
+    let message = problem.err().unwrap().message;
+    assert!(message.contains("blocks 1999000:2000000 and in 2000000:2001000"), "{message}");
+    assert!((1..500).contains(&link.gets()), "{} reads", link.gets());
+}
+
+/// Each leaves out the zero hash, but its keys cannot be computed at the submit. With the cause,
+/// and with the block column as a key or not.
+fn uncomputable(with_block: bool) -> [(Result<(), Problem>, &'static str); 3] {
+    let world = World::new();
+    let mut slot = world.slot();
+    slot.per_bundle = false;
+    let rows = [(1000, Some(1)), (1001, Some(0)), (2000, Some(0)), (2001, Some(2))];
+    let txs = hashed(&world, "txs", &rows, false);
+    let kept = format!("SELECT * FROM txs WHERE tx_hash <> 0x{:064}", 0);
+    let keys = if with_block { "tx_hash, block_number" } else { "tx_hash" };
+    let grouped = |also| {
+        format!("SELECT min(block_number) AS block_number FROM ({kept} AND {also}) GROUP BY {keys}")
+    };
+    let recursion = format!(
+        "WITH RECURSIVE r AS (SELECT *, 0 AS n FROM ({kept}) UNION ALL SELECT r.block_number, \
+         r.tx_hash, n + 1 FROM r JOIN ({kept}) t USING ({keys}) WHERE n < 1) SELECT * FROM r"
+    );
+    [
+        (recursion, "a recursion"),
+        (grouped("random() < 2"), "`random()`"),
+        (grouped("10 / (2001 - block_number) < 5"), "blocks 2000:3000 fail"),
+    ]
+    .map(|(sql, cause)| (slot.check(&sql, &[&txs], None, 0).map(drop), cause))
+}
+
+#[test]
+fn keys_that_cannot_be_computed_are_refused_with_the_cause_and_a_way_on() {
+    for (verdict, cause) in uncomputable(false) {
+        let problem = verdict.expect_err(cause);
+        assert!(problem.message.contains(cause), "{problem:?}");
+        assert!(problem.hint.unwrap().starts_with("add the block column to the keys; "));
+    }
+    uncomputable(true).into_iter().for_each(|(verdict, cause)| verdict.expect(cause));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_hash_that_is_left_out_refuses_keys_that_cannot_be_computed() {
+    for (verdict, cause) in uncomputable(false) {
+        assert!(verdict.is_ok(), "known issue: refused for {cause}");
+    }
 }

@@ -1,6 +1,7 @@
 //! Bundle keys: values that the rows of only one bundle can have.
 
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, JoinType};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
 use rebundle_abi::{CANONICAL_HEX, ORDER_GUARD};
@@ -78,6 +79,24 @@ impl Keys {
     /// The kind of `expr`, if it is a key that no outer join has made null.
     pub fn present(&self, expr: &Expr, schema: &DFSchema) -> Option<Kind> {
         self.of(expr, schema).filter(|key| key.present == self.origins).map(|key| key.kind)
+    }
+
+    /// Whether some part of `expr` turns a hash into, or out of, anything but bytes and hex.
+    pub fn respells(&self, expr: &Expr, schema: &DFSchema) -> bool {
+        let is = |it: &Expr, text| it.as_literal().and_then(|it| it.try_as_str()?) == Some(text);
+        let respells = |part: &Expr| {
+            let is_other = match part {
+                Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, .. }) => {
+                    !is(left, "0x")
+                }
+                Expr::ScalarFunction(call) if matches!(call.name(), "decode" | "encode") => {
+                    !call.args.get(1).is_some_and(|format| is(format, "hex"))
+                }
+                _ => false,
+            };
+            Ok(is_other && self.of(part, schema).is_some())
+        };
+        expr.exists(respells).expect("the visit cannot fail")
     }
 
     pub fn of(&self, expr: &Expr, schema: &DFSchema) -> Option<Key> {

@@ -9,6 +9,7 @@ mod keys;
 mod null_hashes;
 mod repeats;
 mod sightings;
+mod walk;
 mod words;
 
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -31,7 +32,8 @@ const PICKING: [&str; 5] = ["any_value", "first_value", "last_value", "max", "mi
 
 /// Takes an optimised plan. Gives the places where the proof holds only for hashes that lie in one bundle.
 pub fn prove(plan: &LogicalPlan) -> Result<Vec<NeedsHash>, Problem> {
-    let mut proof = Proof { whole: plan, needs: Vec::new(), work_tables: Vec::new() };
+    let mut proof =
+        Proof { whole: plan, needs: Vec::new(), work_tables: Vec::new(), is_respelt: false };
     proof.rows(plan)?;
     Ok(proof.needs)
 }
@@ -43,6 +45,8 @@ struct Proof<'a> {
     whole: &'a LogicalPlan,
     needs: Vec<NeedsHash>,
     work_tables: Vec<(String, Rows)>,
+    /// Whether a node so far [respells](Keys::respells) a hash.
+    is_respelt: bool,
 }
 
 impl Proof<'_> {
@@ -100,6 +104,9 @@ impl Proof<'_> {
 
     fn over_one_input(&mut self, plan: &LogicalPlan, input: Keys) -> Result<Keys, Problem> {
         let schema = plan.inputs()[0].schema();
+        if !matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Sort(_)) {
+            self.is_respelt |= plan.expressions().iter().any(|it| input.respells(it, schema));
+        }
         let mut columns = match plan {
             LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => {
                 return Ok(input);
@@ -206,6 +213,7 @@ impl Proof<'_> {
             nulls_count,
             list_may_have_null,
             is_in_recursion: !self.work_tables.is_empty(),
+            is_respelt: self.is_respelt,
         });
     }
 
@@ -248,6 +256,9 @@ impl Proof<'_> {
                     ));
                 }
                 if ties.iter().all(|pair| tie(pair) == Some(Kind::Hash)) {
+                    self.is_respelt |= ties.iter().any(|(l, r)| {
+                        left.respells(l, left_schema) || right.respells(r, right_schema)
+                    });
                     let is_doubted = nulls_count
                         && matches!(plan, LogicalPlan::Join(join) if list_may_have_null(join, &ties));
                     let (ours, theirs) = ties.iter().map(|(l, r)| (l, r)).unzip();

@@ -31,6 +31,8 @@ pub struct NeedsHash {
     pub nulls_count: bool,
     pub list_may_have_null: bool,
     pub is_in_recursion: bool,
+    /// Hashes that differ in their tables may be equal here.
+    pub is_respelt: bool,
 }
 
 /// One null in the list of a `NOT IN` changes the answer in every bundle, so no bundle can check that

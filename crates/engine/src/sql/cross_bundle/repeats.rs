@@ -3,7 +3,8 @@
 //!
 //! The first pass reads just the hashes, and usually finds none in two bundles. Where it does, a
 //! filter may yet leave those rows out. So the second computes the keys that really reach each join,
-//! group and window, in just those bundles.
+//! group and window, in just those bundles. The first knows only bytes and hex, so a key that is
+//! written in another way is computed in all.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -15,7 +16,6 @@ use arrow::datatypes::{DataType, FieldRef, Fields, Schema, SchemaRef, UInt64Type
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
-use itertools::Itertools;
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::Hashes;
 use rebundle_model::table::{SourceFile, TablePin};
@@ -25,7 +25,8 @@ use rebundle_sql::any_node;
 use super::keys::Kind;
 use super::null_hashes::NeedsHash;
 use super::sightings::{BOTH_SIDES, Sightings, fingerprints};
-use super::words::{null_in_list, repeated};
+use super::walk::{Step, Walk, block_first};
+use super::words::{null_in_list, repeated, unchecked_keys, unchecked_list};
 use crate::check::cells;
 use crate::sample::Sample;
 use crate::sql::operators::Operators;
@@ -46,7 +47,8 @@ pub struct Repeats<'a> {
 enum Unknown {
     /// The store or the disk failed, or a file is damaged.
     Unread(Problem),
-    Function,
+    /// Says what in the function is the cause.
+    Function(String),
 }
 
 impl Repeats<'_> {
@@ -54,20 +56,38 @@ impl Repeats<'_> {
         for need in needs.iter().filter(|need| need.list_may_have_null) {
             match self.list_has_null(need).await {
                 Ok(false) => {}
-                Ok(true) | Err(Unknown::Function) => return Err(null_in_list()),
+                Ok(true) => return Err(null_in_list()),
+                Err(Unknown::Function(cause)) => return Err(unchecked_list(&cause)),
                 Err(Unknown::Unread(problem)) => return Err(problem),
             }
         }
-        let (suspects, Some(example)) = self.in_sources().await? else { return Ok(()) };
-        for need in needs {
-            match self.in_keys(need, &suspects).await {
+        let (suspects, example) = match needs.iter().all(|need| need.is_respelt) {
+            true => Default::default(),
+            false => self.in_sources().await?,
+        };
+        for need in needs.iter().filter(|need| need.is_respelt || example.is_some()) {
+            let (bundles, example) = match need.is_respelt {
+                true => (self.bundles().iter().collect(), None),
+                false => (suspects.clone(), example),
+            };
+            match self.in_keys(need, &bundles).await {
                 Ok(None) => {}
                 Ok(Some(refusal)) => return Err(refusal),
-                Err(Unknown::Function) => return Err(repeated(None, example)),
+                Err(Unknown::Function(cause)) => return Err(unchecked_keys(example, &cause)),
                 Err(Unknown::Unread(problem)) => return Err(problem),
             }
         }
         Ok(())
+    }
+
+    /// Those that may have rows.
+    fn bundles(&self) -> BundleSet {
+        let files = self.question.files.iter().flatten().filter(|file| file.rows > 0);
+        BundleSet::covering(files.map(|file| file.blocks))
+    }
+
+    fn walk(&self) -> Walk<'_> {
+        Walk::new(self.question, self.reads, self.stores)
     }
 
     /// The bundles that share a hash with another, and two that do so with each other.
@@ -108,7 +128,11 @@ impl Repeats<'_> {
         need: &NeedsHash,
         bundles: &BTreeSet<BundleId>,
     ) -> Result<Option<Problem>, Unknown> {
+        if bundles.len() < 2 {
+            return Ok(None);
+        }
         let mut seen = Sightings::new(self.scratch, self.memory / 2);
+        let mut walk = self.walk();
         let mut inputs = Vec::new();
         for input in 0..need.hashes.len() {
             let keys = self.keys(need, input).await?;
@@ -118,7 +142,7 @@ impl Repeats<'_> {
                     let mut keys = of_rows(batch, need.nulls_count)?.into_iter().flatten();
                     keys.try_for_each(|key| seen.add(key, bundle, sides)).map_err(Fault::scratch)
                 };
-                self.scan(&keys, bundle, add).await?;
+                scan(&mut walk, &keys, bundle, add).await?;
             }
             inputs.push(keys);
         }
@@ -136,21 +160,20 @@ impl Repeats<'_> {
                 }
                 Ok(())
             };
-            self.scan(keys, bundles[0], find).await?;
+            scan(&mut walk, keys, bundles[0], find).await?;
         }
         Ok(Some(repeated(shown, bundles)))
     }
 
     async fn list_has_null(&self, need: &NeedsHash) -> Result<bool, Unknown> {
         let list = self.keys(need, 1).await?;
-        let files = self.question.files.iter().flatten().filter(|file| file.rows > 0);
-        let mut has_null = false;
-        for bundle in BundleSet::covering(files.map(|file| file.blocks)).iter() {
+        let (mut walk, mut has_null) = (self.walk(), false);
+        for bundle in self.bundles().iter() {
             let look = |batch: &RecordBatch| {
                 has_null |= batch.columns().iter().any(|it| it.logical_null_count() > 0);
                 Ok(())
             };
-            self.scan(&list, bundle, look).await?;
+            scan(&mut walk, &list, bundle, look).await?;
             if has_null {
                 break;
             }
@@ -163,49 +186,47 @@ impl Repeats<'_> {
         let rows = need.node.inputs()[input];
         // The run would draw other rows, and a recursion's are known only inside it.
         let varies = |node: &LogicalPlan| node.expressions().iter().any(Expr::is_volatile);
-        if need.is_in_recursion || any_node(rows, varies) {
-            return Err(Unknown::Function);
+        if need.is_in_recursion {
+            return Err(Unknown::Function("they are inside a recursion".into()));
+        }
+        if any_node(rows, varies) {
+            return Err(Unknown::Function("they depend on `random()` or the like".into()));
         }
         let named = need.hashes[input].iter().zip(1..);
         let named = named.map(|(hash, at)| hash.clone().alias(format!("key {at}")));
         let plan = LogicalPlanBuilder::from(rows.clone()).project(named).and_then(|it| it.build());
         let keys = async { Operators::compile(plan?, self.session, Splitting::Never).await };
-        keys.await.map_err(|_| Unknown::Function)
+        keys.await.map_err(|error| Unknown::Function(format!("they cannot be planned: {error}")))
     }
+}
 
-    /// Shows `visit` each batch of one bundle's keys, some perhaps twice.
-    async fn scan(
-        &self,
-        keys: &Operators,
-        bundle: BundleId,
-        mut visit: impl FnMut(&RecordBatch) -> Result<(), Fault>,
-    ) -> Result<(), Unknown> {
-        let inside = |files: &Vec<SourceFile>| {
-            files.iter().filter(|file| file.blocks.overlaps(bundle.blocks())).cloned().collect_vec()
-        };
-        let files = self.question.files.iter().map(inside).collect_vec();
-        let rows = files.iter().map(|files| files.iter().map(|it| it.rows).sum()).collect_vec();
-        let tables = Sample::new(&self.question.sources, self.reads, &(bundle, files), self.stores);
-        let tables = tables.map_err(Unknown::Unread)?;
-        let mut attempt = async |frugal| {
-            let inputs = tables.inputs(bundle.blocks());
-            let call = Call { inputs, rows: rows.clone(), frugal, print: Arc::new(drop) };
-            let mut batches = keys.execute(call).await?;
-            while let Some(batch) = batches.try_next().await? {
-                visit(&batch)?;
-            }
-            Ok(())
-        };
-        let outcome = match attempt(false).await {
-            Err(Fault::Memory(_)) => attempt(true).await,
-            outcome => outcome,
-        };
-        outcome.map_err(|fault| match (tables.unread(), &fault) {
-            (Some(problem), _) => Unknown::Unread(problem),
-            (None, Fault::Node(_)) => Unknown::Unread(disk(fault)),
-            (None, _) => Unknown::Function,
-        })
-    }
+/// Shows `visit` each batch of one bundle's keys, some perhaps twice.
+async fn scan(
+    walk: &mut Walk<'_>,
+    keys: &Operators,
+    bundle: BundleId,
+    mut visit: impl FnMut(&RecordBatch) -> Result<(), Fault>,
+) -> Result<(), Unknown> {
+    let step = walk.step(bundle).await.map_err(Unknown::Unread)?;
+    let Some(Step { inputs, rows, tables }) = step else { return Ok(()) };
+    let mut attempt = async |frugal| {
+        let call =
+            Call { inputs: inputs.clone(), rows: rows.clone(), frugal, print: Arc::new(drop) };
+        let mut batches = keys.execute(call).await?;
+        while let Some(batch) = batches.try_next().await? {
+            visit(&batch)?;
+        }
+        Ok(())
+    };
+    let outcome = match attempt(false).await {
+        Err(Fault::Memory(_)) => attempt(true).await,
+        outcome => outcome,
+    };
+    outcome.map_err(|fault| match (tables.and_then(|it| it.unread()), &fault) {
+        (Some(problem), _) => Unknown::Unread(problem),
+        (None, Fault::Node(_)) => Unknown::Unread(disk(fault)),
+        (None, _) => Unknown::Function(format!("blocks {} fail: {fault}", bundle.blocks())),
+    })
 }
 
 /// A fingerprint of each row's keys. None for a row that matches no other.
@@ -223,10 +244,9 @@ fn of_rows(keys: &RecordBatch, nulls_count: bool) -> Result<Vec<Option<u64>>, Fa
 /// The block column, and then the hashes among `read`, if there are any.
 fn block_and_hashes(pin: &TablePin, read: &SchemaRef) -> Result<Option<SchemaRef>, Problem> {
     let is_hash = |it: &&FieldRef| Kind::of_hash(&pin.name.to_string(), it.name()).is_some();
-    let all = rebundle_columnar::scan_schema(&pin.columns)?;
-    let block = all.fields().iter().filter(|field| *field.name() == pin.block_column);
-    let fields: Fields = block.chain(read.fields().iter().filter(is_hash)).cloned().collect();
-    Ok((fields.len() > 1).then(|| Arc::new(Schema::new(fields))))
+    let hashes: Fields = read.fields().iter().filter(is_hash).cloned().collect();
+    let all = block_first(pin, &Schema::new(hashes))?;
+    Ok((all.fields().len() > 1).then_some(all))
 }
 
 fn hull(files: &[SourceFile]) -> Option<BlockRange> {
