@@ -14,7 +14,8 @@ use utoipa::ToSchema;
 use crate::history::{Bases, History, overlap};
 use crate::lineage::{self, Input, MarkMap};
 use crate::records::{Table, TableKind};
-use crate::{Records, Result, read};
+use crate::store::Typed;
+use crate::{Records, Result, keys, read};
 
 /// The mark of a bundle that the table lacked.
 const ABSENT: u64 = 0;
@@ -90,6 +91,17 @@ impl Ancestry {
     /// Of a table's present rows.
     pub(crate) fn of(records: &dyn Records, table: &Table) -> Result<Self> {
         Walk::new(records).table(table)
+    }
+
+    /// Of all rows that a target's runs have made.
+    pub(crate) fn of_every_run(records: &dyn Records, table: TableId) -> Result<Self> {
+        let (mut walk, mut draft) = (Walk::new(records), Draft::default());
+        for writer in records.all(keys::writers_after(table, RunSeq(0)))? {
+            for input in lineage::inputs(records, &writer)? {
+                draft.add(&walk.input(&input, &writer.bundles)?, &writer.bundles);
+            }
+        }
+        Ok(draft.finish())
     }
 
     /// Of the rows with these `bases`.

@@ -56,10 +56,21 @@ pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Re
             && input.id != own
             && (stale::is_heir(records, own, input)?
                 || now.as_ref().map_or(Ok(false), has_its_change)?);
+        let has_changed = |read: &Table| {
+            let now = Input { marks: Marks::of(&lineage::marks(records, read)?), ..input.clone() };
+            Result::Ok(now.shared_with(input, &origin.bundles) != origin.bundles)
+        };
         table = match (read, now) {
             (Some(read), _)
                 if needs_original && read.retains(input.version) && has_its_change(&read)? =>
             {
+                Some(Table { version: input.version, ..read })
+            }
+            // A change to a table that was then given up was meant to go.
+            (Some(read), _) if needs_original && read.retired.is_some() && has_changed(&read)? => {
+                if !read.retains(input.version) {
+                    return Err(twice(redo, name));
+                }
                 Some(Table { version: input.version, ..read })
             }
             (Some(read), _) if needs_original => Some(read),

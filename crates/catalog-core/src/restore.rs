@@ -92,8 +92,9 @@ pub(crate) fn last_borne(
     others: &BTreeSet<TableName>,
 ) -> Result<Option<u64>> {
     let present = read::table_with_id(records, table)?.map(|it| it.name);
-    let mut revisions = Vec::new();
-    for logged in others.iter().chain(&present).chain([name]).collect::<BTreeSet<_>>() {
+    let mut names: BTreeSet<_> = others.iter().chain(&present).chain([name]).cloned().collect();
+    let (mut revisions, mut pending) = (Vec::new(), Vec::from_iter(names.clone()));
+    while let Some(ref logged) = pending.pop() {
         let shows_it = |edit: &LoggedEdit| match &edit.kind {
             EditKind::Published { from, .. } if edit.table == table => {
                 from == name || logged == name
@@ -102,6 +103,13 @@ pub(crate) fn last_borne(
             _ => edit.table == table && logged == name,
         };
         let edits = records.all(keys::edits(logged))?;
+        for edit in edits.iter().filter(|it| it.table == table) {
+            if let EditKind::Published { from, .. } = &edit.kind
+                && names.insert(from.clone())
+            {
+                pending.push(from.clone());
+            }
+        }
         revisions.extend(edits.into_iter().filter(shows_it).map(|it| it.revision));
     }
     Ok(revisions.into_iter().max())

@@ -189,7 +189,8 @@ fn made_from_earlier(
     old: &Table,
 ) -> Result<BundleSet> {
     let own_turn = restore::last_borne(records, new.id, &old.name, &BTreeSet::new())?;
-    let (from_old, behind_old) = (ancestry.made_from(old.id), Ancestry::of(records, old)?);
+    let (from_old, behind_old) =
+        (ancestry.made_from(old.id), Ancestry::of_every_run(records, old.id)?);
     let mut found = Vec::new();
     for (id, names, bundles) in ancestry.tables().filter(|it| ![new.id, old.id].contains(&it.0)) {
         let turn = restore::last_borne(records, id, &old.name, names)?;

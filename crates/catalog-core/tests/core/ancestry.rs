@@ -1,6 +1,6 @@
 //! What rows were made from is known, whatever has become of the tables between.
 
-use rebundle_catalog_core::read;
+use rebundle_catalog_core::{Edit, read};
 use rebundle_model::catalog_link::Open;
 
 use crate::harness::{Harness, RETENTION, columns, committed, id};
@@ -247,4 +247,47 @@ fn a_repair_reads_rows_that_were_undone_after_its_run_had_read_them() {
     catalog.roll_back("out");
     catalog.derive("out-again", "prices", "swaps", 0..3);
     catalog.open_redo("mend", repair("back", "back"), ["swaps", "prices"], 0..1).unwrap();
+}
+
+#[test]
+fn an_earlier_table_is_known_however_often_it_was_moved() {
+    let mut catalog = decoded();
+    for [from, to] in [["swaps", "old"], ["old", "older"]] {
+        catalog.publish(from, to).unwrap();
+    }
+    catalog.derive("fix", "logs", "swaps", 0..3);
+    catalog.derive("copy", "older", "next", 0..3);
+    catalog.refuses_to_publish("next", "an earlier `swaps`");
+}
+
+#[test]
+fn a_copy_of_the_present_table_lacks_only_what_that_has_gained() {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.publish("next", "swaps").unwrap();
+    catalog.derive("later", "swaps", "next", 0..3);
+    catalog.derive("rebuild", "logs", "swaps", 0..3);
+    catalog.refuses_to_publish("next", "`swaps` has changed");
+}
+
+#[test]
+fn a_repair_does_not_bring_back_a_change_that_was_dropped() {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.derive("unwanted", "logs", "swaps", 0..3);
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
+    assert_eq!(catalog.read_by("mend"), catalog.read_by("copy"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_redo_does_not_read_the_change_that_its_function_made_in_another_table() {
+    let mut catalog = decoded();
+    catalog.derive("change", "swaps", "stage", 0..3);
+    catalog.join(["elsewhere", "change"], &["swaps"], "next");
+    catalog.publish("next", "swaps").unwrap();
+    let redone = catalog.open_redo("again", of("change"), ["swaps", "stage"], 0..3);
+    assert!(redone.is_err(), "known issue: only the runs of its own table are followed");
 }

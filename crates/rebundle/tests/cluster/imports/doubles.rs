@@ -231,3 +231,21 @@ fn known_issue_a_few_doubled_rows_without_a_key_are_refused() {
     let code = cluster.run("import logs in").code;
     assert_eq!(code, 2, "known issue: the eight rows of two blocks are there twice");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_rows_that_repeat_in_a_block_do_not_hide_an_overlap() {
+    let cluster = Cluster::start("--workers 0");
+    // One export deals the two equal rows of each block to one shard, and the other to both.
+    let columns: [[Column; 1]; 2] = [
+        [("token", |_, index| [0, 1, 0, 2][index as usize])],
+        [("token", |_, index| (index - 1).max(0))],
+    ];
+    for ((day, blocks), columns) in [("a", 0..600), ("b", 500..1000)].into_iter().zip(columns) {
+        for part in 0..2 {
+            let rows = shard(&logs(blocks.clone(), 4), part, 2);
+            write_logs(&cluster, &format!("in/{day}-{part}"), &rows, &columns);
+        }
+    }
+    assert_eq!(cluster.run("import logs in").code, 2, "known issue: 100 blocks are doubled");
+}

@@ -263,3 +263,30 @@ fn raw_logs_that_count_from_one_or_lack_less_than_a_shard_are_whole() {
         cluster.ok(&format!("import {folder} {folder}"));
     }
 }
+
+/// Raw logs in the first `parts` of four shards.
+fn write_raw(cluster: &Cluster, parts: usize, chain: Column, name: impl Fn(usize) -> String) {
+    let columns = [INDEX, ("topic0", N.1), ("data", N.1), chain];
+    for part in 0..parts {
+        write_logs(cluster, &name(part), &shard(&logs(0..1000, 11), part, 4), &columns);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_another_chain_does_not_hide_a_missing_shard() {
+    let cluster = Cluster::start("--workers 0");
+    write_raw(&cluster, 3, ("chain_id", |_, _| 10), |part| format!("in/chain_id=10/part-{part}"));
+    cluster.run("import logs in").exits(2).says("incomplete");
+    write_raw(&cluster, 4, ("chain_id", |_, _| 1), |part| format!("in/chain_id=1/part-{part}"));
+    assert_eq!(cluster.run("import logs in").code, 2, "known issue: its rows fill the holes");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_shards_folder_that_is_left_out_is_not_missing() {
+    let cluster = Cluster::start("--workers 0");
+    write_raw(&cluster, 4, ("chain_id", |_, _| 1), |part| format!("in/shard_{part}/data"));
+    let code = cluster.run("import logs in --only 'shard_[012]/*'").code;
+    assert_eq!(code, 0, "known issue: only folders with an imported file are listed");
+}
