@@ -10,6 +10,6 @@
 clients do not need, such as an old cross-signature. Verify the chain as a client would instead, and give up the role only if
 that fails by a date.
 
-**Test:** None yet.
+**Test:** `known_issue_a_node_whose_intermediate_has_expired_halts`, expected to fail.
 
 **Cost:** None.

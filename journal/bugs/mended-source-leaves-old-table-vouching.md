@@ -10,6 +10,6 @@ upgrade, a run from that stale table erased its target's rows in the hole.
 **Fix:** None yet. Survey each version that a table's runs have read, and take the blocks for unsure where that version's
 files are gone.
 
-**Test:** None yet.
+**Test:** `known_issue_the_version_that_an_earlier_release_made_a_table_from_is_surveyed`, expected to fail.
 
 **Cost:** None.

@@ -10,6 +10,6 @@ revoked analyst was back.
 **Fix:** None yet. Names cannot tell a restore from a trial. Keep one folder for a cluster, and have a trial give its copy a
 new identity. That would also mend [the opposite fault](tried-backup-halts-the-original.md).
 
-**Test:** None yet.
+**Test:** `known_issue_a_restore_into_a_bucket_with_a_new_name_halts_the_node`, expected to fail.
 
 **Cost:** None.

@@ -11,6 +11,6 @@ which hides the `tokens.json` that the old catalog goes on changing.
 **Fix:** None yet. Let only the catalog make the first entry in `tokens/`, and have the scheduler raise the revision after
 that.
 
-**Test:** None yet.
+**Test:** `known_issue_a_scheduler_that_accepts_a_state_leaves_an_older_catalogs_tokens_alone`, expected to fail.
 
 **Cost:** None.

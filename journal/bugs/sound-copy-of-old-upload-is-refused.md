@@ -8,6 +8,6 @@
 
 **Fix:** None yet. Record that the file has no checksums yet, and make them once it matches the digest in its name.
 
-**Test:** None yet.
+**Test:** `known_issue_a_sound_copy_of_an_upload_that_was_damaged_at_the_upgrade_is_taken`, expected to fail.
 
 **Cost:** None.

@@ -10,6 +10,6 @@ analyst for 5 s. The catalog whose notes showed the loss stood by silently, and 
 **Fix:** None yet. Compare the note with a read-only view of the state at the start, and leave a mark that halts the active
 node too. That view must not lag, or a sound standby would halt.
 
-**Test:** None yet.
+**Test:** `known_issue_a_standby_whose_notes_show_a_loss_halts_at_its_start`, expected to fail.
 
 **Cost:** None.

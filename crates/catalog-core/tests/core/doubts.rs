@@ -58,3 +58,17 @@ fn the_tables_that_an_earlier_release_made_from_a_hole_pass_it_on_only_to_their_
     let reason = "the input may lack blocks 1200:1400, which the table has".into();
     assert_eq!(catalog.land("erases", 1), JobAnswer::Recorded(Outcome::Failed { reason }));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_version_that_an_earlier_release_made_a_table_from_is_surveyed() {
+    let mut catalog = Harness::new();
+    catalog.import("logs", &[0, 1]).unwrap();
+    catalog.derive("first", "logs", "staging", 0..2);
+    let read = catalog.table("logs").version;
+    catalog.import("logs", &[0, 1, 2]).unwrap();
+    catalog.forget_doubts();
+    catalog.as_in_format_2();
+    let behind = doubts::behind(&catalog.state, catalog.table("staging").id).unwrap();
+    assert!(behind.iter().any(|it| it.version == read), "known issue: only the latest is surveyed");
+}

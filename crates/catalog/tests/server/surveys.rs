@@ -7,9 +7,12 @@ use object_store::ObjectStoreExt;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::layout::UploadKey;
 use rebundle_model::state::Change;
+use rebundle_model::table::SourceFile;
 use rebundle_model::{BundleId, list_ranges};
 use rebundle_node::Node;
+use rebundle_sources::{checksums, stores};
 use rebundle_testkit::write_parquet;
 
 use crate::cluster::{Cluster, id};
@@ -84,4 +87,25 @@ async fn a_file_that_is_away_at_the_upgrade_vouches_for_nothing() {
     import(&cluster, "away.parquet", 1200..1400).await;
     cluster.bucket.delete(&"away.parquet".into()).await.unwrap();
     assert_eq!(unsure(&mut upgraded(cluster).await).await, "0:3000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_sound_copy_of_an_upload_that_was_damaged_at_the_upgrade_is_taken() {
+    let (access, _running) = crate::stand_in().await;
+    let cluster = Cluster::start(access.clone()).await;
+    let mut file = import(&cluster, "sound.parquet", 0..0).await.listing.files.remove(0);
+    let sound = cluster.bucket.get(&file.key.as_str().into()).await.unwrap().bytes().await.unwrap();
+    let digest = format!("{:032x}", xxhash_rust::xxh3::xxh3_128(&sound)).parse().unwrap();
+    file.key = UploadKey { table: "logs".parse().unwrap(), digest, serial: 0 }.to_string();
+    let stored = async |bytes: Vec<u8>, mut file: SourceFile| {
+        let put = cluster.bucket.put(&file.key.as_str().into(), bytes.into()).await;
+        file.etag = put.unwrap().e_tag.unwrap();
+        stores::inputs(&access, [file]).unwrap().remove(0)
+    };
+    let mut damaged = sound.to_vec();
+    damaged[100] ^= 1;
+    let surveyed = checksums::make_up(&access, stored(damaged, file).await).await.unwrap();
+    let mended = stored(sound.to_vec(), surveyed.unwrap()).await;
+    assert!(checksums::hold(&mended).await.unwrap(), "known issue: it still counts as damaged");
 }

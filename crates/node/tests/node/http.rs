@@ -149,3 +149,29 @@ async fn a_node_whose_certificate_expires_gives_up_its_role_or_its_wait_for_it()
         return assert!(refusal.to_string().ends_with("has expired"), "{refusal}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_node_whose_intermediate_has_expired_halts() {
+    let fixture = Fixture::new().await;
+    let [root_key, middle_key, key] = [(); 3].map(|()| rcgen::KeyPair::generate().unwrap());
+    let [root, mut middle] = ["root", "middle"].map(|name| {
+        let mut authority = rcgen::CertificateParams::default();
+        authority.distinguished_name.push(rcgen::DnType::CommonName, name);
+        authority.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        authority
+    });
+    middle.not_after = rcgen::date_time_ymd(2001, 1, 1);
+    let expired = middle.signed_by(&middle_key, &rcgen::Issuer::from_params(&root, &root_key));
+    let own = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+    let own = own.signed_by(&key, &rcgen::Issuer::new(middle, middle_key));
+    let [file, trusted] = ["pem", "root"].map(|name| fixture.dir.path().join(name));
+    let chain = [own.unwrap().pem(), expired.unwrap().pem(), key.serialize_pem()];
+    std::fs::write(&file, chain.concat()).unwrap();
+    std::fs::write(&trusted, root.self_signed(&root_key).unwrap().pem()).unwrap();
+    let mut settings = fixture.settings(Role::Catalog);
+    [settings.tls.certificate, settings.tls.key] = [(); 2].map(|()| Some(file.clone()));
+    settings.tls.ca_certificate = Some(trusted);
+    let halt = Node::start(Role::Catalog, settings).await.err().expect("known issue: it started");
+    assert!(halt.to_string().ends_with("has expired"), "{halt}");
+}

@@ -5,6 +5,7 @@ use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::Connection;
 use rebundle_node::users::rotation::{self, Holder};
 use rebundle_node::{Halt, Node, Settings, State};
+use rebundle_store::{Config, Server};
 use rebundle_testkit::Condition;
 use reqwest::Method;
 
@@ -23,12 +24,16 @@ fn with_notes(fixture: &Fixture, settings: Settings) -> Settings {
 /// Settings for a store of its own, which holds `objects`. Nothing of an earlier node can reach it.
 async fn restored(fixture: &Fixture, objects: &Backup) -> (Settings, impl Sized + use<>) {
     let (server, dir) = crate::cluster::empty_store().await;
+    (filled(fixture, &server, objects).await, (server, dir))
+}
+
+async fn filled(fixture: &Fixture, server: &Server, objects: &Backup) -> Settings {
     let store = rebundle_s3::connect(&server.access()).unwrap();
     for (key, bytes) in objects {
         store.put(key, bytes.clone().into()).await.unwrap();
     }
     let settings = Settings { store: server.access(), ..fixture.settings(Role::Catalog) };
-    (Settings { read_only_store: None, ..settings }, (server, dir))
+    Settings { read_only_store: None, ..settings }
 }
 
 async fn take_over(settings: &Settings, accept_older_state: u16) -> anyhow::Result<State> {
@@ -132,4 +137,71 @@ async fn a_later_change_does_not_hide_that_loss_from_the_active_node() {
     rotation::issue(&fixture.settings(Role::Catalog), Holder::Worker).await.unwrap();
     let halt = soon(state.ended()).await.downcast::<Halt>().unwrap().to_string();
     assert!(halt.ends_with("a change that was made to the tokens"), "{halt}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_backup_that_is_tried_on_a_spare_store_leaves_the_original_alone() {
+    let fixture = Fixture::new().await;
+    let original = with_notes(&fixture, fixture.settings(Role::Catalog));
+    let (node, _state) = active(original.clone()).await;
+    let backup = back_up(&fixture.store.access()).await;
+    node.stop();
+    let (spare, _store) = restored(&fixture, &backup).await;
+    let (trial, _state) = active(with_notes(&fixture, spare)).await;
+    trial.stop();
+
+    let halt = take_over(&original, 0).await.err().map(|it| it.downcast::<Halt>().unwrap());
+    assert!(halt.is_none(), "known issue: the trial's notes halt the original");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_restore_into_a_bucket_with_a_new_name_halts_the_node() {
+    let fixture = Fixture::new().await;
+    let backup = back_up(&fixture.store.access()).await;
+    let (node, state) = active(with_notes(&fixture, fixture.settings(Role::Catalog))).await;
+    soon(state.commit(change("lost"))).await.unwrap();
+    node.stop();
+
+    let config = Config::generate(fixture.dir.path().join("new"));
+    let server = Server::start(Config { buckets: vec!["renamed".into()], ..config }).await.unwrap();
+    let settings = with_notes(&fixture, filled(&fixture, &server, &backup).await);
+    let outcome = take_over(&settings, 0).await;
+    assert!(outcome.is_err(), "known issue: the notes are passed over");
+    refusal(outcome);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_standby_whose_notes_show_a_loss_halts_at_its_start() {
+    let fixture = Fixture::new().await;
+    let backup = back_up(&fixture.store.access()).await;
+    let (node, _state) = active(with_notes(&fixture, fixture.settings(Role::Catalog))).await;
+    node.stop();
+
+    let (settings, _store) = restored(&fixture, &backup).await;
+    let _without_notes = active(settings.clone()).await;
+    let standby = Node::start(Role::Catalog, with_notes(&fixture, settings)).await;
+    assert!(standby.is_err(), "known issue: it stands by");
+    refusal(standby);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_scheduler_that_accepts_a_state_leaves_an_older_catalogs_tokens_alone() {
+    let fixture = Fixture::new().await;
+    let identity = serde_json::json!({"format": 2, "cluster": fixture.cluster.id}).to_string();
+    let store = rebundle_s3::connect(&fixture.store.access()).unwrap();
+    store.put(&"identity.json".into(), identity.into()).await.unwrap();
+    let tokens = async || {
+        let mut objects = back_up(&fixture.store.access()).await;
+        objects.retain(|(key, _)| key.as_ref().contains(TOKENS_OF_THE_STATE));
+        objects
+    };
+    let before = tokens().await;
+    let settings = Settings { accept_older_state: 1, ..fixture.settings(Role::Scheduler) };
+    let node = Node::start(Role::Scheduler, settings).await.unwrap();
+    let _state = soon(node.take_over()).await.unwrap();
+    assert!(tokens().await == before, "known issue: it wrote where that catalog does not look");
 }
