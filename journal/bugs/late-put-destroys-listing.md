@@ -8,5 +8,5 @@
 - **Fix:** There is no such object. The scheduler asks the catalog ([listings](../listings.md)).
 - **Test:** `lost_files::a_run_needs_nothing_of_the_data_bucket_but_its_sources_files`. The first reproduction waits
   for the PUT, which is no longer sent, so this test replaces it. It also replaces
-  `a_run_whose_listing_is_lost_fails_with_the_cause`: that run must now succeed.
+  a test of a lost listing: that run must now succeed.
 - **Cost:** A scheduler that takes over while no catalog is up hands out no work until one is.

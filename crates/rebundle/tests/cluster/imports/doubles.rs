@@ -238,12 +238,12 @@ fn known_issue_rows_that_repeat_in_a_block_do_not_hide_an_overlap() {
     let cluster = Cluster::start("--workers 0");
     // One export deals the two equal rows of each block to one shard, and the other to both.
     let columns: [[Column; 1]; 2] = [
-        [("token", |_, index| [0, 1, 0, 2][index as usize])],
+        [("token", |_, index| if index == 2 { 0 } else { index - i64::from(index > 2) })],
         [("token", |_, index| (index - 1).max(0))],
     ];
     for ((day, blocks), columns) in [("a", 0..600), ("b", 500..1000)].into_iter().zip(columns) {
         for part in 0..2 {
-            let rows = shard(&logs(blocks.clone(), 4), part, 2);
+            let rows = shard(&logs(blocks.clone(), 8), part, 2);
             write_logs(&cluster, &format!("in/{day}-{part}"), &rows, &columns);
         }
     }
