@@ -106,7 +106,7 @@ fn runs_of_each_format_roll_back() {
 
 #[test]
 fn an_analyst_of_each_format_keeps_their_token_rights_and_history() {
-    for (cluster, runs) in each_format().zip([11, 20]) {
+    for (cluster, runs) in each_format().zip([11, 20, 20]) {
         cluster.ok("faults --clear");
         // Another test's cluster may have taken the ports that the file names.
         let old = std::fs::read(cluster.path("ann.json")).unwrap();
@@ -137,29 +137,36 @@ fn an_upgrade_raises_the_format_so_that_an_older_release_refuses() {
 }
 
 #[test]
-fn updates_publishes_drops_and_kept_files_of_format_2_are_undone() {
-    let cluster = left_in_format(2);
-    cluster.ok("faults --clear");
-    cluster.ok("gc");
-    assert_eq!((cluster.numbers("updated"), cluster.numbers("published")), (times(4), times(3)));
-    for undo in ["rollback updated-2", "restore published", "restore dropped", "rollback same-2"] {
-        cluster.ok(undo);
+fn updates_publishes_drops_and_kept_files_since_format_2_are_undone() {
+    for cluster in (2..FORMAT_VERSION).map(left_in_format) {
+        cluster.ok("faults --clear");
+        cluster.ok("gc");
+        assert_eq!(
+            (cluster.numbers("updated"), cluster.numbers("published")),
+            (times(4), times(3))
+        );
+        for undo in
+            ["rollback updated-2", "restore published", "restore dropped", "rollback same-2"]
+        {
+            cluster.ok(undo);
+        }
+        for table in ["updated", "published", "dropped", "same"] {
+            assert_eq!(cluster.numbers(table), times(2));
+            cluster.ok(&format!("verify {table}"));
+        }
+        assert_eq!(cluster.numbers("staged"), times(3));
     }
-    for table in ["updated", "published", "dropped", "same"] {
-        assert_eq!(cluster.numbers(table), times(2));
-        cluster.ok(&format!("verify {table}"));
-    }
-    assert_eq!(cluster.numbers("staged"), times(3));
 }
 
 #[test]
-fn a_run_of_format_2_is_still_guarded_against_shrinking() {
-    let cluster = left_in_format(2);
-    cluster.ok("faults --clear");
-    cluster.ok("resume guarded");
-    cluster.run("wait guarded").exits(1);
-    assert_eq!(cluster.status("guarded").rows_refused, Some(1));
-    assert_eq!(cluster.numbers("guarded"), times(2));
+fn a_run_since_format_2_is_still_guarded_against_shrinking() {
+    for cluster in (2..FORMAT_VERSION).map(left_in_format) {
+        cluster.ok("faults --clear");
+        cluster.ok("resume guarded");
+        cluster.run("wait guarded").exits(1);
+        assert_eq!(cluster.status("guarded").rows_refused, Some(1));
+        assert_eq!(cluster.numbers("guarded"), times(2));
+    }
 }
 
 #[test]
