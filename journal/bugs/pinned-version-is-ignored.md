@@ -11,5 +11,4 @@ same.
 
 **Test:** `mistakes_are_refused_at_submit_and_leave_nothing`.
 
-**Cost:** Markers are not evaluated: one of a package's lines with markers must hold.
-`a_marker_decides_which_pin_a_prepared_interpreter_must_meet` is expected to fail.
+**Cost:** None. [Markers](markers-are-not-evaluated.md) were a bug of their own.

@@ -9,7 +9,8 @@ use rebundle_model::Problem;
 use serde::Deserialize;
 use tokio::process::Command;
 
-use crate::metadata::{Metadata, Requirement};
+use crate::marker;
+use crate::metadata::Metadata;
 
 /// By each package's normalised name.
 pub type Versions = BTreeMap<String, String>;
@@ -26,6 +27,7 @@ pub struct Interpreter {
     installed: Versions,
     /// Such as `3.12.4`.
     release: String,
+    markers: marker::Variables,
     prefixes: Vec<PathBuf>,
     path: Vec<PathBuf>,
 }
@@ -59,18 +61,23 @@ impl Interpreter {
             .hint("allow that version in the `# /// script` block, or ask the operator for yours"))
         };
         check("Python", metadata.requires_python.as_deref().unwrap_or_default(), &self.release)?;
-        let (all, mut versions) = (metadata.requirements(), Versions::new());
-        for wanted in &all {
+        let mut versions = Versions::new();
+        for wanted in metadata.requirements() {
             let Some(has) = self.installed.get(&wanted.name) else { continue };
-            let holds = |it: &Requirement| check(&it.name, it.versions, has);
-            // Of a package's lines with markers, any may be the one for this interpreter.
-            let mut choices = all.iter().filter(|it| it.has_marker && it.name == wanted.name);
-            if !(wanted.has_marker && choices.any(|it| holds(it).is_ok())) {
-                holds(wanted)?;
+            if wanted.marker.map_or(Ok(true), |marker| self.meets(marker))? {
+                check(&wanted.name, wanted.versions, has)?;
             }
-            versions.insert(wanted.name.clone(), has.clone());
+            // The function can import it, whichever Python its line is for.
+            versions.insert(wanted.name, has.clone());
         }
         Ok(versions)
+    }
+
+    fn meets(&self, marker: &str) -> Result<bool, Problem> {
+        marker::holds(marker, &self.markers).map_err(|why| {
+            Problem::invalid(format!("cannot read the marker of a dependency: {why}"))
+                .hint("write it like `numpy<2; python_version < '3.12'`")
+        })
     }
 
     /// Never a whole prefix, nor a folder that an editable install points to: either may be a

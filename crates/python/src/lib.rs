@@ -9,6 +9,7 @@ mod failure;
 mod installation;
 mod interpreter;
 mod link;
+mod marker;
 mod metadata;
 mod plain;
 mod prints;

@@ -21,7 +21,7 @@ pub struct Requirement<'a> {
     pub name: String,
     /// Empty for any.
     pub versions: &'a str,
-    pub has_marker: bool,
+    pub marker: Option<&'a str>,
 }
 
 const NAME: &str = r"[A-Za-z0-9][A-Za-z0-9._-]*";
@@ -33,7 +33,7 @@ static VERSIONS: LazyLock<Regex> = LazyLock::new(|| whole(&versions()));
 static REQUIREMENT: LazyLock<Regex> = LazyLock::new(|| {
     let (extras, versions) = (format!(r"\[ *{NAME}(?: *, *{NAME})* *\]"), versions());
     whole(&format!(
-        r"({NAME}) *(?:{extras})? *(?:({versions})|\( *({versions}) *\))? *(;{MARKER})?"
+        r"({NAME}) *(?:{extras})? *(?:({versions})|\( *({versions}) *\))? *(?:;({MARKER}))?"
     ))
 });
 /// Installers take a name with such an ending for a file.
@@ -66,7 +66,7 @@ impl Metadata {
             Requirement {
                 name: words.join("-").to_lowercase(),
                 versions: parts.get(2).or(parts.get(3)).map_or("", |it| it.as_str()),
-                has_marker: parts.get(4).is_some(),
+                marker: parts.get(4).map(|it| it.as_str()),
             }
         })
         .collect()

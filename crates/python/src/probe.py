@@ -2,6 +2,8 @@
 
 import importlib.util
 import json
+import os
+import platform
 import re
 import sys
 import sysconfig
@@ -11,6 +13,9 @@ from pathlib import Path
 records = [it for at in reversed(sys.path) for it in Path(at).glob("*-*.*-info")]
 installed = [record.stem.split("-") for record in records]
 
+release = ".".join(map(str, sys.version_info[:3]))
+kernel = os.uname()
+
 facts = {
     "executable": sys.executable,
     "version": sysconfig.get_python_version(),
@@ -19,6 +24,20 @@ facts = {
     "path": sys.path,
     "has_pyarrow": importlib.util.find_spec("pyarrow") is not None,
     "installed": {re.sub(r"[_.]+", "-", it[0]).lower(): it[1] for it in installed},
-    "release": ".".join(map(str, sys.version_info[:3])),
+    "release": release,
+    "markers": {
+        "extra": "",
+        "implementation_name": sys.implementation.name,
+        "implementation_version": ".".join(map(str, sys.implementation.version[:3])),
+        "os_name": os.name,
+        "platform_machine": kernel.machine,
+        "platform_python_implementation": platform.python_implementation(),
+        "platform_release": kernel.release,
+        "platform_system": kernel.sysname,
+        "platform_version": kernel.version,
+        "python_full_version": release,
+        "python_version": sysconfig.get_python_version(),
+        "sys_platform": sys.platform,
+    },
 }
 print("\n" + json.dumps(facts))

@@ -171,6 +171,13 @@ fn mistakes_are_refused_at_submit_and_leave_nothing() {
         ),
         (format!("# /// script\n# requires-python = '<3'\n# ///{same}"), "asks for Python <3"),
         (
+            format!(
+                "# /// script\n# dependencies = [\"numpy<1; python_version >= '3'\", \
+                 \"numpy>=1; python_version < '3'\"]\n# ///{same}"
+            ),
+            "asks for numpy <1",
+        ),
+        (
             "def transform(batch):\n df = batch.to_pandas()\n \
              return df.groupby(['block_number', df.n + 7])[['n']].sum()"
                 .into(),

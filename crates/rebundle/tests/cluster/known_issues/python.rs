@@ -18,18 +18,6 @@ def transform_bundle(numbers):
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_marker_decides_which_pin_a_prepared_interpreter_must_meet() {
-    let cluster = with_python("", 1);
-    let code = "# /// script
-# dependencies = [\"numpy<1; python_version >= '3'\", \"numpy>=1; python_version < '3'\"]
-# ///
-def transform(batch): return batch";
-    let output = run(&cluster, "t", code, "");
-    assert_ne!(output.code, 0, "known issue: it ran with a version that it rules out");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn files_that_are_filled_through_a_mapping_count_on_a_ram_disk() {
     let scratch = tempfile::tempdir_in("/dev/shm").unwrap();
     let shell = Shell::default()
