@@ -145,3 +145,9 @@ These were read, and not run, by the same reviewer.
 `a_worker_tells_restarted_nodes_that_the_store_has_gone_back` failed once nodes kept notes: if those had caught up, they told of the loss before
 the worker could, and asked for `accept_older_state`. The nodes now restart without their notes, and the halt must name another node as its witness.
 A reviewer who did not make that change found it stricter, and free of races. No test covers the note that is written once a second.
+
+## Changes for 0.4.0
+
+| Test | Change | As strict? |
+|---|---|---|
+| Which failures a full disk excuses | An error in other words than the system's is now excused too, on a full disk alone | Not yet checked |

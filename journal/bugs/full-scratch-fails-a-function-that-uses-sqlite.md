@@ -1,13 +1,15 @@
-# A scratch disk that others filled can still fail a function
+# A scratch disk that others filled could still fail a function
 
 **Found by:** An independent test of the fixes to imports and tables' history.
 
 **How it showed:** A function that writes with SQLite used up its tries on a disk that other files had filled.
 
-**Cause:** The worker takes the blame only if the error has the system's words for a full disk, and SQLite has its own.
+**Cause:** The worker took the blame only if the error had the system's words for a full disk. SQLite and NumPy have their
+own.
 
-**Fix:** None yet. The disk's free room at the failure should decide.
+**Fix:** The words are no longer read. Any failure on a disk that others have filled is the worker's, and the run waits for a
+fit one.
 
-**Test:** None: it needs a disk that a test can fill.
+**Test:** `a_failure_is_excused_in_any_words_but_only_if_others_filled_the_disk`.
 
-**Cost:** None.
+**Cost:** If every worker's disk is that full, a function with a real mistake waits too, and fails only once there is room.

@@ -27,8 +27,6 @@ const MESSAGES_AHEAD: usize = 64;
 const STDERR_BYTES_KEPT: usize = 4096;
 /// How long a dead slot's pipes may stay open, held by a descendant that left its group.
 const LAST_WORDS: Duration = Duration::from_secs(2);
-/// `ENOSPC`, in the words that every library passes on.
-const NO_SPACE: &str = "No space left on device";
 
 /// A running slot. Dropping it kills the process and its descendants.
 pub struct Slot {
@@ -185,16 +183,17 @@ async fn read(
     Ok(())
 }
 
-/// A function is not to blame for a write that others left no room for.
+/// A function is not to blame on a disk that others have filled. Each library has its own words for
+/// a write that found no room, so the error cannot tell.
 pub(crate) async fn excuse(
     ending: &mut Ending,
     others_filled_the_disk: impl Future<Output = bool>,
 ) {
-    if let Ending::Failed(Failure { cause, detail }) = ending
-        && detail.as_ref().unwrap_or(cause).contains(NO_SPACE)
+    if let Ending::Failed(Failure { cause, .. }) = ending
         && others_filled_the_disk.await
     {
-        *ending = Ending::Unfit(full_disk());
+        let detail = Some(format!("The function failed there: {cause}"));
+        *ending = Ending::Unfit(Failure { detail, ..full_disk() });
     }
 }
 

@@ -111,14 +111,17 @@ fn a_full_disk_is_the_fault_of_whoever_filled_it() {
 }
 
 #[tokio::test]
-async fn only_a_write_that_others_left_no_room_for_is_excused() {
-    let no_space = "OSError: [Errno 28] No space left on device";
-    for (error, is_full, is_excused) in
-        [(no_space, true, true), (no_space, false, false), ("ValueError", true, false)]
-    {
-        let mut ending = Ending::Failed(Failure { cause: error.into(), detail: None });
-        excuse(&mut ending, async { is_full }).await;
-        assert_eq!(matches!(ending, Ending::Unfit(_)), is_excused, "{error}");
+async fn a_failure_is_excused_in_any_words_but_only_if_others_filled_the_disk() {
+    for error in ["[Errno 28] No space left on device", "database or disk is full", "0 written"] {
+        for is_full in [true, false] {
+            let failed = Ending::Failed(Failure { cause: error.into(), detail: None });
+            let mut ending = failed.clone();
+            excuse(&mut ending, async { is_full }).await;
+            match ending {
+                Ending::Unfit(why) => assert!(is_full && why.detail.unwrap().contains(error)),
+                kept => assert!(!is_full && kept == failed, "{error}"),
+            }
+        }
     }
 }
 
