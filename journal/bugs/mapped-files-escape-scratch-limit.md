@@ -12,6 +12,3 @@ refuses folders that cannot be listed, and threads with descriptors of their own
 **Test:** `hiding_scratch_files_in_mappings`.
 
 **Cost:** A function that keeps such a mapping is charged for files that it has since deleted.
-
-**What is left:** On a RAM disk, Linux counts no bytes that are written through a mapping, and only a privileged process may measure
-such a file. `files_that_are_filled_through_a_mapping_count_on_a_ram_disk` is expected to fail.

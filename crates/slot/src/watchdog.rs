@@ -148,10 +148,20 @@ fn mapped_bytes(process: &Process, folder: &Path, seen: &[Metadata]) -> u64 {
             && path.as_os_str().as_encoded_bytes().ends_with(b" (deleted)")
             && !seen.iter().any(|file| file.ino() == map.inode)
     });
-    match hidden.map(|map| map.address.1 - map.address.0).sum() {
-        0 => 0,
-        mapped => process.io().map_or(mapped, |io| io.wchar.max(io.write_bytes).max(mapped)),
+    let mapped = hidden.map(|map| map.address.1 - map.address.0).sum();
+    if mapped == 0 {
+        return 0;
     }
+    let written = process.io().map_or(0, |io| io.wchar.max(io.write_bytes));
+    (written + touched_in_ram(process, folder)).max(mapped)
+}
+
+/// On a RAM disk, Linux counts no write through a mapping. But each new page took a fault.
+fn touched_in_ram(process: &Process, folder: &Path) -> u64 {
+    if !rustix::fs::statfs(folder).is_ok_and(|disk| disk.f_type == libc::TMPFS_MAGIC) {
+        return 0;
+    }
+    process.stat().map_or(0, |stat| stat.minflt * procfs::page_size())
 }
 
 /// The process and its descendants. One that ends meanwhile is left out.

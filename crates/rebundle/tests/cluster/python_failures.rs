@@ -107,6 +107,24 @@ fn hiding_scratch_files_in_mappings() {
 }
 
 #[test]
+fn filling_hidden_files_through_mappings_on_a_ram_disk() {
+    let scratch = tempfile::tempdir_in("/dev/shm").unwrap();
+    let shell = Shell::default()
+        .env("REBUNDLE_WORKER__SLOT_SCRATCH", "32MiB")
+        .env("REBUNDLE_WORKER__SCRATCH", scratch.path());
+    let cluster = Cluster::start_in(shell, &format!("--python {} --workers 1", python()));
+    let hide = "import ctypes, mmap, tempfile
+        for _ in range(12):
+            with tempfile.TemporaryFile(buffering=0) as f:
+                f.truncate(4 << 20)
+                with mmap.mmap(f.fileno(), 0) as whole: whole.write(bytes(4 << 20))
+                ctypes.CDLL(None).mmap(None, 4096, 1, 1, f.fileno(), None)
+        time.sleep(20)";
+    let causes = ["more than its slot's 32.0 MiB of scratch space"];
+    fails_alone_on(add_numbers(cluster, 4), hide, "", &causes);
+}
+
+#[test]
 fn exiting() {
     fails_alone("os._exit(7)", "", &["exited with code 7"]);
 }

@@ -1,7 +1,4 @@
-use rebundle_testkit::{Cluster, Shell, python};
-
-use crate::add_numbers;
-use crate::python::{SCHEMA, run, with_python};
+use crate::python::{run, with_python};
 
 #[test]
 #[should_panic(expected = "known issue")]
@@ -14,27 +11,4 @@ def transform_bundle(numbers):
     if output.code == 0 {
         assert_eq!(cluster.rows("t", &["x"]), [["07:00:00"]], "known issue: the zone is lost");
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn files_that_are_filled_through_a_mapping_count_on_a_ram_disk() {
-    let scratch = tempfile::tempdir_in("/dev/shm").unwrap();
-    let shell = Shell::default()
-        .env("REBUNDLE_WORKER__SLOT_SCRATCH", "32MiB")
-        .env("REBUNDLE_WORKER__SCRATCH", scratch.path());
-    let cluster = add_numbers(Cluster::start_in(shell, &format!("--python {}", python())), 1);
-    // Only the first page of each file stays mapped, and then its name and descriptor go.
-    let code = format!(
-        "import ctypes, mmap, tempfile
-{SCHEMA}def transform_bundle(numbers):
-    for _ in range(12):
-        with tempfile.TemporaryFile(buffering=0) as f:
-            f.truncate(4 << 20)
-            with mmap.mmap(f.fileno(), 0) as whole: whole.write(bytes(4 << 20))
-            ctypes.CDLL(None).mmap(None, 4096, 1, 1, f.fileno(), None)
-    time.sleep(2)
-    return numbers"
-    );
-    assert_ne!(run(&cluster, "t", &code, "").code, 0, "known issue: it held 48 MiB");
 }
