@@ -20,5 +20,33 @@ instead. That refused sound redos and missed others, since [a version does not s
 
 Runs of formats 1 and 2 recorded none. For them the present inputs of the table between are still followed, with the faults above.
 
-**Cost:** A copy is refused after a fix even if the table between was run again and kept its rows. A redo of the copy's blocks mends
+## Paths
+
+An earlier `t` behind a copy is harmless only if every path to it leads through the present `t`.
+
+| Option | |
+|---|---|
+| Record each table's readers, and search that graph | A staging table that is used twice is one node, which gives paths that no rows took |
+| Record the tables that every path leads through | Exact, but a chain of n copies has n² entries, and what 0.3.0 recorded would look as if no path did |
+| Record the tables that some path leads *past* | Chosen. Only joins add many, and an empty record means what 0.3.0 assumed. Purged tables are left out |
+
+## Where a function was applied
+
+| Option | |
+|---|---|
+| Count each function's applications in the ancestry | Earlier releases recorded no count to compare with |
+| List runs under their function's digest | Chosen. The upgrade makes the list from the runs' records, which are never deleted |
+
+A redo follows only the tables in that list. One that still exists says by its history which runs lie behind the rows. In a purged
+one, a run is taken to lie behind every later run's rows in its blocks.
+
+## What a copy inherits
+
+Stale marks need the marks of imports, which an ancestry leaves out, and stop at a table that is still a source. So what a published copy
+inherits is a record of its own. To derive it from ancestries, every run would have to record its imports' marks at every
+depth, and the released record would still have to be read.
+
+## Cost
+
+A copy is refused after a fix even if the table between was run again and kept its rows. A redo of the copy's blocks mends
 that. An open that reads a target also writes that target's marks a second time.

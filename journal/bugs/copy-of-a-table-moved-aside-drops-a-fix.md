@@ -8,12 +8,7 @@ away.
 **Cause:** A move aside is logged under the new name. And any reading of the present table excused the earlier one.
 
 **Fix:** The logs of a table's other names count too. The earlier table is excused only where the present one was made from
-it.
-
-**What is left:** If the present table was made from the earlier one, a copy that joins both is taken to have the earlier
-rows by way of the present ones. An ancestry does not record by which path a table was reached. To record each reading's next
-reader would tell, and is not built. `known_issue_a_copy_of_an_earlier_table_is_known_beside_a_fix_that_was_made_from_it`
-shows it.
+it, and [no path leads past that one](copy-that-joins-both-tables-drops-a-fix.md).
 
 **Test:** `an_earlier_table_is_known_once_it_is_moved_aside_and_beside_the_present_one`. It failed without the fix.
 

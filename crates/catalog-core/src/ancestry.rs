@@ -15,11 +15,13 @@ use crate::history::{Bases, History, overlap};
 use crate::lineage::{self, Input, MarkMap};
 use crate::records::{Table, TableKind};
 use crate::store::Typed;
+use crate::writers::Writer;
 use crate::{Records, Result, keys, read};
 
 /// The mark of a bundle that the table lacked.
 const ABSENT: u64 = 0;
 
+/// In the order of the tables' IDs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Ancestry(Vec<Ancestor>);
 
@@ -30,7 +32,14 @@ struct Ancestor {
     names: BTreeSet<TableName>,
     #[schema(value_type = Vec<(BlockRange, Vec<u64>)>)]
     readings: Vec<(BlockRange, Reading)>,
+    /// For other tables of the ancestry, where some path to this one does not lead through them.
+    /// Format 3 recorded none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, BundleSet>)]
+    beside: Beside,
 }
+
+type Beside = BTreeMap<TableId, BundleSet>;
 
 /// The marks of the rows that were read. Two paths may have found a bundle in two states.
 type Reading = BTreeSet<u64>;
@@ -38,12 +47,12 @@ type Readings = RangeMap<u64, Reading>;
 
 /// An ancestry that is being put together.
 #[derive(Default)]
-struct Draft(BTreeMap<TableId, (BTreeSet<TableName>, Readings)>);
+struct Draft(BTreeMap<TableId, (BTreeSet<TableName>, Readings, Beside)>);
 
 impl Draft {
     fn add(&mut self, ancestry: &Ancestry, bundles: &BundleSet) {
         for ancestor in &ancestry.0 {
-            let (names, known) = self.0.entry(ancestor.id).or_default();
+            let (names, known, beside) = self.0.entry(ancestor.id).or_default();
             names.extend(ancestor.names.iter().cloned());
             for (blocks, new) in ancestor.within(bundles) {
                 let both =
@@ -52,12 +61,20 @@ impl Draft {
                 known.insert(blocks, new.clone());
                 known.extend(both);
             }
+            for (&other, its) in &ancestor.beside {
+                unite(beside, other, &its.intersection(bundles));
+            }
         }
     }
 
-    /// The rows that were read take the place of any earlier ones of that table behind them.
+    /// The rows that were read take the place of any earlier ones of that table behind them. Every
+    /// path leads through them.
     fn add_itself(&mut self, input: &Input, bundles: &BundleSet) {
-        let (names, known) = self.0.entry(input.id).or_default();
+        self.0.values_mut().for_each(|(.., beside)| _ = beside.remove(&input.id));
+        let others = self.0.keys().filter(|it| **it != input.id);
+        let others = others.map(|&other| (other, bundles.clone())).collect();
+        let (names, known, beside) = self.0.entry(input.id).or_default();
+        *beside = others;
         names.insert(input.name.clone());
         let marks = input.marks.map();
         for blocks in bundles.ranges().iter().map(|it| it.start..it.end) {
@@ -69,15 +86,26 @@ impl Draft {
     }
 
     fn finish(self) -> Ancestry {
-        let ancestors = self.0.into_iter().map(|(id, (names, readings))| {
+        let ancestors = self.0.into_iter().map(|(id, (names, readings, beside))| {
             let range = |(Range { start, end }, it)| (BlockRange { start, end }, it);
-            Ancestor { id, names, readings: readings.into_iter().map(range).collect() }
+            Ancestor { id, names, readings: readings.into_iter().map(range).collect(), beside }
         });
         Ancestry(ancestors.filter(|it| !it.readings.is_empty()).collect())
     }
 }
 
+pub(crate) fn unite<K: Ord>(sets: &mut BTreeMap<K, BundleSet>, key: K, bundles: &BundleSet) {
+    if !bundles.is_empty() {
+        let known = sets.entry(key).or_default();
+        *known = known.union(bundles);
+    }
+}
+
 impl Ancestor {
+    fn bundles(&self) -> BundleSet {
+        BundleSet::covering(self.readings.iter().map(|it| it.0))
+    }
+
     fn within(&self, bundles: &BundleSet) -> impl Iterator<Item = (Range<u64>, &Reading)> {
         bundles.ranges().iter().flat_map(|it| {
             let first = self.readings.partition_point(|(blocks, _)| blocks.end <= it.start);
@@ -93,15 +121,36 @@ impl Ancestry {
         Walk::new(records).table(table)
     }
 
-    /// Of all rows that a target's runs have made.
-    pub(crate) fn of_every_run(records: &dyn Records, table: TableId) -> Result<Self> {
+    /// Of all that some runs have read.
+    pub(crate) fn of_runs(records: &dyn Records, writers: &[Writer]) -> Result<Self> {
         let (mut walk, mut draft) = (Walk::new(records), Draft::default());
-        for writer in records.all(keys::writers_after(table, RunSeq(0)))? {
-            for input in lineage::inputs(records, &writer)? {
+        for writer in writers {
+            for input in lineage::inputs(records, writer)? {
                 draft.add(&walk.input(&input, &writer.bundles)?, &writer.bundles);
             }
         }
         Ok(draft.finish())
+    }
+
+    /// Of rows that were made from each of `parts`, in its bundles.
+    fn joined(records: &dyn Records, parts: &[(Self, BundleSet)]) -> Result<Self> {
+        let mut draft = Draft::default();
+        parts.iter().for_each(|(part, bundles)| draft.add(part, bundles));
+        let mut all = draft.finish();
+        // No table is published over one that has been purged, so paths past those are forgotten.
+        let kept = records.find_many(all.0.iter().map(|it| keys::table(it.id)))?;
+        let kept: Beside = kept.iter().flatten().map(|it| (it.id, all.made_from(it.id))).collect();
+        for (part, bundles) in parts {
+            for (&other, its) in &kept {
+                let without = its.intersection(bundles).difference(&part.made_from(other));
+                for ancestor in all.0.iter_mut().filter(|_| !without.is_empty()) {
+                    let past = part.made_from(ancestor.id).intersection(&without);
+                    unite(&mut ancestor.beside, other, &past);
+                }
+            }
+        }
+        all.0.iter_mut().for_each(|it| it.beside.retain(|other, _| kept.contains_key(other)));
+        Ok(all)
     }
 
     /// Of the rows with these `bases`.
@@ -121,35 +170,29 @@ impl Ancestry {
     pub(crate) fn tables(
         &self,
     ) -> impl Iterator<Item = (TableId, &BTreeSet<TableName>, BundleSet)> {
-        let bundles = |it: &Ancestor| BundleSet::covering(it.readings.iter().map(|it| it.0));
-        self.0.iter().map(move |it| (it.id, &it.names, bundles(it)))
+        self.0.iter().map(|it| (it.id, &it.names, it.bundles()))
     }
 
     pub(crate) fn made_from(&self, table: TableId) -> BundleSet {
         BundleSet::covering(self.readings(table).map(|(blocks, _)| *blocks))
     }
 
+    /// The bundles that were made from `between`, and from `table` by no path that leads past it.
+    pub(crate) fn by_way_of(&self, between: TableId, table: TableId) -> BundleSet {
+        let beside = self.find(table).and_then(|it| it.beside.get(&between));
+        self.made_from(between).difference(beside.unwrap_or(&BundleSet::default()))
+    }
+
     /// The runs of a table whose rows were read, and where.
-    fn runs_of(&self, table: TableId, bundles: &BundleSet) -> Vec<(RunSeq, BundleSet)> {
+    pub(crate) fn runs_of(&self, table: TableId, bundles: &BundleSet) -> Vec<(RunSeq, BundleSet)> {
         let mut found = BTreeMap::<_, Vec<_>>::new();
-        for ancestor in self.0.iter().filter(|it| it.id == table) {
-            for (Range { start, end }, marks) in ancestor.within(bundles) {
-                for &mark in marks.iter().filter(|it| **it != ABSENT) {
-                    found.entry(RunSeq(mark)).or_default().push(BlockRange { start, end });
-                }
+        let readings = self.find(table).into_iter().flat_map(|it| it.within(bundles));
+        for (Range { start, end }, marks) in readings {
+            for &mark in marks.iter().filter(|it| **it != ABSENT) {
+                found.entry(RunSeq(mark)).or_default().push(BlockRange { start, end });
             }
         }
         found.into_iter().map(|(run, ranges)| (run, BundleSet::covering(ranges))).collect()
-    }
-
-    /// Every run of `history`'s table that has had a part in these rows, and where.
-    pub(crate) fn runs_behind(
-        &self,
-        records: &dyn Records,
-        history: &History,
-        bundles: &BundleSet,
-    ) -> Result<Runs> {
-        runs_behind(records, history, self.runs_of(history.table, bundles))
     }
 
     /// The bundles that were made from other rows of a table than those which it has `now`.
@@ -166,7 +209,11 @@ impl Ancestry {
     }
 
     fn readings(&self, table: TableId) -> impl Iterator<Item = &(BlockRange, Reading)> {
-        self.0.iter().filter(move |it| it.id == table).flat_map(|it| &it.readings)
+        self.find(table).into_iter().flat_map(|it| &it.readings)
+    }
+
+    fn find(&self, table: TableId) -> Option<&Ancestor> {
+        self.0.binary_search_by_key(&table, |it| it.id).ok().map(|place| &self.0[place])
     }
 }
 
@@ -183,7 +230,7 @@ pub(crate) fn runs_behind(
     while let Some((run, bundles)) = pending.pop() {
         let known = found.entry(run).or_default();
         let bundles = bundles.difference(known);
-        *known = BundleSet::covering(known.ranges().iter().chain(bundles.ranges()).copied());
+        *known = known.union(&bundles);
         let Some(writer) = history.find(run).filter(|_| !bundles.is_empty()) else { continue };
         pending.extend(history.read_by(run, &bundles));
         for input in lineage::inputs(records, writer)?.iter().filter(|it| it.id != history.table) {
@@ -219,15 +266,15 @@ impl<'a> Walk<'a> {
 
     fn bases(&mut self, history: &History, bases: &Bases) -> Result<Ancestry> {
         self.seen.entry(history.table).or_default();
-        let mut draft = Draft::default();
+        let mut parts = Vec::new();
         for (run, bundles) in bases.by_run() {
             let inputs = lineage::inputs(self.records, history.get(run))?;
             // An update's own table is followed through the basis.
             for input in inputs.iter().filter(|it| it.id != history.table) {
-                draft.add(&self.input(input, &bundles)?, &bundles);
+                parts.push((self.input(input, &bundles)?, bundles.clone()));
             }
         }
-        Ok(draft.finish())
+        Ancestry::joined(self.records, &parts)
     }
 
     fn input(&mut self, input: &Input, bundles: &BundleSet) -> Result<Ancestry> {

@@ -73,6 +73,11 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
         let named = read::find_table(records, &input.name)?;
         has_its_sources &= named.is_some_and(|it| it.id == input.id);
     }
+    let mut left = own.difference(&undo::reach(records, id, &run, &progress)?);
+    if recipe.is_some_and(|it| it.is_update) {
+        let bases = history.bases_at(records, &table, table.version, &left)?;
+        left = left.difference(&history.twinned(seq, &bases, &left));
+    }
     let lacks = |name| columns::named(target.columns(), name).is_none();
     Ok(Some(Remains {
         is_undone: history.undoer(seq).is_some(),
@@ -80,7 +85,7 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
         is_repair: recipe.is_some_and(|it| it.is_repair),
         adds_columns: run.opened.columns.iter().any(|it| lacks(&it.name)),
         has_its_sources,
-        left: own.difference(&undo::reach(records, id, &run, &progress)?),
+        left,
         own,
         table: table.name,
     }))

@@ -148,9 +148,13 @@ impl History {
         std::iter::successors(Some(run), |it| self.recipe(*it).redo_of)
     }
 
+    pub(crate) fn first_origin(&self, run: RunSeq) -> RunSeq {
+        self.origins(run).last().unwrap_or(run)
+    }
+
     /// Whether two function runs are one run, or redos of one.
     pub(crate) fn have_one_origin(&self, a: RunSeq, b: RunSeq) -> bool {
-        self.origins(a).last() == self.origins(b).last()
+        self.first_origin(a) == self.first_origin(b)
     }
 
     /// The runs that a redo stands in for, and that have been undone since it was sent. A redo of a
@@ -168,46 +172,41 @@ impl History {
         std::iter::successors(Some(run), origin).last().unwrap_or(run)
     }
 
-    /// Whether rows with this basis owe nothing more to a function run: they have its change, or a
-    /// newer run's that takes its place. Only another update takes the place of an update.
-    pub(crate) fn accounts_for(&self, basis: &[RunSeq], run: RunSeq) -> bool {
-        let is_update = self.recipe(run).is_update;
-        let successors = if is_update { basis } else { &basis[basis.len() - 1..] };
+    /// The bundles of a function run whose rows have neither its change nor a newer run's that takes
+    /// its place. Only another update takes the place of an update.
+    pub(crate) fn missed_by(&self, run: RunSeq, bases: &Bases) -> BundleSet {
         let succeeds = |it: &RunSeq| {
             self.age(*it) >= self.age(run) && !self.has_crossed(self.age(*it), self.age(run))
         };
-        let is_twin = |it: &RunSeq| {
-            self.recipe(*it).digest == self.recipe(run).digest && self.precedes(run, self.age(*it))
-        };
-        basis.contains(&run) || successors.iter().any(succeeds) || basis.iter().any(is_twin)
+        let missed = bases.bundles(&self.get(run).bundles, |basis| {
+            let successors =
+                if self.recipe(run).is_update { basis } else { &basis[basis.len() - 1..] };
+            !basis.contains(&run) && !successors.iter().any(succeeds)
+        });
+        missed.difference(&self.twinned(run, bases, &missed))
     }
 
     /// Whether an update with another function was sent before `other` had changed anything, and so
     /// cannot have been meant to finish it.
     fn has_crossed(&self, update: RunSeq, other: RunSeq) -> bool {
-        self.recipe(update).digest != self.recipe(other).digest && self.precedes(update, other)
-    }
-
-    /// Whether an update read its table before another had changed anything.
-    fn precedes(&self, update: RunSeq, other: RunSeq) -> bool {
         let read = self.recipe(update).inputs.iter().find(|it| it.id == self.table);
-        read.zip(self.begun.get(&other)).is_some_and(|(read, begun)| read.version < *begun)
+        self.recipe(update).digest != self.recipe(other).digest
+            && read.zip(self.begun.get(&other)).is_some_and(|(read, begun)| read.version < *begun)
     }
 
-    /// The update that has applied the function of `update` in a bundle since that one read it.
-    pub(crate) fn twin(
-        &self,
-        update: RunSeq,
-        basis: &[RunSeq],
-        bundle: BundleId,
-    ) -> Option<&Writer> {
-        let (own, read) = (self.recipe(update), self.beneath(update, bundle));
-        let mut since = basis
-            .iter()
-            .copied()
-            .take_while(|it| Some(self.age(*it)) != read.map(|it| self.age(it)));
-        let twin = since.find(|it| own.is_update && self.recipe(*it).digest == own.digest);
-        twin.map(|it| self.get(it))
+    /// The run in a basis that has applied the function of `update` since that one `read` its rows.
+    pub(crate) fn twin(&self, update: RunSeq, read: RunSeq, basis: &[RunSeq]) -> Option<&Writer> {
+        let mut since = basis.iter().take_while(|it| self.age(**it) > self.age(read));
+        let twin = since.find(|it| self.recipe(**it).digest == self.recipe(update).digest);
+        twin.map(|it| self.get(*it))
+    }
+
+    /// Those of `bundles` in which an update has a [`Self::twin`].
+    pub(crate) fn twinned(&self, update: RunSeq, bases: &Bases, bundles: &BundleSet) -> BundleSet {
+        let parts = self.read_by(update, bundles).into_iter().map(|(read, part)| {
+            bases.bundles(&part, |basis| self.twin(update, read, basis).is_some())
+        });
+        parts.fold(BundleSet::default(), |all, part| all.union(&part))
     }
 
     /// Marks each bundle with the place in the order of one of the runs in its content.

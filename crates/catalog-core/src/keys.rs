@@ -22,7 +22,7 @@ use crate::records::{
 use crate::reservations::{Reservation, Reserved, UnorderedRun};
 use crate::restore::LoggedEdit;
 use crate::stale::Inherited;
-use crate::writers::Writer;
+use crate::writers::{Application, Writer};
 
 pub struct Key<T>(String, PhantomData<T>);
 
@@ -202,6 +202,14 @@ pub fn writer(table: TableId, run: RunSeq) -> Key<Writer> {
 
 pub fn writers_after(table: TableId, run: RunSeq) -> Keys<Writer> {
     between(writer(table, RunSeq(run.0.saturating_add(1))), writer(table, RunSeq(u64::MAX)))
+}
+
+pub fn application(digest: &str, run: RunSeq) -> Key<Application> {
+    key(format!("function/{digest}/{:020}", run.0))
+}
+
+pub fn applications(digest: &str) -> Keys<Application> {
+    under(&format!("function/{digest}"))
 }
 
 pub fn inherited(table: TableId, from: TableId) -> Key<Inherited> {

@@ -27,6 +27,7 @@ mod probes;
 pub mod read;
 pub mod records;
 pub mod redo;
+mod rereading;
 mod reservations;
 pub mod restore;
 pub mod restored;

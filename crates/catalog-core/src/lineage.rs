@@ -194,7 +194,7 @@ pub(crate) fn input(
     records: &dyn Records,
     pin: &TablePin,
     bundles: &BundleSet,
-    target: &TableName,
+    target: Option<&TableName>,
     is_known_whole: bool,
 ) -> Result<Input> {
     let source = records.require(&keys::table(pin.id))?;
@@ -209,7 +209,7 @@ pub(crate) fn input(
         return Ok(input(import_marks(records, pin.id, pin.version)?, Ancestry::default()));
     }
     let history = History::load(records, pin.id)?;
-    let is_update = source.name == *target && source.retired.is_none();
+    let is_update = Some(&source.name) == target && source.retired.is_none();
     let is_excused = |it: &Leftover| is_known_whole || (is_update && it.is_of_an_update(&history));
     // The inner error is the refusal.
     let read = |version| -> Result<Result<_>> {
@@ -241,7 +241,7 @@ pub(crate) fn inputs(records: &dyn Records, writer: &Writer) -> Result<Vec<Input
     }
     let (run, mut inputs) = (read::run(records, &writer.run)?, Vec::new());
     for &id in run.sources.iter().filter(|it| **it != run.opened.table) {
-        let table = read::table_with_id(records, id)?.filter(|it| it.retains(it.version));
+        let table = read::whole_table(records, id)?;
         let Some(table @ Table { kind: TableKind::Target(_), .. }) = table else { continue };
         let later = records.all(keys::writers_after(id, writer.seq))?;
         let later = runs::load_many(records, later.iter().map(|it| &it.run))?;

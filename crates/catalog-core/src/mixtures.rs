@@ -59,9 +59,7 @@ pub(crate) fn leftovers(
         found.extend(history.undoer(run).map(|_| Leftover { run, bundles }));
     }
 
-    let missed = history.standing().map(|(writer, _)| {
-        (writer, bases.bundles(&writer.bundles, |basis| !history.accounts_for(basis, writer.seq)))
-    });
+    let missed = history.standing().map(|(it, _)| (it, history.missed_by(it.seq, bases)));
     let missed = missed.filter(|(_, bundles)| !bundles.is_empty()).collect_vec();
     let older =
         bases.by_run().into_iter().filter(|(_, its)| missed.iter().any(|it| it.1.intersects(its)));

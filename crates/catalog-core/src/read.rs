@@ -48,6 +48,11 @@ pub fn table_with_id(records: &dyn Records, id: TableId) -> Result<Option<Table>
     records.find(&keys::table(id))
 }
 
+/// None once its purge has begun.
+pub(crate) fn whole_table(records: &dyn Records, id: TableId) -> Result<Option<Table>> {
+    Ok(table_with_id(records, id)?.filter(|it| it.retains(it.version)))
+}
+
 pub fn find_table(records: &dyn Records, name: &TableName) -> Result<Option<Table>> {
     records.find(&keys::name(name))?.map(|id| records.require(&keys::table(id))).transpose()
 }

@@ -20,15 +20,17 @@ use crate::lineage::Marks;
 use crate::reservations::{Reservation, Reserved, UnorderedRun};
 use crate::restore::{self, LoggedEdit};
 use crate::stale::Inherited;
-use crate::writers::{self, Writer};
+use crate::writers::{self, Application, Writer};
 
 /// The steps that bring older records up to date, oldest first.
 pub const MIGRATIONS: &[Migration] = &[
     Migration { name: "writers", prefix: "run/", rewrite: writers::from_format_1 },
     Migration { name: "edits", prefix: "table/", rewrite: restore::from_format_1 },
+    Migration { name: "functions", prefix: "run/", rewrite: writers::from_format_3 },
 ];
 
 stored_records![
+    Application,
     BlockSet,
     BundleSet,
     DigestKey,

@@ -5,21 +5,18 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use rebundle_model::api::runs::Redo;
-use rebundle_model::catalog_link::{Open, Opened};
-use rebundle_model::schema::{Column, Columns};
-use rebundle_model::table::TablePin;
-use rebundle_model::{BundleSet, Problem, RunId, RunSeq, TableId, TableName, list_ranges};
+use rebundle_model::api::runs::{Redo, Repair};
+use rebundle_model::catalog_link::Open;
+use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
 
-use crate::ancestry::{self, Ancestry, Runs};
 use crate::history::{Bases, History};
-use crate::lineage::{self, Input, Marks};
-use crate::records::{Content, Run, Table, TableKind};
-use crate::store::Typed;
+use crate::lineage::Input;
+use crate::records::{Run, Table, TableKind};
 use crate::writers::{Recipe, Writer};
-use crate::{Records, Result, columns, keys, mixtures, read, runs, stale, undo};
+use crate::{Records, Result, mixtures, read, runs, undo};
 
-const ANOTHER_RUN: &str = "give `rebundle run` a function that makes the rows which you want";
+pub(crate) const ANOTHER_RUN: &str =
+    "give `rebundle run` a function that makes the rows which you want";
 
 /// The name that a run's target has now.
 pub fn target(records: &dyn Records, id: &RunId) -> Result<TableName> {
@@ -28,162 +25,6 @@ pub fn target(records: &dyn Records, id: &RunId) -> Result<TableName> {
         Problem::conflict(format!("the table that run `{id}` wrote has been dropped or replaced"))
             .hint("name the table to write with `--into`")
     })
-}
-
-/// The table that a redo's function means by `name`, pinned under that name.
-pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Result<TablePin> {
-    let (id, origin) = (&redo.run, read::run(records, &redo.run)?);
-    let (own, is_repair) = (origin.opened.table, redo.repair.is_some());
-    let input = input_of(records, own, origin.opened.seq, name)?;
-    let has_its_change = |table: &Table| {
-        let held = read::partitions_in(records, table, table.version, &origin.bundles)?;
-        let history = History::load(records, table.id)?;
-        let marks = Marks::of(&history.marks(&held, Content::changed_by));
-        let ancestry = Some(Ancestry::behind(records, &history, &history.bases(&held))?);
-        let now =
-            Input { name: name.clone(), id: table.id, version: table.version, marks, ancestry };
-        Result::Ok(table.id == own || has_change_of(records, id, &now, &origin.bundles)?)
-    };
-    let has_its_change = |it: &Table| {
-        if matches!(it.kind, TableKind::Target(_)) { has_its_change(it) } else { Ok(false) }
-    };
-    let mut table = None;
-    if let Some(input) = &input {
-        let read = read::table_with_id(records, input.id)?.filter(|it| it.retains(it.version));
-        let now = input.table_now(records)?;
-        // A copy that has taken its original's name can be repaired only from that original.
-        let needs_original = is_repair
-            && input.id != own
-            && (stale::is_heir(records, own, input)?
-                || now.as_ref().map_or(Ok(false), has_its_change)?);
-        let has_changed = |read: &Table| {
-            let now = Input { marks: Marks::of(&lineage::marks(records, read)?), ..input.clone() };
-            Result::Ok(now.shared_with(input, &origin.bundles) != origin.bundles)
-        };
-        table = match (read, now) {
-            (Some(read), _)
-                if needs_original && read.retains(input.version) && has_its_change(&read)? =>
-            {
-                Some(Table { version: input.version, ..read })
-            }
-            // A change to a table that was then given up was meant to go.
-            (Some(read), _) if needs_original && read.retired.is_some() && has_changed(&read)? => {
-                if !read.retains(input.version) {
-                    return Err(twice(redo, name));
-                }
-                Some(Table { version: input.version, ..read })
-            }
-            (Some(read), _) if needs_original => Some(read),
-            (None, _) if needs_original => return Err(twice(redo, name)),
-            (Some(Table { retired: Some(_), .. }), now) => now,
-            (Some(read), Some(now)) if read.id != now.id && !is_repair => {
-                return Err(Problem::conflict(format!(
-                    "the `{name}` that run `{id}` read is `{}` now, and another table has its name",
-                    read.name
-                ))
-                .hint("give `rebundle run` the function, with the source that you mean"));
-            }
-            (read, now) => read.or(now),
-        };
-    }
-    let table = table.map_or_else(|| read::table(records, name), Ok)?;
-    let mut pin = TablePin { name: name.clone(), ..table.pin() };
-    // A `*` must stand for the same columns, which are not those that the run itself has added.
-    if let (Some(_), Some(input), TableKind::Target(target), Columns::Target(columns)) =
-        (&redo.repair, input.filter(|it| it.id == table.id), &table.kind, &mut pin.columns)
-        && let Some(then) = target.schemas.iter().rfind(|it| it.since <= input.version)
-    {
-        columns.retain(|column| then.columns.iter().any(|it| it.id == column.id));
-    }
-    Ok(pin)
-}
-
-fn twice(redo: &Redo, name: &TableName) -> Problem {
-    Problem::conflict(format!(
-        "`{name}` now comes from what run `{}` made, and may have its change already, so a redo \
-         would apply its function twice",
-        redo.run
-    ))
-    .hint(match redo.repair {
-        Some(_) => format!("the rows that it read are no longer retained; {ANOTHER_RUN}"),
-        None => ANOTHER_RUN.into(),
-    })
-}
-
-/// Whether some of `bundles` of a source were made from a run's rows, through whatever tables, or
-/// from those of an earlier run that a rerun found unchanged. It is not so of the rows that it read.
-fn has_change_of(
-    records: &dyn Records,
-    id: &RunId,
-    now: &Input,
-    bundles: &BundleSet,
-) -> Result<bool> {
-    let Run { opened: Opened { table, seq, .. }, digest, .. } = read::run(records, id)?;
-    let Some(ancestry) = now.ancestry.as_ref().filter(|it| !it.made_from(table).is_empty()) else {
-        return Ok(false);
-    };
-    let (history, then) =
-        (History::load(records, table)?, input_of(records, table, seq, &now.name)?);
-    let same = then.iter().map(|it| it.shared_with(now, bundles)).next().unwrap_or_default();
-    let bundles = bundles.difference(&same);
-    let mut before = Runs::new();
-    for (run, its) in ancestry::runs_behind(records, &history, vec![(seq, bundles.clone())])? {
-        before.insert(history.age(run), its);
-    }
-    let behind = ancestry.runs_behind(records, &history, &bundles)?;
-    Ok(behind.iter().any(|(&run, its)| {
-        let Some(recipe) = history.find(run).and_then(Writer::recipe) else { return run == seq };
-        let mut pairs = recipe.inputs.iter().cartesian_product(&then);
-        let is_alike = recipe.digest == digest
-            || (run < seq
-                && pairs.any(|(its_own, then)| !its_own.shared_with(then, its).is_empty()));
-        let is_new = before.get(&history.age(run)).is_none_or(|it| !its.difference(it).is_empty());
-        (history.find(seq).is_some() && history.have_one_origin(run, seq)) || (is_alike && is_new)
-    }))
-}
-
-/// What a redo reads of a source. Refused if that has its origin's change already.
-pub(crate) fn input(
-    records: &dyn Records,
-    redo: &Redo,
-    pin: &TablePin,
-    request: &Open,
-) -> Result<Input> {
-    let origin = read::run(records, &redo.run)?;
-    let (own, is_repair) = (origin.opened.table, redo.repair.is_some());
-    let then = input_of(records, own, origin.opened.seq, &pin.name)?;
-    // That version was whole when it was first read, whatever has been undone since.
-    let is_as_read =
-        is_repair && then.is_some_and(|it| (it.id, it.version) == (pin.id, pin.version));
-    let input = lineage::input(records, pin, &request.bundles, &request.target, is_as_read)?;
-    // An update's own change is found in the basis, and its repair follows one that was checked.
-    let has_its_change = match pin.id == own {
-        true if !origin.builds_on_target() => true,
-        true if is_repair => false,
-        _ => has_change_of(records, &redo.run, &input, &request.bundles)?,
-    };
-    if has_its_change { Err(twice(redo, &pin.name)) } else { Ok(input) }
-}
-
-/// What a run read under a name. For a repair, it is what its origin read, if that is the same table.
-fn input_of(
-    records: &dyn Records,
-    table: TableId,
-    mut run: RunSeq,
-    name: &TableName,
-) -> Result<Option<Input>> {
-    let mut found = None::<Input>;
-    while let Some(writer) = records.find(&keys::writer(table, run))? {
-        let is_same = |input: &Input| found.as_ref().is_none_or(|it| it.id == input.id);
-        let input = lineage::inputs(records, &writer)?.into_iter().find(|it| it.name == *name);
-        let input = input.filter(is_same);
-        found = input.or(found);
-        match writer.recipe().filter(|it| it.is_repair).and_then(|it| it.redo_of) {
-            Some(origin) => run = origin,
-            None => break,
-        }
-    }
-    Ok(found)
 }
 
 /// Refuses a redo that would write the wrong table. Otherwise it gives the run that is redone, if
@@ -321,7 +162,8 @@ impl Newcomer<'_> {
                 continue;
             }
             let shared = writer.bundles.intersection(&self.request.bundles);
-            let written = bases.bundles(&shared, |basis| history.accounts_for(basis, writer.seq));
+            let written = bases.bundles(&shared, |_| true);
+            let written = written.difference(&history.missed_by(writer.seq, bases));
             let (run, left) = (&writer.run, shared.difference(&written));
             if left.is_empty() {
                 continue;
@@ -463,19 +305,18 @@ impl Newcomer<'_> {
                 let TableKind::Target(target) = &table.kind else {
                     panic!("a run wrote to a source")
                 };
-                let is_added =
-                    |it: &&Column| columns::named(&run.opened.columns, &it.name).is_none();
-                let added = target.columns().iter().filter(is_added);
-                let nulls = added.flat_map(|it| shlex::try_quote(&it.name));
-                let nulls = nulls.map(|it| format!(" --null-if-missing {it}")).join("");
+                let repair = Repair {
+                    run: id,
+                    table: name,
+                    bundles: &lost,
+                    holder: &history.get(top).run,
+                    is_of_updated_rows: true,
+                };
+                let command = repair.command(target.columns(), &run.opened.columns);
                 return Err(Problem::conflict(format!(
                     "blocks {blocks} of `{name}` are half repaired, and lack the change of run `{id}`"
                 ))
-                .hint(format!(
-                    "first go on with `rebundle redo {id} --repair {} --allow-shrink {}{nulls}`",
-                    history.get(top).run,
-                    lost.as_options()
-                )));
+                .hint(format!("first go on with `{command}`")));
             }
         }
         Ok(())

@@ -233,8 +233,7 @@ pub fn earlier_files(records: &dyn Records, name: &TableName) -> Result<Vec<Sour
 
 /// A table that has lost its name, and none of its files yet.
 fn retained(txn: &Txn, id: TableId, name: &TableName) -> Result<Table> {
-    let table = read::table_with_id(txn, id)?;
-    table.filter(|table| table.retains(table.version)).ok_or_else(|| expired(name))
+    read::whole_table(txn, id)?.ok_or_else(|| expired(name))
 }
 
 fn expired(name: &TableName) -> Problem {

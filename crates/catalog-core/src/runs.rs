@@ -17,10 +17,10 @@ use crate::redo::{self, Newcomer};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::undo::Plan;
-use crate::writers::{Act, Recipe, Writer};
+use crate::writers::{Act, Application, Recipe, Writer};
 use crate::{
     Config, Note, Rare, Records, Result, collect, columns, coverage, evolution, keys, lineage,
-    overwrites, read, reservations, revisions, shrink, unchanged, undo,
+    overwrites, read, rereading, reservations, revisions, shrink, unchanged, undo,
 };
 
 /// The outer error is a failed read, which answers nothing.
@@ -57,7 +57,7 @@ fn describe(
     redo: Option<&Redo>,
 ) -> Result<CallAnswer> {
     let sources = sources.iter().map(|name| match redo {
-        Some(redo) => redo::source(txn, redo, name),
+        Some(redo) => rereading::source(txn, redo, name),
         None => Ok(read::table(txn, name)?.pin()),
     });
     let sources: Vec<_> = sources.collect::<Result<_>>()?;
@@ -123,8 +123,10 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             for source in sources {
                 check_pin(txn, source, is_repair)?;
                 inputs.push(match redo {
-                    Some(redo) => redo::input(txn, redo, source, request)?,
-                    None => lineage::input(txn, source, &request.bundles, &request.target, false)?,
+                    Some(redo) => rereading::input(txn, redo, source, request)?,
+                    None => {
+                        lineage::input(txn, source, &request.bundles, Some(&request.target), false)?
+                    }
                 });
                 pins.insert(source.id, source.version);
             }
@@ -209,6 +211,9 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     revisions::raise(txn, keys::name_revision(&table.name))?;
     txn.put(keys::table(table.id), &table);
     txn.put(keys::run(id), &run);
+    if let Some((key, application)) = Application::of(&run) {
+        txn.put(key, &application);
+    }
     let guard = request.guarded.then(Guard::default);
     txn.put(keys::progress(id), &Progress { guard, repairs, ..Progress::default() });
     collect::schedule(txn, Area::Run(table.id, id.clone()));

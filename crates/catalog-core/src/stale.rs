@@ -86,13 +86,23 @@ fn bequest(records: &dyn Records, table: &Table) -> Result<Inherited> {
         inputs.extend(inherited.into_iter().flat_map(|it| through(&dependence, it)));
         inputs.extend(inherited.is_none_or(|it| it.is_between).then_some(dependence));
     }
+    // A source that has been made again from this very table has no change that this one lacks.
+    let (mut sources, mut made_from_it) = (Sources::new(records), BTreeMap::new());
+    for dependence in &mut inputs {
+        let now = sources.table(&dependence.input)?.filter(|it| it.id == dependence.input.id);
+        let Some(now) = now else { continue };
+        let remade = match made_from_it.entry(now.id) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert(Ancestry::of(records, &now)?.made_from(table.id)),
+        };
+        if !remade.is_empty() {
+            let remade = remade.intersection(&sources.changed(dependence, &now)?);
+            dependence.bundles = dependence.bundles.difference(&remade);
+        }
+    }
+    inputs.retain(|it| !it.bundles.is_empty());
     let marks = Marks::of(&lineage::marks(records, table)?);
     Ok(Inherited { table: table.id, marks, inputs, is_between: false })
-}
-
-/// The table that `input` read, unless it is being purged.
-fn whole(records: &dyn Records, input: &Input) -> Result<Option<Table>> {
-    Ok(read::table_with_id(records, input.id)?.filter(|it| it.retains(it.version)))
 }
 
 /// For a table that has just been published, whether its name's last bearer was replaced, dropped or
@@ -120,7 +130,7 @@ fn legacy(
         return Ok(known.clone());
     }
     seen.insert(input.id, None);
-    let Some(table) = whole(records, input)? else { return Ok(None) };
+    let Some(table) = read::whole_table(records, input.id)? else { return Ok(None) };
     let mut found = None;
     if input.name == heir.name || table.name == heir.name {
         let successor = successor(records, &table)?.filter(|_| table.name == heir.name);
@@ -160,7 +170,8 @@ pub(crate) fn is_heir(records: &dyn Records, heir: TableId, input: &Input) -> Re
     if let Some(inherited) = records.find(&keys::inherited(heir, input.id))? {
         return Ok(!inherited.is_between);
     }
-    let successor = whole(records, input)?.map(|it| successor(records, &it)).transpose()?;
+    let successor =
+        read::whole_table(records, input.id)?.map(|it| successor(records, &it)).transpose()?;
     Ok(successor.flatten() == Some(heir))
 }
 
@@ -189,13 +200,14 @@ fn made_from_earlier(
     old: &Table,
 ) -> Result<BundleSet> {
     let own_turn = restore::last_borne(records, new.id, &old.name, &BTreeSet::new())?;
-    let (from_old, behind_old) =
-        (ancestry.made_from(old.id), Ancestry::of_every_run(records, old.id)?);
+    let writers = records.all(keys::writers_after(old.id, RunSeq(0)))?;
+    let behind_old = Ancestry::of_runs(records, &writers)?;
     let mut found = Vec::new();
     for (id, names, bundles) in ancestry.tables().filter(|it| ![new.id, old.id].contains(&it.0)) {
         let turn = restore::last_borne(records, id, &old.name, names)?;
         if turn.or(names.contains(&old.name).then_some(0)) > own_turn {
-            let by_way_of_old = from_old.intersection(&behind_old.made_from(id));
+            let by_way_of_old =
+                ancestry.by_way_of(old.id, id).intersection(&behind_old.made_from(id));
             found.extend_from_slice(bundles.difference(&by_way_of_old).ranges());
         }
     }
@@ -213,7 +225,8 @@ pub(crate) fn refuse_to_publish(records: &dyn Records, new: &Table, old: &Table)
             "`{new}` was made from an earlier `{old}` in blocks {blocks}, and would lose whatever the present one has gained"
         ))
         .hint(format!(
-            "make it again from the present `{old}`. If that is meant to go, drop `{old}` and publish again"
+            "make it again from the present `{old}`, and first any table between the two. If the \
+             present one is meant to go, drop `{old}` and publish again"
         )));
     }
     let behind = ancestry.changed(old.id, &lineage::marks(records, old)?);
@@ -258,7 +271,7 @@ pub(crate) fn stale(
             let is_known = inherited.iter().any(|it| it.table == input.id);
             // Format 2 kept nothing at a publish, and `bequeath` waits for the purge.
             if !is_known && now.as_ref().is_some_and(|it| it.id == table.id) {
-                let old = whole(records, input)?;
+                let old = read::whole_table(records, input.id)?;
                 if old.is_none() {
                     note(reason("was an earlier table, whose own sources are unknown"), bundles);
                 }
@@ -271,7 +284,9 @@ pub(crate) fn stale(
                     Dependence { bundles: bundles.difference(&changed), input: input.clone() };
                 pending.extend(through(&same, old));
                 if !old.is_between {
-                    let changed = match whole(records, input)?.filter(|it| it.retired.is_none()) {
+                    let changed = match read::whole_table(records, input.id)?
+                        .filter(|it| it.retired.is_none())
+                    {
                         Some(alive) => sources.changed(&dependence, &alive)?,
                         None => changed,
                     };
@@ -283,7 +298,9 @@ pub(crate) fn stale(
         match now {
             None => note(reason("has been dropped"), bundles),
             Some(now) if now.id == table.id => {
-                if let Some(old) = whole(records, input)?.filter(|it| it.id != table.id) {
+                if let Some(old) =
+                    read::whole_table(records, input.id)?.filter(|it| it.id != table.id)
+                {
                     note(reason("has changed"), &sources.changed(&dependence, &old)?);
                 }
             }

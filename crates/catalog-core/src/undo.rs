@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use itertools::Itertools;
 use rebundle_model::catalog_link::{Open, Undoing};
-use rebundle_model::job::Outcome;
+use rebundle_model::job::{APPLIED_BY_A_TWIN, Outcome};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
     BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableName, UserName,
@@ -370,12 +370,9 @@ pub(crate) fn outcome_under(
 /// For an update that another run of its function has crossed, so that its change is there.
 pub(crate) fn outcome_under_twin(history: &History, own: RunSeq, held: &Held) -> Option<Outcome> {
     let bases = history.bases(std::slice::from_ref(held));
-    let twin = history.twin(own, bases.of(held.job.bundle), held.job.bundle)?;
-    let reason = format!(
-        "run `{}` has applied the same function here since this run read the rows, so they have \
-         its change once; close this run",
-        twin.run
-    );
+    let bundle = held.job.bundle;
+    let twin = history.twin(own, history.beneath(own, bundle)?, bases.of(bundle))?;
+    let reason = format!("run `{}` {APPLIED_BY_A_TWIN}", twin.run);
     Some(Outcome::Conflicted { reason })
 }
 

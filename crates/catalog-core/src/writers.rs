@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use rangemap::RangeMap;
 use rebundle_model::state::{Change, Record};
-use rebundle_model::{BundleSet, RunId, RunSeq};
+use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::keys;
+use crate::keys::{self, Key};
 use crate::lineage::Input;
 use crate::records::Run;
 
@@ -48,6 +48,23 @@ pub struct Recipe {
     /// It makes that run's damaged rows again, and so its own are no newer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_repair: bool,
+}
+
+/// A function run, kept under its function's digest. Unlike its [`Writer`], it outlasts its table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Application {
+    pub table: TableId,
+    pub seq: RunSeq,
+    pub bundles: BundleSet,
+}
+
+impl Application {
+    /// With its key. None for an undo.
+    pub(crate) fn of(run: &Run) -> Option<(Key<Self>, Self)> {
+        let (table, seq, bundles) = (run.opened.table, run.opened.seq, run.bundles.clone());
+        let key = keys::application(&run.digest, seq);
+        run.rolls_back.is_none().then_some((key, Self { table, seq, bundles }))
+    }
 }
 
 impl Writer {
@@ -109,4 +126,10 @@ pub fn from_format_1((key, value): &Record) -> Result<Vec<Change>, String> {
     };
     let writer = Writer { run: id, seq, bundles: run.bundles, act };
     Ok(vec![Change::put(keys::writer(table, seq).into(), &writer)])
+}
+
+/// Until format 4, runs were not kept by their functions.
+pub fn from_format_3((_, value): &Record) -> Result<Vec<Change>, String> {
+    let run: Run = serde_json::from_slice(value).map_err(|error| error.to_string())?;
+    Ok(Application::of(&run).map(|(key, it)| Change::put(key.into(), &it)).into_iter().collect())
 }

@@ -160,6 +160,10 @@ impl BundleSet {
         other.0.iter().any(|range| self.overlaps(*range))
     }
 
+    pub fn union(&self, other: &Self) -> Self {
+        Self::covering(self.ranges().iter().chain(other.ranges()).copied())
+    }
+
     pub fn intersection(&self, other: &Self) -> Self {
         BlockSet::from(self).intersection(&other.into()).bundles()
     }

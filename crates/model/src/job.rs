@@ -85,6 +85,10 @@ impl Manifest {
     }
 }
 
+/// How the reason of a conflict ends, after the other run's ID, if nothing is left to do there.
+pub const APPLIED_BY_A_TWIN: &str = "has applied the same function here since this run read the \
+                                     rows, so they have its change once; close this run";
+
 /// The catalog's final word on a job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

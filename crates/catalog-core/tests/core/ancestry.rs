@@ -4,6 +4,7 @@ use rebundle_catalog_core::{Edit, read};
 use rebundle_model::catalog_link::Open;
 
 use crate::harness::{Harness, RETENTION, columns, committed, id};
+use crate::lineage::NONE;
 use crate::marks::decoded;
 use crate::redo::{of, repair};
 
@@ -33,9 +34,13 @@ impl Harness {
         assert!(problem.message.contains("twice"), "{problem}");
     }
 
-    /// The ID and version of the only table that a run reads.
     fn read_by(&self, run: &str) -> String {
-        let written = read::detail(&self.state, &id("swaps")).unwrap().written;
+        self.read_for("swaps", run)
+    }
+
+    /// The ID and version of the only table that a run into `target` reads.
+    fn read_for(&self, target: &str, run: &str) -> String {
+        let written = read::detail(&self.state, &id(target)).unwrap().written;
         let written = written.iter().find(|it| it.run == id(run)).unwrap();
         let source = read::run(&self.state, &id(run)).unwrap().sources[0];
         format!("{source} {}", written.inputs[0].version.0)
@@ -198,13 +203,47 @@ fn an_earlier_table_is_known_once_it_is_moved_aside_and_beside_the_present_one()
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_copy_of_an_earlier_table_is_known_beside_a_fix_that_was_made_from_it() {
-    let mut catalog = staged();
-    catalog.derive("fix", "swaps", "fixed", 0..3);
-    catalog.publish("fixed", "swaps").unwrap();
-    catalog.join(["join", "join"], &["stage", "swaps"], "next");
-    assert!(catalog.publish("next", "swaps").is_err(), "known issue: `stage` lacks the fix");
+fn a_copy_of_an_earlier_table_is_known_beside_a_fix_that_was_made_from_it() {
+    let joins: [fn(&mut Harness); 4] = [
+        |it| it.join(["join", "join"], &["stage", "swaps"], "next"),
+        |it| it.join(["update", "update"], &["next", "swaps"], "next"),
+        |it| {
+            it.join(["join", "join"], &["swaps", "stage"], "joined");
+            it.derive("onward", "joined", "next", 0..3);
+            it.edit(Edit::Drop(id("joined"))).unwrap();
+            it.purge();
+        },
+        |it| {
+            it.join(["join", "join"], &["stage", "swaps"], "next");
+            it.as_in_format_3();
+        },
+    ];
+    for join in joins {
+        let mut catalog = staged();
+        catalog.derive("fix", "swaps", "fixed", 0..3);
+        catalog.publish("fixed", "swaps").unwrap();
+        join(&mut catalog);
+        catalog.refuses_to_publish("next", "an earlier `swaps` in blocks 0:3000");
+        catalog.derive("part", "swaps", "stage", 0..1);
+        catalog.join(["again", "join"], &["stage", "swaps"], "next");
+        catalog.refuses_to_publish("next", "an earlier `swaps` in blocks 1000:3000");
+        catalog.derive("rest", "swaps", "stage", 1..3);
+        catalog.join(["anew", "join"], &["stage", "swaps"], "next");
+        catalog.publish("next", "swaps").unwrap();
+    }
+}
+
+#[test]
+fn a_table_that_was_made_by_a_join_is_copied_and_replaced_like_any_other() {
+    let mut catalog = decoded();
+    catalog.derive("quote", "logs", "prices", 0..3);
+    for day in ["monday", "tuesday", "wednesday"] {
+        catalog.derive(&format!("{day}-out"), "swaps", "stage", 0..3);
+        catalog.join([day, "join"], &["stage", "swaps", "prices"], "draft");
+        catalog.join([&format!("{day}-copy"), "copy"], &["draft", "prices"], "next");
+        catalog.publish("draft", "swaps").unwrap();
+        catalog.publish("next", "swaps").unwrap();
+    }
 }
 
 #[test]
@@ -282,12 +321,101 @@ fn a_repair_does_not_bring_back_a_change_that_was_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_redo_does_not_read_the_change_that_its_function_made_in_another_table() {
+fn a_redo_does_not_read_the_change_that_its_function_made_in_another_table() {
+    for into in ["next", "swaps"] {
+        let mut catalog = decoded();
+        catalog.derive("change", "swaps", "stage", 0..3);
+        catalog.join(["elsewhere", "change"], &["swaps"], into);
+        if into == "next" {
+            catalog.publish("next", "swaps").unwrap();
+        }
+        catalog.refuses_to_redo("change", ["swaps", "stage"]);
+        catalog.open_redo("mend", repair("change", "change"), ["swaps", "stage"], 0..1).unwrap();
+        assert_eq!(catalog.land("mend", 0), committed(7));
+        assert_eq!(catalog.read_for("stage", "mend"), catalog.read_for("stage", "change"));
+
+        catalog.derive("later", "swaps", "next", 0..3);
+        catalog.publish("next", "swaps").unwrap();
+        catalog.purge();
+        catalog.refuses_to_redo("change", ["swaps", "stage"]);
+        catalog.as_in_format_3();
+        catalog.refuses_to_redo("change", ["swaps", "stage"]);
+    }
+}
+
+#[test]
+fn a_redo_may_read_as_much_of_its_functions_change_as_its_run_did() {
     let mut catalog = decoded();
-    catalog.derive("change", "swaps", "stage", 0..3);
-    catalog.join(["elsewhere", "change"], &["swaps"], "next");
+    catalog.derive("add", "swaps", "swaps", 0..3);
+    catalog.redo("first", repair("bug", "add"), "logs", 1..2).unwrap();
+    catalog.redo("second", repair("add", "bug"), "swaps", 1..2).unwrap();
+    catalog.join(["more", "add"], &["swaps"], "stage");
+    catalog.derive("rebuild", "logs", "swaps", 0..3);
+    catalog.open_redo("less", of("more"), ["swaps", "stage"], 0..3).unwrap();
+    catalog.redo("add-again", of("add"), "swaps", 0..3).unwrap();
+    catalog.open_redo("as-much", of("more"), ["swaps", "stage"], 0..3).unwrap();
+    catalog.join(["add-twice", "add"], &["swaps"], "swaps");
+    catalog.refuses_to_redo("more", ["swaps", "stage"]);
+}
+
+#[test]
+fn a_redo_may_read_rows_of_which_some_were_repaired_before_its_run() {
+    let mut catalog = decoded();
+    catalog.derive("out", "swaps", "stage", 0..3);
+    catalog.open_redo("mend", repair("out", "out"), ["swaps", "stage"], 0..1).unwrap();
+    assert_eq!(catalog.land("mend", 0), committed(7));
+    catalog.derive("back", "stage", "swaps", 0..3);
+    catalog.join(["again", "out"], &["swaps"], "stage");
+    catalog.derive("label", "swaps", "swaps", 0..3);
+    catalog.open_redo("redone", of("again"), ["swaps", "stage"], 0..3).unwrap();
+}
+
+#[test]
+fn a_rerun_with_another_text_has_the_change_of_the_run_before_it() {
+    let mut catalog = staged();
+    catalog.derive("relabel", "logs", "swaps", 0..3);
+    catalog.derive("again", "swaps", "stage", 0..3);
+    catalog.derive("back", "next", "swaps", 0..3);
+    catalog.refuses_to_redo("again", ["swaps", "stage"]);
+}
+
+#[test]
+fn a_trial_in_a_staging_table_that_was_used_before_is_redone_on_other_blocks() {
+    let mut catalog = staged();
     catalog.publish("next", "swaps").unwrap();
-    let redone = catalog.open_redo("again", of("change"), ["swaps", "stage"], 0..3);
-    assert!(redone.is_err(), "known issue: only the runs of its own table are followed");
+    catalog.derive("trial", "swaps", "stage", 0..1);
+    catalog.derive("label", "swaps", "swaps", 0..3);
+    catalog.open_redo("whole", of("trial"), ["swaps", "stage"], 0..3).unwrap();
+}
+
+#[test]
+fn a_repair_does_not_read_what_was_written_over_an_original_that_was_moved_aside() {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.publish("swaps", "old").unwrap();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.derive("unrelated", "logs", "old", 0..2);
+    catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
+    assert_eq!(catalog.read_by("mend"), catalog.read_by("copy"));
+    catalog.purge();
+    let problem = catalog.redo("no", repair("copy", "copy"), "swaps", 1..2).unwrap_err();
+    assert!(problem.message.contains("has changed in blocks 1000:2000"), "{problem}");
+    catalog.redo("untouched", repair("copy", "copy"), "swaps", 2..3).unwrap();
+}
+
+#[test]
+fn a_table_between_that_is_used_for_the_next_copy_makes_that_no_staler() {
+    let mut catalog = decoded();
+    for (day, is_staged) in
+        [("monday", true), ("tuesday", true), ("friday", false), ("sunday", true)]
+    {
+        if is_staged {
+            catalog.derive(&format!("{day}-out"), "swaps", "stage", 0..3);
+        }
+        catalog.derive(day, if is_staged { "stage" } else { "swaps" }, "next", 0..3);
+        catalog.publish("next", "swaps").unwrap();
+        assert_eq!(catalog.stale("swaps"), NONE, "{day}");
+    }
+    catalog.import_again(|it| it.listing.files[0].etag = "new".into());
+    assert_eq!(catalog.stale("swaps"), ["0:1000 the source `logs` has changed"]);
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use rebundle_catalog_core::records::MIGRATIONS;
 use rebundle_catalog_core::{Edit, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::Open;
@@ -25,6 +26,27 @@ impl Harness {
         self.open_over(run, from, "swaps", 0..3).unwrap();
         assert_eq!([0, 1].map(|it| self.land(run, it)), [committed(7), committed(7)]);
         self.close(run);
+    }
+
+    /// Forgets by which paths tables were read, and upgrades the rest.
+    pub fn as_in_format_3(&mut self) {
+        let records = &mut self.state.records;
+        for (_, record) in records.iter_mut().filter(|it| it.0.contains("/writer/")) {
+            let mut writer: Value = serde_json::from_slice(record).unwrap();
+            let inputs = writer["act"]["function"]["inputs"].as_array_mut().unwrap();
+            for ancestor in inputs.iter_mut().flat_map(|it| it["ancestry"].as_array_mut().unwrap())
+            {
+                ancestor.as_object_mut().unwrap().remove("beside");
+            }
+            *record = serde_json::to_vec(&writer).unwrap();
+        }
+        records.retain(|key, _| !key.starts_with("function/"));
+        for migration in MIGRATIONS.iter().filter(|it| it.name == "functions") {
+            let old = records.clone().into_iter().filter(|it| it.0.starts_with(migration.prefix));
+            let changes = old.flat_map(|it| (migration.rewrite)(&it).unwrap());
+            records.extend(changes.map(|it| (it.key, it.value.unwrap())));
+        }
+        self.restart();
     }
 
     /// Forgets what format 2 did not record: the origins of redos, and what published copies inherit.
@@ -53,7 +75,7 @@ impl Harness {
         }
     }
 
-    fn import_again(&mut self, change: impl FnOnce(&mut Import)) {
+    pub fn import_again(&mut self, change: impl FnOnce(&mut Import)) {
         let mut import: Import = read::files(&self.state, &id("logs")).unwrap().try_into().unwrap();
         change(&mut import);
         let (new_table, data_bucket) = (self.table("logs").id, DATA_BUCKET.into());

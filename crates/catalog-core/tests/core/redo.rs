@@ -350,7 +350,8 @@ fn no_other_update_reads_a_bundle_that_is_half_repaired() {
     catalog.derive("add", "swaps", "swaps", 0..3);
     catalog.redo("first", repair("bug", "add"), "logs", 1..2).unwrap();
     let hint = catalog.open_over("other", "swaps", "swaps", 0..3).unwrap_err().hint.unwrap();
-    assert!(hint.contains("redo add --repair first --allow-shrink --blocks 1000:2000"), "{hint}");
+    let command = "redo add --into swaps --blocks 1000:2000 --repair first --allow-shrink";
+    assert!(hint.contains(command), "{hint}");
     assert!(!catalog.open_like("daily", "add", "swaps", 0..3));
     catalog.redo("second", repair("add", "first"), "swaps", 1..2).unwrap();
     catalog.derive("later", "swaps", "swaps", 0..3);
@@ -427,6 +428,18 @@ fn an_older_twin_leaves_no_mark() {
 }
 
 #[test]
+fn an_older_twin_that_had_begun_elsewhere_leaves_no_mark() {
+    let mut catalog = decoded();
+    assert!(catalog.open_like("whole", "add", "swaps", 0..3));
+    assert_eq!(catalog.land("whole", 0), committed(7));
+    assert!(catalog.open_like("rest", "add", "swaps", 1..3));
+    assert_eq!([catalog.land("whole", 1), catalog.land("rest", 2)], [7, 7].map(committed));
+    assert_conflict(&catalog.land("rest", 1), "has applied the same function here");
+    assert!(fates::remains(&catalog.state, &id("rest")).unwrap().unwrap().left.is_empty());
+    assert_eq!(catalog.stale("swaps"), NONE);
+}
+
+#[test]
 fn a_second_update_under_format_2_is_no_redo() {
     let mut catalog = decoded();
     catalog.derive("add", "swaps", "swaps", 0..3);
@@ -446,5 +459,5 @@ fn the_way_on_from_a_half_repaired_bundle_names_the_columns_that_were_added_sinc
     let output = [columns(), vec![column("fee", ColumnType::Int)]].concat();
     let other = catalog.submit("other", "swaps", 0..3, output, &["swaps"]);
     let hint = catalog.try_open(&other).unwrap_err().hint.unwrap();
-    assert!(hint.ends_with("--blocks 1000:2000 --null-if-missing fee`"), "{hint}");
+    assert!(hint.ends_with("--allow-shrink --null-if-missing fee`"), "{hint}");
 }

@@ -113,6 +113,32 @@ impl Redo {
     }
 }
 
+/// One step of a repair.
+pub struct Repair<'a> {
+    pub run: &'a RunId,
+    pub table: &'a TableName,
+    pub bundles: &'a BundleSet,
+    /// As in [`Redo::repair`].
+    pub holder: &'a RunId,
+    /// An update may have dropped or multiplied most rows of just these blocks.
+    pub is_of_updated_rows: bool,
+}
+
+impl Repair<'_> {
+    /// For a table that has `columns`, of which the run `made` some.
+    pub fn command(&self, columns: &[Column], made: &[Column]) -> String {
+        let Self { run, table, bundles, holder, is_of_updated_rows } = self;
+        let blocks = bundles.as_options();
+        let mut command = format!("rebundle redo {run} --into {table} {blocks} --repair {holder}");
+        command += if *is_of_updated_rows { " --allow-shrink" } else { "" };
+        let added = columns.iter().filter(|it| made.iter().all(|own| own.name != it.name));
+        for name in added.flat_map(|it| shlex::try_quote(&it.name)) {
+            command += &format!(" --null-if-missing {name}");
+        }
+        command
+    }
+}
+
 impl FunctionRun {
     /// The columns of `target` that `output` lacks, and may.
     pub fn left_null(&self, mut target: Vec<Column>, output: &[Column]) -> Vec<Column> {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rebundle_client::Client;
 use rebundle_model::api::runs::BlockBounds;
+use rebundle_model::api::runs::Repair;
 use rebundle_model::api::tables::ImportFlags;
 use rebundle_model::schema::Columns;
 use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, RunId, TableName, list_ranges};
@@ -234,17 +235,11 @@ async fn repairs(client: &Client, table: &TableName, damaged: &[Damage]) -> anyh
     }
     let mut commands = String::new();
     for (basis, bundles) in by_basis {
-        let blocks = BundleSet::from_iter(bundles).as_options();
+        let (bundles, is_of_updated_rows) = (&BundleSet::from_iter(bundles), basis.len() > 1);
         // Each goes ahead only on what the one before it has left.
         for (run, holder) in basis.iter().zip(basis.last().into_iter().chain(&basis)) {
-            commands +=
-                &format!("\n  rebundle redo {run} --into {table} {blocks} --repair {holder}");
-            // An update may have dropped or multiplied most rows of just these blocks.
-            commands += if basis.len() > 1 { " --allow-shrink" } else { "" };
-            let made = client.columns(run).await?;
-            for added in columns.iter().filter(|it| made.iter().all(|own| own.name != it.name)) {
-                commands += &format!(" --null-if-missing {}", shlex::try_quote(&added.name)?);
-            }
+            let repair = Repair { run, table, bundles, holder, is_of_updated_rows };
+            commands += &format!("\n  {}", repair.command(&columns, &client.columns(run).await?));
         }
     }
     Ok(commands)

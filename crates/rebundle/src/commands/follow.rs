@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rebundle_client::{Client, Error, Patience};
-use rebundle_model::ProblemKind;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::BundleState::{Committed, Failed, Superseded};
 use rebundle_model::api::runs::{Counts, RunState, RunStatus, StatusQuery, WaitingFor};
-use rebundle_model::list_ranges;
+use rebundle_model::job::APPLIED_BY_A_TWIN;
+use rebundle_model::{BundleSet, ProblemKind, list_ranges};
 use tokio::signal::unix::Signal;
 
 use crate::exit::{Code, Exit};
@@ -293,5 +293,19 @@ pub fn conclude(status: &RunStatus) -> Result<(), Exit> {
         "it can no longer be resumed; start a new run on the `--blocks` that remain".to_owned()
     };
     let message = format!("run {run} {ending}: {counts}{}", describe_errors(status));
-    Err(Exit::new(Code::Failed, message, hint))
+    Err(Exit::new(Code::Failed, message, sparing_twins(status, hint)))
+}
+
+/// A new run would change the rows twice where another run of this update has crossed it.
+fn sparing_twins(status: &RunStatus, hint: String) -> String {
+    let groups = status.errors.iter().filter(|it| it.failure.cause.ends_with(APPLIED_BY_A_TWIN));
+    let changed = BundleSet::covering(groups.flat_map(|it| it.bundles.ranges()).copied());
+    let Counts { total, committed, superseded, .. } = status.counts;
+    if changed.is_empty() {
+        hint
+    } else if committed + superseded + changed.len() < total {
+        format!("{hint}, but for blocks {}, which have its change", list_ranges(changed.ranges()))
+    } else {
+        format!("all its blocks have its change, so just `rebundle close {}`", status.run)
+    }
 }

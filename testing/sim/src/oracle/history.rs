@@ -84,6 +84,12 @@ impl Oracle {
             ));
         }
         let stopped_short = self.writers(table).into_iter().find(|(id, run)| {
+            // Another run of an update has applied it to the rows that this one had read.
+            let has_twin = |read| {
+                let read = self.content_at(table, bundle, read);
+                let since = behind.iter().position(|it| Some(*it) == read).unwrap_or(0);
+                behind[..since].iter().any(|it| self.runs[&it.run].function == run.function)
+            };
             let behind = || behind.iter().map(|it| &self.runs[&it.run]);
             let takes_its_place = |other: &Run| {
                 other.opened.seq >= run.opened.seq
@@ -99,6 +105,7 @@ impl Oracle {
                 && of_run(&self.jobs, id).any(|(job, _)| self.has_committed(job))
                 && self.stands(id)
                 && !behind().any(takes_its_place)
+                && !run.updates().is_some_and(has_twin)
                 && !behind().filter(|it| it.opened.seq < run.opened.seq).all(is_alike)
         });
         stopped_short.map(|(id, _)| format!("{id} has committed elsewhere, and not there"))
