@@ -1,7 +1,6 @@
 //! What a redo reads in the place of each table that its run read. It never reads its own change.
 
 use std::collections::BTreeMap;
-use std::slice;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
@@ -169,7 +168,7 @@ impl<'a> Source<'a> {
         let ancestry = now.ancestry.as_ref().filter(|it| it.tables().next().is_some());
         let Some(ancestry) = ancestry.filter(|_| !bundles.is_empty()) else { return Ok(false) };
         let writer = records.find(&keys::writer(*own, *seq))?;
-        let earlier = Ancestry::of_runs(records, writer.as_ref().map_or(&[], slice::from_ref))?;
+        let earlier = Ancestry::of_runs(records, writer.as_slice())?;
         let applications = records.all(keys::applications(&self.origin.digest))?;
         let by_table: BTreeMap<_, _> =
             applications.into_iter().into_group_map_by(|it| it.table).into_iter().collect();
