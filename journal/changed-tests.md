@@ -151,3 +151,7 @@ A reviewer who did not make that change found it stricter, and free of races. No
 | Test | Change | As strict? |
 |---|---|---|
 | Which failures a full disk excuses | An error in other words than the system's is now excused too, on a full disk alone | Not yet checked |
+| A second upgrade after going back | It must halt until it is accepted, where it had to go on unasked | Yes, by the new rule. Not yet checked |
+| A standby whose notes show a loss | The active node, the standby and a successor must halt, where the standby's start had to fail | Not yet checked |
+| A scheduler beside an older catalog | The tokens are really in the old place, and a revocation is waiting | Not yet checked |
+| A file outside a copied `up` folder | The copy must have other ports, not other tokens | Not yet checked |

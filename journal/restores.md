@@ -45,7 +45,26 @@ The data bucket is no witness while it is full or down, if it goes back too, or 
 
 A note has the term, its count of changes, and the names in `revoked/` and `anchor/tokens/`. It is synced before the
 answer whenever the data bucket has not taken the mark, and otherwise once a second, so that commits wait for no disk.
-A standby has no note of another's term, so the loss may show only when the node that was active next takes over.
+
+## Whose notes count
+
+A move, a restore and a trial all begin with a copy of the buckets at another address.
+
+| Option | Verdict |
+|---|---|
+| A folder of notes for each pair of buckets' names | 0.3.0's. A restore under a new name passed them over, and a trial under the same names halted the original |
+| One folder for the cluster | Every trial halts the original, and passes its revocations on |
+| A new identity for a trial | One more step, and a trial without it does as much harm |
+| A folder for each address, begun as a copy | A restore to an address that was used before meets only its old notes |
+| **That, and the node signs each bucket that it starts on** | Chosen. Copies carry the signatures along, so a bucket shows whether it has been filled from a later place |
+
+A standby has no note of another's term, and cannot read the state.
+
+| Option | Verdict |
+|---|---|
+| Open a read-only view of the state | A view that lags halts a sound standby, and the active node goes on |
+| Look for the term's fence in the data bucket | Halts when only the data bucket was restored |
+| **Show the notes in the data bucket, and knock** | Chosen. The active node judges them as it does its own, and so does each successor |
 
 ## Accepting
 

@@ -6,5 +6,4 @@
 - **Cause:** Only `cluster.json` was held against its folder.
 - **Fix:** Any file in an `up` folder that names a local cluster must name the one that runs there.
 - **Test:** `a_copy_of_the_folder_does_not_reach_the_original`. It failed before the fix.
-- **Cost:** A file for another local cluster has to lie outside. A file outside both folders reaches whichever cluster
-  has its ports.
+- **Cost:** A file for another local cluster has to lie outside. Such a file [needed another fix](outside-file-reaches-a-copy.md).

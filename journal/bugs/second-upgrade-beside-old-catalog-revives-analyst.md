@@ -1,4 +1,4 @@
-# A second upgrade undoes the old catalog's revocation
+# A second upgrade undid the old catalog's revocation
 
 **Found by:** An independent test of restores and upgrades.
 
@@ -8,9 +8,9 @@ meanwhile was back once it was upgraded.
 **Cause:** A scheduler that has accepted an older state calls `raise_revision` in `claim_the_role`. That writes `tokens/`,
 which hides the `tokens.json` that the old catalog goes on changing.
 
-**Fix:** None yet. Let only the catalog make the first entry in `tokens/`, and have the scheduler raise the revision after
-that.
+**Fix:** Only an active catalog makes the first entry in `tokens/`. Until then a scheduler leaves the revision alone, and a
+node that finds a revoked token in `tokens.json` ignores it without writing.
 
-**Test:** `known_issue_a_scheduler_that_accepts_a_state_leaves_an_older_catalogs_tokens_alone`, expected to fail.
+**Test:** `no_scheduler_or_standby_hides_the_tokens_that_an_older_catalog_goes_on_changing`.
 
 **Cost:** None.

@@ -1,4 +1,4 @@
-# A standby does not look at its notes
+# A standby did not look at its notes
 
 **Found by:** An independent test of restores and upgrades.
 
@@ -7,9 +7,11 @@ analyst for 5 s. The catalog whose notes showed the loss stood by silently, and 
 
 **Cause:** `anchor.rs` reads the note only in `take_from_holder`.
 
-**Fix:** None yet. Compare the note with a read-only view of the state at the start, and leave a mark that halts the active
-node too. That view must not lag, or a sound standby would halt.
+**Fix:** A node that starts [shows its notes](../restores.md#whose-notes-count) in the data bucket, and the active one holds its
+state against them. It also passes its revocations on before it stands by.
 
-**Test:** `known_issue_a_standby_whose_notes_show_a_loss_halts_at_its_start`, expected to fail.
+**Test:** `a_standby_whose_notes_show_a_loss_halts_the_active_node_and_each_successor`,
+`a_revocation_that_only_a_standby_remembers_holds_once_it_has_started` and
+`notes_that_the_state_has_halt_nobody_even_if_the_data_bucket_has_gone_back`.
 
-**Cost:** None.
+**Cost:** A few more requests at each start. The older state is served until a node with notes has started, and a second more.

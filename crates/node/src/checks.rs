@@ -82,8 +82,8 @@ impl<'a> Bucket<'a> {
         }
     }
 
-    pub(crate) async fn has_this_format(&self) -> Result<bool, Halt> {
-        Ok(self.identity().await?.is_some_and(|found| found.format == FORMAT_VERSION))
+    pub(crate) async fn has_reached_format(&self, format: u32) -> Result<bool, Halt> {
+        Ok(self.identity().await?.is_some_and(|found| found.format >= format))
     }
 
     pub(crate) async fn is_free_for(&self, cluster: Uuid) -> Result<(), Halt> {

@@ -14,6 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use axum_server::Handle;
+use futures::FutureExt;
 use object_store::aws::AmazonS3;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
@@ -21,7 +22,7 @@ use prometheus_client::registry::Registry;
 use rebundle_model::Problem;
 use rebundle_model::api::nodes::{NodeStatus, Role};
 use rebundle_model::release::RELEASE;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
@@ -42,6 +43,8 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// workers would redial it 16,000 times a second just as it recovers.
 const LINK_HELD: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// A cluster of one bucket reaches this format only with the operator's consent.
+const CONSENT_SINCE: u32 = 3;
 
 #[derive(Clone)]
 pub struct Node(Arc<Inner>);
@@ -89,7 +92,7 @@ impl Node {
         let mut registry = Registry::with_prefix("rebundle");
         let active = Gauge::default();
         registry.register("active", "1 on the active node, 0 on a standby", active.clone());
-        let notes = Notes::open(&settings, role);
+        let notes = Notes::unopened();
         let node = Self(Arc::new(Inner {
             role,
             url: listener.url.clone(),
@@ -132,13 +135,17 @@ impl Node {
         let checks = async {
             data_bucket.belongs_to(settings.cluster).await?;
             state_bucket.belongs_to(settings.cluster).await?;
+            node.notes().open(settings, role, node.store()).await?;
             tokio::try_join!(state_bucket.is_fit(), data_bucket.is_fit())?;
             node.directory().require_whole(&state_bucket).await?;
+            node.directory().share_notes().await;
             let isolation = Isolation::of(settings)?;
             if let Some(breach) = state_bucket.patiently(|| isolation.breach()).await? {
-                // One bucket reaches this format only with the operator's consent. If that has been
-                // withdrawn, the cluster gives out no more keys, and runs until the state is moved.
-                if settings.state_store.is_some() || !state_bucket.has_this_format().await? {
+                // If consent has been withdrawn, the cluster gives out no more keys, and runs until
+                // the state is moved.
+                if settings.state_store.is_some()
+                    || !state_bucket.has_reached_format(CONSENT_SINCE).await?
+                {
                     return Err(breach.into());
                 }
                 tracing::warn!(hint = breach.hint, "{}", breach.message);
@@ -174,9 +181,7 @@ impl Node {
     }
 
     async fn claim_the_role(&self) -> anyhow::Result<State> {
-        let store = Arc::new(self.store().clone());
-        let notes = self.0.notes.clone();
-        let anchor = Anchor { store, notes, settings: self.settings(), role: self.0.role };
+        let anchor = self.anchor();
         anchor.knock().await.map_err(Ended::into_error)?;
         let mut state = self.0.home.take_over(self.url()).await?;
         anchor.claim(&mut state).await.map_err(Ended::into_error)?;
@@ -188,19 +193,43 @@ impl Node {
             let state_bucket = Bucket::new(&self.0.state_store, settings.state_access());
             state_bucket.raise_format(settings.cluster).await?;
         }
-        let first_revision = state.epoch().first_revision();
-        while first_revision > 0 && self.directory().raise_revision(first_revision).await.is_err() {
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
         self.watch_tokens(&state).await.map_err(Ended::into_error)?;
+        let (node, watched) = (self.clone(), state.clone());
+        tokio::spawn(async move {
+            let (anchor, term) = (node.anchor(), watched.term());
+            tokio::select! {
+                _ = term.over() => {}
+                Err(ended) = anchor.until_a_loss(&watched) => term.end(ended),
+            }
+        });
         self.metrics(|registry| state.register_metrics(registry));
         tracing::info!(epoch = state.epoch().0, version = state.version().0, "took over the state");
         Ok(state)
     }
 
+    fn anchor(&self) -> Anchor<'_> {
+        let (store, notes) = (Arc::new(self.store().clone()), self.notes().clone());
+        Anchor { store, notes, settings: self.settings(), role: self.0.role }
+    }
+
+    /// False if they are still an older catalog's, and are left to its successor.
+    async fn adopt_tokens(&self, state: &State) -> Result<bool, Problem> {
+        if self.0.role != Role::Catalog && self.directory().is_in_the_old_place().await? {
+            return Ok(false);
+        }
+        self.directory().raise_revision(state.epoch().first_revision()).await.map(|()| true)
+    }
+
     /// Ends the term, now or later, if the store has lost a change to the tokens.
     async fn watch_tokens(&self, state: &State) -> Result<(), Ended> {
-        let (node, term) = (self.clone(), state.term().clone());
+        let (node, term, knocks) = (self.clone(), state.term().clone(), state.knocks());
+        loop {
+            match self.adopt_tokens(state).await {
+                Ok(true) => break,
+                Ok(false) => return Ok(()),
+                Err(_logged) => term.during(sleep(RETRY_PAUSE).map(Ok::<_, Ended>)).await?,
+            }
+        }
         let lost = Ended::Halted(Halt::until_accepted(
             "the state lacks a change that was made to the tokens",
             &format!("bring back the latest `state/{}/tokens/`", self.settings().cluster),
@@ -217,7 +246,7 @@ impl Node {
         tokio::spawn(async move {
             tokio::select! {
                 _ = term.over() => {}
-                () = node.directory().until_a_loss(revision) => term.end(lost),
+                () = node.directory().until_a_loss(revision, knocks) => term.end(lost),
             }
         });
         Ok(())
@@ -289,6 +318,10 @@ impl Node {
 
     pub(crate) fn witness(&self) -> &Arc<Witness> {
         &self.0.witness
+    }
+
+    pub(crate) fn notes(&self) -> &Notes {
+        &self.0.notes
     }
 
     pub(crate) fn directory(&self) -> &Directory {

@@ -15,7 +15,7 @@ use crate::listings::Listings;
 use crate::runs::Runs;
 use crate::submit::{Checker, Submitter, Targets};
 use crate::web::sessions::Sessions;
-use crate::web::sign_outs::SignOuts;
+use crate::web::sign_outs::KeptSignOuts;
 use crate::{links, metrics, web};
 
 #[derive(Debug, clap::Args)]
@@ -43,7 +43,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let state = node.take_over().await?;
     let scheduler = recover(node.settings(), &state).await.map_err(|error| state.explain(error))?;
-    let sign_outs = SignOuts::load(&state).await.map_err(|error| state.explain(error))?;
+    let sign_outs =
+        KeptSignOuts::load(&node, &state).await.map_err(|error| state.explain(error))?;
     let (core, core_stopped) = Core::start(scheduler, state.clone(), listings.clone())?;
     let runs = Runs::new(core.clone(), state.clone());
     let submitter =

@@ -11,8 +11,11 @@
 //! [`Notes`]. At other times those follow within a second, in case both buckets go back together.
 //!
 //! A process that starts knocks, and the active one answers with a change. So a copy of a state that
-//! is in use lacks one by the time that its lease has run out, and the original goes on.
+//! is in use lacks one by the time that its lease has run out, and the original goes on. The active
+//! one also looks at what the other [remembers](super::remembered).
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -21,7 +24,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
-use rebundle_model::state::{Change, StateVersion};
+use rebundle_model::state::Change;
 use rebundle_s3::{Creation, create_marked};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -29,6 +32,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
+use super::remembered::{Reached, Remembered};
 use super::writer::Batch;
 use super::{Ended, State, Term};
 use crate::checks::{Bucket, json};
@@ -37,7 +41,7 @@ use crate::register::{Reading, Register};
 use crate::{Halt, Settings};
 
 const RESTORES_KEY: &str = "anchor/restores";
-const NOTE: &str = "term.json";
+const BY_NOTES: &str = "a node, by its `notes_dir`,";
 /// Marks are deleted this many at a time.
 const MARKS_KEPT: u64 = 100;
 /// How long a change waits for its mark. Enough for a request that is lost to be sent again.
@@ -53,16 +57,6 @@ struct Holder {
     term: Uuid,
     /// The highest `accept_older_state` that has been used.
     restores: u16,
-    /// The version at which an older release left the state.
-    upgraded_at: Option<StateVersion>,
-}
-
-/// How far this node's last term came.
-#[derive(Serialize, Deserialize)]
-struct Note {
-    term: Uuid,
-    restores: u16,
-    counted: u64,
 }
 
 fn count_key(term: Uuid) -> String {
@@ -79,6 +73,8 @@ pub(crate) struct Anchor<'a> {
 impl Anchor<'_> {
     /// Call it before waiting for the lease.
     pub async fn knock(&self) -> Result<(), Ended> {
+        let remembered = self.remembered();
+        self.bucket().patiently(|| remembered.show_own()).await.map_err(Ended::Halted)?;
         let (_, Some(holder)) = self.holder(self.role).await? else { return Ok(()) };
         let path = self.marks_of(holder.term).path(KNOCK);
         let knock = || rebundle_s3::create(&*self.store, &path, "".into());
@@ -99,8 +95,9 @@ impl Anchor<'_> {
         marks.note().await;
         assert!(state.progress.marks.set(marks.clone()).is_ok(), "a term claims the bucket once");
         // A handle on the state would keep the term from ending with its owner.
-        let queue = state.queue.downgrade();
+        let (queue, knocks) = (state.queue.downgrade(), state.progress.knocks.clone());
         tokio::spawn(marks.watch(term, move || {
+            knocks.send_replace(());
             let changes = vec![Change::put(RESTORES_KEY.into(), &restores)];
             if let Some(queue) = queue.upgrade() {
                 let _fails_once_ended = queue.send(Batch { changes, ticket: None, done: None });
@@ -109,33 +106,37 @@ impl Anchor<'_> {
         Ok(())
     }
 
+    /// Fails once another node shows notes that `state` lacks.
+    pub async fn until_a_loss(&self, state: &State) -> Result<Infallible, Ended> {
+        let (remembered, mut knocks) = (self.remembered(), state.knocks());
+        loop {
+            let Ok(shown) = remembered.shown().await else {
+                sleep(WATCH_EVERY).await;
+                continue;
+            };
+            if lacks_one_of(state, state.restores, &shown).await? {
+                return Err(self.refusal(BY_NOTES, state, &shown).await?);
+            }
+            remembered.put_away(shown).await;
+            knocks.changed().await.expect("the state has the sender");
+        }
+    }
+
     /// Returns how often the state has been restored.
     async fn take_from_holder(&self, state: &State) -> Result<u16, Ended> {
         let (own, accepted) = (state.term.id, self.settings.accept_older_state);
         let recorded: Option<u16> = record(state, RESTORES_KEY).await?;
-        let note: Option<Note> = self.notes.get(NOTE).await;
-        let noted = note.as_ref().map_or(0, |note| note.restores);
-        let refuse = async |witness: &str| {
-            // A process that has been deposed lacks its successor's changes too.
-            state.confirm().await?;
-            Err(Ended::Halted(self.refusal(witness, recorded, noted).await?))
-        };
+        let remembered = self.remembered();
+        let mut noted =
+            self.bucket().patiently(|| remembered.shown()).await.map_err(Ended::Halted)?;
+        noted.extend(remembered.own().await);
         loop {
             let (seen, holder) = self.holder(self.role).await?;
             let used = holder.as_ref().map_or(0, |holder| holder.restores);
-            let mut restores = recorded.unwrap_or(0).max(used).max(accepted);
-            if let Some(holder) = &holder
-                && self.was_abandoned_for(holder, state).await?
-            {
-                restores = restores.max(used.max(noted).saturating_add(1));
+            let restores = recorded.unwrap_or(0).max(used).max(accepted);
+            if lacks_one_of(state, restores, &noted).await? {
+                return Err(self.refusal(BY_NOTES, state, &noted).await?);
             }
-            if let Some(note) = note.as_ref().filter(|note| note.restores >= restores)
-                && record(state, &count_key(note.term)).await? < Some(note.counted)
-            {
-                return refuse("this node, by its `notes_dir`,").await;
-            }
-            let upgraded_at = holder.as_ref().and_then(|holder| holder.upgraded_at);
-            let upgraded_at = state.is_upgrade.then_some(state.inherited).or(upgraded_at);
             let previous = holder.map(|it| it.term).filter(|term| *term != own);
             if let Some(previous) = previous {
                 let counted = record(state, &count_key(previous)).await?;
@@ -147,7 +148,7 @@ impl Anchor<'_> {
                     .await
                     .map_err(Ended::Halted)?
                 {
-                    return refuse("the data bucket").await;
+                    return Err(self.refusal("the data bucket", state, &noted).await?);
                 }
             }
             state
@@ -157,7 +158,7 @@ impl Anchor<'_> {
                 ])
                 .await?;
             let (register, holder) =
-                (self.register(self.role), json(&Holder { term: own, restores, upgraded_at }));
+                (self.register(self.role), json(&Holder { term: own, restores }));
             // After an error it may have counted, and then the next try finds its number taken.
             let written = self.bucket().patiently(|| register.write(&seen, holder.clone())).await;
             if written.map_err(Ended::Halted)?.is_some() {
@@ -167,18 +168,6 @@ impl Anchor<'_> {
                 return Ok(restores);
             }
         }
-    }
-
-    /// Whether the operator went back from the `holder`'s upgrade, and has used `state` since.
-    async fn was_abandoned_for(&self, holder: &Holder, state: &State) -> Result<bool, Ended> {
-        if !state.is_upgrade || holder.upgraded_at.is_none_or(|it| state.inherited <= it) {
-            return Ok(false);
-        }
-        // If the holder is at work, it takes the knock away.
-        sleep(3 * WATCH_EVERY).await;
-        let knock = self.marks_of(holder.term).path(KNOCK);
-        let is_unanswered = || rebundle_s3::is_listed(&*self.store, &knock);
-        self.bucket().patiently(is_unanswered).await.map_err(Ended::Halted)
     }
 
     async fn holder(&self, role: Role) -> Result<(Reading, Option<Holder>), Ended> {
@@ -194,14 +183,17 @@ impl Anchor<'_> {
         Ok((seen, holder))
     }
 
-    /// A state has `recorded` nothing until this release has served it.
     async fn refusal(
         &self,
         witness: &str,
-        recorded: Option<u16>,
-        noted: u16,
-    ) -> Result<Halt, Ended> {
-        let mut used = recorded.unwrap_or(0).max(noted);
+        state: &State,
+        noted: &BTreeSet<Reached>,
+    ) -> Result<Ended, Ended> {
+        // A process that has been deposed lacks its successor's changes too.
+        state.confirm().await?;
+        // Formats 1 and 2 recorded none.
+        let recorded: Option<u16> = record(state, RESTORES_KEY).await?;
+        let mut used = noted.iter().map(|it| it.restores).chain(recorded).max().unwrap_or(0);
         let advice = match recorded {
             Some(_) => "check `state_store`, and bring back the state's latest contents",
             None => {
@@ -217,7 +209,11 @@ impl Anchor<'_> {
         let evidence = format!(
             "{witness} has been used with a newer state than this {role}'s, or with another copy of it"
         );
-        Ok(Halt::until_accepted(&evidence, advice, used))
+        Ok(Ended::Halted(Halt::until_accepted(&evidence, advice, used)))
+    }
+
+    fn remembered(&self) -> Remembered<'_> {
+        Remembered { store: &*self.store, notes: &self.notes, role: self.role }
     }
 
     fn bucket(&self) -> Bucket<'_> {
@@ -233,6 +229,20 @@ impl Anchor<'_> {
         let (store, notes) = (self.store.clone(), self.notes.clone());
         Marks { store, notes, folder, term, restores: 0, tally: Arc::default() }
     }
+}
+
+/// What was noted before the last of the state's `restores` has been given up.
+async fn lacks_one_of(
+    state: &State,
+    restores: u16,
+    noted: &BTreeSet<Reached>,
+) -> Result<bool, Ended> {
+    for reached in noted.iter().filter(|it| it.restores >= restores) {
+        if record(state, &count_key(reached.term)).await? < Some(reached.counted) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 async fn record<T: DeserializeOwned>(state: &State, key: &str) -> Result<Option<T>, Ended> {
@@ -285,7 +295,7 @@ impl Marks {
         let mut noted = self.tally.noted.lock().await;
         let counted = self.tally.counted.load(Ordering::Relaxed);
         if noted.replace(counted) != Some(counted) {
-            self.notes.put(NOTE, &Note { term: self.term, restores: self.restores, counted }).await;
+            Reached { term: self.term, restores: self.restores, counted }.note(&self.notes).await;
         }
     }
 

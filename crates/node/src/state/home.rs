@@ -67,7 +67,7 @@ impl Home {
         let create = async {
             let doubts = Arc::default();
             let db = self.builder(&doubts).build().await?;
-            db.put(VERSION_KEY, Stamp::of(StateVersion(0))).await?;
+            db.put(VERSION_KEY, Stamp::of(FORMAT_VERSION, StateVersion(0))).await?;
             db.flush().await?;
             doubts.settle(&db).await?;
             db.close().await
@@ -151,28 +151,26 @@ impl Home {
             clock.pass_files(&admin).await?;
             let last = db.get_key_value(VERSION_KEY).await?;
             let last = last.inspect(|last| clock.pass(last.create_ts));
-            let halt = match last.and_then(|last| serde_json::from_slice(&last.value).ok()) {
-                Some(Stamp::Later { format, .. }) if format > FORMAT_VERSION => {
-                    newer_format(&format!("the {}'s state", self.role), format)
-                }
-                Some(stamp @ (Stamp::Format1(version) | Stamp::Later { version, .. })) => {
-                    // The last writer may have been killed in the middle of a write to its log.
-                    doubts::leave_the_log(&db).await?;
-                    doubts.settle(&db).await?;
-                    return Ok((
-                        version,
-                        !matches!(stamp, Stamp::Later { format: FORMAT_VERSION, .. }),
-                    ));
-                }
-                None => missing(self.role),
+            let halt = |halt| Err(Setback::Ended(Ended::Halted(halt)));
+            let (format, version) = match last.and_then(|it| serde_json::from_slice(&it.value).ok())
+            {
+                Some(Stamp::Format1(version)) => (1, version),
+                Some(Stamp::Later { format, version }) => (format, version),
+                None => return halt(missing(self.role)),
             };
-            Err(Setback::Ended(Ended::Halted(halt)))
+            if format > FORMAT_VERSION {
+                return halt(newer_format(&format!("the {}'s state", self.role), format));
+            }
+            // The last writer may have been killed in the middle of a write to its log.
+            doubts::leave_the_log(&db).await?;
+            doubts.settle(&db).await?;
+            Ok((format, version))
         };
         let inherited = tokio::select! {
             ended = term.over() => Err(Setback::Ended(ended)),
             version = last_write => version,
         };
-        let (inherited, is_upgrade) = match inherited {
+        let (format, inherited) = match inherited {
             Ok(found) => found,
             Err(setback) => {
                 writer::close(&db).await;
@@ -181,7 +179,7 @@ impl Home {
         };
 
         let (queue, batches) = mpsc::unbounded_channel();
-        let progress = Arc::new(Progress::new(inherited));
+        let progress = Arc::new(Progress::new(format, inherited));
         let audit = Audit::begin(self.store.clone(), self.db_path(), db.clone()).await;
         tokio::spawn(audit.keep(self.role, term.clone(), progress.version.subscribe(), inherited));
         tokio::spawn(writer::run(
@@ -210,7 +208,6 @@ impl Home {
             term: term.clone(),
             reader: Reader::new(guard),
             inherited,
-            is_upgrade,
             queue,
             progress,
         })

@@ -3,7 +3,6 @@
 //! Each page of rewritten records is one atomic batch with the place that it reached. So a
 //! successor goes on where a crash left off, and no record is rewritten twice.
 
-use rebundle_model::FORMAT_VERSION;
 use rebundle_model::format::Migration;
 use rebundle_model::state::{Change, StateVersion};
 use serde::{Deserialize, Serialize};
@@ -26,8 +25,10 @@ pub(super) enum Stamp {
 }
 
 impl Stamp {
-    pub fn of(version: StateVersion) -> Vec<u8> {
-        crate::checks::json(&Self::Later { format: FORMAT_VERSION, version }).into()
+    pub fn of(format: u32, version: StateVersion) -> Vec<u8> {
+        let stamp =
+            if format == 1 { Self::Format1(version) } else { Self::Later { format, version } };
+        crate::checks::json(&stamp).into()
     }
 }
 
@@ -75,6 +76,7 @@ mod tests {
     use std::sync::Arc;
 
     use object_store::memory::InMemory;
+    use rebundle_model::FORMAT_VERSION;
     use rebundle_model::api::nodes::Role;
     use uuid::Uuid;
 
@@ -95,8 +97,32 @@ mod tests {
         assert!(halt.contains(&format!("is in stored format {format}")), "{halt}");
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn the_format_is_raised_by_the_first_change_and_not_by_a_node_that_only_halts() {
+        for old in 1..FORMAT_VERSION {
+            let home = Home::new(Arc::new(InMemory::new()), Uuid::nil(), Role::Catalog);
+            home.create().await.unwrap();
+            let state = home.take_over("a").await.unwrap();
+            state.db.put(VERSION_KEY, Stamp::of(old, state.version())).await.unwrap();
+            state.db.flush().await.unwrap();
+            drop(state);
+            let state = home.take_over("b").await.unwrap();
+            let change = Change::put("key".into(), &1);
+            for (changes, format) in
+                [(vec![], old), (vec![change], FORMAT_VERSION), (vec![], FORMAT_VERSION)]
+            {
+                state.commit(changes).await.unwrap();
+                let stamp = state.db.get(VERSION_KEY).await.unwrap().unwrap();
+                assert_eq!(stamp, Stamp::of(format, state.version()));
+            }
+        }
+    }
+
     #[test]
     fn the_first_release_cannot_read_a_stamp() {
-        assert!(serde_json::from_slice::<StateVersion>(&Stamp::of(StateVersion(7))).is_err());
+        assert!(
+            serde_json::from_slice::<StateVersion>(&Stamp::of(FORMAT_VERSION, StateVersion(7)))
+                .is_err()
+        );
     }
 }

@@ -20,6 +20,7 @@ mod migrate;
 mod objects;
 mod probe;
 mod read;
+mod remembered;
 mod term;
 mod writer;
 
@@ -71,8 +72,6 @@ pub struct State {
     reader: Reader,
     /// The version that earlier terms left.
     inherited: StateVersion,
-    /// Whether a release with an older format wrote that.
-    is_upgrade: bool,
     /// Unbounded here because the state machines bound what they have in flight.
     queue: mpsc::UnboundedSender<Batch>,
     progress: Arc<Progress>,
@@ -182,6 +181,11 @@ impl State {
 
     pub(crate) fn term(&self) -> &Term {
         &self.term
+    }
+
+    /// Changes when a node of this role has started, and has shown its notes.
+    pub(crate) fn knocks(&self) -> watch::Receiver<()> {
+        self.progress.knocks.subscribe()
     }
 
     pub(crate) fn inherited(&self) -> StateVersion {

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use rebundle_model::FORMAT_VERSION;
 use rebundle_model::state::{Change, StateVersion, Ticket};
 use slatedb::config::{CloseOptions, FlushOptions, FlushType};
 use slatedb::{Db, WriteBatch};
@@ -35,15 +36,19 @@ pub(super) struct Progress {
     pub write_seconds: Histogram,
     /// Once set, changes are marked in the data bucket before they count as durable.
     pub marks: OnceLock<Arc<Marks>>,
+    pub knocks: watch::Sender<()>,
+    inherited_format: u32,
 }
 
 impl Progress {
-    pub fn new(version: StateVersion) -> Self {
+    pub fn new(inherited_format: u32, version: StateVersion) -> Self {
         Self {
             ticket: watch::Sender::default(),
             version: watch::Sender::new(version),
             write_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 14)),
             marks: OnceLock::new(),
+            knocks: watch::Sender::default(),
+            inherited_format,
         }
     }
 }
@@ -93,11 +98,11 @@ async fn write_groups(
     waiting: &mut Vec<oneshot::Sender<()>>,
     flush_due: &Notify,
 ) -> Result<(), slatedb::Error> {
+    let mut format = progress.inherited_format;
     while let Some(first) = queue.recv().await {
         let started = Instant::now();
         let version = StateVersion(progress.version.borrow().0 + 1);
         let mut group = WriteBatch::new();
-        group.put(VERSION_KEY, Stamp::of(version));
         group.put(term_key(term.id), version.0.to_string());
         let (mut bytes, mut last_ticket) = (0, None);
         let mut next = Some(first);
@@ -114,6 +119,11 @@ async fn write_groups(
             next = if bytes < GROUP_BYTES { queue.try_recv().ok() } else { None };
         }
 
+        // A node that halts on a backup has changed nothing, and leaves it to the release that made it.
+        if bytes > 0 {
+            format = FORMAT_VERSION;
+        }
+        group.put(VERSION_KEY, Stamp::of(format, version));
         let marks = progress.marks.get().filter(|_| bytes > 0);
         if let Some(Change { key, value: Some(count) }) = marks.map(|marks| marks.count()) {
             group.put(stored_key(&key), count);

@@ -18,7 +18,7 @@ use rebundle_model::{Problem, UnixMillis, UserName};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
 use super::Caller;
@@ -256,6 +256,16 @@ impl Directory {
         tokio::join!(read, record);
     }
 
+    /// Tells other nodes what only this one's notes have. If that fails, it is made up for later.
+    pub async fn share_notes(&self) {
+        let _logged = tokio::join!(self.read(), self.traces.exchange(BTreeSet::new()));
+    }
+
+    /// Whether they are still where formats 1 and 2 kept them. A catalog of those may be at work.
+    pub async fn is_in_the_old_place(&self) -> Result<bool, Problem> {
+        Ok(self.read().await?.seen.value.is_none())
+    }
+
     /// Makes up for traces that could not be left, or were lost. False if that has to be repeated.
     async fn record(&self, seen: &Stored) -> bool {
         let tick_off = |stored: &mut Stored| {
@@ -278,11 +288,13 @@ impl Directory {
         }
     }
 
-    /// Looks again whenever the revision is no longer the one that was `whole`.
-    pub async fn until_a_loss(&self, mut whole: String) {
+    /// Looks again whenever the revision is no longer the one that was `whole`, or a node `knocks`.
+    pub async fn until_a_loss(&self, mut whole: String, mut knocks: watch::Receiver<()>) {
         loop {
-            sleep(READ_EVERY).await;
-            if self.latest.borrow().as_ref().is_some_and(|it| it.stored.mark() != whole) {
+            let has_knocked = matches!(timeout(READ_EVERY, knocks.changed()).await, Ok(Ok(())));
+            if has_knocked
+                || self.latest.borrow().as_ref().is_some_and(|it| it.stored.mark() != whole)
+            {
                 let Some(revision) = self.whole_revision().await else { return };
                 whole = revision;
             }
@@ -483,7 +495,8 @@ impl Directory {
                 let revoked = self.traces.names(REVOKED).await?;
                 stored.accounts.retain(|hash, _| !revoked.contains(id(hash)));
             }
-            if stored.accounts.len() == tokens {
+            // The register's first entry would hide what an older catalog goes on changing.
+            if stored.accounts.len() == tokens || seen.value.is_none() {
                 return Ok(Reading { began, stored, seen });
             }
             stored.serial += 1;
@@ -509,7 +522,7 @@ impl Directory {
             });
             anyhow::Ok(reading)
         };
-        let outcome = tokio::time::timeout(STORE_TIMEOUT, read).await;
+        let outcome = timeout(STORE_TIMEOUT, read).await;
         outcome.unwrap_or_else(|late| Err(late.into())).map_err(unavailable)
     }
 }

@@ -13,6 +13,9 @@ use crate::Settings;
 use crate::checks::Bucket;
 use crate::notes::Notes;
 
+/// The first format whose nodes read the tokens where this release writes them.
+const REGISTER_SINCE: u32 = 3;
+
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Holder {
     Operator,
@@ -65,7 +68,7 @@ async fn directory(settings: &Settings) -> anyhow::Result<Directory> {
     let store = rebundle_s3::connect(settings.state_access())?;
     let bucket = Bucket::new(&store, settings.state_access());
     bucket.belongs_to(settings.cluster).await?;
-    let is_upgraded = bucket.has_this_format().await?;
+    let is_upgraded = bucket.has_reached_format(REGISTER_SINCE).await?;
     let directory = connect(settings)?;
     let hint = "give `--config` a catalog's or a scheduler's settings, which name the state store";
     directory.analysts().await.map_err(|_| {

@@ -8,14 +8,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, Result};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use uuid::Uuid;
 
-use crate::notes::Notes;
+use crate::notes::{Notes, names_in};
 
 /// Has the ID of every token that was ever revoked.
 pub(super) const REVOKED: &str = "revoked";
@@ -77,7 +76,7 @@ impl Traces {
             return noted.clone();
         }
         // Another node may share the notes.
-        let on_disk: BTreeSet<String> = self.notes.get(NOTE).await.unwrap_or_default();
+        let on_disk = BTreeSet::from_iter(self.notes.get::<String>(NOTE).await);
         let all: BTreeSet<_> =
             noted.iter().flatten().chain(&on_disk).chain(traces).cloned().collect();
         if all != on_disk {
@@ -88,7 +87,6 @@ impl Traces {
 
     async fn stored(&self, folder: &str) -> Result<BTreeSet<String>> {
         let of = |file: &str| trace(folder, file.split('.').next().unwrap_or_default());
-        let objects = self.data.list(Some(&folder.into()));
-        objects.map_ok(|it| of(it.location.filename().unwrap_or_default())).try_collect().await
+        Ok(names_in(&*self.data, &folder.into()).await?.iter().map(|file| of(file)).collect())
     }
 }

@@ -10,6 +10,7 @@ mod http;
 mod links;
 mod migration;
 mod notes;
+mod places;
 mod receipts;
 mod releases;
 mod scans;

@@ -1,11 +1,16 @@
 //! What the state loses shows in the data bucket, or else in a node's own notes.
 
-use object_store::ObjectStoreExt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::Connection;
 use rebundle_node::users::rotation::{self, Holder};
 use rebundle_node::{Halt, Node, Settings, State};
-use rebundle_store::{Config, Server};
+use rebundle_store::Server;
 use rebundle_testkit::Condition;
 use reqwest::Method;
 
@@ -14,20 +19,20 @@ use crate::cluster::{Fixture, activate, soon};
 use crate::users::{add, call};
 
 /// Those in `anchor/` have other names.
-const TOKENS_OF_THE_STATE: &str = "/tokens/000";
-const REVOKE: &str = "/api/v1/users/ada?revision=1";
+pub const TOKENS_OF_THE_STATE: &str = "/tokens/000";
+pub const REVOKE: &str = "/api/v1/users/ada?revision=1";
 
-fn with_notes(fixture: &Fixture, settings: Settings) -> Settings {
+pub fn with_notes(fixture: &Fixture, settings: Settings) -> Settings {
     Settings { notes_dir: Some(fixture.dir.path().join("notes")), ..settings }
 }
 
 /// Settings for a store of its own, which holds `objects`. Nothing of an earlier node can reach it.
-async fn restored(fixture: &Fixture, objects: &Backup) -> (Settings, impl Sized + use<>) {
+pub async fn restored(fixture: &Fixture, objects: &Backup) -> (Settings, impl Sized + use<>) {
     let (server, dir) = crate::cluster::empty_store().await;
     (filled(fixture, &server, objects).await, (server, dir))
 }
 
-async fn filled(fixture: &Fixture, server: &Server, objects: &Backup) -> Settings {
+pub async fn filled(fixture: &Fixture, server: &Server, objects: &Backup) -> Settings {
     let store = rebundle_s3::connect(&server.access()).unwrap();
     for (key, bytes) in objects {
         store.put(key, bytes.clone().into()).await.unwrap();
@@ -36,18 +41,18 @@ async fn filled(fixture: &Fixture, server: &Server, objects: &Backup) -> Setting
     Settings { read_only_store: None, ..settings }
 }
 
-async fn take_over(settings: &Settings, accept_older_state: u16) -> anyhow::Result<State> {
+pub async fn take_over(settings: &Settings, accept_older_state: u16) -> anyhow::Result<State> {
     let settings = Settings { accept_older_state, ..settings.clone() };
     soon(Node::start(Role::Catalog, settings).await?.take_over()).await
 }
 
-async fn active(settings: Settings) -> (Node, State) {
+pub async fn active(settings: Settings) -> (Node, State) {
     let node = Node::start(Role::Catalog, settings).await.unwrap();
     let state = activate(&node).await;
     (node, state)
 }
 
-async fn add_ada(fixture: &Fixture, node: &Node) -> Connection {
+pub async fn add_ada(fixture: &Fixture, node: &Node) -> Connection {
     add(node, &fixture.cluster.operator_token, "ada").await.json().await.unwrap()
 }
 
@@ -140,68 +145,134 @@ async fn a_later_change_does_not_hide_that_loss_from_the_active_node() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_backup_that_is_tried_on_a_spare_store_leaves_the_original_alone() {
-    let fixture = Fixture::new().await;
-    let original = with_notes(&fixture, fixture.settings(Role::Catalog));
-    let (node, _state) = active(original.clone()).await;
-    let backup = back_up(&fixture.store.access()).await;
-    node.stop();
-    let (spare, _store) = restored(&fixture, &backup).await;
-    let (trial, _state) = active(with_notes(&fixture, spare)).await;
-    trial.stop();
-
-    let halt = take_over(&original, 0).await.err().map(|it| it.downcast::<Halt>().unwrap());
-    assert!(halt.is_none(), "known issue: the trial's notes halt the original");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_restore_into_a_bucket_with_a_new_name_halts_the_node() {
-    let fixture = Fixture::new().await;
-    let backup = back_up(&fixture.store.access()).await;
-    let (node, state) = active(with_notes(&fixture, fixture.settings(Role::Catalog))).await;
-    soon(state.commit(change("lost"))).await.unwrap();
-    node.stop();
-
-    let config = Config::generate(fixture.dir.path().join("new"));
-    let server = Server::start(Config { buckets: vec!["renamed".into()], ..config }).await.unwrap();
-    let settings = with_notes(&fixture, filled(&fixture, &server, &backup).await);
-    let outcome = take_over(&settings, 0).await;
-    assert!(outcome.is_err(), "known issue: the notes are passed over");
-    refusal(outcome);
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_standby_whose_notes_show_a_loss_halts_at_its_start() {
+async fn a_standby_whose_notes_show_a_loss_halts_the_active_node_and_each_successor() {
     let fixture = Fixture::new().await;
     let backup = back_up(&fixture.store.access()).await;
     let (node, _state) = active(with_notes(&fixture, fixture.settings(Role::Catalog))).await;
     node.stop();
 
     let (settings, _store) = restored(&fixture, &backup).await;
-    let _without_notes = active(settings.clone()).await;
-    let standby = Node::start(Role::Catalog, with_notes(&fixture, settings)).await;
-    assert!(standby.is_err(), "known issue: it stands by");
-    refusal(standby);
+    let (without_notes, state) = active(settings.clone()).await;
+    let standby = Node::start(Role::Catalog, with_notes(&fixture, settings.clone())).await.unwrap();
+    let standing_by = tokio::spawn(async move { standby.take_over().await });
+    assert!(refusal::<()>(Err(soon(state.ended()).await)).contains("`accept_older_state = 1`"));
+    without_notes.stop();
+    refusal(soon(standing_by).await.unwrap());
+    refusal(take_over(&settings, 0).await);
+    take_over(&settings, 1).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_revocation_that_only_a_standby_remembers_holds_once_it_has_started() {
+    let fixture = Fixture::new().await;
+    let (node, _state) = active(with_notes(&fixture, fixture.settings(Role::Catalog))).await;
+    let ada = add_ada(&fixture, &node).await;
+    let backup = back_up(&fixture.store.access()).await;
+    let revoke = call(&node, &fixture.cluster.operator_token, Method::DELETE, REVOKE);
+    assert_eq!(soon(revoke).await.status(), 200);
+    node.stop();
+
+    let (settings, _store) = restored(&fixture, &backup).await;
+    let _standby =
+        Node::start(Role::Catalog, with_notes(&fixture, settings.clone())).await.unwrap();
+    let other = Node::start(Role::Catalog, settings).await.unwrap();
+    assert_eq!(call(&other, &ada.token, Method::GET, "/metrics").await.status(), 401);
+}
+
+#[tokio::test]
+async fn notes_that_the_state_has_halt_nobody_even_if_the_data_bucket_has_gone_back() {
+    let fixture = Fixture::new().await;
+    let data = back_up(&fixture.store.access()).await;
+    let (node, state) = active(with_notes(&fixture, fixture.settings(Role::Catalog))).await;
+    soon(state.commit(change("kept"))).await.unwrap();
+    node.stop();
+
+    let (settings, _store) = restored(&fixture, &data).await;
+    let store = rebundle_s3::connect(&settings.store).unwrap();
+    let settings = Settings { state_store: Some(fixture.store.access()), ..settings };
+    let (_node, state) = active(settings.clone()).await;
+    let answered = state.version();
+    let standby = Node::start(Role::Catalog, with_notes(&fixture, settings)).await.unwrap();
+    let _standing_by = tokio::spawn(async move { standby.take_over().await });
+    soon(async {
+        let shown = "anchor/catalog/notes".into();
+        while state.version() == answered || store.list(Some(&shown)).count().await > 0 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+    state.commit(change("unharmed")).await.unwrap();
+}
+
+fn is_register((key, _): &(Path, Bytes)) -> bool {
+    key.as_ref().contains(TOKENS_OF_THE_STATE)
+}
+
+/// The `objects`, with the `tokens` of another backup where format 2 kept them.
+fn in_format_2(fixture: &Fixture, mut objects: Backup, tokens: &Backup) -> Backup {
+    let (_, tokens) = tokens.iter().rfind(|it| is_register(it) && !it.1.is_empty()).unwrap();
+    objects.retain(|it| !is_register(it));
+    objects.push((format!("state/{}/tokens.json", fixture.cluster.id).into(), tokens.clone()));
+    objects
+}
+
+#[tokio::test]
+async fn no_scheduler_or_standby_hides_the_tokens_that_an_older_catalog_goes_on_changing() {
+    let fixture = Fixture::new().await;
+    let (node, _state) = fixture.active(Role::Catalog).await;
+    let ada = add_ada(&fixture, &node).await;
+    let before = back_up(&fixture.store.access()).await;
+    let revoke = call(&node, &fixture.cluster.operator_token, Method::DELETE, REVOKE);
+    assert_eq!(soon(revoke).await.status(), 200);
+    node.stop();
+
+    // As after going back to format 2, with a revocation from the first upgrade in the data bucket.
+    let objects = in_format_2(&fixture, back_up(&fixture.store.access()).await, &before);
+    let (settings, _store) = restored(&fixture, &objects).await;
+    let settings = Settings { accept_older_state: 1, ..settings };
+
+    let scheduler = Node::start(Role::Scheduler, settings.clone()).await.unwrap();
+    let _state = soon(scheduler.take_over()).await.unwrap();
+    let catalog = Node::start(Role::Catalog, settings.clone()).await.unwrap();
+    for node in [&scheduler, &catalog] {
+        assert_eq!(call(node, &ada.token, Method::GET, "/metrics").await.status(), 401);
+    }
+    assert!(!back_up(&settings.store).await.iter().any(is_register));
+
+    let _state = activate(&catalog).await;
+    assert!(back_up(&settings.store).await.iter().any(is_register));
+    assert_eq!(call(&catalog, &ada.token, Method::GET, "/whoami").await.status(), 401);
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn known_issue_a_scheduler_that_accepts_a_state_leaves_an_older_catalogs_tokens_alone() {
+async fn known_issue_a_revocation_under_format_2_outlasts_the_restore_of_an_earlier_backup() {
     let fixture = Fixture::new().await;
-    let identity = serde_json::json!({"format": 2, "cluster": fixture.cluster.id}).to_string();
-    let store = rebundle_s3::connect(&fixture.store.access()).unwrap();
-    store.put(&"identity.json".into(), identity.into()).await.unwrap();
-    let tokens = async || {
-        let mut objects = back_up(&fixture.store.access()).await;
-        objects.retain(|(key, _)| key.as_ref().contains(TOKENS_OF_THE_STATE));
-        objects
-    };
-    let before = tokens().await;
-    let settings = Settings { accept_older_state: 1, ..fixture.settings(Role::Scheduler) };
-    let node = Node::start(Role::Scheduler, settings).await.unwrap();
-    let _state = soon(node.take_over()).await.unwrap();
-    assert!(tokens().await == before, "known issue: it wrote where that catalog does not look");
+    let without_ada = back_up(&fixture.store.access()).await;
+    let (node, _state) = fixture.active(Role::Catalog).await;
+    let ada = add_ada(&fixture, &node).await;
+    let with_ada = back_up(&fixture.store.access()).await;
+    let (upgraded, _store) =
+        restored(&fixture, &in_format_2(&fixture, without_ada.clone(), &without_ada)).await;
+    active(upgraded.clone()).await.0.stop();
+
+    let (earlier, _store) =
+        restored(&fixture, &in_format_2(&fixture, without_ada, &with_ada)).await;
+    let settings = Settings { state_store: Some(earlier.store), accept_older_state: 1, ..upgraded };
+    let (node, _state) = active(settings).await;
+    let status = call(&node, &ada.token, Method::GET, "/whoami").await.status();
+    assert_eq!(status, 401, "known issue: she is back");
+}
+
+#[tokio::test]
+async fn a_token_is_replaced_while_the_data_bucket_is_full() {
+    let fixture = Fixture::new().await;
+    let (settings, to_data) = fixture.with_a_link_to_data(Role::Catalog).await;
+    to_data.set(Condition::Full);
+    let new = soon(rotation::issue(&settings, Holder::Worker)).await.unwrap();
+    assert_eq!(soon(rotation::revoke_old(&settings, Holder::Worker)).await.unwrap(), 1);
+    let (node, _state) = fixture.active(Role::Catalog).await;
+    for (token, status) in [(&new, 200), (&fixture.cluster.worker_token, 401)] {
+        assert_eq!(call(&node, token, Method::GET, "/whoami").await.status(), status);
+    }
 }

@@ -197,4 +197,9 @@ async fn the_tokens_of_a_cluster_that_is_not_upgraded_yet_are_left_alone() {
     let _upgraded = fixture.active(Role::Scheduler).await;
     let refusal = rotation::issue(&fixture.settings(Role::Catalog), Holder::Worker).await;
     assert!(refusal.unwrap_err().to_string().contains("an older release"));
+
+    // Format 3 keeps them as this one does.
+    let identity = json!({"format": 3, "cluster": fixture.cluster.id}).to_string();
+    store.put(&"identity.json".into(), identity.into()).await.unwrap();
+    rotation::issue(&fixture.settings(Role::Catalog), Holder::Worker).await.unwrap();
 }

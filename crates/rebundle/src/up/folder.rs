@@ -8,7 +8,7 @@
 //! | `store/` | tables and state |
 //! | `nodes/`, `logs/`, `scratch/` | each node's settings, log and spill files |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::options::Options;
 use crate::global::CONNECTION_FILE;
+use crate::output::note;
 
 const LOCK_FILE: &str = "up.lock";
 /// Held once no connection file of an earlier `up` is left.
@@ -42,6 +43,9 @@ pub struct Saved {
     /// By node name.
     pub ports: BTreeMap<String, u16>,
     pub options: Options,
+    /// Those of the folder that this one was copied from, which its connection files name.
+    #[serde(default)]
+    pub originals_ports: BTreeSet<u16>,
 }
 
 pub struct Folder {
@@ -78,13 +82,17 @@ impl Folder {
 
     /// Fails once the folder has been moved or deleted: its paths may now be another cluster's.
     pub fn is_in_place(&self) -> Result<(), Problem> {
-        let identity = |it: fs::Metadata| (it.dev(), it.ino());
-        let found = fs::metadata(self.root.join(LOCK_FILE)).map(identity);
-        if found.is_ok_and(|found| self.lock.metadata().is_ok_and(|own| identity(own) == found)) {
+        if self.is_at(&self.root) {
             return Ok(());
         }
         let message = format!("{} was moved or deleted, so its cluster stops", self.root.display());
         Err(Problem::conflict(message).hint("if it was moved, run `up` with its new `--dir`"))
+    }
+
+    fn is_at(&self, path: &Path) -> bool {
+        let identity = |it: fs::Metadata| (it.dev(), it.ino());
+        let found = fs::metadata(path.join(LOCK_FILE)).map(identity);
+        found.is_ok_and(|found| self.lock.metadata().is_ok_and(|own| identity(own) == found))
     }
 
     pub fn connection_file(&self) -> PathBuf {
@@ -114,6 +122,13 @@ impl Folder {
             // A first start was cut short. No token ever left it, so the store holds nobody's data.
             fs::remove_dir_all(&store)?;
         }
+        if let Some(original) = self.original(&saved) {
+            note(format_args!(
+                "This is a copy of {}, so it gets ports of its own. Analysts' files still name that one's.",
+                original.display()
+            ));
+            saved.originals_ports.extend(std::mem::take(&mut saved.ports).into_values());
+        }
         // The folder may have been moved.
         saved.store.dir = store;
         // A folder of stored format 1 has one key for both buckets.
@@ -123,6 +138,14 @@ impl Folder {
         }
         self.current.lock()?;
         Ok(saved)
+    }
+
+    /// The folder in which `saved` was last used, if that is another and still holds the cluster.
+    fn original(&self, saved: &Saved) -> Option<PathBuf> {
+        let root = saved.store.dir.parent()?;
+        let theirs: Saved = serde_json::from_slice(&fs::read(root.join(SAVED_FILE)).ok()?).ok()?;
+        let is_original = theirs.cluster?.id == saved.cluster.as_ref()?.id && !self.is_at(root);
+        is_original.then(|| root.to_owned())
     }
 
     fn first_start(&self, store: &Path) -> Result<Saved, Problem> {
@@ -138,6 +161,7 @@ impl Folder {
             cluster: None,
             ports: BTreeMap::new(),
             options: Options::default(),
+            originals_ports: BTreeSet::new(),
         })
     }
 

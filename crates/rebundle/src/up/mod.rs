@@ -112,7 +112,11 @@ impl LocalCluster {
 
     fn reserve_port(&mut self, name: &str) -> anyhow::Result<&Port> {
         let wanted = self.saved.ports.get(name).copied();
-        let port = Port::reserve(wanted).context("cannot find a free loopback port")?;
+        let reserve = |wanted| Port::reserve(wanted).context("cannot find a free loopback port");
+        let mut port = reserve(wanted)?;
+        while self.saved.originals_ports.contains(&port.address.port()) {
+            port = reserve(None)?;
+        }
         if let Some(wanted) = wanted.filter(|wanted| *wanted != port.address.port()) {
             note(format_args!(
                 "warning: port {wanted} is taken, so {name} moves to {}",

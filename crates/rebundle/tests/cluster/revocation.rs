@@ -247,3 +247,36 @@ fn both_buckets_going_back_together_halts_and_revives_no_token() {
     up.until_it_says("Ready in");
     assert!(!cluster.ok("user list").stdout.contains("ann"));
 }
+
+#[test]
+fn a_restore_revives_no_link_that_was_signed_out_and_ends_no_other() {
+    // The data bucket tells of the first loss, and the notes of the second.
+    for (restored, has_notes) in [("cluster/store/rebundle-state", false), ("cluster/store", true)]
+    {
+        let mut cluster = Cluster::start("");
+        let [ended, other] = [(); 2].map(|()| cluster.ok("web").stdout);
+        let ask = |cluster: &Cluster, link: &str, method, path: &str| {
+            let session = format!("Session {}", link.trim().split_once("session=").unwrap().1);
+            let url = format!("{}/api/v1/{path}", cluster.connection().schedulers[0]);
+            let request = rebundle_client::http_client(&url, None).unwrap().request(method, &url);
+            let request = request.header("authorization", session);
+            cluster.block_on(async { request.send().await }).unwrap().status()
+        };
+        cluster.kill();
+        let (restored, backup) = (cluster.path(restored), cluster.path("backup"));
+        copy(&restored, &backup);
+        cluster.up("");
+        assert_eq!(ask(&cluster, &ended, Method::DELETE, "sessions"), 200);
+        cluster.kill();
+        fs::remove_dir_all(&restored).unwrap();
+        fs::rename(&backup, &restored).unwrap();
+        if !has_notes {
+            fs::remove_dir_all(cluster.path("cluster/nodes")).unwrap();
+        }
+        let accepting = Shell::default().env("REBUNDLE_ACCEPT_OLDER_STATE", "1");
+        let up = accepting.spawn(&format!("up --dir '{}'", cluster.path("cluster").display()));
+        up.until_it_says("Ready in");
+        assert_eq!(ask(&cluster, &ended, Method::GET, "runs"), 401);
+        assert_eq!(ask(&cluster, &other, Method::GET, "runs"), 200);
+    }
+}

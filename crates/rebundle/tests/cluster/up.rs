@@ -135,6 +135,34 @@ fn a_copy_of_the_folder_does_not_reach_the_original() {
 }
 
 #[test]
+fn a_copy_of_the_folder_leaves_the_originals_ports_to_it_and_a_moved_one_keeps_them() {
+    let mut cluster = Cluster::start("--workers 0");
+    cluster.kill();
+    let saved = |folder: &str| -> serde_json::Value {
+        serde_json::from_slice(&fs::read(cluster.path(folder).join("up.json")).unwrap()).unwrap()
+    };
+    let ports =
+        |folder| Vec::from_iter(saved(folder)["ports"].as_object().unwrap().values().cloned());
+    let start = |folder| {
+        let up = cluster.spawn(&format!("up --dir {folder}"));
+        up.until_it_says("Ready in");
+        up.stop(Signal::TERM).exits(0).stderr
+    };
+    rebundle_testkit::copy_folder(&cluster.path("cluster"), &cluster.path("copy"));
+    assert!(start("copy").contains("This is a copy of"));
+    assert!(ports("copy").iter().all(|port| !ports("cluster").contains(port)));
+
+    // Its old name still leads to it.
+    fs::rename(cluster.path("cluster"), cluster.path("moved")).unwrap();
+    std::os::unix::fs::symlink(cluster.path("moved"), cluster.path("cluster")).unwrap();
+    let before = ports("moved");
+    let said = start("moved");
+    assert!(!said.contains("This is a copy of"), "{said}");
+    // Another test may have taken one.
+    assert!(ports("moved") == before || said.contains("is taken"));
+}
+
+#[test]
 fn a_cluster_whose_folder_is_moved_stops_and_writes_nothing_under_the_old_name() {
     let shell = Shell::default();
     let up = shell.spawn("up --dir here --workers 0");

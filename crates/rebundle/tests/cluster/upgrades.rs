@@ -190,24 +190,31 @@ fn damage_to_a_source_that_an_earlier_release_imported_is_not_committed() {
 }
 
 #[test]
-fn an_upgrade_is_made_again_once_the_older_release_has_gone_on() {
+fn a_backup_from_before_an_upgrade_halts_until_it_is_accepted() {
     const STATE: &str = "cluster/store/rebundle-state";
-    let mut cluster = left_in_format(2);
-    // As if the first upgrade had begun from less than the folder holds.
-    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
-    for role in [Role::Catalog, Role::Scheduler] {
-        cluster.active(role);
-        let register = Register::new(&store, format!("anchor/{role}/holder").into());
-        let lowered = register.update(|holder| {
-            let mut holder: Value = serde_json::from_slice(holder?).unwrap();
-            holder["upgraded_at"] = (holder["upgraded_at"].as_u64().unwrap() - 1).into();
-            Some(holder.to_string().into())
-        });
-        cluster.block_on(lowered).unwrap();
+    for format in 2..FORMAT_VERSION {
+        let mut cluster = left_in_format(format);
+        // As if the older release had run on the backup since: format 3 noted where its upgrade began.
+        let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+        for role in [Role::Catalog, Role::Scheduler] {
+            cluster.active(role);
+            let register = Register::new(&store, format!("anchor/{role}/holder").into());
+            let lowered = register.update(|holder| {
+                let mut holder: Value = serde_json::from_slice(holder?).unwrap();
+                holder["upgraded_at"] = 0.into();
+                Some(holder.to_string().into())
+            });
+            cluster.block_on(lowered).unwrap();
+        }
+        cluster.kill();
+        std::fs::remove_dir_all(cluster.path(STATE)).unwrap();
+        let backup = unpacked(format);
+        std::fs::rename(backup.path(STATE), cluster.path(STATE)).unwrap();
+        let up = format!("up --dir '{}'", cluster.path("cluster").display());
+        backup.run(&up).exits(2).says("REBUNDLE_ACCEPT_OLDER_STATE=1");
+        let accepted = backup.env("REBUNDLE_ACCEPT_OLDER_STATE", "1");
+        let up = accepted.spawn(&up);
+        up.until_it_says("Ready in");
+        assert_eq!(cluster.numbers("retained"), times(3));
     }
-    cluster.kill();
-    std::fs::remove_dir_all(cluster.path(STATE)).unwrap();
-    std::fs::rename(unpacked(2).path(STATE), cluster.path(STATE)).unwrap();
-    cluster.up("");
-    assert_eq!(cluster.numbers("retained"), times(3));
 }

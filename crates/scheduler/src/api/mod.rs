@@ -32,7 +32,7 @@ use crate::driver::Core;
 use crate::runs::Runs;
 use crate::submit::Submitter;
 use crate::web::sessions::{self, SessionEnd, Sessions};
-use crate::web::sign_outs::SignOuts;
+use crate::web::sign_outs::{KeptSignOuts, SignOuts};
 
 /// The catalog's part of the users' API, which is passed on so that users need one address.
 const CATALOG_COLLECTIONS: [&str; 13] = [
@@ -58,7 +58,7 @@ pub struct App {
     pub submitter: Arc<Submitter>,
     pub catalogs: Catalogs,
     pub sessions: Sessions,
-    pub sign_outs: SignOuts,
+    pub sign_outs: Arc<KeptSignOuts>,
     /// Where users reach this scheduler.
     pub url: String,
     /// Where they reach each scheduler.
@@ -101,7 +101,7 @@ pub fn router(app: Arc<App>, health: Health) -> Router {
             .route(&format!("/api/v1/{collection}"), any(forward))
             .route(&format!("/api/v1/{collection}/{{*rest}}"), any(forward));
     }
-    let (sessions, sign_outs) = (app.sessions.clone(), app.sign_outs.clone());
+    let (sessions, sign_outs) = (app.sessions.clone(), app.sign_outs.all.clone());
     for_users(
         router.with_state(app).merge(health::routes().with_state(health)),
         sessions,
@@ -152,7 +152,7 @@ async fn end_session(
         Problem::invalid("this request has no session to end")
             .hint("send it with `Authorization: Session ID`")
     })?;
-    Ok(Json(app.state.commit(app.sign_outs.add(&caller.name(), end)).await?))
+    Ok(Json(app.sign_outs.add(&caller.name(), end).await?))
 }
 
 async fn only_users(

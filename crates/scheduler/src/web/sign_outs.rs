@@ -1,7 +1,8 @@
 //! The sessions that were ended before their time.
 //!
 //! A session is known by its user and its end. They are kept in the scheduler's state, so a sign-out
-//! holds across takeovers, and in memory, so that `/health` needs no store.
+//! holds across takeovers, in a [`Mirror`], so that it outlasts a restore, and in memory, so that
+//! `/health` needs no store.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rebundle_model::state::Change;
 use rebundle_model::{UnixMillis, UserName};
-use rebundle_node::{Ended, State};
+use rebundle_node::{Ended, Mirror, Node, State, now};
 
 const PREFIX: &str = "signed-out/";
 /// With this many, the oldest also stands for all of that user's sessions that are older still.
@@ -19,15 +20,56 @@ const KEPT_PER_USER: usize = 256;
 #[derive(Clone, Default)]
 pub struct SignOuts(Arc<Mutex<BTreeMap<UserName, BTreeSet<UnixMillis>>>>);
 
-impl SignOuts {
-    pub async fn load(state: &State) -> Result<Self, Ended> {
-        let loaded = Self::default();
+/// The active scheduler's, which can be added to.
+pub struct KeptSignOuts {
+    pub all: SignOuts,
+    state: State,
+    mirror: Mirror,
+}
+
+impl KeptSignOuts {
+    pub async fn load(node: &Node, state: &State) -> Result<Arc<Self>, Ended> {
+        let all = SignOuts::default();
         for (key, value) in state.scan(PREFIX).await? {
             let (user, end) = serde_json::from_slice(&value)
                 .map_err(|error| state.undecodable(format!("{key}: {error}")))?;
-            loaded.0.lock().entry(user).or_default().insert(end);
+            all.0.lock().entry(user).or_default().insert(end);
         }
-        Ok(loaded)
+        let (mirror, names) = Mirror::load(node, "signed-out").await.map_err(Ended::Halted)?;
+        let mirrored = names.iter().filter_map(|name| parse(name));
+        let lost = mirrored.filter(|(user, end)| *end > now().wall && !all.cover(user, *end));
+        let changes: Vec<_> = lost.flat_map(|(user, end)| all.add(&user, end)).collect();
+        let kept = Arc::new(Self { all, state: state.clone(), mirror });
+        tokio::spawn({
+            let kept = kept.clone();
+            async move { kept.keep(changes).await }
+        });
+        Ok(kept)
+    }
+
+    pub async fn add(&self, user: &UserName, end: UnixMillis) -> Result<(), Ended> {
+        self.keep(self.all.add(user, end)).await
+    }
+
+    async fn keep(&self, changes: Vec<Change>) -> Result<(), Ended> {
+        self.state.commit(changes).await?;
+        self.mirror.keep(|| self.all.names(now().wall)).await;
+        Ok(())
+    }
+}
+
+fn parse(name: &str) -> Option<(UserName, UnixMillis)> {
+    let (end, user) = name.split_once('-')?;
+    Some((user.parse().ok()?, UnixMillis(end.parse().ok()?)))
+}
+
+impl SignOuts {
+    /// Of those sessions that would still work.
+    fn names(&self, now: UnixMillis) -> BTreeSet<String> {
+        let all = self.0.lock();
+        let ends =
+            all.iter().flat_map(|(user, ends)| ends.range(now..).map(move |end| (user, end)));
+        ends.map(|(user, end)| format!("{}-{user}", end.0)).collect()
     }
 
     pub fn cover(&self, user: &UserName, end: UnixMillis) -> bool {
@@ -37,7 +79,7 @@ impl SignOuts {
     }
 
     #[must_use = "the changes make it outlast a takeover"]
-    pub fn add(&self, user: &UserName, end: UnixMillis) -> Vec<Change> {
+    fn add(&self, user: &UserName, end: UnixMillis) -> Vec<Change> {
         let key = |end: UnixMillis| format!("{PREFIX}{user}/{}", end.0);
         let mut changes = vec![Change::put(key(end), &(user, end))];
         let mut all = self.0.lock();

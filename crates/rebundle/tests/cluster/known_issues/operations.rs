@@ -1,7 +1,6 @@
 use std::fs;
 
-use rebundle_testkit::{Cluster, Shell, copy_folder};
-use reqwest::Method;
+use rebundle_testkit::{Cluster, Signal, copy_folder};
 
 use crate::revocation::{is_refused, read, read_json, with_analysts};
 use crate::with_numbers;
@@ -36,43 +35,13 @@ fn revoking_a_direct_analyst_ends_her_reads() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_restore_revives_no_link_that_was_signed_out() {
-    let mut cluster = Cluster::start("");
-    let link = cluster.ok("web").stdout;
-    let session = format!("Session {}", link.trim().split_once("session=").unwrap().1);
-    let ask = |cluster: &Cluster, method, path: &str| {
-        let url = format!("{}/api/v1/{path}", cluster.connection().schedulers[0]);
-        let request = rebundle_client::http_client(&url, None).unwrap().request(method, &url);
-        let request = request.header("authorization", &session);
-        cluster.block_on(async { request.send().await }).unwrap().status()
-    };
-    cluster.kill();
-    let (state, backup) = (cluster.path("cluster/store/rebundle-state"), cluster.path("backup"));
-    copy_folder(&state, &backup);
-    cluster.up("");
-    assert_eq!(ask(&cluster, Method::DELETE, "sessions"), 200);
-    cluster.kill();
-    fs::remove_dir_all(&state).unwrap();
-    fs::rename(&backup, &state).unwrap();
-    let accepting = Shell::default().env("REBUNDLE_ACCEPT_OLDER_STATE", "1");
-    let up = accepting.spawn(&format!("up --dir '{}'", cluster.path("cluster").display()));
-    up.until_it_says("Ready in");
-    assert_eq!(ask(&cluster, Method::GET, "runs"), 401, "known issue: the link works again");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_connection_file_that_lies_elsewhere_does_not_reach_a_copy_of_the_folder() {
-    let mut cluster = with_numbers("", 1);
-    cluster.ok("user add ada --out ada.json");
+fn a_copy_whose_original_has_been_moved_gets_ports_of_its_own() {
+    let mut cluster = Cluster::start("--workers 0");
     cluster.kill();
     copy_folder(&cluster.path("cluster"), &cluster.path("copy"));
+    fs::rename(cluster.path("cluster"), cluster.path("moved")).unwrap();
     let copy = cluster.spawn("up --dir copy");
     copy.until_it_says("Ready in");
-    // The copy takes the original's ports if they are still free, which no test can ensure.
-    let mut hers = read_json(&cluster, "copy/cluster.json");
-    hers.token = read_json(&cluster, "ada.json").token;
-    cluster.write("ada.json", serde_json::to_string(&hers).unwrap());
-    let code = cluster.run("table numbers --cluster ada.json").code;
-    assert_ne!(code, 0, "known issue: the copy takes the original's tokens");
+    let said = copy.stop(Signal::TERM).stderr;
+    assert!(said.contains("ports of its own"), "known issue: it asks for the original's");
 }
