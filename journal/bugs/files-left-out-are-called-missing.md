@@ -8,8 +8,9 @@ or where folders differ only in digits.
 **Cause:** Only folders with an imported file are listed, kept files are known by their bare names, and digits are dropped
 from paths to find one export's folders.
 
-**Fix:** None yet. The rule that brought it stays, since it finds shards that are really missing.
+**Fix:** Folders are one export only if their numbers count from 0 or 1, or their names call them shards. Then the folders beside
+them are listed too. A kept file is known by its name and size, and where names repeat by its folder's name as well.
 
-**Test:** `known_issue_a_shards_folder_that_is_left_out_is_not_missing`, expected to fail.
+**Test:** `what_is_left_out_or_is_no_shard_is_not_missing`. It fails without the fix.
 
-**Cost:** None.
+**Cost:** A listing of each such folder that gives no new file.

@@ -6,8 +6,8 @@
 - **Cause:** The source's own files, and other datasets', counted as left out by `--only`. A folder was taken for one
   export, and one stretch of it was probed. A third was over the cap, and hex text was no number.
 - **Fix:** Files are grouped into exports by their blocks, across folders that differ only in numbers, and each export is
-  probed. Only a file that is named like its shards excuses it. The cap is 37%. One shard of two still looks like a filtered
-  table: see [the open bug](uncounted-last-shard-erases-rows.md).
+  probed. Only a file that is named like its shards excuses it. The cap is 37%. One shard of two takes
+  [another sign](half-or-rest-of-raw-logs-is-missed.md).
 - **Test:** `raw_logs_show_a_missing_last_shard_whatever_else_their_folder_holds`. It fails without the fix.
 - **Cost:** Two columns of up to 10,000 blocks are read for each export. Raw logs whose filter drops about one shard's share
-  need `--allow-missing-shards`, as does leaving a shard's whole folder out.
+  need `--allow-missing-shards`.

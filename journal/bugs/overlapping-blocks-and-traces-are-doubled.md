@@ -8,4 +8,4 @@
   distinct rows that all have twins is refused too.
 - **Test:** `a_block_or_a_trace_is_not_doubled_by_a_column_that_differs` and
   `unsorted_exports_without_a_key_that_share_a_few_blocks_are_refused`. Both fail without the fix.
-- **Cost:** None. Fewer equal rows, in a table without a key, cannot be told from chance.
+- **Cost:** None. Fewer equal rows, in a table without a key, are told from chance only [at a seam](short-overlap-of-exports-is-doubled.md).

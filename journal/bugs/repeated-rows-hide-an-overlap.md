@@ -6,8 +6,9 @@
 
 **Cause:** Twins must occur equally often in two files, and a pair that only one export splits ends the stretch of twins.
 
-**Fix:** None yet. A stretch could count the rows that have twins, and pass over those that repeat.
+**Fix:** A row also counts as copied if it occurs an even number of times, and no file has more than half of those.
 
-**Test:** `known_issue_rows_that_repeat_in_a_block_do_not_hide_an_overlap`, expected to fail.
+**Test:** `rows_that_repeat_in_a_block_do_not_hide_an_overlap`. It fails without the fix.
 
-**Cost:** None.
+**Cost:** Shards that have 32 distinct rows in succession an even number of times each need `--allow-duplicates`. They are the same
+files as two exports.

@@ -7,8 +7,9 @@ rows with fewer.
 
 **Cause:** Holes in `log_index` are counted by block over all files.
 
-**Fix:** None yet. They should be counted by chain.
+**Fix:** They are counted by chain, which a column or a folder such as `chain=base/` gives. Only a chain's own files count as its
+shards, and files with no rows in the probed blocks get a probe of their own.
 
-**Test:** `known_issue_another_chain_does_not_hide_a_missing_shard`, expected to fail.
+**Test:** `another_chain_does_not_hide_a_missing_shard`. It fails without the fix.
 
-**Cost:** None.
+**Cost:** The probe reads the chain's column too.

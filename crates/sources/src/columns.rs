@@ -28,6 +28,8 @@ pub(crate) fn plain(name: &str) -> String {
 pub(crate) const LOG_INDEX: [&str; 4] = ["logindex", "logidx", "evtindex", "eventindex"];
 pub(crate) const CHAIN: [&str; 5] =
     ["chainid", "chain", "blockchain", "network", "metanetworkname"];
+/// A call's place in its transaction.
+pub(crate) const TRACE: [&str; 2] = ["traceaddress", "calltraceaddress"];
 
 /// The column that has the first of these [`plain`] names that any has.
 pub(crate) fn first_of(columns: &[SourceColumn], names: &[&str]) -> Option<SourceColumn> {

@@ -31,6 +31,7 @@ use rebundle_model::{Coverage, Problem};
 pub use self::coverage::{Survey, doubts};
 pub use self::listed::{check_listing, with_previous};
 pub use self::losses::likeness;
+pub use self::meanings::with_bytes;
 use self::steps::Progress;
 use self::stores::read_problem;
 

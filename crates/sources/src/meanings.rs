@@ -9,6 +9,7 @@ use rebundle_model::schema::SourceColumn;
 
 use crate::columns::{self, find, reads_as};
 use crate::steps::scanning;
+use crate::stores::{footer, read_problem};
 use crate::{File, Version, blocks};
 
 pub(crate) async fn check(version: &Version<'_>, previous: Option<&Import>) -> anyhow::Result<()> {
@@ -36,7 +37,42 @@ pub(crate) async fn check(version: &Version<'_>, previous: Option<&Import>) -> a
             .into());
         }
     }
+    refuse_bytes_as_text(version, before).await?;
     refuse_unreadable(version, before).await
+}
+
+/// A column may turn out to be text, but not while it has bytes, though they be valid UTF-8.
+async fn refuse_bytes_as_text(
+    version: &Version<'_>,
+    before: &[SourceColumn],
+) -> Result<(), Problem> {
+    let (before, declared) = (columns::schema(before)?, columns::schema(version.columns)?);
+    for (name, ty) in declared.fields().iter().map(|it| (it.name(), it.data_type())).collect_vec() {
+        let was_binary = before.field_with_name(name).is_ok_and(|it| reads_as(it.data_type(), ty));
+        if was_binary
+            && !ty.is_binary()
+            && let Some(file) = with_bytes(version.files, name).await?
+        {
+            let message = format!("`{name}` is bytes in {}, but text in the new files", file.name);
+            return Err(Problem::invalid(message)
+                .hint("import the two kinds of file as separate sources, or rewrite one kind"));
+        }
+    }
+    Ok(())
+}
+
+/// The first of these files that is kept, and has a value in this column that is no hex text.
+pub async fn with_bytes<'a>(files: &'a [File], column: &str) -> Result<Option<&'a File>, Problem> {
+    for file in files.iter().filter(|file| file.schema.is_none()).collect_vec() {
+        let footer = footer(&file.input).await?;
+        if let Ok(field) = footer.schema().field_with_name(column) {
+            let content = Content::of(&file.input, &footer, field).await;
+            if content.map_err(read_problem)? >= Content::Bytes {
+                return Ok(Some(file));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// False for one of ClickHouse's columns that may hold integers, and has not been named.

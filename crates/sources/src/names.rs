@@ -81,6 +81,11 @@ pub fn parse(path: &str) -> Option<Named<'_>> {
     Some(Named { blocks, is_part: is_marked || bare_number.is_some(), bare_number, dataset })
 }
 
+/// Writers keep unfinished work, reports and checksums under these names.
+pub fn is_hidden(name: &str) -> bool {
+    name.starts_with(['.', '_']) && !name.contains('=')
+}
+
 fn between(first: &str, last: &str) -> Option<BlockRange> {
     if DATE.is_match(last) && (DATE.is_match(first) || first.len() != last.len()) {
         return None;

@@ -44,8 +44,7 @@ class Product:
         with TemporaryDirectory(dir=self.folder) as files:
             data.write(seed, tables, Path(files))
             for name in tables:
-                # A few shuffled rows of one transaction can look like a correction.
-                self.command("import", name, Path(files, name), "--allow-duplicates")
+                self.command("import", name, Path(files, name))
 
     def answer(self, queries: list[str]) -> list[Outcome]:
         """Queries that are asked together share scans."""

@@ -4,6 +4,7 @@
 //! and index are, so those two columns are read first, and the others only where they repeat.
 
 mod names;
+mod stretch;
 mod tallies;
 
 use std::sync::LazyLock;
@@ -15,8 +16,10 @@ use rebundle_model::{BlockRange, BlockSet, Problem};
 use regex::Regex;
 
 pub(crate) use self::names::refuse as refuse_by_name;
+use self::stretch::Stretch;
+pub(crate) use self::tallies::hashes;
 use self::tallies::{Indexes, NO_KEY, Row, Rows, Seen};
-use crate::columns::{CHAIN, LOG_INDEX, are_raw_logs, first_of};
+use crate::columns::{CHAIN, LOG_INDEX, TRACE, are_raw_logs, first_of};
 use crate::passes::{Entries, Passes};
 use crate::steps::{Progress, concurrently};
 use crate::stores::footer;
@@ -25,8 +28,6 @@ use crate::{File, Version, blocks};
 /// Some extractors count logs within a transaction, and some files hold several chains.
 const TRANSACTION: [&str; 5] =
     ["transactionindex", "txindex", "transactionhash", "txhash", "evttxhash"];
-/// A call's place in its transaction.
-const TRACE: [&str; 2] = ["traceaddress", "calltraceaddress"];
 /// A table of uncles has one of these, and their hashes where a table of blocks has its own.
 const UNCLE: [&str; 4] = ["uncleindex", "uncleposition", "nephewhash", "nephewnumber"];
 /// Columns that describe an extraction, and so differ between two of the same rows.
@@ -38,8 +39,8 @@ static STAMP: LazyLock<Regex> = LazyLock::new(|| {
         .expect("it is valid")
 });
 
-/// So many distinct rows in a row are not all in two shards by chance.
-const COPIED_ROWS: usize = 32;
+/// Where shards have fewer rows, their overlap may by chance have no key twice in one file.
+const FEW_ROWS: u64 = 1000;
 
 /// What a table's rows are, as far as its columns tell.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -205,6 +206,10 @@ impl<'a> Comparison<'a> {
         if key.len() > 1 {
             blocks = self.repeats(&blocks, &key).await?;
         }
+        let files = || self.files.iter().map(|file| &file.input.file);
+        if !blocks.is_empty() && files().map(|file| file.rows).sum::<u64>() < FEW_ROWS {
+            blocks = files().map(|file| file.blocks).collect();
+        }
         let content = if is_log && are_raw_logs(&shared) { key.clone() } else { self.content() };
 
         // Keys with different rows in one file, keys in several files, and an example of those.
@@ -242,17 +247,17 @@ impl<'a> Comparison<'a> {
     }
 
     /// Refuses a file if others have half of its rows, in the blocks that others have rows of.
-    /// Also refuses a stretch of blocks whose every row is in two files, as where two unsorted
-    /// exports meet. Shards of a table without a key have some equal rows by chance.
+    /// Also refuses a [`Stretch`] in which two unsorted exports meet. Shards of a table without a
+    /// key have some equal rows by chance.
     async fn refuse_rows(&self, blocks: &BlockSet) -> anyhow::Result<()> {
         let mut tallies = vec![(0_u64, 0_u64, None); self.files.len()];
-        let mut stretch = 0;
+        let mut stretch = Stretch::default();
+        let as_copies = |(a, b, block)| self.refusal(a, b, "rows", block);
         let count = |block, rows: &[(Row, u32)]| {
             // A file that has all of its rows twice is a copy all the same.
             let counts = rows.iter().map(|(row, count)| (row.file, *count)).into_group_map();
             if counts.len() == 1 {
-                stretch = 0;
-                return Ok(());
+                return stretch.end().map_err(as_copies);
             }
             let least = counts.into_iter().map(|(file, counts)| match counts[..] {
                 [_] => (file, 1),
@@ -263,33 +268,39 @@ impl<'a> Comparison<'a> {
                 let [m, n, p, q] = [*m, *n, least[&a.file], least[&b.file]].map(u64::from);
                 self.are_rivals(a.file, b.file) && (m == n || m * q == n * p)
             };
-            let (mut is_copied, mut pair) = (true, None);
+            let (mut is_copied, mut distinct, mut pair) = (true, 0, None);
             for equal in rows.chunk_by(|a, b| a.0.content == b.0.content) {
-                stretch += 1;
+                let mut have_twins = true;
                 for row in equal {
                     let (twins, rows, example) = &mut tallies[row.0.file as usize];
                     *rows += 1;
                     let twin = equal.iter().find(|other| are_twins(row, other));
-                    is_copied &= twin.is_some();
+                    have_twins &= twin.is_some();
                     if let Some((other, _)) = twin {
                         *twins += 1;
-                        pair = Some((row.0.file, other.file));
                         example.get_or_insert((row.0.file, other.file, block));
                     }
                 }
+                // Each export deals a row that repeats to its shards in its own way.
+                let counts = || equal.iter().map(|(_, count)| u64::from(*count));
+                let total: u64 = counts().sum();
+                let halves = total.is_multiple_of(2) && counts().all(|count| 2 * count <= total);
+                let mut files = equal.iter().map(|(row, _)| row.file).tuple_windows();
+                pair = files.find(|(a, b)| self.are_rivals(*a, *b));
+                is_copied &= pair.is_some() && (have_twins || halves);
+                distinct += 1;
             }
-            if !is_copied {
-                stretch = 0;
-            }
-            match pair.filter(|_| stretch >= COPIED_ROWS) {
-                Some((a, b)) => Err(self.refusal(a, b, "rows", block)),
-                None => Ok(()),
+            let bounds = least.keys().map(|file| self.files[*file as usize].input.file.blocks);
+            match pair.filter(|_| is_copied) {
+                Some((a, b)) => stretch.add((a, b, block), distinct, bounds).map_err(as_copies),
+                None => stretch.end().map_err(as_copies),
             }
         };
         self.each_key(blocks, (&[], &self.content()), count).await?;
+        stretch.end().map_err(as_copies)?;
         let mut copies = tallies.into_iter().filter(|(twins, rows, _)| 2 * twins >= *rows);
         match copies.find_map(|(.., example)| example) {
-            Some((a, b, block)) => Err(self.refusal(a, b, "rows", block).into()),
+            Some(example) => Err(as_copies(example).into()),
             None => Ok(()),
         }
     }

@@ -6,8 +6,10 @@ use arrow::array::{ArrayRef, AsArray, LargeStringArray, RecordBatch};
 use arrow::datatypes::{DataType, UInt64Type};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::columns::{TRACE, plain};
 use crate::passes::Tally;
 
 /// A bit for each index, so that 64 logs of a block take one entry. Names the index, and then the
@@ -81,19 +83,32 @@ impl Tally for Rows {
     }
 }
 
-fn hashes(batch: &RecordBatch, columns: &[String]) -> Result<Vec<u64>, ArrowError> {
+pub fn hashes(batch: &RecordBatch, columns: &[String]) -> Result<Vec<u64>, ArrowError> {
     if columns.is_empty() {
         return Ok(vec![NO_KEY; batch.num_rows()]);
     }
-    let columns = columns.iter().map(|name| in_one_spelling(&batch[name]));
+    let columns = columns.iter().map(|name| in_one_spelling(name, &batch[name]));
     let columns = columns.collect::<Result<Vec<_>, _>>()?;
     let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
     let rows = RowConverter::new(fields.collect())?.convert_columns(&columns)?;
     Ok(rows.iter().map(|row| xxh3_64(row.as_ref())).collect())
 }
 
-/// Extractors write a hash in either case, and with or without its `0x`.
-fn in_one_spelling(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+/// Extractors write a hash in either case, and with or without its `0x`. A trace's address may be
+/// `0,1`, `0_1` or `[0, 1]`, and that of a transaction's own call empty or null.
+fn in_one_spelling(name: &str, column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    if TRACE.contains(&&*plain(name))
+        && !column.data_type().is_binary()
+        && let Ok(texts) = arrow::compute::cast(column, &DataType::Utf8)
+    {
+        let steps = |text: Option<&str>| {
+            let steps = text.unwrap_or_default().split(|it: char| !it.is_alphanumeric());
+            Some(steps.filter(|step| !step.is_empty()).join(","))
+        };
+        return Ok(Arc::new(
+            texts.as_string::<i32>().iter().map(steps).collect::<LargeStringArray>(),
+        ));
+    }
     if !column.data_type().is_string() {
         return Ok(column.clone());
     }

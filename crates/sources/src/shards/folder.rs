@@ -1,10 +1,9 @@
 //! What lies beside a source's files, on this machine or in the store.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::Problem;
@@ -15,8 +14,9 @@ use crate::stores::store_problem;
 pub struct Folder {
     /// As the user knows it: empty, or with a slash at its end.
     pub path: String,
-    /// Of its files, hidden ones too.
-    pub names: BTreeSet<String>,
+    /// Their sizes by name, hidden ones too.
+    pub files: BTreeMap<String, u64>,
+    pub folders: Vec<String>,
     store: Arc<dyn ObjectStore>,
 }
 
@@ -29,9 +29,13 @@ pub fn parent(folder: &str) -> &str {
     split(folder.trim_end_matches('/')).0
 }
 
+pub fn name(folder: &str) -> &str {
+    split(folder.trim_end_matches('/')).1
+}
+
 /// As `date=2024-01-15/`.
 pub fn is_partition(folder: &str) -> bool {
-    split(folder.trim_end_matches('/')).1.contains('=')
+    name(folder).contains('=')
 }
 
 /// None for a local path. The catalog names every file by its address, so it never has one.
@@ -48,23 +52,31 @@ fn unreadable(path: &str, error: &std::io::Error) -> Problem {
 impl Folder {
     /// One that the caller may read files of, but not list, shows nothing.
     pub async fn list(path: String, store: Arc<dyn ObjectStore>) -> anyhow::Result<Self> {
-        let names = match key(&path)? {
-            Some(key) => match store.list_with_delimiter(Some(&key)).await {
+        let (mut files, mut folders) = (BTreeMap::new(), Vec::new());
+        if let Some(key) = key(&path)? {
+            match store.list_with_delimiter(Some(&key)).await {
                 Ok(listed) => {
-                    listed.objects.iter().flat_map(|it| it.location.filename()).map_into().collect()
+                    let objects = listed.objects.iter();
+                    files.extend(
+                        objects.flat_map(|it| Some((it.location.filename()?.into(), it.size))),
+                    );
+                    folders.extend(
+                        listed.common_prefixes.iter().flat_map(Path::filename).map(String::from),
+                    );
                 }
-                Err(error) if matches!(ErrorKind::of(&error), ErrorKind::Refused(_)) => {
-                    BTreeSet::new()
-                }
+                Err(error) if matches!(ErrorKind::of(&error), ErrorKind::Refused(_)) => {}
                 Err(error) => return Err(store_problem(error).into()),
-            },
-            None => {
-                let entries = std::fs::read_dir(format!("{path}.")).into_iter().flatten().flatten();
-                let files = entries.filter(|entry| entry.path().is_file());
-                files.flat_map(|entry| entry.file_name().into_string()).collect()
             }
-        };
-        Ok(Self { path, names, store })
+        } else {
+            for entry in std::fs::read_dir(format!("{path}.")).into_iter().flatten().flatten() {
+                match (entry.file_name().into_string(), std::fs::metadata(entry.path())) {
+                    (Ok(name), Ok(meta)) if meta.is_dir() => folders.push(name),
+                    (Ok(name), Ok(meta)) => drop(files.insert(name, meta.len())),
+                    _ => {}
+                }
+            }
+        }
+        Ok(Self { path, files, folders, store })
     }
 
     /// None if it has more bytes than `limit`.
@@ -87,7 +99,7 @@ impl Folder {
         let path = format!("{}{relative}", self.path);
         let (folder, name) = split(&path);
         if let Ok(place) = listed.binary_search_by_key(&folder, |it| &it.path) {
-            return Ok(listed[place].names.contains(name));
+            return Ok(listed[place].files.contains_key(name));
         }
         let Some(key) = key(&path)? else { return Ok(std::path::Path::new(&path).is_file()) };
         match self.store.head(&key).await {

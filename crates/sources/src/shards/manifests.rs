@@ -38,7 +38,7 @@ pub async fn find_missing(
     listed: &[Folder],
 ) -> anyhow::Result<Option<(String, String)>> {
     let (mut manifests, mut removed) = (Vec::new(), std::collections::HashSet::new());
-    for name in folder.names.iter().filter(|name| is_manifest(name)).collect_vec() {
+    for name in folder.files.keys().filter(|name| is_manifest(name)).collect_vec() {
         let Some(bytes) = folder.read(name, MAX_BYTES).await? else { continue };
         let paths = if name == "_metadata" {
             let footer = ParquetMetaDataReader::new().parse_and_finish(&bytes);

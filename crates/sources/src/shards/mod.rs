@@ -6,16 +6,19 @@
 mod folder;
 mod indexes;
 mod manifests;
+mod nested;
 mod parts;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
+use futures::future::try_join_all;
 use itertools::Itertools;
-use rebundle_model::Problem;
 use rebundle_model::layout::UploadKey;
+use rebundle_model::{BlockRange, Problem};
 
 use self::folder::Folder;
-use self::indexes::lacked_share;
+use self::indexes::{Lack, lacks};
+use self::nested::Nest;
 use self::parts::{Part, Writer};
 use crate::columns::{CHAIN, are_raw_logs, first_of};
 use crate::steps::concurrently;
@@ -25,15 +28,13 @@ use crate::{File, Version, names};
 const EVEN_ROWS: u64 = 30;
 /// A little over one shard of three. Logs that lack more have most likely been filtered.
 const MOST_LACKED: f64 = 0.37;
+const PROBES_AT_ONCE: usize = 16;
 
 pub(crate) async fn refuse(version: &Version<'_>) -> anyhow::Result<()> {
-    let (new, kept): (Vec<_>, Vec<_>) = version.files.iter().partition(|it| it.schema.is_some());
-    let kept: HashSet<_> = kept.iter().map(|file| folder::split(&file.name).1).collect();
     let (mut placed, mut uploaded) = (Beside::new(), Beside::new());
-    for file in new {
-        let is_upload = UploadKey::parse(&file.input.file.key).is_some();
+    for file in version.files.iter().filter(|file| file.schema.is_some()) {
         let (path, name) = folder::split(&file.name);
-        let by_folder = if is_upload { &mut uploaded } else { &mut placed };
+        let by_folder = if is_upload(file) { &mut uploaded } else { &mut placed };
         by_folder.entry(path).or_default().insert(name, file);
     }
     let store = |files: &BTreeMap<_, &File>| Some(files.values().next()?.input.store.clone());
@@ -50,51 +51,60 @@ pub(crate) async fn refuse(version: &Version<'_>) -> anyhow::Result<()> {
 
     let mut groups = Vec::new();
     for folder in &folders {
-        let Folder { path, names, .. } = folder;
+        let Folder { path, files, .. } = folder;
         if let Some((manifest, name)) = manifests::find_missing(folder, &folders).await? {
             return Err(refusal(format!("{path}{name} is missing, though {manifest} lists it")));
         }
-        let names = names.iter().map(String::as_str).collect();
+        let names = files.iter().map(|(name, bytes)| (&**name, *bytes)).collect();
         groups.extend(placed.remove(&**path).map(|files| Group { path, names, files }));
     }
     // Of an upload's folder, only the names that came with the uploads are known.
     let of_uploads = uploaded.into_iter().map(|(path, files)| Group {
         path,
-        names: files.keys().copied().collect(),
+        names: files.iter().map(|(name, file)| (*name, file.input.file.bytes)).collect(),
         files,
     });
     groups.extend(of_uploads);
 
     let has_chains = first_of(version.columns, &CHAIN).is_some();
     for Group { path, names, files } in &groups {
-        let parts = names.iter().flat_map(|name| Part::all(name));
+        let parts = names.iter().flat_map(|(name, _)| Part::all(name));
         let parts = parts.filter(|part| !(has_chains && part.is_of_a_chain()));
         let series = parts.into_group_map_by(|part| (part.series, parts::extension(part.name)));
         for parts in series.into_values().sorted_by_key(|parts| (parts[0].name, parts[0].series)) {
-            let files = parts.iter().filter_map(|part| files.get(part.name).copied()).collect_vec();
-            if !files.is_empty() {
-                refuse_holes(version, path, &parts, &files).await?;
+            let shards = parts.iter().filter_map(|part| Some(vec![*files.get(part.name)?]));
+            let shards = shards.collect_vec();
+            if !shards.is_empty() {
+                // A task writes nothing to a partition that it has no rows of.
+                refuse_holes(version, path, &parts, &shards, !folder::is_partition(path)).await?;
             }
         }
     }
+    let nests = nested::find(&groups).await?;
+    for nest in &nests {
+        let shards = nest.imported.values().cloned().collect_vec();
+        refuse_holes(version, nest.parent, &nest.parts(), &shards, nest.is_of_shards()).await?;
+    }
     if are_raw_logs(version.columns) {
-        // Each shard may have a numbered folder of its own.
-        let family = |group: &&Group| group.path.replace(|it: char| it.is_ascii_digit(), "");
-        let families = groups.iter().into_group_map_by(family);
-        for (_, groups) in families.into_iter().sorted_by(|a, b| a.0.cmp(&b.0)) {
-            refuse_uncounted(version, &groups, &kept).await?;
-        }
+        refuse_uncounted(version, &groups, &nests).await?;
     }
     Ok(())
 }
 
+fn is_upload(file: &File) -> bool {
+    UploadKey::parse(&file.input.file.key).is_some()
+}
+
+/// One file, or all those below a shard's own folder.
+type Shard<'a> = Vec<&'a File>;
+
 /// New files, by folder and name.
 type Beside<'a> = BTreeMap<&'a str, BTreeMap<&'a str, &'a File>>;
 
-/// The new `files` of a folder, and the `names` of all that it has.
+/// The new `files` of a folder, and the `names` and sizes of all that it has.
 struct Group<'a> {
     path: &'a str,
-    names: Vec<&'a str>,
+    names: Vec<(&'a str, u64)>,
     files: BTreeMap<&'a str, &'a File>,
 }
 
@@ -104,13 +114,16 @@ fn refusal(cause: String) -> anyhow::Error {
     Problem::invalid(format!("the export is incomplete: {cause}")).hint(hint).into()
 }
 
-/// `parts` are one series as the folder has it, and `files` those of them that are imported.
-async fn refuse_holes(
-    version: &Version<'_>,
+/// `parts` are one series as the folder has it, and `shards` those of them that are imported.
+/// If rows were `dealt` to them, none is empty where the others are even in size.
+async fn refuse_holes<'a>(
+    version: &Version<'a>,
     path: &str,
     parts: &[Part<'_>],
-    files: &[&File],
+    shards: &[Shard<'a>],
+    dealt: bool,
 ) -> anyhow::Result<()> {
+    let files = &shards.concat();
     let numbers = parts.iter().map(|part| part.number).sorted().dedup().collect_vec();
     let (part, present) = (&parts[0], numbers.len() as u64);
     let (lowest, highest) = (numbers[0], numbers[numbers.len() - 1]);
@@ -129,18 +142,20 @@ async fn refuse_holes(
     let first = expected.into_iter().find(|number| numbers.binary_search(number).is_err());
     let Some(first) = first.filter(|_| missing > 0) else {
         // Some writers count from 1, so only the rows can show that the first parts are missing.
-        let is_late = is_first && (1..=present).contains(&lowest) && files.len() == parts.len();
-        if is_late && let Some(evidence) = lacks_parts(version, files, lowest, present).await? {
-            let name = part.sibling(0);
-            return Err(refusal(format!("{path}{name} is missing, and {evidence}")));
+        let is_late = is_first && (1..=present).contains(&lowest) && shards.len() == parts.len();
+        if is_late && is_unsorted(shards) {
+            let (lacks, sizes) = (lacks(version, files).await?, sizes(shards));
+            if let Some(lack) = lacks.iter().find(|lack| fits(lack.share, lowest, present, &sizes))
+            {
+                let (name, evidence) = (part.sibling(0), lacking(lack.share));
+                return Err(refusal(format!("{path}{name} is missing, and {evidence}")));
+            }
         }
         return Ok(());
     };
 
-    let is_unsorted = is_unsorted(files);
+    let is_unsorted = is_unsorted(shards);
     let is_few = missing <= present;
-    // A task writes nothing to a partition that it has no rows of.
-    let is_partition = folder::is_partition(path);
     let evidence = match part.writer {
         Writer::Counted(total) => format!("the names count {total} parts"),
         Writer::BigQuery | Writer::DuckDb if is_few || is_unsorted => {
@@ -153,15 +168,20 @@ async fn refuse_holes(
         _ if !is_few || !is_unsorted => return Ok(()),
         _ => {
             let holes = missing as f64 / (missing + present) as f64;
-            let lacked = lacked_share(version, files, holes).await?;
-            let rows = || files.iter().map(|file| file.input.file.rows);
-            let is_even = rows().min() >= rows().max().map(|most| EVEN_ROWS.max(most / 2));
+            // The rows cannot tell if the missing parts may have held all the logs of the quiet blocks.
+            let tells =
+                |lack: &Lack| lack.share > 0.0 || lack.quiet.is_some_and(|it| it < holes / 2.0);
+            let lacks = lacks(version, files).await?.into_iter().filter(tells);
+            let lacked = lacks.map(|lack| lack.share).reduce(f64::max);
+            let sizes = sizes(shards);
+            let is_even = sizes.iter().min().copied()
+                >= sizes.iter().max().map(|most| EVEN_ROWS.max(most / 2));
             match lacked {
                 Some(0.0) => return Ok(()),
                 // A filtered export lacks logs too, but seldom just as many as would fit its holes.
                 Some(share) if share <= (2.0 * holes).min(0.25) => lacking(share),
                 Some(share) if (share - holes).abs() <= holes / 4.0 => lacking(share),
-                _ if is_even && !is_partition => {
+                _ if is_even && dealt => {
                     "the others are too even in size for it to have been empty".into()
                 }
                 _ => return Ok(()),
@@ -176,36 +196,87 @@ async fn refuse_holes(
 }
 
 /// Raw logs are seldom filtered, so they show a missing shard whatever the files' names are.
-async fn refuse_uncounted(
-    version: &Version<'_>,
-    groups: &[&Group<'_>],
-    kept: &HashSet<&str>,
+async fn refuse_uncounted<'a>(
+    version: &Version<'a>,
+    groups: &[Group<'a>],
+    nests: &[Nest<'a>],
 ) -> anyhow::Result<()> {
-    let mut left_out = HashSet::new();
-    for Group { names, files, .. } in groups {
-        let extensions: HashSet<_> = files.keys().map(|name| parts::extension(name)).collect();
-        let is_left_out = |name: &&str| {
-            !name.starts_with(['.', '_'])
-                && extensions.contains(parts::extension(name))
-                && !files.contains_key(name)
-                && !kept.contains(name)
-        };
-        left_out.extend(names.iter().copied().filter(is_left_out).map(parts::stem));
+    let kept = version.files.iter().filter(|file| file.schema.is_none());
+    let kept = kept.into_group_map_by(|file| folder::split(&file.name).1);
+    // For each folder below a nest: the outermost one's place, and the shard that it belongs to.
+    let mut nested = HashMap::new();
+    for (place, nest) in nests.iter().enumerate() {
+        for (name, shard) in &nest.imported {
+            for file in shard {
+                nested.entry(folder::split(&file.name).0).or_insert((place, *name));
+            }
+        }
     }
-    for export in exports(groups.iter().flat_map(|group| group.files.values().copied()).collect()) {
-        let stems = export.iter().map(|file| parts::stem(folder::split(&file.name).1));
-        let may_be_left_out = match stems.collect_vec().into_iter().all_equal_value() {
-            Ok(stem) => left_out.contains(stem),
-            Err(_) => !left_out.is_empty(),
+    let family = |group: &&Group<'a>| nested.get(group.path).map(|it| it.0).ok_or(group.path);
+    let families = groups.iter().into_group_map_by(family).into_iter().sorted_by_key(|it| it.0);
+
+    let mut suspects = Vec::new();
+    for (family, groups) in families {
+        let files = groups.iter().flat_map(|group| group.files.values().copied()).collect_vec();
+        let name = |file: &&'a File| folder::split(&file.name).1;
+        let extensions: HashSet<_> = files.iter().map(name).map(parts::extension).collect();
+        let beside = groups.iter().flat_map(|Group { path, names, files }| {
+            let others = names.iter().filter(|(name, _)| !files.contains_key(name));
+            others.map(|(name, bytes)| (*path, *name, *bytes))
+        });
+        let below = family.iter().flat_map(|place| nests[*place].others.values().flatten());
+        let below = below.map(|(path, name, bytes)| (&**path, &**name, *bytes));
+        // A kept file's folder may have been renamed, but it alone tells exports whose names repeat.
+        let names_repeat = files.iter().any(|file| kept.contains_key(name(file)));
+        let is_left_out = |&(path, name, bytes): &(&str, &str, u64)| {
+            let is_this = |file: &&File| {
+                let kept_in = folder::name(folder::split(&file.name).0);
+                file.input.file.bytes == bytes && (!names_repeat || kept_in == folder::name(path))
+            };
+            !names::is_hidden(name)
+                && extensions.contains(parts::extension(name))
+                && !kept.get(name).is_some_and(|files| files.iter().any(is_this))
         };
-        if !may_be_left_out
-            && let Some(evidence) = lacks_parts(version, &export, 1, export.len() as u64).await?
+        let left_out = beside.chain(below).filter(is_left_out);
+        let left_out: HashSet<_> = left_out.map(|(_, name, _)| parts::stem(name)).collect();
+        let stems = files.iter().map(name).map(parts::stem).counts();
+        for export in exports(files) {
+            let stem = export.iter().map(name).map(parts::stem).all_equal_value().ok();
+            let may_be_left_out = stem.map_or(!left_out.is_empty(), |it| left_out.contains(it));
+            let may_be_shards = match &export[..] {
+                [file] => stem.is_some_and(|it| stems[it] == 1) && is_a_first_part(file),
+                _ => is_unsorted(&one_each(&export)),
+            };
+            if may_be_shards && !may_be_left_out {
+                suspects.push(export);
+            }
+        }
+    }
+    for exports in suspects.chunks(PROBES_AT_ONCE) {
+        let probes = exports.iter().map(|export| lacks(version, export)).collect_vec();
+        for Lack { files, share, is_one_of_two, .. } in
+            try_join_all(probes).await?.into_iter().flatten()
         {
-            let one = &export[0].name;
-            return Err(refusal(format!("it lacks a file beside {one}, since {evidence}")));
+            let shard = |file: &&File| nested.get(folder::split(&file.name).0).map(|it| it.1);
+            let folders =
+                files.iter().copied().into_group_map_by(shard).into_values().collect_vec();
+            let lacks_one = |shards: &[Shard]| {
+                is_unsorted(shards) && fits(share, 1, shards.len() as u64, &sizes(shards))
+            };
+            let is_lone = is_one_of_two && is_a_first_part(files[0]);
+            if is_lone || lacks_one(&one_each(&files)) || lacks_one(&folders) {
+                let (one, evidence) = (&files[0].name, lacking(share));
+                return Err(refusal(format!("it lacks a file beside {one}, since {evidence}")));
+            }
         }
     }
     Ok(())
+}
+
+fn is_a_first_part(file: &File) -> bool {
+    let is_first = |part: &Part| part.number == 0 || part.number == 1 && part.is_called_a_shard();
+    names::parse(&file.name).is_none_or(|named| named.is_part)
+        && Part::all(folder::split(&file.name).1).last().is_some_and(is_first)
 }
 
 /// A folder may hold many exports. The shards of one overlap by more than a seam.
@@ -223,23 +294,24 @@ fn exports(files: Vec<&File>) -> Vec<Vec<&File>> {
     exports
 }
 
-/// The evidence, if unsorted `files` lack about as many logs as the `missing` parts would hold.
-async fn lacks_parts(
-    version: &Version<'_>,
-    files: &[&File],
-    missing: u64,
-    present: u64,
-) -> anyhow::Result<Option<String>> {
-    if !is_unsorted(files) {
-        return Ok(None);
-    }
+/// Whether `missing` parts would hold about this share of the logs, beside parts of these `sizes`.
+fn fits(share: f64, missing: u64, present: u64, sizes: &[u64]) -> bool {
     let holes = missing as f64 / (missing + present) as f64;
-    // A shard that is missing is not much smaller than the smallest that is there.
-    let rows = || files.iter().map(|file| file.input.file.rows as f64);
-    let smallest = rows().fold(f64::MAX, f64::min) * files.len() as f64 / rows().sum::<f64>();
-    let least = holes * (smallest / 1.5).max(0.25);
-    let fits = |share: &f64| (least..=(1.5 * holes).min(MOST_LACKED)).contains(share);
-    Ok(lacked_share(version, files, holes).await?.filter(fits).map(lacking))
+    let smallest = sizes.iter().min().copied().unwrap_or_default();
+    // A writer that fills each file up to a limit leaves a last one of any size.
+    let are_full = sizes.iter().all_equal() && [1000, 1024].iter().any(|it| smallest % it == 0);
+    // Otherwise, a shard that is missing is not much smaller than the smallest that is there.
+    let smallest = smallest as f64 * sizes.len() as f64 / sizes.iter().sum::<u64>() as f64;
+    let least = if are_full { f64::MIN_POSITIVE } else { holes * (smallest / 1.5).max(0.25) };
+    (least..=(1.5 * holes).min(MOST_LACKED)).contains(&share)
+}
+
+fn one_each<'a>(files: &[&'a File]) -> Vec<Shard<'a>> {
+    files.iter().map(|file| vec![*file]).collect()
+}
+
+fn sizes(shards: &[Shard]) -> Vec<u64> {
+    shards.iter().map(|shard| shard.iter().map(|file| file.input.file.rows).sum()).collect()
 }
 
 fn lacking(share: f64) -> String {
@@ -251,9 +323,14 @@ fn share_a_range(files: &[&File]) -> bool {
     ranges.map(|named| named.map(|it| it.blocks)).all_equal_value().is_ok_and(|it| it.is_some())
 }
 
-/// Whether most files start well inside another, and not only at a seam.
-fn is_unsorted(files: &[&File]) -> bool {
-    let bounds = files.iter().map(|file| file.input.file.blocks).sorted();
-    let inside = bounds.tuple_windows().filter(|(a, b)| b.start + 1 < a.end).count();
-    2 * inside >= files.len().max(1)
+/// Whether most shards start well inside another, and not only at a seam.
+fn is_unsorted(shards: &[Shard]) -> bool {
+    let hull = |a: BlockRange, b: BlockRange| BlockRange {
+        start: a.start.min(b.start),
+        end: a.end.max(b.end),
+    };
+    let bounds =
+        shards.iter().filter_map(|it| it.iter().map(|it| it.input.file.blocks).reduce(hull));
+    let inside = bounds.sorted().tuple_windows().filter(|(a, b)| b.start + 1 < a.end).count();
+    2 * inside >= shards.len().max(1)
 }

@@ -44,6 +44,11 @@ static BEFORE_CHAIN_ID: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?i)(^|[^a-z])(chain|network)([-_]?id)?[-_=.]?$").expect("it is valid")
 });
 
+static BEFORE_SHARD: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)(part|partition|shard|chunk|bucket|batch|worker|task)([-_]?id)?[-_=.]?$")
+        .expect("it is valid")
+});
+
 impl<'a> Part<'a> {
     /// Any number in a name may be the one that counts the parts. Its series is then the names that
     /// begin alike, since what follows may number the pieces of each part.
@@ -80,6 +85,11 @@ impl<'a> Part<'a> {
     /// As in `chain_5`.
     pub fn is_of_a_chain(&self) -> bool {
         self.writer == Writer::Unknown && BEFORE_CHAIN_ID.is_match(self.series.0)
+    }
+
+    /// As in `shard=5`.
+    pub fn is_called_a_shard(&self) -> bool {
+        self.writer != Writer::Unknown || BEFORE_SHARD.is_match(self.series.0)
     }
 
     /// The name of the part with this number, as far as it can be known.

@@ -12,11 +12,12 @@ use rebundle_model::connection::StoreAccess;
 use rebundle_model::layout::UploadKey;
 use rebundle_model::{Problem, TableName};
 use rebundle_s3::{ErrorKind, Missing};
+use rebundle_sources::names::is_hidden;
 use reqwest::Url;
 use walkdir::WalkDir;
 
 use super::ImportOptions;
-use super::wanted::{Naming, Wanted, is_hidden};
+use super::wanted::{Naming, Wanted};
 use crate::steps::concurrently;
 use crate::stores::store_problem;
 

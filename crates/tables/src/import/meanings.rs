@@ -10,8 +10,7 @@ use rebundle_model::Problem;
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
 use rebundle_sources::columns::{find, merge};
-use rebundle_sources::stores::footer;
-use rebundle_sources::{File, likeness};
+use rebundle_sources::{File, likeness, with_bytes};
 
 use super::ImportOptions;
 
@@ -29,7 +28,8 @@ pub async fn columns(
     for (field, content) in new.iter().flat_map(|file| file.contents()) {
         let (most, ty) = found.entry(field.name()).or_insert((content, field.data_type()));
         *most = content.max(*most);
-        if ty.is_null() {
+        // Where only some files label their text, it is the others that need a decision.
+        if ty.is_null() || as_text(field.data_type()).is_some() {
             *ty = field.data_type();
         }
     }
@@ -67,9 +67,15 @@ pub async fn columns(
             let is_text = match (content, find(earlier, name)) {
                 (Content::Bytes | Content::Ambiguous, _) => false,
                 (_, Some(column)) if column.ty == text.to_string() => true,
-                (Content::Unknown, _) => was(&text.to_string()),
+                (Content::Unknown, _) => {
+                    let mut fields = new.iter().flat_map(|file| file.contents());
+                    was(&text.to_string())
+                        || fields.any(|(it, _)| it.name() == name && it.data_type().is_string())
+                }
                 (Content::ShortHex | Content::HexText, None) => true,
-                (Content::ShortHex | Content::HexText, Some(_)) => !has_bytes(kept, name).await?,
+                (Content::ShortHex | Content::HexText, Some(_)) => {
+                    with_bytes(kept, name).await?.is_none()
+                }
             };
             retyped.extend(is_text.then_some((name, text)));
         }
@@ -103,18 +109,4 @@ fn as_text(ty: &DataType) -> Option<DataType> {
         }
         _ => ty.is_binary().then_some(DataType::Utf8View),
     }
-}
-
-/// Whether any of these files has a value in this column that is no hex text.
-async fn has_bytes(files: &[File], column: &str) -> Result<bool, Problem> {
-    for File { input, .. } in files {
-        let footer = footer(input).await?;
-        if let Ok(field) = footer.schema().field_with_name(column) {
-            let content = Content::of(input, &footer, field).await;
-            if content.map_err(crate::stores::read_problem)? >= Content::Bytes {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
 }

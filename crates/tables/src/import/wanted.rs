@@ -5,6 +5,7 @@
 
 use glob::Pattern;
 use rebundle_model::Problem;
+use rebundle_sources::names::is_hidden;
 
 const PARQUET: [&str; 4] = ["parquet", "parq", "pq", "pqt"];
 /// Files that are still being written, were set aside, or say that they are something else.
@@ -71,11 +72,6 @@ impl Wanted {
             _ => Naming::Unsure,
         }
     }
-}
-
-/// Writers keep unfinished work, reports and checksums under these names.
-pub fn is_hidden(name: &str) -> bool {
-    name.starts_with(['.', '_']) && !name.contains('=')
 }
 
 #[cfg(test)]

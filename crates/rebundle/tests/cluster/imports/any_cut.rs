@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use rebundle_model::api::tables::TableDetail;
 use rebundle_testkit::Cluster;
 
-use super::source_versions::{INDEX, N, both_ways, shard, write_logs};
+use super::source_versions::{Column, INDEX, N, both_ways, shard, write_logs};
 
 const BLOCKS: i64 = 6000;
 
@@ -135,4 +135,57 @@ fn no_cut_of_a_chain_is_refused_and_no_spoilt_one_erases_or_doubles_rows() {
                 .spawn(move || (first * 10..first * 10 + 10).for_each(|seed| check(cluster, seed)));
         }
     });
+}
+
+/// Two days' unsorted exports, whose rows are dealt to their shards at random.
+fn check_shards(cluster: &Cluster, seed: u64) {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let (is_raw, is_nested) = (seed.is_multiple_of(2), seed % 4 >= 2);
+    let count = rng.random_range(if is_raw && !is_nested { 2 } else { 3 }..7);
+    println!("seed {seed}: {count} shards, raw {is_raw}, nested {is_nested}");
+    let sizes: Vec<i64> = (0..1200).map(|_| rng.random_range(8..16)).collect();
+    let export =
+        |folder: &str, blocks: std::ops::Range<i64>, chain: Column, rng: &mut ChaCha8Rng| {
+            let raw = [INDEX, ("topic0", N.1), ("data", N.1), chain];
+            // Each block has one row twice.
+            let keyless: [Column; 1] = [("token", |_, index| index.max(1))];
+            let mut shards = vec![Logs::new(); count];
+            for block in blocks {
+                for index in 0..sizes[block as usize] {
+                    shards[rng.random_range(0..count)].push((block, index));
+                }
+            }
+            let write = |(part, rows): (usize, &Logs)| {
+                let name =
+                    if is_nested { format!("shard={part}/data") } else { format!("part-{part}") };
+                let file = format!("{folder}/{name}");
+                write_logs(cluster, &file, rows, if is_raw { &raw } else { &keyless });
+                cluster.path(format!("{file}.parquet"))
+            };
+            shards.iter().enumerate().map(write).collect::<Vec<_>>()
+        };
+    let (root, chain): (_, Column) = (format!("in{seed}"), ("chain_id", |_, _| 1));
+    let import = |options: &str| cluster.run(&format!("import {root} {root} --replace {options}"));
+    let files = export(&format!("{root}/monday"), 0..600, chain, rng);
+    export(&format!("{root}/tuesday"), 600..1200, chain, rng);
+    if is_raw {
+        export(&format!("{root}/other"), 0..1200, ("chain_id", |_, _| 10), rng);
+    }
+    import("").exits(0);
+
+    // Without an index, only a hole among the numbers shows a loss.
+    let lost = if is_raw { rng.random_range(0..count) } else { rng.random_range(1..count - 1) };
+    import(&format!("--only '*[-=][!{lost}][./]*'")).exits(0);
+    fs::remove_file(&files[lost]).unwrap();
+    import("").exits(2).says("incomplete");
+
+    let shared = *[1, 2, 100].choose(rng).unwrap();
+    export(&format!("{root}/monday"), 0..600 + shared, chain, rng);
+    import("").exits(2).says("two copies");
+}
+
+#[test]
+fn no_unsorted_export_is_refused_unless_it_lacks_a_shard_or_overlaps_another() {
+    let cluster = Cluster::start("--workers 0");
+    (0..16).for_each(|seed| check_shards(&cluster, seed));
 }

@@ -219,8 +219,7 @@ fn bare_numbers_after_a_range_are_parts_if_they_start_at_zero() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_few_doubled_rows_without_a_key_are_refused() {
+fn a_few_doubled_rows_without_a_key_are_refused() {
     let cluster = Cluster::start("--workers 0");
     for (day, blocks) in [("monday", 0..1002), ("tuesday", 1000..2000)] {
         for part in 0..2 {
@@ -228,13 +227,18 @@ fn known_issue_a_few_doubled_rows_without_a_key_are_refused() {
             write_logs(&cluster, &format!("in/{day}-{part}"), &rows, &[N]);
         }
     }
-    let code = cluster.run("import logs in").code;
-    assert_eq!(code, 2, "known issue: the eight rows of two blocks are there twice");
+    refused(&cluster, "in", "two copies");
+
+    // These shards go on past a block whose two rows are equal.
+    for part in 0..2 {
+        let n: Column = ("n", |block, index| if block % 999 == 0 { 0 } else { index });
+        write_logs(&cluster, &format!("sound/{part}"), &shard(&logs(0..1999, 2), part, 2), &[n]);
+    }
+    cluster.ok("import sound sound");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_rows_that_repeat_in_a_block_do_not_hide_an_overlap() {
+fn rows_that_repeat_in_a_block_do_not_hide_an_overlap() {
     let cluster = Cluster::start("--workers 0");
     // One export deals the two equal rows of each block to one shard, and the other to both.
     let columns: [[Column; 1]; 2] = [
@@ -247,5 +251,57 @@ fn known_issue_rows_that_repeat_in_a_block_do_not_hide_an_overlap() {
             write_logs(&cluster, &format!("in/{day}-{part}"), &rows, &columns);
         }
     }
-    assert_eq!(cluster.run("import logs in").code, 2, "known issue: 100 blocks are doubled");
+    refused(&cluster, "in", "two copies");
+}
+
+#[test]
+fn another_spelling_of_a_traces_address_hides_no_copy() {
+    let cluster = Cluster::start("--workers 0");
+    let write = |file: String, start: i64, addresses: [Option<&str>; 3]| {
+        let rows = logs(start..start + 100, 3);
+        let addresses = rows.iter().map(|it| addresses[it.1 as usize]);
+        let columns: [(_, ArrayRef); 3] = [
+            ("block_number", Arc::new(Int64Array::from_iter_values(rows.iter().map(|it| it.0)))),
+            ("transaction_index", Arc::new(Int64Array::from_value(0, rows.len()))),
+            ("trace_address", Arc::new(addresses.collect::<StringArray>())),
+        ];
+        write_parquet(&cluster.path(file), &RecordBatch::try_from_iter(columns).unwrap());
+    };
+    for (folder, start) in [("shared", 90), ("sound", 100)] {
+        write(format!("{folder}/a.parquet"), 0, [None, Some("1,1"), Some("1,11")]);
+        write(format!("{folder}/b.parquet"), start, ["[]", "[1, 1]", "[1, 11]"].map(Some));
+    }
+    refused(&cluster, "shared", "two copies");
+    cluster.ok("import sound sound");
+    write("shards/a.parquet".into(), 0, ["", "1_11", "1"].map(Some));
+    write("shards/b.parquet".into(), 0, ["0", "11_1", "111"].map(Some));
+    cluster.ok("import shards shards");
+}
+
+#[test]
+fn small_shards_of_a_table_with_several_rows_for_a_transaction_are_no_copies() {
+    let cluster = Cluster::start("--workers 0");
+    let columns: [Column; 2] = [("transaction_hash", |block, _| block + 1), N];
+    write_logs(&cluster, "in/a", &[(1, 0), (1, 1), (5, 0), (6, 0), (9, 0)], &columns);
+    write_logs(&cluster, "in/b", &[(5, 1), (6, 1)], &columns);
+    cluster.ok("import transfers in");
+    // Without the transaction that has two rows, the second file may correct the first.
+    write_logs(&cluster, "in/a", &[(1, 0), (5, 0), (6, 0), (9, 0)], &columns);
+    refused(&cluster, "in", "two copies");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_shards_whose_rows_are_mostly_equal_by_chance_are_no_copies() {
+    let cluster = Cluster::start("--workers 0");
+    let token: Column = ("token", |block, index| if block % 4 == 0 { index } else { 0 });
+    for part in 0..2 {
+        write_logs(
+            &cluster,
+            &format!("in/data_{part}"),
+            &shard(&logs(0..32, 2), part, 2),
+            &[token],
+        );
+    }
+    assert_eq!(cluster.run("import logs in").code, 0, "known issue: they are taken for copies");
 }

@@ -30,6 +30,10 @@ write("bare/a", {"x": [FIVE[2:], b""]}, writer=b"ClickHouse version 24", write_s
 write("nulls/a", {"x": pa.array([None], pa.binary())})
 write("later/b", {"x": [FIVE]}, first=1)
 write("bytes/a", {"x": [b"\xff"]})
+write("text/b", {"x": [FIVE.decode()]}, first=2)
+for folder, pair in [("text_first", [FIVE.decode(), FIVE]), ("text_last", [FIVE, FIVE.decode()])]:
+    for first, (name, value) in enumerate(zip("ab", pair, strict=True)):
+        write(f"{folder}/{name}", {"x": [value]}, first=first)
 
 backward = pa.array([(5).to_bytes(32, "little")], pa.binary(32))
 write("backward/a", {"x": backward})

@@ -137,3 +137,26 @@ fn a_file_that_is_nested_too_deeply_is_refused() {
     cluster.write("0_to_999.parquet", [b"PAR1", &footer[..], &length, b"PAR1"].concat());
     cluster.run("import t 0_to_999.parquet").exits(2).says("levels deep");
 }
+
+#[test]
+fn text_joins_hex_text_in_any_order_but_never_turns_bytes_into_text() {
+    let cluster = with_files();
+    let five = format!("0x{:064x}", 5);
+    for folder in ["text_first", "text_last"] {
+        for location in both_ways(&cluster, folder) {
+            cluster.ok(&format!("import t {location}"));
+            assert_eq!(values(&cluster, "x", "t"), json!([five, five]));
+            cluster.ok("drop t");
+        }
+    }
+    cluster.ok("import t text_last/a.parquet");
+    cluster.ok("import t text_last --append");
+    assert_eq!(values(&cluster, "x", "t"), json!([five, five]));
+
+    // These words are valid UTF-8.
+    cluster.ok("import words converted");
+    for location in both_ways(&cluster, "text") {
+        cluster.run(&format!("import words {location} --append")).exits(2).says("`x`");
+    }
+    assert_eq!(values(&cluster, "uint256_to_text(x)", "words"), json!(["5", "5"]));
+}

@@ -4,6 +4,9 @@ use std::fs;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
 use rebundle_model::api::tables::TableSummary;
 use rebundle_testkit::{Cluster, python_script, write_parquet};
 use serde_json::json;
@@ -94,6 +97,7 @@ fn a_missing_shard_is_seen_whatever_else_the_names_hold_and_wherever_it_was() {
     cluster.ok("import chosen whole --only 'data_[123]*'");
 }
 
+/// No rule can pass this and `a_whole_export_can_be_the_same_bytes_as_one_that_lacks_a_shard`.
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_last_shard_that_nothing_counts_is_missed() {
@@ -106,6 +110,20 @@ fn known_issue_a_last_shard_that_nothing_counts_is_missed() {
         2,
         "known issue: a quarter of the rows is missing"
     );
+}
+
+#[test]
+fn a_whole_export_can_be_the_same_bytes_as_one_that_lacks_a_shard() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..1000, 12);
+    let filtered: Vec<_> = all.iter().copied().filter(|(_, index)| index % 4 != 3).collect();
+    for part in 0..3 {
+        write_logs(&cluster, &format!("short/data_{part}"), &shard(&all, part, 4), &[N]);
+        write_logs(&cluster, &format!("whole/data_{part}"), &shard(&filtered, part, 3), &[N]);
+        let bytes = |folder| fs::read(cluster.path(format!("{folder}/data_{part}.parquet")));
+        assert!(bytes("short").unwrap() == bytes("whole").unwrap());
+    }
+    cluster.ok("import whole whole");
 }
 
 #[test]
@@ -223,7 +241,7 @@ fn raw_logs_show_a_missing_last_shard_whatever_else_their_folder_holds() {
         let batch = RecordBatch::try_from_iter(columns.into_iter().chain([index])).unwrap();
         write_parquet(&cluster.path(format!("hex/{part}f2c.parquet")), &batch);
     }
-    refused(&cluster, "folders", "lacks a file", "incomplete");
+    refused(&cluster, "folders", "shard=3 is missing", "incomplete");
     refused(&cluster, "hex", "lacks a file", "incomplete");
 
     export("daily/0", 0, 8, 8);
@@ -264,29 +282,130 @@ fn raw_logs_that_count_from_one_or_lack_less_than_a_shard_are_whole() {
     }
 }
 
+fn raw_with(column: Column) -> [Column; 4] {
+    [INDEX, ("topic0", N.1), ("data", N.1), column]
+}
+
 /// Raw logs in the first `parts` of four shards.
 fn write_raw(cluster: &Cluster, parts: usize, chain: Column, name: impl Fn(usize) -> String) {
-    let columns = [INDEX, ("topic0", N.1), ("data", N.1), chain];
+    let columns = raw_with(chain);
     for part in 0..parts {
         write_logs(cluster, &name(part), &shard(&logs(0..1000, 11), part, 4), &columns);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_another_chain_does_not_hide_a_missing_shard() {
+fn another_chain_does_not_hide_a_missing_shard() {
     let cluster = Cluster::start("--workers 0");
-    write_raw(&cluster, 3, ("chain_id", |_, _| 10), |part| format!("in/chain_id=10/part-{part}"));
-    cluster.run("import logs in").exits(2).says("incomplete");
-    write_raw(&cluster, 4, ("chain_id", |_, _| 1), |part| format!("in/chain_id=1/part-{part}"));
-    assert_eq!(cluster.run("import logs in").code, 2, "known issue: its rows fill the holes");
+    let (one, ten): (Column, Column) = (("chain_id", |_, _| 1), ("chain_id", |_, _| 10));
+    let (ours, theirs): (Column, Column) = (("tx_hash", |_, _| 1), ("tx_hash", |_, _| 2));
+    for (folder, whole, short) in [
+        ("folders", ("chain_id=1/", one), ("chain_id=10/", ten)),
+        ("together", ("ethereum-", one), ("optimism-", ten)),
+        ("no_column", ("chain=ethereum/", ours), ("chain=optimism/", theirs)),
+    ] {
+        write_raw(&cluster, 4, whole.1, |part| format!("{folder}/{}part-{part}", whole.0));
+        let name = |part| format!("{folder}/{}part-{part}", short.0);
+        write_raw(&cluster, 3, short.1, name);
+        refused(&cluster, folder, short.0, "incomplete");
+        write_raw(&cluster, 4, short.1, name);
+        cluster.ok(&format!("import whole_{folder} {folder}"));
+    }
+    // The middle of these files is nowhere near the short chain's blocks.
+    for part in 0..4 {
+        let rows = [logs(0..100, 11), logs(50_000..50_100, 11)].concat();
+        write_logs(&cluster, &format!("far/a-{part}"), &shard(&rows, part, 4), &raw_with(one));
+    }
+    for part in 0..3 {
+        let rows = shard(&logs(20_000..21_000, 11), part, 4);
+        write_logs(&cluster, &format!("far/b-{part}"), &rows, &raw_with(ten));
+    }
+    refused(&cluster, "far", "far/b-", "incomplete");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_shards_folder_that_is_left_out_is_not_missing() {
+fn what_is_left_out_or_is_no_shard_is_not_missing() {
     let cluster = Cluster::start("--workers 0");
-    write_raw(&cluster, 4, ("chain_id", |_, _| 1), |part| format!("in/shard_{part}/data"));
-    let code = cluster.run("import logs in --only 'shard_[012]/*'").code;
-    assert_eq!(code, 0, "known issue: only folders with an imported file are listed");
+    let chain: Column = ("chain_id", |_, _| 1);
+    write_raw(&cluster, 4, chain, |part| format!("in/shard_{part}/data"));
+    write_raw(&cluster, 3, chain, |part| format!("ercs/erc{}/data", [20, 721, 1155][part]));
+    write_raw(&cluster, 3, chain, |part| format!("pools/v{}/data", part + 2));
+    write_raw(&cluster, 4, chain, |part| format!("monday/part-{part}"));
+    for part in 0..4 {
+        let rows = shard(&logs(1000..2000, 11), part, 4);
+        write_logs(&cluster, &format!("tuesday/part-{part}"), &rows, &raw_with(chain));
+    }
+    let folders = ["in", "ercs", "pools", "monday", "tuesday"].map(|it| both_ways(&cluster, it));
+    for way in 0..2 {
+        let [shards, ercs, pools, monday, tuesday] = folders.each_ref().map(|it| &it[way]);
+        cluster.ok(&format!("import last{way} {shards} --only 'shard_[012]/*'"));
+        cluster.ok(&format!("import middle{way} {shards} --only 'shard_[013]/*'"));
+        cluster.ok(&format!("import one{way} {shards}/shard_1"));
+        cluster.ok(&format!("import ercs{way} {ercs}"));
+        cluster.ok(&format!("import pools{way} {pools}"));
+        cluster.ok(&format!("import days{way} {monday}"));
+        cluster.ok(&format!("import days{way} {tuesday} --append --only 'part-[012]*'"));
+    }
+}
+
+#[test]
+fn a_shards_folder_is_missed_as_its_file_would_be() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..1000, 11);
+    let export = |form: &str, parts: &[usize], columns: &[Column]| {
+        for (part, piece) in parts.iter().flat_map(|part| [(*part, 0), (*part, 1)]) {
+            let file = format!("{}/data_{piece}", form.replace('#', &part.to_string()));
+            write_logs(&cluster, &file, &shard(&all, 2 * part + piece, 10), columns);
+        }
+    };
+    for (folder, form, columns, name) in [
+        ("hive", "shard=#", &[N], "shard=3"),
+        ("bare", "#", &[N], "bare/3"),
+        ("deep", "part-#/day=7", &[N], "part-3"),
+        ("indexed", "out_#", &[INDEX], "out_3"),
+    ] {
+        export(&format!("{folder}/{form}"), &[0, 1, 2, 4], columns);
+        refused(&cluster, folder, name, "is missing");
+    }
+    fs::create_dir(cluster.path("hive/shard=3")).unwrap();
+    cluster.write("hive/shard=3/data_0.parquet.tmp", "PAR1");
+    refused(&cluster, "hive", "shard=3", "is missing");
+    export("last/shard=#", &[0, 1, 2, 3], &raw_with(N));
+    refused(&cluster, "last", "lacks a file", "incomplete");
+
+    write_logs(&cluster, "hive/shard=3/data_0", &[], &[N]);
+    export("types/type=#", &[0, 1, 2, 4], &[N]);
+    for (day, part) in [0, 1, 3].into_iter().flat_map(|day| [(day, 0), (day, 1)]) {
+        let rows = shard(&logs(1000 * day..1000 * (day + 1), 3), part, 2);
+        write_logs(&cluster, &format!("days/batch={day}/data_{part}"), &rows, &[N]);
+    }
+    for folder in ["hive", "types", "days"] {
+        for location in both_ways(&cluster, folder) {
+            cluster.ok(&format!("import sound_{folder} {location}"));
+        }
+    }
+}
+
+#[test]
+fn raw_logs_show_one_shard_of_two_and_a_small_rest_after_full_files() {
+    let cluster = Cluster::start("--workers 0");
+    let (all, raw) = (logs(0..1030, 12), raw_with(N));
+    let mut shuffled = all.clone();
+    shuffled.shuffle(&mut ChaCha8Rng::seed_from_u64(1));
+    write_logs(&cluster, "random/000000000000", &shard(&shuffled, 0, 2), &raw);
+    write_logs(&cluster, "in_turn/data_0", &shard(&logs(0..1000, 11), 0, 2), &raw);
+    // A filter keeps much of one block and little of the next.
+    let filtered = all.iter().filter(|(block, index)| (index % 6 == 5) == (block % 2 == 0));
+    write_logs(&cluster, "filtered/data_0", &filtered.copied().collect::<Vec<_>>(), &raw);
+    for (folder, rows) in [("capped", &shuffled[..12_000]), ("no_spam", &shuffled[..12_100])] {
+        for (part, rows) in rows.chunks(4000).enumerate() {
+            write_logs(&cluster, &format!("{folder}/part-{part}"), rows, &raw);
+        }
+    }
+    for folder in ["random", "in_turn", "capped"] {
+        refused(&cluster, folder, "lacks a file", "incomplete");
+    }
+    cluster.ok("import filtered filtered");
+    cluster.ok("import no_spam no_spam");
+    cluster.ok("import chosen no_spam --only 'part-[012]*'");
 }
