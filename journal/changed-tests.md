@@ -115,8 +115,12 @@ That reviewer changed these:
 | The simulator's shrink guard | Bundles that changed after an update read them count on neither side, as in the catalog | Such a bundle conflicts. A run must still make a tenth of the rows that it really replaces |
 | The simulator's listings | They come from the catalog, not the bucket | One must last while a run reads it, as before, and now also equal its import |
 
+One who did not make the change to the simulator's shrink guard has read it. The bound on the rows that a run really replaces is
+stricter or the same, since fewer of its own rows count. Another check holds that an update replaces no crossed bundle. Two verdicts follow the new rule instead of
+the old: an update may be refused where only crossed bundles would have had its rows, and may commit where only those had many.
+
 The simulator checks that a refused edit writes nothing but its revision, that a refused submit never opens, and that no target is made without its
-run. Copies of an edit are told apart in the HTTP layer, which it does not model.
+run. It also [tries late copies](simulator.md#late-copies-of-refused-requests).
 
 ### Changes for the recorded answers and the check of hashes
 
@@ -150,6 +154,9 @@ A reviewer who did not make that change found it stricter, and free of races. No
 
 | Test | Change | As strict? |
 |---|---|---|
+| The way on from a half-repaired bundle | It is the command that `verify` prints, with `--into` | Not yet checked |
+| The simulator's half-rewritten marks | None is required where an older run of the same update has changed the rows that the newer one read | Not yet checked |
+| The simulator's targets without a run | A change to a target's columns needs an accepted run too | Not yet checked |
 | Which failures a full disk excuses | An error in other words than the system's is now excused too, on a full disk alone | Not yet checked |
 | A second upgrade after going back | It must halt until it is accepted, where it had to go on unasked | Yes, by the new rule. Not yet checked |
 | A standby whose notes show a loss | The active node, the standby and a successor must halt, where the standby's start had to fail | Not yet checked |

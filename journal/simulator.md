@@ -106,6 +106,19 @@ seldom seen because users looked only at random moments. They now also look at e
 catalog and at each takeover (feff092), and 4 of 100 seeds notice it, as a breach of P4. The unrecorded
 refusal remains beyond the test's 600 seeds, and has a test of its own in `catalog-core`.
 
+## Late copies of refused requests
+
+Whenever a run opens or closes, or a name changes, the six newest refused edits and opens are sent again to a catalog whose writes
+are thrown away. None may write a table. This draws no dice, so each seed keeps its history. Three mistakes were edited in:
+
+| Mistake | Seeds that noticed |
+|---|---|
+| An edit's revision is not compared | 56 of 200 |
+| A refused open is not recorded | 13 of 200 |
+| A refused open keeps a field ID | 4 of 200 |
+
+`Idempotency-Key` is the HTTP layer's, which is not simulated.
+
 ## Wrong guesses
 
 - **That a few thousand clean seeds meant a clean system.** Seeds 0 to 8,000 and 10,000 to 20,000

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rebundle_catalog_core::{
     self as core, Action, Catalog, CheckId, Command, Event, Lookup, Note, Peer, Records, read,
 };
-use rebundle_model::catalog_link::{ReplyBody, RequestId};
+use rebundle_model::catalog_link::{Call, Reply, ReplyBody, Request, RequestBody, RequestId};
 use rebundle_model::state::Record;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{Problem, TableId};
@@ -23,7 +23,7 @@ use crate::oracle::{Promise, Verdict, ensure};
 #[derive(Debug)]
 pub enum Input {
     Deed(usize, Command),
-    Stray(rebundle_model::catalog_link::Request),
+    Stray(Request),
     Look(CheckId, Vec<Lookup>),
     Core(Event),
     Collector(Step),
@@ -38,8 +38,10 @@ pub struct Server {
     pid: Pid,
     core: Catalog,
     deeds: BTreeMap<Peer, usize>,
-    /// The records that each edit has written, until it is answered.
-    edits: BTreeMap<Peer, Vec<String>>,
+    /// Each edit with the records that it has written, until it is answered.
+    edits: BTreeMap<Peer, (Event, Vec<String>)>,
+    /// The calls of each control request.
+    calls: BTreeMap<RequestId, Vec<Call>>,
     /// The tables that the collector is expiring, each until the core says that there is no more.
     expiring: BTreeMap<Peer, TableId>,
     /// The requests that came while this process held the term.
@@ -83,6 +85,7 @@ impl Server {
                 core,
                 deeds: BTreeMap::new(),
                 edits: BTreeMap::new(),
+                calls: BTreeMap::new(),
                 expiring: BTreeMap::new(),
                 heard_in_term: BTreeSet::new(),
             },
@@ -132,6 +135,9 @@ impl Server {
 
     fn step(&mut self, env: &mut Env, event: Event) -> Verdict {
         if let Event::Request(_, request) = &event {
+            if let RequestBody::Control(calls) = &request.body {
+                self.calls.insert(request.id, calls.clone());
+            }
             if env.holds_term(self.pid) {
                 self.heard_in_term.insert(request.id);
             } else {
@@ -142,15 +148,15 @@ impl Server {
         let good_reads = if fails { env.dice.spread(1..=32) - 1 } else { u64::MAX }.into();
         let records = Flaky { records: env.catalog_state.seen_by(self.pid), good_reads };
         let editor = match &event {
-            Event::Command(peer, Command::Edit(..)) => Some(*peer),
+            Event::Command(peer, Command::Edit(..)) => Some((*peer, event.clone())),
             _ => None,
         };
         let actions = self.core.step(env.clock(self.pid), &records, event);
-        if let (Some(peer), Some(Action::Persist(_, changes))) = (editor, actions.first()) {
+        if let (Some((peer, edit)), Some(Action::Persist(_, changes))) = (editor, actions.first()) {
             // A refusal too uses up its revision, so that no copy can act later.
             let keys = changes.iter().map(|it| it.key.clone());
             let keys = keys.filter(|key| !REVISIONS.iter().any(|it| key.starts_with(it)));
-            self.edits.insert(peer, keys.collect());
+            self.edits.insert(peer, (edit, keys.collect()));
         }
         for action in actions {
             self.perform(env, action)?;
@@ -159,6 +165,16 @@ impl Server {
             env.set_alarm_at(self.pid, due);
         }
         Ok(())
+    }
+
+    fn note_refused_opens(&self, env: &mut Env, Reply { id, body, .. }: &Reply) {
+        let ReplyBody::Control(answers) = body else { return };
+        for (call, answer) in self.calls[id].iter().zip(answers) {
+            if let (Call::Open(_), Err(problem)) = (call, answer) {
+                let copy = Request { id: *id, body: RequestBody::Control(vec![call.clone()]) };
+                env.oracle.request_refused(Event::Request(NOBODY, copy), problem);
+            }
+        }
     }
 
     fn perform(&mut self, env: &mut Env, action: Action) -> Verdict {
@@ -179,12 +195,14 @@ impl Server {
                     self.pid
                 );
                 env.oracle.catalog_replied(&reply)?;
+                self.note_refused_opens(env, &reply);
                 env.send(self.pid, Link(link), Message::Reply(reply));
             }
             Action::Answer(peer, answer) => {
-                if let (Some(written), Err(problem)) = (self.edits.remove(&peer), &answer) {
+                if let (Some((edit, written)), Err(problem)) = (self.edits.remove(&peer), &answer) {
                     env.hit(Seen::EditRefused);
                     ensure!(written.is_empty(), Promise::Refusals, "{problem}, yet {written:?}");
+                    env.oracle.request_refused(edit, problem);
                 }
                 if let Some(index) = self.deeds.remove(&peer) {
                     if matches!(answer, Ok(core::Answer::Withdrawal(it)) if it.withdrawn) {

@@ -10,12 +10,13 @@ mod files;
 mod history;
 mod messages;
 mod order;
+mod refusals;
 mod shrink;
 mod swaps;
 mod unchanged;
 mod undo;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use derive_more::Display;
@@ -147,6 +148,8 @@ pub struct Oracle {
     // What users have asked, and been told.
     told: BTreeMap<RunId, Told>,
     submits: order::Submits,
+    /// Edits and opens, newest first.
+    refused: VecDeque<rebundle_catalog_core::Event>,
     /// Bundles whose slot was killed under them.
     excused: BTreeSet<(RunId, BundleId)>,
 }

@@ -46,16 +46,20 @@ impl Oracle {
         let before: BTreeMap<_, _> =
             self.tables.iter().map(|(id, table)| (*id, table.version)).collect();
         let tables = write.tables.iter().map(|table| table.id).collect_vec();
-        write.tables.into_iter().for_each(|table| self.note_table(table, all));
+        let at_work = write.jobs.iter().map(|(id, _)| &id.run).chain(&write.closed);
+        let at_work = at_work.filter_map(|id| Some(self.runs.get(id)?.opened.table));
+        let written = at_work.chain(write.runs.iter().map(|(_, run)| run.opened.table)).collect();
+        for table in write.tables {
+            Self::check_columns_have_a_run(self.tables.get(&table.id), &table, &written)?;
+            self.note_table(table, all);
+        }
+        let is_edit = changes.iter().any(|it| it.key.starts_with("edit/"));
+        if is_edit || !write.runs.is_empty() || !write.closed.is_empty() {
+            self.check_late_copies(all)?;
+        }
         write.runs.sort_by_key(|(_, run)| run.submit);
         write.runs.into_iter().try_for_each(|(id, run)| self.note_open(id, run))?;
         self.note_rows_at_stake();
-        for id in &tables {
-            let (table, is_new) = (&self.tables[id], !before.contains_key(id));
-            let has_run = || self.runs.values().any(|run| run.opened.table == *id);
-            let is_litter = is_new && matches!(table.kind, TableKind::Target(_)) && !has_run();
-            ensure!(!is_litter, Promise::Refusals, "no accepted run made `{}`", table.name);
-        }
 
         // Within one write, the only order of swaps that could be right is that of their runs.
         write.jobs.sort_by_key(|(id, _)| self.runs.get(&id.run).map(|run| run.opened.seq));
