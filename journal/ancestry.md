@@ -18,7 +18,7 @@ Two paths may have read one bundle in two states, and the entry then has both ma
 A mark names a run, so the table's own history says what lies behind it. The first design kept the newest version that was read
 instead. That refused sound redos and missed others, since [a version does not say whose rows a bundle had](bugs/redo-goes-by-versions.md).
 
-Runs of formats 1 and 2 recorded none. For them the present inputs of the table between are still followed, with the faults above.
+Runs of formats 1 and 2 recorded none. Theirs [follows from the marks that they read](bugs/older-copy-through-a-rewritten-table-drops-a-fix.md), until a table between is purged.
 
 ## Paths
 

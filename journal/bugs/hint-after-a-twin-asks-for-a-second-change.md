@@ -9,9 +9,9 @@ bundle was also marked half rewritten.
 **Cause:** The hint did not look at the cause. The mark judged twins by the table's versions, and the error by the bundle's basis.
 
 **Fix:** One rule, by the basis, serves the error, the mark and the blocks that the web page offers. The hint leaves those blocks
-out, or asks only for `close`.
+out, or says that nothing is left to do.
 
-**Test:**
-`an_older_twin_that_had_begun_elsewhere_leaves_no_mark`. It failed without the fix.
+**Test:** `the_hint_of_an_update_that_its_twin_has_crossed_asks_for_no_second_change` and
+`an_older_twin_that_had_begun_elsewhere_leaves_no_mark`. Both failed without the fix.
 
 **Cost:** None.

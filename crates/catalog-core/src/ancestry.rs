@@ -3,6 +3,7 @@
 //! A run records the ancestry of the rows that it reads, at its open. So it holds whatever becomes of
 //! the tables between: they may be written again, rolled back, renamed or purged.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -13,7 +14,7 @@ use utoipa::ToSchema;
 
 use crate::history::{Bases, History, overlap};
 use crate::lineage::{self, Input, MarkMap};
-use crate::records::{Table, TableKind};
+use crate::records::{Content, Table, TableKind};
 use crate::store::Typed;
 use crate::writers::Writer;
 use crate::{Records, Result, keys, read};
@@ -118,7 +119,12 @@ impl Ancestor {
 impl Ancestry {
     /// Of a table's present rows.
     pub(crate) fn of(records: &dyn Records, table: &Table) -> Result<Self> {
-        Walk::new(records).table(table)
+        if matches!(table.kind, TableKind::Imported(_)) {
+            return Ok(Self::default());
+        }
+        let history = History::load(records, table.id)?;
+        let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
+        Self::behind(records, &history, &history.bases(&held))
     }
 
     /// Of all that some runs have read.
@@ -126,7 +132,7 @@ impl Ancestry {
         let (mut walk, mut draft) = (Walk::new(records), Draft::default());
         for writer in writers {
             for input in lineage::inputs(records, writer)? {
-                draft.add(&walk.input(&input, &writer.bundles)?, &writer.bundles);
+                draft.add(&walk.ancestry(&Read::of(writer, input))?, &writer.bundles);
             }
         }
         Ok(draft.finish())
@@ -155,7 +161,10 @@ impl Ancestry {
 
     /// Of the rows with these `bases`.
     pub(crate) fn behind(records: &dyn Records, history: &History, bases: &Bases) -> Result<Self> {
-        Walk::new(records).bases(history, bases)
+        let mut walk = Walk::new(records);
+        let parts = reads(records, history, bases)?.into_iter();
+        let parts = parts.map(|(read, bundles)| Ok((walk.ancestry(&read)?, bundles)));
+        Self::joined(records, &parts.collect::<Result<Vec<_>>>()?)
     }
 
     /// With the table itself whose rows, as `input` read them, have this ancestry.
@@ -233,58 +242,114 @@ pub(crate) fn runs_behind(
         *known = known.union(&bundles);
         let Some(writer) = history.find(run).filter(|_| !bundles.is_empty()) else { continue };
         pending.extend(history.read_by(run, &bundles));
-        for input in lineage::inputs(records, writer)?.iter().filter(|it| it.id != history.table) {
-            pending.extend(walk.input(input, &bundles)?.runs_of(history.table, &bundles));
+        for input in
+            lineage::inputs(records, writer)?.into_iter().filter(|it| it.id != history.table)
+        {
+            let ancestry = walk.ancestry(&Read::of(writer, input))?;
+            pending.extend(ancestry.runs_of(history.table, &bundles));
         }
     }
     Ok(found)
 }
 
-/// Formats 1 and 2 recorded no ancestry. For their runs, that of their sources' present rows has to do.
+/// One input of one run.
+#[derive(Clone)]
+struct Read {
+    run: RunSeq,
+    bundles: BundleSet,
+    input: Input,
+}
+
+impl Read {
+    fn of(writer: &Writer, input: Input) -> Self {
+        Self { run: writer.seq, bundles: writer.bundles.clone(), input }
+    }
+
+    fn key(&self) -> (RunSeq, TableId) {
+        (self.run, self.input.id)
+    }
+}
+
+/// What the runs in `bases` read of other tables, each with the bundles that have its rows. An
+/// update's own table is followed through the basis.
+fn reads(
+    records: &dyn Records,
+    history: &History,
+    bases: &Bases,
+) -> Result<Vec<(Read, BundleSet)>> {
+    let mut found = Vec::new();
+    for (run, bundles) in bases.by_run() {
+        let writer = history.get(run);
+        let others =
+            lineage::inputs(records, writer)?.into_iter().filter(|it| it.id != history.table);
+        found.extend(others.map(|input| (Read::of(writer, input), bundles.clone())));
+    }
+    Ok(found)
+}
+
+/// Formats 1 and 2 recorded no ancestry. For their runs it follows from the marks that they read, as
+/// far as the tables between have not been purged.
 struct Walk<'a> {
     records: &'a dyn Records,
-    seen: BTreeMap<TableId, Ancestry>,
+    /// Each with the runs that last changed its present rows, and those that last made them.
+    tables: BTreeMap<TableId, (History, MarkMap, MarkMap)>,
+    seen: BTreeMap<(RunSeq, TableId), Ancestry>,
 }
 
 impl<'a> Walk<'a> {
     fn new(records: &'a dyn Records) -> Self {
-        Self { records, seen: BTreeMap::new() }
+        Self { records, tables: BTreeMap::new(), seen: BTreeMap::new() }
     }
 
-    fn table(&mut self, table: &Table) -> Result<Ancestry> {
-        if let Some(known) = self.seen.get(&table.id) {
-            return Ok(known.clone());
-        } else if matches!(table.kind, TableKind::Imported(_)) || !table.retains(table.version) {
-            return Ok(Ancestry::default());
-        }
-        let history = History::load(self.records, table.id)?;
-        let held = read::partitions(self.records, table, table.version, read::EVERY_BUNDLE)?;
-        let found = self.bases(&history, &history.bases(&held))?;
-        self.seen.insert(table.id, found.clone());
-        Ok(found)
-    }
-
-    fn bases(&mut self, history: &History, bases: &Bases) -> Result<Ancestry> {
-        self.seen.entry(history.table).or_default();
-        let mut parts = Vec::new();
-        for (run, bundles) in bases.by_run() {
-            let inputs = lineage::inputs(self.records, history.get(run))?;
-            // An update's own table is followed through the basis.
-            for input in inputs.iter().filter(|it| it.id != history.table) {
-                parts.push((self.input(input, &bundles)?, bundles.clone()));
+    /// It does not recurse, as a cycle through a staging table goes back as far as its runs do.
+    fn ancestry(&mut self, wanted: &Read) -> Result<Ancestry> {
+        let mut pending = vec![(wanted.clone(), None::<Vec<(Read, BundleSet)>>)];
+        while let Some((read, parts)) = pending.pop() {
+            if let Some(parts) = parts {
+                let parts = parts.into_iter().map(|(it, bundles)| (self.known(&it), bundles));
+                let behind = Ancestry::joined(self.records, &parts.collect::<Vec<_>>())?;
+                self.seen.insert(read.key(), behind.and(&read.input, &read.bundles));
+            } else if read.input.ancestry.is_none() && !self.seen.contains_key(&read.key()) {
+                self.seen.insert(read.key(), Ancestry::default());
+                let Some(parts) = self.reads_behind(&read)? else { continue };
+                let first: Vec<_> = parts.iter().map(|(it, _)| (it.clone(), None)).collect();
+                pending.push((read, Some(parts)));
+                pending.extend(first);
             }
         }
-        Ancestry::joined(self.records, &parts)
+        Ok(self.known(wanted))
     }
 
-    fn input(&mut self, input: &Input, bundles: &BundleSet) -> Result<Ancestry> {
-        if let Some(recorded) = &input.ancestry {
-            return Ok(recorded.clone());
+    fn known(&self, read: &Read) -> Ancestry {
+        read.input.ancestry.as_ref().unwrap_or_else(|| &self.seen[&read.key()]).clone()
+    }
+
+    /// None for an import.
+    fn reads_behind(&mut self, read: &Read) -> Result<Option<Vec<(Read, BundleSet)>>> {
+        let (history, marks, present) = match self.tables.entry(read.input.id) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => match read::table_with_id(self.records, read.input.id)? {
+                Some(Table { kind: TableKind::Imported(_), .. }) => return Ok(None),
+                Some(table) if table.retains(table.version) => {
+                    let history = History::load(self.records, table.id)?;
+                    let held =
+                        read::partitions(self.records, &table, table.version, read::EVERY_BUNDLE)?;
+                    let marks = history.marks(&held, Content::changed_by);
+                    let makers = history.marks(&held, |content| &content.made_by().run);
+                    place.insert((history, marks, makers))
+                }
+                Some(_) | None => return Ok(Some(Vec::new())),
+            },
+        };
+        // Another run may have made the same rows anew before they were read.
+        let mut makers = read.input.marks.map();
+        for (blocks, mark) in read.input.marks.map() {
+            for (same, _) in marks.overlapping(&blocks).filter(|(_, now)| **now == mark) {
+                let same = overlap(same, &blocks);
+                let older = present.overlapping(&same).filter(|(_, maker)| **maker < read.run.0);
+                makers.extend(older.map(|(part, maker)| (overlap(part, &same), *maker)));
+            }
         }
-        Ok(match read::table_with_id(self.records, input.id)? {
-            Some(Table { kind: TableKind::Imported(_), .. }) => Ancestry::default(),
-            Some(table) => self.table(&table)?.and(input, bundles),
-            None => Ancestry::default().and(input, bundles),
-        })
+        reads(self.records, history, &history.bases_of(makers)).map(Some)
     }
 }

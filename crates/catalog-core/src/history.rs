@@ -59,7 +59,7 @@ impl History {
             let Some(recipe) = writer.recipe().filter(|it| it.is_update) else { continue };
             let marks = match recipe.inputs.iter().find(|input| input.id == table) {
                 Some(own_rows) => own_rows.marks.map(),
-                None => beneath_in_format_1(records, &writers, &idle, writer)?,
+                None => read_in_format_1(records, &writers, &idle, writer)?,
             };
             beneath.insert(writer.seq, marks);
         }
@@ -71,6 +71,11 @@ impl History {
             Self { table, writers, functions: Arc::default(), beneath, begun, idle, undoers };
         functions.sort_by_cached_key(|it| Reverse(history.age(*it)));
         Ok(Self { functions: functions.into(), ..history })
+    }
+
+    /// The runs whose rows `reader`, a run of format 1 into any table, found in this one.
+    pub(crate) fn found_by(&self, records: &dyn Records, reader: &Writer) -> Result<MarkMap> {
+        read_in_format_1(records, &self.writers, &self.idle, reader)
     }
 
     /// As it would be with an undo that is yet to open.
@@ -217,7 +222,10 @@ impl History {
     }
 
     pub(crate) fn bases(&self, held: &[Held]) -> Bases {
-        let makers = self.marks(held, |content| &content.made_by().run);
+        self.bases_of(self.marks(held, |content| &content.made_by().run))
+    }
+
+    pub(crate) fn bases_of(&self, makers: MarkMap) -> Bases {
         let tops = makers.into_iter().map(|(blocks, maker)| (blocks, vec![RunSeq(maker)]));
         let (mut bases, mut pending) = (RangeMap::new(), tops.collect::<Vec<_>>());
         while let Some((blocks, basis)) = pending.pop() {
@@ -309,17 +317,17 @@ fn undoers<'a>(
     undoers
 }
 
-/// Format 1 did not record what an update read. It was the newest run that stood, and had got there.
-fn beneath_in_format_1(
+/// Format 1 did not record what a run read. It was the newest run that stood, and had got there.
+fn read_in_format_1(
     records: &dyn Records,
     writers: &BTreeMap<RunSeq, Writer>,
     idle: &BTreeSet<RunSeq>,
-    update: &Writer,
+    reader: &Writer,
 ) -> Result<MarkMap> {
-    let older = || writers.range(..update.seq).map(|(_, writer)| writer);
+    let older = || writers.range(..reader.seq).map(|(_, writer)| writer);
     let undone = undoers(older(), idle);
     let standing = older().filter(|it| it.recipe().is_some() && !undone.contains_key(&it.seq));
-    let standing = standing.filter(|it| it.bundles.intersects(&update.bundles));
+    let standing = standing.filter(|it| it.bundles.intersects(&reader.bundles));
     let loaded = runs::load_many(records, standing.clone().map(|it| &it.run))?;
     let mut marks = MarkMap::new();
     for Writer { run: id, seq, .. } in standing {

@@ -18,7 +18,7 @@ use rangemap::RangeMap;
 use rebundle_model::api::undo::InputVersion;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
-use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableId, TableName};
+use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, RunSeq, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -232,24 +232,53 @@ pub(crate) fn input(
     Ok(Input { ancestry: Some(ancestry.and(&input, bundles)), ..input })
 }
 
-/// What a function run read. Format 1 recorded only which tables, so of the other targets among
-/// them it is taken to have read what they had before any later run changed them.
+/// What a function run read. Of a run of format 1, this gives only the other targets.
 pub(crate) fn inputs(records: &dyn Records, writer: &Writer) -> Result<Vec<Input>> {
-    let Some(recipe) = writer.recipe() else { return Ok(Vec::new()) };
-    if recipe.tells_origin || !recipe.inputs.is_empty() {
-        return Ok(recipe.inputs.clone());
+    if !writer.is_of_format_1() {
+        return Ok(writer.recipe().map(|it| it.inputs.clone()).unwrap_or_default());
     }
-    let (run, mut inputs) = (read::run(records, &writer.run)?, Vec::new());
-    for &id in run.sources.iter().filter(|it| **it != run.opened.table) {
-        let table = read::whole_table(records, id)?;
-        let Some(table @ Table { kind: TableKind::Target(_), .. }) = table else { continue };
-        let later = records.all(keys::writers_after(id, writer.seq))?;
-        let later = runs::load_many(records, later.iter().map(|it| &it.run))?;
-        let changed = later.values().filter_map(|(_, progress)| progress.first_swap).min();
-        let version = changed.map_or(table.version, |it| TableVersion(it.0 - 1));
-        let older = marks(records, &table)?.into_iter().filter(|(_, mark)| *mark < writer.seq.0);
-        let marks = Marks::of(&within(&older.collect(), &writer.bundles));
-        inputs.push(Input { name: table.name, id, version, marks, ancestry: None });
+    let run = read::run(records, &writer.run)?;
+    let others = run.sources.iter().filter(|it| **it != run.opened.table);
+    others.filter_map(|id| presumed(records, writer, *id).transpose()).collect()
+}
+
+/// What a function run read under one of the `names` in its function.
+pub(crate) fn input_named(
+    records: &dyn Records,
+    writer: &Writer,
+    name: &TableName,
+    names: &[TableName],
+) -> Result<Option<Input>> {
+    if !writer.is_of_format_1() {
+        return Ok(inputs(records, writer)?.into_iter().find(|it| it.name == *name));
     }
-    Ok(inputs)
+    // Format 1 recorded no names. If only one table has lost its own, that is the one left over.
+    let sources = read::run(records, &writer.run)?.sources;
+    let tables = records.find_many(sources.iter().map(|id| keys::table(*id)))?;
+    let now = || sources.iter().zip(tables.iter().map(|it| it.as_ref().map(|it| &it.name)));
+    let renamed = now().filter(|(_, its)| its.is_none_or(|it| !names.contains(it)));
+    let found = now().find(|(_, its)| *its == Some(name)).or(renamed.exactly_one().ok());
+    let input = found.map(|(id, _)| presumed(records, writer, *id)).transpose()?.flatten();
+    Ok(input.map(|it| Input { name: name.clone(), ..it }))
+}
+
+/// Format 1 recorded only which tables a run read. It is taken to have found a target as the runs
+/// before it had left that.
+fn presumed(records: &dyn Records, reader: &Writer, id: TableId) -> Result<Option<Input>> {
+    let table = read::whole_table(records, id)?;
+    let Some(Table { name, kind: TableKind::Target(target), version, .. }) = table else {
+        return Ok(None);
+    };
+    let writers = records.all(keys::writers_after(id, RunSeq(0)))?;
+    let (earlier, later) = writers.split_at(writers.partition_point(|it| it.seq < reader.seq));
+    let later = runs::load_many(records, later.iter().map(|it| &it.run))?;
+    let swaps = later.values().filter_map(|(_, progress)| progress.first_swap);
+    // It added columns as a run opened, and gave each run all that the table had.
+    let last = earlier.last().map(|it| read::run(records, &it.run)).transpose()?;
+    let had = last.map_or(0, |it| it.opened.columns.len());
+    let wider = target.schemas.iter().skip(1).filter(|it| it.columns.len() > had);
+    let changed = swaps.chain(wider.map(|it| it.since)).min();
+    let version = changed.map_or(version, |it| TableVersion(it.0 - 1));
+    let marks = within(&History::load(records, id)?.found_by(records, reader)?, &reader.bundles);
+    Ok(Some(Input { name, id, version, marks: Marks::of(&marks), ancestry: None }))
 }

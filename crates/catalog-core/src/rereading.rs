@@ -18,9 +18,14 @@ use crate::store::Typed;
 use crate::writers::{Application, Writer};
 use crate::{Records, Result, keys, read, stale};
 
-/// The table that a redo's function means by `name`, pinned under that name.
-pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Result<TablePin> {
-    let source = Source::load(records, redo, name)?;
+/// The table that a redo's function means by one of its `names`, pinned under that name.
+pub(crate) fn source(
+    records: &dyn Records,
+    redo: &Redo,
+    name: &TableName,
+    names: &[TableName],
+) -> Result<TablePin> {
+    let source = Source::load(records, redo, name, names)?;
     let table = source.then.as_ref().map(|then| source.table(then)).transpose()?.flatten();
     let table = table.map_or_else(|| read::table(records, name), Ok)?;
     let mut pin = TablePin { name: name.clone(), ..table.pin() };
@@ -39,9 +44,11 @@ pub(crate) fn input(
     records: &dyn Records,
     redo: &Redo,
     pin: &TablePin,
+    pins: &[TablePin],
     request: &Open,
 ) -> Result<Input> {
-    let source = Source::load(records, redo, &pin.name)?;
+    let names = pins.iter().map(|it| it.name.clone()).collect_vec();
+    let source = Source::load(records, redo, &pin.name, &names)?;
     let (origin, then) = (&source.origin, source.reread(pin.id));
     // That version was whole when it was first read, whatever has been undone since.
     let is_as_read = then.is_some_and(|it| it.version == pin.version);
@@ -82,15 +89,19 @@ struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    fn load(records: &'a dyn Records, redo: &'a Redo, name: &'a TableName) -> Result<Self> {
+    fn load(
+        records: &'a dyn Records,
+        redo: &'a Redo,
+        name: &'a TableName,
+        names: &[TableName],
+    ) -> Result<Self> {
         let origin = read::run(records, &redo.run)?;
         let (mut then, mut next) = (None::<Input>, Some(origin.opened.seq));
         while let Some(run) = next
             && let Some(writer) = records.find(&keys::writer(origin.opened.table, run))?
         {
-            let is_same =
-                |it: &Input| it.name == *name && then.as_ref().is_none_or(|then| then.id == it.id);
-            then = lineage::inputs(records, &writer)?.into_iter().find(is_same).or(then);
+            let is_same = |it: &Input| then.as_ref().is_none_or(|then| then.id == it.id);
+            then = lineage::input_named(records, &writer, name, names)?.filter(is_same).or(then);
             next = writer.recipe().filter(|it| it.is_repair).and_then(|it| it.redo_of);
         }
         Ok(Self { records, redo, origin, name, then })

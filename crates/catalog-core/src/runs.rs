@@ -57,7 +57,7 @@ fn describe(
     redo: Option<&Redo>,
 ) -> Result<CallAnswer> {
     let sources = sources.iter().map(|name| match redo {
-        Some(redo) => rereading::source(txn, redo, name),
+        Some(redo) => rereading::source(txn, redo, name, sources),
         None => Ok(read::table(txn, name)?.pin()),
     });
     let sources: Vec<_> = sources.collect::<Result<_>>()?;
@@ -123,7 +123,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             for source in sources {
                 check_pin(txn, source, is_repair)?;
                 inputs.push(match redo {
-                    Some(redo) => rereading::input(txn, redo, source, request)?,
+                    Some(redo) => rereading::input(txn, redo, source, sources, request)?,
                     None => {
                         lineage::input(txn, source, &request.bundles, Some(&request.target), false)?
                     }

@@ -68,6 +68,11 @@ impl Application {
 }
 
 impl Writer {
+    /// Whether it is a function run that recorded no inputs.
+    pub(crate) fn is_of_format_1(&self) -> bool {
+        self.recipe().is_some_and(|it| !it.tells_origin && it.inputs.is_empty())
+    }
+
     pub fn recipe(&self) -> Option<&Recipe> {
         match &self.act {
             Act::Function(recipe) => Some(recipe),

@@ -1,9 +1,10 @@
 //! What rows were made from is known, whatever has become of the tables between.
 
 use rebundle_catalog_core::{Edit, read};
-use rebundle_model::catalog_link::Open;
+use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
+use rebundle_model::schema::{ColumnType, Columns};
 
-use crate::harness::{Harness, RETENTION, columns, committed, id};
+use crate::harness::{Harness, RETENTION, column, columns, committed, id};
 use crate::lineage::NONE;
 use crate::marks::decoded;
 use crate::redo::{of, repair};
@@ -418,4 +419,74 @@ fn a_table_between_that_is_used_for_the_next_copy_makes_that_no_staler() {
     }
     catalog.import_again(|it| it.listing.files[0].etag = "new".into());
     assert_eq!(catalog.stale("swaps"), ["0:1000 the source `logs` has changed"]);
+}
+
+const EARLIER_FORMATS: [fn(&mut Harness); 2] = [Harness::as_in_format_1, Harness::as_in_format_2];
+
+#[test]
+fn a_copy_of_an_earlier_release_lacks_a_fix_though_the_table_between_is_written_again() {
+    for (format, from) in EARLIER_FORMATS.into_iter().flat_map(|it| [(it, "swaps"), (it, "logs")]) {
+        let mut catalog = staged();
+        format(&mut catalog);
+        catalog.derive("fix", "logs", "swaps", 1..2);
+        catalog.derive("again", from, "stage", 0..3);
+        catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_of_an_earlier_release_lacks_a_fix_though_the_table_between_is_purged() {
+    let mut catalog = staged();
+    catalog.edit(Edit::Drop(id("stage"))).unwrap();
+    catalog.purge();
+    catalog.as_in_format_2();
+    catalog.derive("fix", "logs", "swaps", 1..2);
+    assert!(catalog.publish("next", "swaps").is_err(), "known issue: the trail ends at `stage`");
+}
+
+#[test]
+fn a_change_that_an_earlier_release_wrote_back_is_known_though_the_table_between_is_reused() {
+    for format in EARLIER_FORMATS {
+        let mut catalog = staged();
+        for day in 0..20 {
+            catalog.derive(&format!("back-{day}"), "next", "swaps", 0..3);
+            catalog.derive(&format!("out-{day}"), "swaps", "next", 0..3);
+        }
+        format(&mut catalog);
+        catalog.derive("other", "logs", "next", 0..3);
+        catalog.refuses_to_redo("change", ["swaps", "stage"]);
+    }
+}
+
+#[test]
+fn a_copy_of_format_1_does_not_bring_back_a_run_that_was_rolled_back_since() {
+    let mut catalog = decoded();
+    catalog.derive("bad", "logs", "swaps", 1..2);
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.as_in_format_1();
+    catalog.roll_back("bad");
+    catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
+    catalog.roll_back("undo-bad");
+    catalog.publish("next", "swaps").unwrap();
+}
+
+#[test]
+fn the_repair_of_an_update_of_format_1_finds_its_table_renamed_and_without_the_columns_it_added() {
+    let mut catalog = Harness::new();
+    catalog.write("base", "draft", 0..1, 1);
+    let wider = [columns(), vec![column("fee", ColumnType::Int)]].concat();
+    let mut open = catalog.submit("add", "draft", 0..1, wider, &["draft"]);
+    let OpenKind::Function { evolve_schema, .. } = &mut open.kind else { panic!() };
+    *evolve_schema = true;
+    catalog.try_open(&open).unwrap();
+    assert_eq!(catalog.land("add", 0), committed(7));
+    catalog.publish("draft", "swaps").unwrap();
+    catalog.as_in_format_1();
+
+    let (sources, redo) = (vec![id("draft")], Some(repair("add", "base")));
+    let described = catalog.call(Call::Describe { sources, target: id("swaps"), redo }).unwrap();
+    let CallAnswer::Described { sources, .. } = described else { panic!() };
+    let Columns::Target(found) = &sources[0].columns else { panic!() };
+    assert_eq!((sources[0].id, found.len()), (catalog.table("swaps").id, columns().len()));
 }

@@ -306,6 +306,6 @@ fn sparing_twins(status: &RunStatus, hint: String) -> String {
     } else if committed + superseded + changed.len() < total {
         format!("{hint}, but for blocks {}, which have its change", list_ranges(changed.ranges()))
     } else {
-        format!("all its blocks have its change, so just `rebundle close {}`", status.run)
+        "all its blocks have its change, so nothing is left to do".into()
     }
 }

@@ -75,6 +75,29 @@ fn a_run_that_is_resumed_after_a_rollback_took_its_blocks_is_not_done() {
 }
 
 #[test]
+fn the_hint_of_an_update_that_its_twin_has_crossed_asks_for_no_second_change() {
+    let cluster = with_numbers("", 2);
+    cluster.write("add.sql", "select block_number, n + 100 as n from t");
+    cluster.write("scale.sql", "select block_number, n * 10 as n from t");
+    cluster.ok("run double.sql --into t");
+    cluster.with_workers_paused(|| {
+        for (run, blocks) in [("first", ":1k"), ("second", ":1k"), ("third", ":2k")] {
+            let options = format!("--id {run} --blocks {blocks} --allow-shrink --detach");
+            cluster.ok(&format!("run add.sql --into t {options}"));
+            cluster.ok(&format!("cancel {run}"));
+            cluster.run(&format!("wait {run}")).exits(1);
+        }
+    });
+    cluster.ok("resume first");
+    cluster.ok("wait first");
+    cluster.ok("resume second");
+    cluster.run("wait second").exits(1).says("nothing is left to do");
+    cluster.ok("run scale.sql --into t --blocks 1k:");
+    cluster.ok("resume third");
+    cluster.run("wait third").exits(1).says("but for blocks 0:1000, which have its change");
+}
+
+#[test]
 fn restore_to_a_run_undoes_every_later_one_and_closes_those_that_had_stopped() {
     let cluster = with_numbers("", 3);
     cluster.write("half.sql", "select block_number, n + 0 * (1 / (n - 25)) as n from numbers");
