@@ -6,10 +6,10 @@
 
 **Cause:** `tls.rs` looks only at the first certificate of the chain.
 
-**Fix:** None yet. Checking the dates of every certificate would halt a sound node whose file also holds an expired one that
-clients do not need, such as an old cross-signature. Verify the chain as a client would instead, and give up the role only if
-that fails by a date.
+**Fix:** The node verifies its chain as a client would, with the system's authorities and `tls.ca_certificate`, and gives up its role
+if that fails by a date. Checking the dates of every certificate would halt a sound node whose file also holds an expired one that
+clients do not need, such as an old cross-signature.
 
-**Test:** `known_issue_a_node_whose_intermediate_has_expired_halts`, expected to fail.
+**Test:** `a_node_whose_intermediate_has_expired_halts_unless_clients_can_do_without_it`, which was an expected failure.
 
-**Cost:** None.
+**Cost:** A few signatures are checked each second. A node that does not trust its own authority halts for an expired cross-signature too.

@@ -25,14 +25,35 @@ const EXPIRY_PAUSE: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(crate) struct Server {
     pub config: Arc<ServerConfig>,
-    certificate: CertificateDer<'static>,
+    chain: Arc<Chain>,
 }
 
-/// Returns once the certificate that a node serves has expired. The node then starts again, with
+/// What a node presents, with the authorities that its peers trust.
+struct Chain {
+    certificates: Vec<CertificateDer<'static>>,
+    roots: RootCertStore,
+}
+
+impl Chain {
+    /// Nobody could reach a node with such a chain, and it would still hold its role. It is verified
+    /// as a client would, since it may also hold an expired certificate that no client needs.
+    fn has_expired(&self) -> bool {
+        let (own, others) = self.certificates.split_first().expect("a chain has a certificate");
+        let algorithms = default_provider().signature_verification_algorithms.all;
+        // A certificate's dates are checked before its issuer is looked for.
+        let verdict = ParsedCertificate::try_from(own).and_then(|own| {
+            let now = UnixTime::now();
+            verify_server_cert_signed_by_trust_anchor(&own, &self.roots, others, now, algorithms)
+        });
+        matches!(verdict, Err(rustls::Error::InvalidCertificate(Expired | ExpiredContext { .. })))
+    }
+}
+
+/// Returns once the chain that a node serves has expired. The node then starts again, with
 /// one that has been renewed, or halts.
 pub(crate) async fn expiry(server: Option<Server>) -> Ended {
-    let Some(Server { certificate, .. }) = server else { return std::future::pending().await };
-    while !has_expired(&certificate) {
+    let Some(Server { chain, .. }) = server else { return std::future::pending().await };
+    while !chain.has_expired() {
         tokio::time::sleep(EXPIRY_PAUSE).await;
     }
     Ended::Deposed("its `tls.certificate` has expired".into())
@@ -43,29 +64,36 @@ pub(crate) fn server(tls: &Tls) -> Result<Option<Server>, Halt> {
     let (Some(certificate), Some(key_file)) = (&tls.certificate, &tls.key) else {
         return Ok(None);
     };
-    let chain = certificates("tls.certificate", certificate)?;
-    if has_expired(&chain[0]) {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    roots.add_parsable_certificates(own_authorities(tls)?);
+    let chain =
+        Arc::new(Chain { certificates: certificates("tls.certificate", certificate)?, roots });
+    if chain.has_expired() {
         let message = format!("`tls.certificate` ({}) has expired", certificate.display());
-        return Err(Halt::new(message, "renew it, or set this machine's clock"));
+        return Err(Halt::new(
+            message,
+            "renew it and its intermediates, or set this machine's clock",
+        ));
     }
     let key = PrivateKeyDer::from_pem_file(key_file)
         .map_err(|error| unusable("tls.key", key_file, error))?;
-    let certificate = chain[0].clone();
     let config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
         .with_safe_default_protocol_versions()
         .expect(SUPPORTED)
         .with_no_client_auth()
-        .with_single_cert(chain, key)
+        .with_single_cert(chain.certificates.clone(), key)
         .map_err(|error| unusable("tls.key", key_file, error))?;
-    Ok(Some(Server { config: Arc::new(config), certificate }))
+    Ok(Some(Server { config: Arc::new(config), chain }))
+}
+
+fn own_authorities(tls: &Tls) -> Result<Vec<CertificateDer<'static>>, Halt> {
+    tls.ca_certificate.as_ref().map_or(Ok(Vec::new()), |it| certificates("tls.ca_certificate", it))
 }
 
 /// Trusts the system's authorities, and `tls.ca_certificate`.
 pub(crate) fn client(tls: &Tls) -> Result<Arc<ClientConfig>, Halt> {
-    let extra = match &tls.ca_certificate {
-        Some(path) => certificates("tls.ca_certificate", path)?,
-        None => Vec::new(),
-    };
+    let extra = own_authorities(tls)?;
     let verifier =
         Verifier::new_with_extra_roots(extra, Arc::new(default_provider())).map_err(|error| {
             Halt::new(
@@ -95,16 +123,6 @@ pub fn authority(tls: &Tls) -> Result<Option<String>, Halt> {
 /// Has this process's clients of the store trust `tls.ca_certificate`.
 pub(crate) fn trust_for_store(tls: &Tls) -> Result<(), Halt> {
     authority(tls)?.map_or(Ok(()), |pem| Ok(rebundle_s3::trust(&pem)?))
-}
-
-/// Nobody could reach a node with such a certificate, and it would still hold its role.
-fn has_expired(certificate: &CertificateDer) -> bool {
-    // The dates are checked before the issuer is looked for.
-    let verdict = ParsedCertificate::try_from(certificate).and_then(|parsed| {
-        let no_roots = RootCertStore::empty();
-        verify_server_cert_signed_by_trust_anchor(&parsed, &no_roots, &[], UnixTime::now(), &[])
-    });
-    matches!(verdict, Err(rustls::Error::InvalidCertificate(Expired | ExpiredContext { .. })))
 }
 
 fn certificates(setting: &str, path: &Path) -> Result<Vec<CertificateDer<'static>>, Halt> {

@@ -151,8 +151,7 @@ async fn a_node_whose_certificate_expires_gives_up_its_role_or_its_wait_for_it()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_node_whose_intermediate_has_expired_halts() {
+async fn a_node_whose_intermediate_has_expired_halts_unless_clients_can_do_without_it() {
     let fixture = Fixture::new().await;
     let [root_key, middle_key, key] = [(); 3].map(|()| rcgen::KeyPair::generate().unwrap());
     let [root, mut middle] = ["root", "middle"].map(|name| {
@@ -161,8 +160,10 @@ async fn known_issue_a_node_whose_intermediate_has_expired_halts() {
         authority.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
         authority
     });
+    let issuer = rcgen::Issuer::from_params(&root, &root_key);
+    let sound = middle.signed_by(&middle_key, &issuer).unwrap().pem();
     middle.not_after = rcgen::date_time_ymd(2001, 1, 1);
-    let expired = middle.signed_by(&middle_key, &rcgen::Issuer::from_params(&root, &root_key));
+    let expired = middle.signed_by(&middle_key, &issuer);
     let own = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
     let own = own.signed_by(&key, &rcgen::Issuer::new(middle, middle_key));
     let [file, trusted] = ["pem", "root"].map(|name| fixture.dir.path().join(name));
@@ -172,6 +173,9 @@ async fn known_issue_a_node_whose_intermediate_has_expired_halts() {
     let mut settings = fixture.settings(Role::Catalog);
     [settings.tls.certificate, settings.tls.key] = [(); 2].map(|()| Some(file.clone()));
     settings.tls.ca_certificate = Some(trusted);
-    let halt = Node::start(Role::Catalog, settings).await.err().expect("known issue: it started");
+    let halt = Node::start(Role::Catalog, settings.clone()).await.err().expect("it halts");
     assert!(halt.to_string().ends_with("has expired"), "{halt}");
+
+    std::fs::write(&file, chain.concat() + &sound).unwrap();
+    Node::start(Role::Catalog, settings).await.unwrap();
 }
