@@ -7,9 +7,12 @@ upgrade, a run from that stale table erased its target's rows in the hole.
 
 **Cause:** `doubts.rs` surveys only a source's present version, not the one that the table was made from.
 
-**Fix:** None yet. Survey each version that a table's runs have read, and take the blocks for unsure where that version's
-files are gone.
+**Fix:** [Each run is traced to the files that it read](../older-sources.md), whose verdict outlasts them. Where they expired
+unchecked, its rows are unsure. This reaches the tables and unfinished runs that 0.3.0 made from such a table.
 
-**Test:** `known_issue_the_version_that_an_earlier_release_made_a_table_from_is_surveyed`, expected to fail.
+**Test:** `an_older_table_keeps_the_verdict_on_the_files_that_it_was_made_from_when_they_are_gone`, which replaces an expected
+failure, `bundles_whose_files_expired_before_any_survey_neither_replace_rows_nor_lose_them` and
+`what_0_3_0_made_from_a_hole_that_it_missed_is_unsure_too`.
 
-**Cost:** None.
+**Cost:** Each retained version that an older run read is surveyed. A sound stale table whose input has expired replaces no rows
+until it is made again.

@@ -8,5 +8,4 @@
   submit waits for the surveys behind its sources.
 - **Test:** `the_tables_that_an_earlier_release_made_from_a_hole_pass_it_on_only_to_their_own`. It fails with the fix
   switched off.
-- **Cost:** Reading an older table's coverage also reads the records of the runs behind it. A hole inside a bundle is
-  forgotten if its source is dropped and purged.
+- **Cost:** Reading an older table's coverage also reads the records of the runs behind it.

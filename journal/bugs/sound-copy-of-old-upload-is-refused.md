@@ -1,13 +1,15 @@
-# A sound copy of an old upload is still called damaged
+# A sound copy of an older upload was refused, and an unreadable one was never checked
 
 **Found by:** An independent test of restores and upgrades.
 
-**How it showed:** An upload of 0.2.0's was damaged at the upgrade. With a sound copy in its place, runs went on failing.
+**How it showed:** An upload of 0.2.0 was damaged at the upgrade. Runs went on failing after a sound copy had taken its place. One that
+could not be read at all just then was later read with no check.
 
-**Cause:** `make_up` in `checksums.rs` records an inverted footer checksum, which the sound copy fails too.
+**Cause:** The survey recorded a checksum that no copy has for the first, and nothing for the second.
 
-**Fix:** None yet. Record that the file has no checksums yet, and make them once it matches the digest in its name.
+**Fix:** It records nothing for either. A reader compares an upload that has no checksums with the digest in its key. The catalog
+leaves out the false checksums that 0.3.0 recorded, and adds true ones once it can.
 
-**Test:** `known_issue_a_sound_copy_of_an_upload_that_was_damaged_at_the_upgrade_is_taken`, expected to fail.
+**Test:** `an_older_upload_is_refused_while_it_is_damaged_and_a_sound_copy_is_taken`, which replaces an expected failure.
 
-**Cost:** None.
+**Cost:** Each process reads such an upload whole once, until it has its checksums.

@@ -5,7 +5,6 @@
   back. One that the store answered with 503 for good blocked its whole source.
 - **Cause:** The survey assumed that no run could ever read the first, and took the second for an outage.
 - **Fix:** A file that cannot be read while the store answers vouches for nothing.
-- **Test:** `a_file_that_is_away_at_the_upgrade_vouches_for_nothing`. The 503 was tried only with the first
+- **Test:** `a_file_that_is_away_at_the_upgrade_vouches_for_nothing_until_it_is_back`. The 503 was tried only with the first
   reproduction. The test fails with the fix switched off.
-- **Cost:** Its blocks are unsure until the source is imported again. Meanwhile the tables that were made from it count
-  as having no rows there, so they are not protected from another source's hole in those blocks.
+- **Cost:** Its blocks are unsure until it can be read.

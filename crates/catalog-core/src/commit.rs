@@ -10,6 +10,7 @@ use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{JobId, RunId, TableId, UnixMillis};
 
+use crate::coverage::{self, Shortfall};
 use crate::evolution::Makers;
 use crate::history::History;
 use crate::probes::Sabotage;
@@ -19,9 +20,7 @@ use crate::records::{
 use crate::staged::{self, Checked, ToCheck, Verdict};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{
-    Note, Rare, Records, Result, Sabotaged, coverage, doubts, keys, runs, unchanged, undo,
-};
+use crate::{Note, Rare, Records, Result, Sabotaged, keys, runs, unchanged, undo};
 
 /// What a commit comes to, before its files are looked at.
 #[expect(clippy::large_enum_variant, reason = "most are swaps")]
@@ -271,15 +270,15 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         }
         match (manifest, &run.rolls_back) {
             (Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Unchanged(_), None) => {
-                if held.is_some() && doubts::are_awaited(self.txn, &job.run, run)? {
-                    return Ok(Ruling::Answer(JobAnswer::Doubted));
-                }
-                let flaw = match staged::flaw(run.opened.table, job, manifest) {
-                    None => coverage::shortfall(self.txn, run, job, held.as_ref())?,
-                    flaw => flaw,
-                };
-                if let Some(reason) = flaw {
+                if let Some(reason) = staged::flaw(run.opened.table, job, manifest) {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason }));
+                }
+                match coverage::shortfall(self.txn, run, job, held.as_ref())? {
+                    Some(Shortfall::Unsurveyed) => return Ok(Ruling::Answer(JobAnswer::Doubted)),
+                    Some(Shortfall::Lost(reason)) => {
+                        return Ok(Ruling::Refuse(Outcome::Failed { reason }));
+                    }
+                    None => {}
                 }
                 let now = held.as_ref().and_then(|held| held.content.as_ref());
                 let content = unchanged::content(self.txn, self.sabotaged, job, manifest, now)?;

@@ -7,20 +7,16 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use itertools::Itertools;
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{
-    BlockRange, BlockSet, BundleId, BundleSet, Coverage, JobId, RunId, RunSeq, TableId, list_ranges,
-};
+use rebundle_model::{BlockSet, BundleId, BundleSet, Coverage, JobId, RunId, TableId, list_ranges};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::lineage::{self, Input};
 use crate::records::{Content, Held, Run, Table, TableKind};
 use crate::store::Typed;
+use crate::tracing_back::{self, Tracer};
 use crate::txn::Txn;
-use crate::writers::Writer;
-use crate::{Records, Result, doubts, keys, read};
+use crate::{Records, Result, keys, lineage, read};
 
 /// What the bundles of an import, or of a run, lack. Stored format 1 did not keep this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -34,31 +30,43 @@ pub struct Holes {
     /// Under stored format 2, a run recorded what was unsure only in its first and last bundles.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_of_every_bundle: bool,
+    /// Those of `unsure` in which a run's source may have rows that no survey has seen. None before
+    /// stored format 4, whose runs are [traced back](crate::tracing_back) instead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unseen: Option<BlockSet>,
 }
 
 fn ends(bundles: &BundleSet) -> BundleSet {
     bundles.iter().next().into_iter().chain(bundles.iter().next_back()).collect()
 }
 
-/// Format 1 recorded only bundles. Its blocks between files may be those of a file that was missing.
+/// What an import itself said. Format 1 recorded only bundles, and its blocks between files may be
+/// those of a file that was missing.
+pub(crate) fn declared(
+    records: &dyn Records,
+    table: TableId,
+    version: TableVersion,
+) -> Result<Holes> {
+    if let Some(holes) = records.find(&keys::imported_holes(table, version))? {
+        return Ok(holes);
+    }
+    let covered = BlockSet::from(&records.require(&keys::imported_bundles(table, version))?);
+    let files = records.all(keys::imported_pages(table, version))?.into_iter().flatten();
+    let unsure = covered.difference(&files.map(|it| it.blocks).collect());
+    Ok(Holes { unsure, ..Holes::default() })
+}
+
 pub(crate) fn of_import(
     records: &dyn Records,
     table: TableId,
     version: TableVersion,
 ) -> Result<(BundleSet, Holes)> {
     let covered = records.require(&keys::imported_bundles(table, version))?;
-    let doubts = records.find(&keys::imported_doubts(table, version))?;
-    let mut holes = match records.find(&keys::imported_holes(table, version))? {
-        Some(holes) => holes,
-        None if doubts.is_some() => Holes::default(),
-        None => {
-            let files = records.all(keys::imported_pages(table, version))?.into_iter().flatten();
-            let unsure = BlockSet::from(&covered).difference(&files.map(|it| it.blocks).collect());
-            Holes { unsure, ..Holes::default() }
-        }
+    let Some(doubts) = records.find(&keys::imported_doubts(table, version))? else {
+        return Ok((covered, declared(records, table, version)?));
     };
-    holes.unsure = holes.unsure.union(&doubts.unwrap_or_default());
-    Ok((covered, holes))
+    let holes = records.find(&keys::imported_holes(table, version))?.unwrap_or_default();
+    Ok((covered, Holes { unsure: holes.unsure.union(&doubts), ..holes }))
 }
 
 pub(crate) fn is_of_format_1(
@@ -68,76 +76,6 @@ pub(crate) fn is_of_format_1(
 ) -> Result<bool> {
     Ok(records.find(&keys::imported_bundles(id, version))?.is_some()
         && records.find(&keys::imported_holes(id, version))?.is_none())
-}
-
-/// What the imports behind a run of an older format were unsure of, as far as that can be told.
-/// `known` has the answers so far.
-fn unsure_of_inputs(
-    records: &dyn Records,
-    id: &RunId,
-    known: &mut BTreeMap<RunId, BlockSet>,
-) -> Result<BlockSet> {
-    if let Some(unsure) = known.get(id) {
-        return Ok(unsure.clone());
-    }
-    let run = read::run(records, id)?;
-    let writer = records.find(&keys::writer(run.opened.table, run.opened.seq))?;
-    let inputs = writer.iter().filter_map(Writer::recipe).flat_map(|recipe| &recipe.inputs);
-    let mut unsure = BlockSet::default();
-    for input in inputs.clone() {
-        unsure = unsure.union(&unsure_since(records, input)?);
-    }
-    for source in run.sources {
-        let input = inputs.clone().find(|input| input.id == source);
-        for (maker, blocks) in makers(records, source, input, run.opened.seq)? {
-            unsure = unsure.union(&unsure_of_inputs(records, &maker, known)?.intersection(&blocks));
-        }
-        // Format 1 did not record the version, so it is known only if there was no other.
-        let version = match input {
-            Some(input) => input.version,
-            None if is_of_format_1(records, source, TableVersion(2))? => continue,
-            None => TableVersion(1),
-        };
-        if records.find(&keys::imported_bundles(source, version))?.is_some() {
-            unsure = unsure.union(&of_import(records, source, version)?.1.unsure);
-        }
-    }
-    known.insert(id.clone(), unsure.clone());
-    Ok(unsure)
-}
-
-/// The runs whose rows a `reader` found in a target, and where. Under format 1, which recorded no
-/// `input`, each is taken to have replaced those before it.
-fn makers(
-    records: &dyn Records,
-    target: TableId,
-    input: Option<&Input>,
-    reader: RunSeq,
-) -> Result<Vec<(RunId, BlockSet)>> {
-    let mut writers = records.all(keys::writers_after(target, RunSeq(0)))?;
-    writers.retain(|it| it.seq < reader && it.recipe().is_some());
-    let in_turn = writers.iter().flat_map(|writer| {
-        writer.bundles.ranges().iter().map(|it| (it.start..it.end, writer.seq.0))
-    });
-    let marks = input.map_or_else(|| in_turn.collect(), |input| input.marks.map());
-    let blocks = marks.iter().map(|(it, seq)| (*seq, BlockRange { start: it.start, end: it.end }));
-    let mut blocks = blocks.into_group_map();
-    let found = |writer: Writer| Some((writer.run, blocks.remove(&writer.seq.0)?.into()));
-    Ok(writers.into_iter().filter_map(found).collect())
-}
-
-/// What a source is unsure of now, in the bundles whose files have not changed since they were read.
-fn unsure_since(records: &dyn Records, input: &Input) -> Result<BlockSet> {
-    let Some(table) = whole_import(records, input.id)? else { return Ok(BlockSet::default()) };
-    let (then, now) = (input.marks.map(), lineage::marks(records, &table)?);
-    let unchanged = then.iter().flat_map(|(read, mark)| {
-        let same = now.overlapping(read).filter(move |(_, other)| *other == mark);
-        same.map(|(it, _)| BlockRange {
-            start: it.start.max(read.start),
-            end: it.end.min(read.end),
-        })
-    });
-    Ok(of_import(records, table.id, table.version)?.1.unsure.intersection(&unchanged.collect()))
 }
 
 /// The blocks of a run that its imports now lack. Those may be holes that it took for covered, in a
@@ -171,6 +109,15 @@ pub(crate) fn of_bundles<'a>(
     records: &dyn Records,
     held: impl IntoIterator<Item = &'a Held>,
 ) -> Result<Coverage> {
+    Ok(traced(records, held, &mut Tracer::new(records))?.0)
+}
+
+/// Also gives their [`Holes::unseen`].
+fn traced<'a>(
+    records: &dyn Records,
+    held: impl IntoIterator<Item = &'a Held>,
+    tracer: &mut Tracer,
+) -> Result<(Coverage, BlockSet)> {
     let contents: Vec<&Content> = held.into_iter().filter_map(|it| it.content.as_ref()).collect();
     let spans = |contents: &[&Content]| -> BlockSet {
         contents.iter().flat_map(|content| &content.files).map(|file| file.blocks).collect()
@@ -179,7 +126,7 @@ pub(crate) fn of_bundles<'a>(
     contents.iter().for_each(|it| by_run.entry(&it.made_by().run).or_default().push(it));
     let recorded = records.find_many(by_run.keys().map(|run| keys::run_holes(run)))?;
     let (mut missing, mut unsure, mut quiet) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut known, mut sources) = (BTreeMap::new(), BTreeMap::new());
+    let (mut unseen, mut sources) = (Vec::new(), BTreeMap::new());
     for ((run, made), holes) in by_run.into_iter().zip(recorded) {
         let blocks: BlockSet = made.iter().map(|it| it.made_by().bundle.blocks()).collect();
         let unrecorded = || {
@@ -188,20 +135,27 @@ pub(crate) fn of_bundles<'a>(
         };
         let holes = holes.map_or_else(unrecorded, Ok)?;
         missing.extend(blocks.intersection(&holes.missing).ranges());
-        unsure.extend(blocks.intersection(&holes.unsure).ranges());
-        let mut had_no_rows = holes.unsure.difference(&holes.partly);
+        let doubts = tracer.doubts(run)?;
+        unsure.extend(blocks.intersection(&holes.unsure.union(&doubts.unsure)).ranges());
         if !holes.is_of_every_bundle {
-            let doubts = unsure_of_inputs(records, run, &mut known)?;
             let gaps = gaps_since(records, run, &mut sources)?.difference(&spans(&made));
-            unsure.extend(blocks.intersection(&doubts.union(&gaps)).ranges());
-            had_no_rows = had_no_rows.union(&doubts);
+            unsure.extend(blocks.intersection(&gaps).ranges());
         }
+        let mut had_no_rows = holes.unsure;
+        // Another source may have had rows there. Before 0.3.0 that was not told from a hole in all.
+        if !doubts.unsure.is_empty()
+            && (!holes.is_of_every_bundle || read::run(records, run)?.sources.len() == 1)
+        {
+            had_no_rows = had_no_rows.union(&doubts.unsure);
+        }
+        let had_no_rows = had_no_rows.difference(&holes.partly).difference(&doubts.unseen);
         quiet.extend(blocks.intersection(&had_no_rows).ranges());
+        unseen.extend(blocks.intersection(&doubts.unseen).ranges());
     }
     let bundles = contents.iter().map(|content| content.staged_by.bundle).collect();
     let coverage = Coverage::of(&bundles, &missing.into(), &unsure.into());
     let spanned = spans(&contents).intersection(&coverage.blocks);
-    Ok(Coverage { spanned, quiet: quiet.into(), ..coverage })
+    Ok((Coverage { spanned, quiet: quiet.into(), ..coverage }, unseen.into()))
 }
 
 /// Of the table's current version.
@@ -219,23 +173,31 @@ pub fn of(records: &dyn Records, table: &Table) -> Result<Coverage> {
 pub(crate) fn of_run(txn: &Txn, sources: &[TablePin], bundles: &BundleSet) -> Result<Holes> {
     let (ends, blocks) = (BlockSet::from(&ends(bundles)), BlockSet::from(bundles));
     let mut holes = Holes { is_of_every_bundle: true, ..Holes::default() };
-    let mut of_all = blocks.clone();
+    let (mut of_all, mut unseen) = (blocks.clone(), BlockSet::default());
     for pin in sources {
         let table = txn.require(&keys::table(pin.id))?;
         let source = match table.kind {
-            TableKind::Imported(_) => of_import(txn, pin.id, pin.version)?.1,
+            TableKind::Imported(_) => {
+                let marks = lineage::import_marks(txn, pin.id, pin.version)?;
+                let unseen = Some(tracing_back::unseen(txn, pin.id, &marks)?);
+                Holes { unseen, ..of_import(txn, pin.id, pin.version)?.1 }
+            }
             TableKind::Target(_) => {
                 let all = blocks.hull().expect("a run has bundles");
                 let span = BundleId::of_block(all.start)..BundleId::of_block(all.end);
-                let coverage = of_bundles(txn, &read::partitions(txn, &table, pin.version, span)?)?;
-                Holes { missing: coverage.missing(), unsure: coverage.unsure(), ..Holes::default() }
+                let held = read::partitions(txn, &table, pin.version, span)?;
+                let (coverage, unseen) = traced(txn, &held, &mut Tracer::new(txn))?;
+                let (missing, unsure) = (coverage.missing(), coverage.unsure());
+                Holes { missing, unsure, unseen: Some(unseen), ..Holes::default() }
             }
         };
         holes.missing = holes.missing.union(&source.missing.intersection(&ends));
         holes.unsure = holes.unsure.union(&source.unsure.intersection(&blocks));
         of_all = of_all.intersection(&source.unsure);
+        unseen = unseen.union(&source.unseen.unwrap_or_default().intersection(&source.unsure));
     }
-    Ok(Holes { partly: holes.unsure.difference(&of_all), ..holes })
+    let unseen = Some(unseen.intersection(&blocks));
+    Ok(Holes { partly: holes.unsure.difference(&of_all), unseen, ..holes })
 }
 
 /// Whether two jobs of one bundle are known to have had the same blocks of it as input.
@@ -248,37 +210,45 @@ pub(crate) fn same_blocks(records: &dyn Records, jobs: [&JobId; 2]) -> Result<bo
     Ok(a?.zip(b?).is_some_and(|(a, b)| a == b))
 }
 
-/// Why `job` may not replace what is held, if that was made from blocks which its input lacks, or
-/// may have rows in blocks which its input is unsure of.
-///
+/// Why a job may not replace what is held.
+pub(crate) enum Shortfall {
+    /// That was made from blocks which its input lacks, or may have rows in blocks which its input is
+    /// unsure of.
+    Lost(String),
+    /// Nothing can be told until the files behind one or the other have been surveyed.
+    Unsurveyed,
+}
+
 /// The check at submit cannot see a bundle that an earlier run has yet to commit.
 pub(crate) fn shortfall(
     txn: &Txn,
     run: &Run,
     job: &JobId,
     held: Option<&Held>,
-) -> Result<Option<String>> {
+) -> Result<Option<Shortfall>> {
     let has_rows =
         held.and_then(|held| held.content.as_ref()).is_some_and(|it| !it.files.is_empty());
     if !has_rows && (held.is_none() || !ends(&run.bundles).contains(job.bundle)) {
         return Ok(None);
     }
-    let Holes { missing, mut unsure, mut partly, is_of_every_bundle } =
+    let Holes { missing, unsure, partly, .. } =
         txn.find(&keys::run_holes(&job.run))?.unwrap_or_default();
-    if !is_of_every_bundle {
-        // Another of its sources may have been sure of these.
-        let doubts = doubts::of_inputs(txn, &job.run, run)?;
-        (partly, unsure) = (doubts.difference(&unsure), unsure.union(&doubts));
+    let mut tracer = Tracer::new(txn);
+    let doubts = tracer.doubts(&job.run)?.unsure.difference(&unsure);
+    // Another of its sources may have been sure of these.
+    let partly = if run.sources.len() > 1 { partly.union(&doubts) } else { partly };
+    let unsure = unsure.union(&doubts);
+    let mut lost = Vec::new();
+    if missing.overlaps(job.bundle.blocks()) || unsure.overlaps(job.bundle.blocks()) {
+        let (now, _) = traced(txn, held, &mut tracer)?;
+        lost.push(("lacks", now.held().intersection(&missing)));
+        lost.push(("may lack", now.doubted(&unsure, &unsure.difference(&partly))));
     }
-    if !missing.overlaps(job.bundle.blocks()) && !unsure.overlaps(job.bundle.blocks()) {
-        return Ok(None);
+    if !tracer.awaited.is_empty() {
+        return Ok(Some(Shortfall::Unsurveyed));
     }
-    let now = of_bundles(txn, held)?;
-    let lost = [
-        ("lacks", now.held().intersection(&missing)),
-        ("may lack", now.doubted(&unsure, &unsure.difference(&partly))),
-    ];
     Ok(lost.into_iter().find(|(_, lost)| !lost.is_empty()).map(|(lacks, lost)| {
-        format!("the input {lacks} blocks {}, which the table has", list_ranges(lost.ranges()))
+        let lost = list_ranges(lost.ranges());
+        Shortfall::Lost(format!("the input {lacks} blocks {lost}, which the table has"))
     }))
 }

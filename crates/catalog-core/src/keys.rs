@@ -13,6 +13,7 @@ use rebundle_model::{
 };
 
 use crate::coverage::Holes;
+use crate::doubts::Survey;
 use crate::faults::FaultsRecord;
 use crate::lineage::Marks;
 use crate::records::{
@@ -182,6 +183,15 @@ pub fn imported_holes(table: TableId, version: TableVersion) -> Key<Holes> {
 /// All that a version of an earlier release is unsure of, once it has been surveyed. Empty for others.
 pub fn imported_doubts(table: TableId, version: TableVersion) -> Key<BlockSet> {
     key(format!("in/{table}/doubts/{:020}", version.0))
+}
+
+/// Outside [`contents`], so that it is not purged.
+pub fn survey(table: TableId, version: TableVersion) -> Key<Survey> {
+    key(format!("survey/{table}/{:020}", version.0))
+}
+
+pub fn surveys(table: TableId) -> Keys<Survey> {
+    under(&format!("survey/{table}"))
 }
 
 pub fn imported_page(table: TableId, version: TableVersion, page: usize) -> Key<Vec<SourceFile>> {

@@ -38,6 +38,7 @@ mod staged;
 mod stale;
 mod store;
 mod tables;
+mod tracing_back;
 mod txn;
 mod unchanged;
 mod undo;

@@ -133,7 +133,11 @@ pub(crate) fn marks(records: &dyn Records, table: &Table) -> Result<MarkMap> {
 }
 
 /// A source's first version has no record of its marks, nor has one of format 1.
-fn import_marks(records: &dyn Records, id: TableId, version: TableVersion) -> Result<MarkMap> {
+pub(crate) fn import_marks(
+    records: &dyn Records,
+    id: TableId,
+    version: TableVersion,
+) -> Result<MarkMap> {
     if let Some(marks) = records.find(&keys::import_marks(id, version))? {
         return Ok(marks.map());
     }

@@ -302,8 +302,8 @@ impl Catalog {
                 Command::WithdrawOffers(offers) => {
                     uploads::withdraw(txn, &offers).map(|()| Answer::Done)
                 }
-                Command::Doubt(table, version, blocks) => {
-                    crate::doubts::record(txn, table, version, &blocks).map(|()| Answer::Done)
+                Command::Doubt(version, found) => {
+                    crate::doubts::record(txn, version, found).map(|()| Answer::Done)
                 }
                 Command::AddChecksums(table, version, files) => {
                     crate::doubts::add_checksums(txn, table, version, &files).map(|()| Answer::Done)

@@ -9,7 +9,7 @@ use rebundle_model::job::Outcome;
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::table::{SourceFile, TableVersion};
-use rebundle_model::{BlockSet, JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
+use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
 
 use crate::records::{Offer, Sweep};
 use crate::{Lookup, Rare, Result, Sighting};
@@ -50,7 +50,7 @@ pub enum Command {
     /// Gives up on the imports that these were made for.
     WithdrawOffers(Vec<Offer>),
     /// What a survey of this version has found, for [`crate::doubts`].
-    Doubt(TableId, TableVersion, BlockSet),
+    Doubt(crate::doubts::Version, crate::doubts::Findings),
     /// Files of this version, with the checksums that an earlier release did not record.
     AddChecksums(TableId, TableVersion, Vec<SourceFile>),
     /// The collector has been through these areas.

@@ -146,6 +146,9 @@ pub(crate) fn imported(
     if coverage::is_of_format_1(records, id, version)? {
         files.iter_mut().for_each(|file| file.origin.is_unchecked = true);
     }
+    // Release 0.3.0 gave an upload that it found damaged a checksum that no copy of it has.
+    let unchecked = files.iter_mut().filter(|file| file.is_unchecked_upload());
+    unchecked.for_each(|file| file.footer_crc = None);
     Ok(Listing { covered, missing, unsure, files })
 }
 

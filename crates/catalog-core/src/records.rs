@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::coverage::Holes;
+use crate::doubts::Survey;
 use crate::faults::FaultsRecord;
 use crate::lineage::Marks;
 use crate::reservations::{Reservation, Reserved, UnorderedRun};
@@ -51,6 +52,7 @@ stored_records![
     RunSeq,
     Step,
     String,
+    Survey,
     Sweep,
     Table,
     TableId,

@@ -35,9 +35,10 @@ pub async fn of_version<T: Serialize>(
     question: impl FnOnce(&dyn Records, &Table) -> Result<T> + Send + 'static,
 ) -> Result<Encoded> {
     caller.require_scheduler().or_else(|_| caller.require_user())?;
-    surveys::wait_for_name(shared, &name).await?;
-    if *caller == Caller::Scheduler {
-        surveys::wait_for_those_behind(shared, &name).await?;
+    if let Some(table) = surveys::wait_for_name(shared, &name).await?
+        && *caller == Caller::Scheduler
+    {
+        surveys::wait_for_those_behind(shared, table).await?;
     }
     shared.state.confirm().await?;
     let snapshot = shared.state.snapshot().await?;
@@ -57,7 +58,8 @@ pub async fn pinned(
     Path((id, version)): Path<(TableId, TableVersion)>,
 ) -> EncodedResult {
     caller.require_scheduler()?;
-    surveys::wait_for_version(&shared, id, version).await?;
+    surveys::wait_for_version(&shared, (id, version)).await?;
+    surveys::wait_for_those_behind(&shared, id).await?;
     let table = shared.read(move |records| read::table_with_id(records, id)).await?;
     let (key, bucket) = (format!("listing {id} {version:?}"), shared.bucket.name.clone());
     let build = |credit: Credit| {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::layout::UploadKey;
 use crate::schema::Columns;
 use crate::{BlockRange, BlockSet, BundleSet, Coverage, TableId, TableName};
 
@@ -52,6 +53,13 @@ pub struct SourceFile {
     pub blocks: BlockRange,
     #[serde(default, skip_serializing_if = "Origin::is_unknown")]
     pub origin: Origin,
+}
+
+impl SourceFile {
+    /// Whether only the digest in its key can show that it is damaged.
+    pub fn is_unchecked_upload(&self) -> bool {
+        self.rows > 0 && self.origin.chunk_crcs.is_empty() && UploadKey::parse(&self.key).is_some()
+    }
 }
 
 /// What an import recorded of a file, beside where it is.

@@ -65,31 +65,33 @@ async fn is_spoilt_upload(Input { store, file }: &Input) -> Result<bool, Problem
     }
 }
 
-/// A file of an earlier release, with the checksums that it lacked. None if it cannot be read.
-///
-/// An upload that is damaged already gets a checksum that its footer fails, so that nothing reads it.
+/// A file of an earlier release, with the checksums that it lacked. None if it cannot be read, or is
+/// an upload that is damaged already. Readers go on comparing that with its digest.
 pub async fn make_up(
     access: &StoreAccess,
     mut input: Input,
 ) -> Result<Option<SourceFile>, Problem> {
-    let read = async {
+    let read = || async {
         let footer = footer(&input).await?;
         if is_spoilt_upload(&input).await? {
-            return Ok((!footer.crc(), Vec::new()));
+            return Ok(None);
         }
-        Ok((footer.crc(), chunk_crcs(&input, &footer).await.map_err(read_problem)?))
+        Ok(Some((footer.crc(), chunk_crcs(&input, &footer).await.map_err(read_problem)?)))
     };
-    let Some((footer_crc, chunk_crcs)) = unless_unreadable(access, read.await).await? else {
+    let Some(Some((footer_crc, chunk_crcs))) = unless_unreadable(access, &input, read).await?
+    else {
         return Ok(None);
     };
     (input.file.footer_crc, input.file.origin.chunk_crcs) = (Some(footer_crc), chunk_crcs);
     Ok(Some(input.file))
 }
 
-/// Whether the file has the checksums that were recorded, if any were.
+/// Whether the file has the checksums that were recorded, or else the digest in its key, if any.
 pub async fn hold(input: &Input) -> Result<bool, Problem> {
     let (footer, SourceFile { footer_crc, origin, .. }) = (footer(input).await?, &input.file);
-    Ok(footer_crc.is_none_or(|crc| crc == footer.crc())
-        && (origin.chunk_crcs.is_empty()
-            || origin.chunk_crcs == chunk_crcs(input, &footer).await.map_err(read_problem)?))
+    let has_its_chunks = match origin.chunk_crcs.is_empty() {
+        true => !is_spoilt_upload(input).await?,
+        false => origin.chunk_crcs == chunk_crcs(input, &footer).await.map_err(read_problem)?,
+    };
+    Ok(has_its_chunks && footer_crc.is_none_or(|crc| crc == footer.crc()))
 }

@@ -23,6 +23,8 @@ use xxhash_rust::xxh3::Xxh3;
 pub const WITNESS: &str = "identity.json";
 /// The client goes on trying each of these for half a minute.
 const READS_OF_A_LOST_FILE: u32 = 3;
+/// For the footer of a file that has just failed for half a minute.
+const SECOND_LOOK: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_secs(1);
 
 /// Pairs each file with a client for its bucket.
@@ -47,15 +49,31 @@ pub async fn footer(Input { store, file }: &Input) -> Result<Footer, Problem> {
 }
 
 /// None if it is the file that cannot be read, and not the whole store that is down. One that is
-/// lost can seem to be an outage for good.
-pub async fn unless_unreadable<T>(
+/// lost can seem to be an outage for good, so the store must answer before and after a failure.
+pub async fn unless_unreadable<T, F: Future<Output = Result<T, Problem>>>(
     access: &StoreAccess,
-    read: Result<T, Problem>,
+    input: &Input,
+    read: impl Fn() -> F,
 ) -> Result<Option<T>, Problem> {
-    if read.as_ref().is_err_and(|problem| problem.kind == ProblemKind::Unavailable) {
-        rebundle_s3::connect(access)?.head(&WITNESS.into()).await.map_err(store_problem)?;
+    let is_outage = |outcome: &Result<T, Problem>| {
+        outcome.as_ref().is_err_and(|problem| problem.kind == ProblemKind::Unavailable)
+    };
+    let witness = || async {
+        rebundle_s3::connect(access)?.head(&WITNESS.into()).await.map_err(store_problem)
+    };
+    let outcome = read().await;
+    if !is_outage(&outcome) {
+        return Ok(outcome.ok());
     }
-    Ok(read.ok())
+    witness().await?;
+    let found = match tokio::time::timeout(SECOND_LOOK, footer(input)).await {
+        Ok(Ok(_)) => read().await.ok(),
+        Ok(Err(_)) | Err(_) => None,
+    };
+    if found.is_none() {
+        witness().await?;
+    }
+    Ok(found)
 }
 
 pub fn store_problem(error: impl Borrow<object_store::Error>) -> Problem {

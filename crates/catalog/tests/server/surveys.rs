@@ -1,6 +1,8 @@
 //! A hole inside a file that an earlier release imported is found before the source is used.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use object_store::ObjectStoreExt;
@@ -10,9 +12,9 @@ use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::layout::UploadKey;
 use rebundle_model::state::Change;
 use rebundle_model::table::SourceFile;
-use rebundle_model::{BundleId, list_ranges};
+use rebundle_model::{BundleId, Problem, list_ranges};
 use rebundle_node::Node;
-use rebundle_sources::{checksums, stores};
+use rebundle_sources::{blocks, checksums, stores};
 use rebundle_testkit::write_parquet;
 
 use crate::cluster::{Cluster, id};
@@ -45,8 +47,9 @@ async fn upgraded(cluster: Cluster) -> Cluster {
     cluster.node.stop();
     let node = Node::start(Role::Catalog, cluster.node.settings().clone()).await.unwrap();
     let state = node.take_over().await.unwrap();
-    let keys = state.scan("in/").await.unwrap().into_iter().map(|(key, _)| key);
-    let unknown_then = keys.filter(|key| key.contains("/doubts/"));
+    let records = [state.scan("in/").await.unwrap(), state.scan("survey/").await.unwrap()];
+    let keys = records.into_iter().flatten().map(|(key, _)| key);
+    let unknown_then = keys.filter(|key| key.contains("/doubts/") || key.starts_with("survey/"));
     state.commit(unknown_then.map(|key| Change { key, value: None }).collect()).await.unwrap();
     node.stop();
     cluster.restart().await
@@ -56,8 +59,7 @@ async fn upgraded(cluster: Cluster) -> Cluster {
 async fn a_hole_that_an_earlier_release_took_for_covered_is_unsure_also_after_a_restore() {
     let (access, _running) = crate::stand_in().await;
     let mut cluster =
-        Cluster::start_with(access, |it| it.catalog.retention = std::time::Duration::from_hours(1))
-            .await;
+        Cluster::start_with(access, |it| it.catalog.retention = Duration::from_hours(1)).await;
     import(&cluster, "first.parquet", 500..2500).await;
     import(&cluster, "second.parquet", 1200..1400).await;
     assert_eq!(unsure(&mut cluster).await, "none");
@@ -81,20 +83,31 @@ async fn blocks_that_an_earlier_release_claimed_from_a_name_are_unsure_and_may_b
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_file_that_is_away_at_the_upgrade_vouches_for_nothing() {
+async fn a_file_that_is_away_at_the_upgrade_vouches_for_nothing_until_it_is_back() {
     let (access, _running) = crate::stand_in().await;
     let cluster = Cluster::start(access).await;
     import(&cluster, "away.parquet", 1200..1400).await;
-    cluster.bucket.delete(&"away.parquet".into()).await.unwrap();
-    assert_eq!(unsure(&mut upgraded(cluster).await).await, "0:3000");
+    let path = "away.parquet".into();
+    let bytes = cluster.bucket.get(&path).await.unwrap().bytes().await.unwrap();
+    cluster.bucket.delete(&path).await.unwrap();
+    let mut cluster = upgraded(cluster).await;
+    assert_eq!(unsure(&mut cluster).await, "0:3000");
+
+    cluster.bucket.put(&path, bytes.into()).await.unwrap();
+    // A request waits only so long for another look at that file.
+    let deadline = Instant::now() + Duration::from_mins(1);
+    while unsure(&mut cluster).await == "0:3000" {
+        assert!(Instant::now() < deadline, "the file is not read again");
+    }
+    assert_eq!(unsure(&mut cluster).await, "1200:1400");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_sound_copy_of_an_upload_that_was_damaged_at_the_upgrade_is_taken() {
+async fn an_older_upload_is_refused_while_it_is_damaged_and_a_sound_copy_is_taken() {
     let (access, _running) = crate::stand_in().await;
     let cluster = Cluster::start(access.clone()).await;
-    let mut file = import(&cluster, "sound.parquet", 0..0).await.listing.files.remove(0);
+    let Import { columns, mut listing, .. } = import(&cluster, "sound.parquet", 0..0).await;
+    let mut file = listing.files.remove(0);
     let sound = cluster.bucket.get(&file.key.as_str().into()).await.unwrap().bytes().await.unwrap();
     let digest = format!("{:032x}", xxhash_rust::xxh3::xxh3_128(&sound)).parse().unwrap();
     file.key = UploadKey { table: "logs".parse().unwrap(), digest, serial: 0 }.to_string();
@@ -105,7 +118,31 @@ async fn known_issue_a_sound_copy_of_an_upload_that_was_damaged_at_the_upgrade_i
     };
     let mut damaged = sound.to_vec();
     damaged[100] ^= 1;
-    let surveyed = checksums::make_up(&access, stored(damaged, file).await).await.unwrap();
-    let mended = stored(sound.to_vec(), surveyed.unwrap()).await;
-    assert!(checksums::hold(&mended).await.unwrap(), "known issue: it still counts as damaged");
+    let input = stored(damaged, file.clone()).await;
+    let scan = || blocks::scan(input.clone(), columns.clone(), "block_number", None, |_, _| Ok(()));
+    // It has no checksums, as after a survey that could not read it.
+    assert!(scan().await.is_err() && !checksums::hold(&input).await.unwrap());
+    assert_eq!(checksums::make_up(&access, input.clone()).await.unwrap(), None);
+
+    let mended = stored(sound.to_vec(), file).await;
+    scan().await.unwrap();
+    assert!(checksums::hold(&mended).await.unwrap());
+    assert!(!checksums::make_up(&access, mended).await.unwrap().unwrap().is_unchecked_upload());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_that_failed_in_an_outage_is_repeated_before_the_file_is_blamed() {
+    let (access, _running) = crate::stand_in().await;
+    let cluster = Cluster::start(access.clone()).await;
+    let files = import(&cluster, "sound.parquet", 0..0).await.listing.files;
+    let input = stores::inputs(&access, files).unwrap().remove(0);
+    for (failures, is_read) in [(1, true), (2, false)] {
+        let tries = AtomicU32::new(0);
+        let read = || async {
+            let is_down = tries.fetch_add(1, Ordering::Relaxed) < failures;
+            if is_down { Err(Problem::unavailable("503")) } else { Ok(()) }
+        };
+        let found = stores::unless_unreadable(&access, &input, read).await.unwrap();
+        assert_eq!(found.is_some(), is_read);
+    }
 }

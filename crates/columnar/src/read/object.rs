@@ -11,6 +11,9 @@ use rebundle_s3::ErrorKind;
 
 use crate::Error;
 
+/// No object has this ETag. An upload with another than is asked for is compared with the digest in its key.
+pub(super) const BY_DIGEST: &str = "\"by-digest\"";
+
 pub(super) struct Object {
     pub store: Arc<dyn ObjectStore>,
     pub key: String,
@@ -26,6 +29,9 @@ impl Object {
         let changed =
             |reason: &str| Error::Changed { key: self.key.clone(), reason: reason.into() };
         let failed = |error| match ErrorKind::of(&error) {
+            ErrorKind::Changed if self.etag == BY_DIGEST => {
+                Error::corrupt(&self.key, "it does not have the digest in its key")
+            }
             ErrorKind::Changed => changed("its content differs"),
             ErrorKind::Missing(_) => changed("it is gone"),
             ErrorKind::Refused(_) | ErrorKind::Throttled | ErrorKind::Transient => {

@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::checksums::{crc_of, damaged};
 use super::chunk::{ChunkBytes, WINDOWS, fetch};
 use super::footer::{Footer, TAIL_BYTES, chunk_range};
-use super::object::Object;
+use super::object::{BY_DIGEST, Object};
 use super::{ColumnPredicate, Input, ScanOptions};
 use crate::io::{Borrower, Credit, Use};
 use crate::{Content, Error};
@@ -148,7 +148,8 @@ impl Planner {
         Input { store, file }: Input,
         first_row: u64,
     ) -> impl Future<Output = Result<OpenFile, Error>> + use<> {
-        let SourceFile { key, bytes, rows, etag, footer_crc, blocks, origin, .. } = file;
+        let etag = if file.is_unchecked_upload() { BY_DIGEST.into() } else { file.etag };
+        let SourceFile { key, bytes, rows, footer_crc, blocks, origin, .. } = file;
         let small = self.share(8) / FILES_AHEAD as u64;
         // Footers grow with their files. A guess that is too small costs one more request.
         let tail_bytes =

@@ -120,24 +120,27 @@ impl Survey {
     }
 }
 
-/// The blocks that a version is sure of, and that neither its files' rows nor their names vouch for.
-///
-/// A file that is lost or damaged vouches for none, since it may be put back.
-pub async fn doubts(access: &StoreAccess, version: &Import) -> anyhow::Result<BlockSet> {
+/// The blocks of a version that neither its files' rows nor their names vouch for, and the places in
+/// its listing of the files that are lost or damaged. Those vouch for none, since they may be put back.
+pub async fn doubts(
+    access: &StoreAccess,
+    version: &Import,
+) -> anyhow::Result<(BlockSet, Vec<usize>)> {
     let (Import { columns, block_column, listing }, survey) = (version, Survey::default());
-    let with_rows = listing.files.iter().filter(|file| file.rows > 0).cloned();
-    let add = |input: Input| {
-        let (survey, name, access) = (survey.clone(), block_column.clone(), access.clone());
-        let (blocks, column) = (input.file.blocks, blocks::column(columns, block_column));
-        let file = File::kept(input);
+    let files = inputs(access, listing.files.clone())?.into_iter().enumerate();
+    let add = |(place, input): (usize, Input)| {
+        let (survey, block_column, access) = (survey.clone(), block_column.clone(), access.clone());
+        let (blocks, column) = (input.file.blocks, blocks::column(columns, &block_column));
+        let File { name, input, .. } = File::kept(input);
         async move {
-            let added = survey.add(&file.name, file.input, Some(blocks), column, &name).await;
-            Ok(unless_unreadable(&access, added).await?)
+            let add =
+                || survey.add(&name, input.clone(), Some(blocks), column.clone(), &block_column);
+            Ok(unless_unreadable(&access, &input, add).await?.is_none().then_some(place))
         }
     };
-    scanning(inputs(access, with_rows)?, || (), add).await?;
+    let unread = scanning(files.filter(|(_, it)| it.file.rows > 0).collect(), || (), add).await?;
     let found = survey.coverage((&[], &Coverage::default()), columns, block_column).await?;
-    Ok(listing.coverage().known.difference(&found.known))
+    Ok((listing.coverage().blocks.difference(&found.known), unread.into_iter().flatten().collect()))
 }
 
 async fn census(
