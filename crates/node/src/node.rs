@@ -214,7 +214,9 @@ impl Node {
 
     /// False if they are still an older catalog's, and are left to its successor.
     async fn adopt_tokens(&self, state: &State) -> Result<bool, Problem> {
-        if self.0.role != Role::Catalog && self.directory().is_in_the_old_place().await? {
+        if self.0.role == Role::Catalog {
+            self.directory().take_census().await;
+        } else if self.directory().is_in_the_old_place().await? {
             return Ok(false);
         }
         self.directory().raise_revision(state.epoch().first_revision()).await.map(|()| true)

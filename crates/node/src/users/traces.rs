@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{ObjectStore, Result};
 use tokio::sync::Mutex;
@@ -20,6 +21,8 @@ use crate::notes::{Notes, names_in};
 pub(super) const REVOKED: &str = "revoked";
 /// Has `<serial>-<hash of the tokens>` for each change.
 pub(super) const CHANGES: &str = "anchor/tokens";
+/// Has the tokens that formats 1 and 2 handed on.
+pub(super) const CENSUS: &str = "anchor/census";
 const NOTE: &str = "tokens.json";
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -63,9 +66,9 @@ impl Traces {
     /// Whether both places now have these, and all that either had.
     pub async fn exchange(&self, traces: BTreeSet<String>) -> bool {
         self.note(&traces).await;
-        let stored = async { tokio::try_join!(self.stored(REVOKED), self.stored(CHANGES)) };
-        let Ok((revoked, changes)) = stored.await else { return false };
-        let stored = &revoked | &changes;
+        let folders = try_join_all([REVOKED, CHANGES, CENSUS].map(|folder| self.stored(folder)));
+        let Ok(folders) = folders.await else { return false };
+        let stored = folders.into_iter().flatten().collect();
         self.add(&self.note(&stored).await - &stored).await
     }
 

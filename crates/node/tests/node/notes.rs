@@ -245,23 +245,32 @@ async fn no_scheduler_or_standby_hides_the_tokens_that_an_older_catalog_goes_on_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_revocation_under_format_2_outlasts_the_restore_of_an_earlier_backup() {
+async fn an_earlier_backup_of_format_2_loses_the_tokens_that_were_gone_by_the_upgrade() {
     let fixture = Fixture::new().await;
-    let without_ada = back_up(&fixture.store.access()).await;
+    let (operator, empty) =
+        (&fixture.cluster.operator_token, back_up(&fixture.store.access()).await);
     let (node, _state) = fixture.active(Role::Catalog).await;
+    let with_serial = |tokens: &Backup, serial: u64| {
+        let mut objects = in_format_2(&fixture, empty.clone(), tokens);
+        let (_, bytes) = objects.last_mut().unwrap();
+        let mut tokens: serde_json::Value = serde_json::from_slice(bytes).unwrap();
+        tokens["serial"] = serial.into();
+        *bytes = tokens.to_string().into();
+        objects
+    };
     let ada = add_ada(&fixture, &node).await;
-    let with_ada = back_up(&fixture.store.access()).await;
-    let (upgraded, _store) =
-        restored(&fixture, &in_format_2(&fixture, without_ada.clone(), &without_ada)).await;
+    let (upgraded, _store) = restored(&fixture, &with_serial(&empty, 9)).await;
     active(upgraded.clone()).await.0.stop();
+    // As if the older release had added him to that backup, after going back to it.
+    let bob: Connection = add(&node, operator, "bob").await.json().await.unwrap();
 
-    let (earlier, _store) =
-        restored(&fixture, &in_format_2(&fixture, without_ada, &with_ada)).await;
+    let earlier = with_serial(&back_up(&fixture.store.access()).await, 2);
+    let (earlier, _store) = restored(&fixture, &earlier).await;
     let settings = Settings { state_store: Some(earlier.store), accept_older_state: 1, ..upgraded };
     let (node, _state) = active(settings).await;
-    let status = call(&node, &ada.token, Method::GET, "/whoami").await.status();
-    assert_eq!(status, 401, "known issue: she is back");
+    for (token, status) in [(&ada.token, 401), (&bob.token, 200), (operator, 200)] {
+        assert_eq!(call(&node, token, Method::GET, "/whoami").await.status(), status);
+    }
 }
 
 #[tokio::test]

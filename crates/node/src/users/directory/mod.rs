@@ -4,13 +4,17 @@
 //! once. An analyst's is accepted only on a recent reading, so a revoked one soon stops working.
 //! The others are accepted on any reading, so that nodes get in even while the store is down.
 
+mod old_place;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use object_store::ObjectStore;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore};
 use rebundle_model::api::revisions::{Collection, ERA};
 use rebundle_model::api::users::{NewUser, User};
 use rebundle_model::connection::Secret;
@@ -261,11 +265,6 @@ impl Directory {
         let _logged = tokio::join!(self.read(), self.traces.exchange(BTreeSet::new()));
     }
 
-    /// Whether they are still where formats 1 and 2 kept them. A catalog of those may be at work.
-    pub async fn is_in_the_old_place(&self) -> Result<bool, Problem> {
-        Ok(self.read().await?.seen.value.is_none())
-    }
-
     /// Makes up for traces that could not be left, or were lost. False if that has to be repeated.
     async fn record(&self, seen: &Stored) -> bool {
         let tick_off = |stored: &mut Stored| {
@@ -444,6 +443,9 @@ impl Directory {
                     let mut traces = stored.revocations();
                     traces.extend(self.marks_changes.then(|| trace(CHANGES, &stored.mark())));
                     let _or_else_later = self.traces.add(traces).await;
+                    if !stored.unrecorded.is_empty() {
+                        self.revoke_in_the_old_place(&stored.accounts).await;
+                    }
                     // This brings the node's own copy up to date.
                     return self.read().await.map(drop);
                 }
@@ -474,11 +476,7 @@ impl Directory {
         let seen = self.register().read().await?;
         let bytes = match &seen.value {
             Some(value) => value.clone(),
-            // Formats 1 and 2 kept them in one object, which stands until the first change.
-            None => {
-                let path = self.folder.clone().join("tokens.json");
-                rebundle_s3::get(&*self.store, &path, GetOptions::new()).await?.bytes().await?
-            }
+            None => self.old_object().await?.0,
         };
         Ok((seen, bytes))
     }
@@ -494,6 +492,9 @@ impl Directory {
             if !stored.accounts.keys().all(is_known) {
                 let revoked = self.traces.names(REVOKED).await?;
                 stored.accounts.retain(|hash, _| !revoked.contains(id(hash)));
+                if seen.value.is_none() {
+                    self.hold_against_censuses(&mut stored).await?;
+                }
             }
             // The register's first entry would hide what an older catalog goes on changing.
             if stored.accounts.len() == tokens || seen.value.is_none() {
@@ -532,66 +533,4 @@ fn unavailable(error: anyhow::Error) -> Problem {
     tracing::warn!(%error, "cannot reach the tokens on the store");
     Problem::unavailable("this node cannot reach the store that holds the tokens")
         .hint("try again once the store is back")
-}
-
-#[cfg(test)]
-mod tests {
-    use object_store::ObjectStoreExt;
-    use object_store::memory::InMemory;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_late_copy_of_inits_write_does_not_bring_back_the_first_tokens() {
-        let directory = Directory::new(
-            Arc::new(InMemory::new()),
-            Arc::new(InMemory::new()),
-            Notes::default(),
-            Uuid::nil(),
-        );
-        let first = new_token();
-        directory.create(&[(Caller::Operator, &first)]).await.unwrap();
-        directory.issue(&Caller::Operator).await.unwrap();
-        directory.revoke_old(&Caller::Operator).await.unwrap();
-        directory.create(&[(Caller::Operator, &first)]).await.unwrap();
-        assert_eq!(directory.account(first.expose()).await.unwrap().map(|it| it.caller), None);
-    }
-
-    #[tokio::test]
-    async fn tokens_of_an_older_format_are_carried_over_and_never_overwritten() {
-        let (store, first) = (Arc::new(InMemory::new()), new_token());
-        let account = Account::of_role(Caller::Operator, UnixMillis(1));
-        let old = json(&Stored {
-            accounts: [(hash(first.expose()), account)].into(),
-            ..Stored::default()
-        });
-        let path = format!("state/{}/tokens.json", Uuid::nil()).into();
-        store.put(&path, old.clone().into()).await.unwrap();
-        let directory =
-            || Directory::new(store.clone(), store.clone(), Notes::default(), Uuid::nil());
-        let second = directory().issue(&Caller::Worker).await.unwrap();
-        assert_eq!(store.get(&path).await.unwrap().bytes().await.unwrap(), old);
-        assert_eq!(
-            directory().account(first.expose()).await.unwrap().map(|it| it.caller),
-            Some(Caller::Operator)
-        );
-        assert_eq!(
-            directory().account(second.expose()).await.unwrap().map(|it| it.caller),
-            Some(Caller::Worker)
-        );
-    }
-
-    #[test]
-    fn a_change_that_is_forgotten_still_refuses_an_older_revision() {
-        let mut stored = Stored::default();
-        let name = |n| format!("user-{n}").parse().unwrap();
-        for n in 0..=WRITES_REMEMBERED {
-            stored.claim(&name(n), 0).unwrap();
-            stored.serial += 1;
-        }
-        let allows = |n, seen| stored.clone().claim(&name(n), seen).is_ok();
-        assert!(!allows(0, 0) && allows(0, 1));
-        assert!(!allows(7, 7) && allows(7, 8));
-        assert!(!allows(7, stored.serial + 1));
-    }
 }

@@ -1,0 +1,125 @@
+//! The one object in which formats 1 and 2 kept the tokens. It stands until the register has an entry.
+//!
+//! Those releases left no trace of a revocation. So a catalog takes a census of the tokens that they
+//! handed on, and an earlier backup of theirs loses all others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{Error, GetOptions, PutMode, Result, UpdateVersion};
+use rebundle_model::{Problem, UnixMillis};
+use tokio::time::timeout;
+
+use super::{Accounts, Directory, STORE_TIMEOUT, Stored, id};
+use crate::checks::json;
+use crate::users::traces::{CENSUS, trace};
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Census {
+    serial: u64,
+    taken: u64,
+    /// One that has fewer tokens is not all recorded yet.
+    tokens: usize,
+}
+
+impl Census {
+    fn name(&self, id: &str) -> String {
+        format!("{}-{}-{}-{id}", self.serial, self.taken, self.tokens)
+    }
+
+    fn parse(name: &str) -> Option<(Self, String)> {
+        let [serial, taken, tokens, id] = *Vec::from_iter(name.split('-')) else { return None };
+        let (serial, taken) = (serial.parse().ok()?, taken.parse().ok()?);
+        Some((Self { serial, taken, tokens: tokens.parse().ok()? }, id.to_owned()))
+    }
+}
+
+impl Directory {
+    fn old_place(&self) -> Path {
+        self.folder.clone().join("tokens.json")
+    }
+
+    pub(super) async fn old_object(&self) -> Result<(Bytes, UpdateVersion)> {
+        let found = rebundle_s3::get(&*self.store, &self.old_place(), GetOptions::new()).await?;
+        let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
+        Ok((found.bytes().await?, UpdateVersion { e_tag, version }))
+    }
+
+    /// None in a cluster that never had the object.
+    async fn old_tokens(&self) -> anyhow::Result<Option<(Stored, UpdateVersion)>> {
+        match self.old_object().await {
+            Ok((bytes, version)) => Ok(Some((serde_json::from_slice(&bytes)?, version))),
+            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Whether they have no other place yet. A catalog of those formats may then be at work.
+    pub async fn is_in_the_old_place(&self) -> Result<bool, Problem> {
+        Ok(self.read().await?.seen.value.is_none())
+    }
+
+    /// For a catalog that has taken over. One that fails leaves it to the next.
+    pub async fn take_census(&self) {
+        let take = async {
+            let Some((old, _)) = self.old_tokens().await? else { return Ok(()) };
+            if self.censuses().await?.keys().all(|census| census.serial != old.serial) {
+                let (taken, tokens) = (crate::now().wall.0, old.accounts.len());
+                let census = Census { serial: old.serial, taken, tokens };
+                let traces = old.accounts.keys().map(|hash| trace(CENSUS, &census.name(id(hash))));
+                let _or_else_later = self.traces.add(traces.collect()).await;
+            }
+            Ok(())
+        };
+        try_to("record which tokens an earlier release left", take).await;
+    }
+
+    async fn censuses(&self) -> Result<BTreeMap<Census, BTreeSet<String>>> {
+        let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+        for (census, id) in
+            self.traces.names(CENSUS).await?.iter().filter_map(|it| Census::parse(it))
+        {
+            all.entry(census).or_default().insert(id);
+        }
+        all.retain(|census, ids| ids.len() == census.tokens);
+        Ok(all)
+    }
+
+    /// Rids tokens from the old place of those that a later census lacks.
+    pub(super) async fn hold_against_censuses(&self, old: &mut Stored) -> Result<()> {
+        for (census, ids) in self.censuses().await? {
+            if old.serial < census.serial {
+                // The older release may have been started on this backup since, and have made more.
+                let is_newer = |created| created > UnixMillis(census.taken);
+                old.accounts.retain(|hash, it| ids.contains(id(hash)) || is_newer(it.created));
+            }
+        }
+        Ok(())
+    }
+
+    /// A scheduler of those formats that is still running goes by the object. The register must
+    /// have the tokens that are `left`, since a write that is cut off can destroy it.
+    pub(super) async fn revoke_in_the_old_place(&self, left: &Accounts) {
+        let revoke = async {
+            while let Some((mut old, version)) = self.old_tokens().await?
+                && old.accounts.keys().any(|hash| !left.contains_key(hash))
+            {
+                old.accounts.retain(|hash, _| left.contains_key(hash));
+                let (path, condition) = (self.old_place(), PutMode::Update(version));
+                match self.store.put_opts(&path, json(&old).into(), condition.into()).await {
+                    Ok(_) | Err(Error::Precondition { .. }) => {}
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            Ok(())
+        };
+        try_to("tell nodes of an earlier release of a revocation", revoke).await;
+    }
+}
+
+async fn try_to(aim: &str, work: impl Future<Output = anyhow::Result<()>>) {
+    if let Err(error) = timeout(STORE_TIMEOUT, work).await.unwrap_or_else(|late| Err(late.into())) {
+        tracing::warn!(%error, "cannot {aim}");
+    }
+}

@@ -1,0 +1,13 @@
+# Going back to 0.1.0 or 0.2.0 revives revoked tokens (open)
+
+**Found by:** An independent test of the operator's tools.
+
+**How it showed:** The backup from before the upgrade was restored, and 0.2.0 served an analyst who had been revoked since.
+
+**Cause:** Those releases read only the state, and no later one runs between the restore and their start.
+
+**Fix:** None is possible in this release. The manual says to revoke them again. The next upgrade ends them in any case.
+
+**Test:** None, since it needs the older binary.
+
+**Cost:** None.
