@@ -8,5 +8,6 @@
 - **Fix:** There is no such object. The scheduler asks the catalog ([listings](../listings.md)).
 - **Test:** `lost_files::a_run_needs_nothing_of_the_data_bucket_but_its_sources_files`. The first reproduction waits
   for the PUT, which is no longer sent, so this test replaces it. It also replaces
-  a test of a lost listing: that run must now succeed.
+  a test of a lost listing: that run must now succeed. A reviewer who did not make that change found it as strict: it
+  requires that no such object is written, restarts every node, and compares the rows of an old run and a new one.
 - **Cost:** A scheduler that takes over while no catalog is up hands out no work until one is.
