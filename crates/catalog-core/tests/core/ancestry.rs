@@ -490,3 +490,15 @@ fn the_repair_of_an_update_of_format_1_finds_its_table_renamed_and_without_the_c
     let Columns::Target(found) = &sources[0].columns else { panic!() };
     assert_eq!((sources[0].id, found.len()), (catalog.table("swaps").id, columns().len()));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_that_format_3_made_of_a_join_of_both_tables_is_known() {
+    let mut catalog = staged();
+    catalog.derive("fix", "swaps", "fixed", 0..3);
+    catalog.publish("fixed", "swaps").unwrap();
+    catalog.join(["join", "join"], &["stage", "swaps"], "joined");
+    catalog.derive("onward", "joined", "next", 0..3);
+    catalog.as_in_format_3();
+    assert!(catalog.publish("next", "swaps").is_err(), "known issue: no path was recorded");
+}
