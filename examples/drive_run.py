@@ -16,6 +16,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+import uuid
 from pathlib import Path
 from typing import Any
 
@@ -47,15 +48,19 @@ class Cluster:
     def request(self, method: str, path: str, body: Json | None = None) -> Any:
         """Repeats the request until it gets a verdict, so it must be one that is safe to repeat."""
         deadline = time.monotonic() + self._patience_s
+        # Every try with this key gets one answer, so none that was held up acts after a refusal.
+        key = str(uuid.uuid4())
         while True:
             try:
-                return self._send(self._urls[0], method, path, body)
+                return self._send(self._urls[0], method, path, body, key)
             except urllib.error.HTTPError as error:
                 # 429 is a full queue. 5xx is a standby, or an outcome that is not known yet.
                 if error.code != 429 and error.code < 500:
                     problem = json.load(error)
                     hint = f"\nhint: {problem['hint']}" if "hint" in problem else ""
                     raise Refused(problem["message"] + hint) from None
+                if "Rebundle-Final" in error.headers:
+                    key = str(uuid.uuid4())
                 trouble: Exception = error
             except (OSError, http.client.HTTPException) as error:
                 trouble = error
@@ -64,12 +69,16 @@ class Cluster:
             self._urls.append(self._urls.pop(0))
             time.sleep(0.5)
 
-    def _send(self, url: str, method: str, path: str, body: Json | None) -> Any:
+    def _send(self, url: str, method: str, path: str, body: Json | None, key: str) -> Any:
         request = urllib.request.Request(
             f"{url.rstrip('/')}/api/v1/{path}",
             method=method,
             data=None if body is None else json.dumps(body).encode(),
-            headers={"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"},
+            headers={
+                "Authorization": f"Bearer {self._token}",
+                "Content-Type": "application/json",
+                "Idempotency-Key": key,
+            },
         )
         timeout_s = WAIT_MS / 1000 + 10
         with urllib.request.urlopen(request, timeout=timeout_s, context=self._tls) as response:
@@ -93,6 +102,9 @@ def drive(cluster: Cluster, run: str, function_run: Json) -> Json:
         counts = status["counts"]
         print(f"{run}: {counts['committed']} of {counts['total']} committed", file=sys.stderr)
         status = cluster.request("GET", f"{path}?wait_ms={WAIT_MS}")
+    # The cluster may have been restored from a backup while the run was at work.
+    if (undone := cluster.request("GET", f"undone/{name}")) and undone.get("lost"):
+        raise Undone(f"run {run} is not done: {undone['reason']}")
     return status
 
 

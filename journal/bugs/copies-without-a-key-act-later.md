@@ -1,15 +1,30 @@
 # The copy of a request without a key acts later
 
-This is open, for programs that call the HTTP API without an `Idempotency-Key`.
+This is open, for programs that call the HTTP API without an `Idempotency-Key`. No server can mend it and keep them working.
 
 **Found by:** An independent test of the clients.
 
 **How it shows:** A submit, `resume` or `close` is refused, and a copy of it arrives once the reason has passed. The copy of a drop is
 refused for what the first did. The copy of a withdrawal that names no `seq` takes a later submit of that ID.
 
-**Cause:** Such a copy has the same bytes as a new try, which 0.2.0's documents tell programs to send after a 429.
+**Cause:** In each row below, the server gets the same bytes in the same order from a proxy's copy and from a program that
+follows the released documents. The two need opposite answers.
 
-**What was tried:** [Recorded answers](../recorded-answers.md) mend it wherever there is a key. Using up the revision or reservation, or
-requiring a key, would break programs that follow those documents.
+| The server sees | As a copy, the last must | As a new request, it must |
+|---|---|---|
+| A submit or resume, refused with 429 or 409. The obstacle goes. The same again | Do nothing | Act: the documents say to try later, with the same `seq` |
+| A reservation, a cancel at revision 0, a reservation, the same cancel | Spare the second submit | Withdraw it: 0.2.0's documents settle an unknown submit so |
+| A drop or restore that acts. The same again | Succeed | Get a 409, as a second program's with the same revision: it has not acted |
 
-**Test:** `crates/rebundle/tests/cluster/known_issues/requests.rs`, expected to fail.
+**What was tried:**
+
+- [Recorded answers](../recorded-answers.md) mend it wherever there is a key.
+- Using up the revision or reservation, or requiring a key or `seq`, gives the copy's answer to both.
+- A token in the refusal, for the next try to quote, is a key that old programs do not send either.
+- Time and connections tell nothing. A proxy can hold a copy for longer than a program waits, and pools its connections.
+
+**What was fixed:** `examples/drive_run.py` sent no key, so it could exit 2 and have its run accepted later. It now sends one,
+and takes a new one after a final answer.
+
+**Test:** `a_submit_of_the_python_example_stays_refused_though_an_earlier_try_arrives_later`, which failed without that.
+`crates/rebundle/tests/cluster/known_issues/requests.rs` is expected to fail for the rest.

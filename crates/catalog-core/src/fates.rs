@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use rebundle_model::api::undo::{Fate, Remains, Undone};
-use rebundle_model::{BundleSet, Problem, RunId, RunSeq};
+use rebundle_model::{BundleSet, RunId, RunSeq};
 
 use crate::history::History;
 use crate::records::{Table, TableKind};
@@ -28,7 +28,8 @@ pub fn fates(records: &dyn Records, ids: &[RunId]) -> Result<BTreeMap<RunId, Fat
 }
 
 fn fate(table: Option<&(Table, History)>, run: RunSeq, settled: u64) -> Fate {
-    let gone = |reason| Fate { table: None, undone: Some(Undone { reason }), settled };
+    let undone = |reason| Undone { reason, lost: false };
+    let gone = |reason| Fate { table: None, undone: Some(undone(reason)), settled };
     match table {
         None => gone("its table has been dropped or replaced".to_owned()),
         Some((Table { name, retired: Some(retired), .. }, _)) => gone(match retired.successor {
@@ -39,15 +40,9 @@ fn fate(table: Option<&(Table, History)>, run: RunSeq, settled: u64) -> Fate {
             table: Some(table.name.clone()),
             settled,
             undone: (history.undoer(run))
-                .map(|by| Undone { reason: format!("run `{}` has rolled it back", by.run) }),
+                .map(|by| undone(format!("run `{}` has rolled it back", by.run))),
         },
     }
-}
-
-/// Whether a run has been rolled back, or its table has lost its name.
-pub fn undone(records: &dyn Records, id: &RunId) -> Result<Option<Undone>> {
-    let fate = fates(records, std::slice::from_ref(id))?.remove(id);
-    Ok(fate.ok_or_else(|| Problem::unknown_run(id))?.undone)
 }
 
 /// None if its table has been dropped or replaced.

@@ -273,6 +273,20 @@ pub fn run(run: &RunId) -> Key<Run> {
     key(format!("run/{run}"))
 }
 
+/// Is there until the run is closed.
+pub fn open_run(run: &RunId) -> Key<RunId> {
+    key(format!("open/{run}"))
+}
+
+pub fn open_runs() -> Keys<RunId> {
+    under("open")
+}
+
+/// The last number that had been given out when a run was last resumed.
+pub fn resume_seq(run: &RunId) -> Key<RunSeq> {
+    key(format!("resume-seq/{run}"))
+}
+
 pub fn run_holes(run: &RunId) -> Key<Holes> {
     key(format!("holes/{run}"))
 }

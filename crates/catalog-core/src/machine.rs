@@ -298,6 +298,7 @@ impl Catalog {
                 Command::Withdraw { run, owner, up_to } => {
                     reservations::withdraw(txn, &run, owner.as_ref(), up_to).map(Answer::Withdrawal)
                 }
+                Command::Resume(run) => reservations::fence_undos(txn, &run).map(|()| Answer::Done),
                 Command::Expire(table) => expire::expire(txn, table, config.retention),
                 Command::WithdrawOffers(offers) => {
                     uploads::withdraw(txn, &offers).map(|()| Answer::Done)

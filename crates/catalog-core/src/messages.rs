@@ -43,6 +43,8 @@ pub enum Command {
     Reserve { run: RunId, user: UserName, on_arrival: bool, key: Option<String> },
     /// Voids this owner's reservations under the ID, or with none everybody's.
     Withdraw { run: RunId, owner: Option<UserName>, up_to: Option<RunSeq> },
+    /// The run is about to be resumed, so an undo of it that was sent earlier must be refused.
+    Resume(RunId),
     /// Refused if its subject has changed since this [`crate::read::revision`].
     Edit(Edit, u64),
     /// Gives up some of what the table need no longer retain. Files may be deleted only afterwards.

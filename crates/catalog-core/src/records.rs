@@ -28,6 +28,7 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration { name: "writers", prefix: "run/", rewrite: writers::from_format_1 },
     Migration { name: "edits", prefix: "table/", rewrite: restore::from_format_1 },
     Migration { name: "functions", prefix: "run/", rewrite: writers::from_format_3 },
+    Migration { name: "open-runs", prefix: "progress/", rewrite: crate::runs::list_if_open },
 ];
 
 stored_records![
@@ -49,6 +50,7 @@ stored_records![
     Refusal,
     Reserved,
     Run,
+    RunId,
     RunSeq,
     Step,
     String,

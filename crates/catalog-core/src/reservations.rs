@@ -8,18 +8,19 @@
 //! therefore kept off every other run's bundles.
 
 use rebundle_model::api::reservations::Withdrawal;
-use rebundle_model::catalog_link::{Open, OpenKind};
+use rebundle_model::catalog_link::{Open, Undoing};
 use rebundle_model::{
     BundleSet, Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UserName,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::keys::Key;
 use crate::probes::Sabotage;
 use crate::records::Table;
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::writers::Act;
+use crate::writers::{Act, Writer};
 use crate::{Rare, Records, Result, Sabotaged, keys, overwrites, runs};
 
 /// One user's, for one run ID. One more takes the place of the oldest.
@@ -140,8 +141,17 @@ pub fn withdraw(
 
 /// Keeps every submit that is already on its way off a name, which now stands for something else.
 pub fn fence(txn: &mut Txn, name: &TableName) -> Result<()> {
+    note_last_seq(txn, keys::name_seq(name))
+}
+
+/// Keeps every undo that is already on its way off a run, which is about to be resumed.
+pub fn fence_undos(txn: &mut Txn, run: &RunId) -> Result<()> {
+    note_last_seq(txn, keys::resume_seq(run))
+}
+
+fn note_last_seq(txn: &mut Txn, key: Key<RunSeq>) -> Result<()> {
     if let Some(last) = txn.find(&keys::last_seq())? {
-        txn.put(keys::name_seq(name), &last);
+        txn.put(key, &last);
     }
     Ok(())
 }
@@ -157,6 +167,7 @@ pub fn check(
     txn: &mut Txn,
     request: &Open,
     target: Option<&Table>,
+    undoing: Option<&Undoing>,
     sabotaged: Sabotaged,
 ) -> Result<Place> {
     let Some(seq) = request.seq else {
@@ -202,12 +213,9 @@ pub fn check(
     if undone.is_some_and(|undone| seq < undone) {
         return Err(Problem::conflict("the rollback was sent before the run that it names")
             .hint("nothing was started; submit it again if you still want it"));
-    } else if let Some(restore) = overtaking_restore(txn, request, target.id, seq)? {
-        return Err(Problem::conflict(format!(
-            "run `{restore}` was sent after this undo, and restores `{}` to a time before it",
-            target.name
-        ))
-        .hint("nothing was started; submit it again if you still want it"));
+    } else if let Some(deed) = overtaking(txn, target, seq, undoing)? {
+        return Err(Problem::conflict(format!("{deed} since this one was sent"))
+            .hint("nothing was started; submit it again if you still want it"));
     } else if let Some(other) = unordered.find(|it| it.bundles.intersects(&request.bundles)) {
         txn.rare(Rare::OpenBehindUnorderedRun);
         return Err(Problem::conflict(format!(
@@ -231,19 +239,33 @@ pub fn check(
     Ok(place)
 }
 
-/// A restore that covers this undo, and chose its bundles before the undo was known. It would not
-/// put back what the undo took from any other.
-fn overtaking_restore(
-    txn: &mut Txn,
-    request: &Open,
-    table: TableId,
+/// A later command that this run, had it been there in time, would have come before.
+///
+/// A function's rows just give way to newer ones. But an undo changes which runs stand, in all their
+/// bundles at once, and a restore has chosen its bundles without those of a run that it covers.
+fn overtaking(
+    txn: &Txn,
+    table: &Table,
     seq: RunSeq,
-) -> Result<Option<RunId>> {
-    if matches!(request.kind, OpenKind::Function { .. }) {
-        return Ok(None);
+    undoing: Option<&Undoing>,
+) -> Result<Option<String>> {
+    let name = &table.name;
+    for Writer { run, bundles, act, .. } in txn.all(keys::writers_after(table.id, seq))? {
+        let meets = || undoing.is_some_and(|own| own.bundles.intersects(&bundles));
+        match act {
+            Act::Restore(to) if to < seq || meets() => {
+                return Ok(Some(format!("run `{run}` has restored `{name}`")));
+            }
+            Act::Rollback(_) if meets() => {
+                return Ok(Some(format!("run `{run}` has rolled these blocks of `{name}` back")));
+            }
+            Act::Function(_) | Act::Rollback(_) | Act::Restore(_) => {}
+        }
     }
-    let mut newer = txn.all(keys::writers_after(table, seq))?.into_iter();
-    Ok(newer.find(|it| matches!(it.act, Act::Restore(to) if to < seq)).map(|it| it.run))
+    let runs = undoing.map_or(&[][..], |own| &own.runs);
+    let fences = txn.find_many(runs.iter().map(keys::resume_seq))?;
+    let resumed = runs.iter().zip(fences).find(|(_, fence)| *fence >= Some(seq));
+    Ok(resumed.map(|(run, _)| format!("run `{run}` has been resumed")))
 }
 
 /// For an open that can no longer be refused.

@@ -1,15 +1,16 @@
 //! A state that was restored from a backup must not take what it has forgotten for its own.
 //!
-//! Each restore begins an era, whose revisions and upload serials lie above all earlier ones. So a
-//! request from before it is refused, and no key is given out twice. The files of forgotten work are
-//! kept for the retention time, in case the newer state turns up, and then collected.
+//! Each restore begins an era, whose revisions, upload serials and runs' numbers lie above all earlier
+//! ones. So a request from before it is refused, and no key or number is given out twice. The files
+//! of forgotten work are kept for the retention time, in case the newer state turns up, and then
+//! collected.
 
 use std::collections::BTreeSet;
 
-use rebundle_model::UnixMillis;
 use rebundle_model::api::revisions::ERA;
 use rebundle_model::layout::{self, Place};
 use rebundle_model::state::Change;
+use rebundle_model::{RunSeq, UnixMillis};
 
 use crate::store::Typed;
 use crate::{Records, Result, keys, read};
@@ -24,7 +25,7 @@ pub fn begin_era(records: &dyn Records, restores: u16, now: UnixMillis) -> Resul
     Ok(numbers
         .map(|key| Change::put(key.into(), &first))
         .into_iter()
-        .chain([note(Some(now))])
+        .chain([Change::put(keys::last_seq().into(), &RunSeq(first)), note(Some(now))])
         .collect())
 }
 

@@ -5,8 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::runs::Redo;
-use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened};
+use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, RequestId};
 use rebundle_model::schema::Column;
+use rebundle_model::state::{Change, Record};
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
@@ -31,6 +32,9 @@ pub fn call(txn: &mut Txn, call: &Call, config: Config) -> Result<Result<CallAns
         Call::Release { run, made } => shrink::release(txn, run, made).map(CallAnswer::Counted),
         Call::Digests { run, from } => unchanged::page(txn, run, *from).map(CallAnswer::Digests),
         Call::Close(run) => close(txn, run).map(|()| CallAnswer::Closed),
+        Call::CloseOthers { before, kept } => {
+            close_others(txn, *before, kept).map(|()| CallAnswer::Closed)
+        }
     })
 }
 
@@ -105,7 +109,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
         return Err(Problem::invalid("the run has no bundles").hint("widen `--blocks`"));
     }
     let existing = read::find_table(txn, &request.target)?;
-    let place = reservations::check(txn, request, existing.as_ref(), config.sabotaged)?;
+    let undoing = plan.as_ref().map(|plan| &plan.undoing);
+    let place = reservations::check(txn, request, existing.as_ref(), undoing, config.sabotaged)?;
     // The oldest version of each table that the run needs.
     let (mut pins, mut written) = (BTreeMap::new(), None);
     let (mut table, act, rolls_back, undoing) = match &request.kind {
@@ -139,7 +144,6 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let recipe = Recipe { digest, is_update, inputs, redo_of, tells_origin, is_repair };
             let table = match existing {
                 Some(mut table) => {
-                    undo::refuse_if_undone(txn, &table, own)?;
                     written = Some(evolution::fit(
                         txn,
                         &mut table,
@@ -214,6 +218,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     if let Some((key, application)) = Application::of(&run) {
         txn.put(key, &application);
     }
+    txn.put(keys::open_run(id), id);
     let guard = request.guarded.then(Guard::default);
     txn.put(keys::progress(id), &Progress { guard, repairs, ..Progress::default() });
     collect::schedule(txn, Area::Run(table.id, id.clone()));
@@ -274,8 +279,22 @@ fn close(txn: &mut Txn, id: &RunId) -> Result<()> {
     // This flag is the outcome of every job that has no record.
     progress.closed = true;
     txn.put(keys::progress(id), &progress);
+    txn.delete(keys::open_run(id));
     txn.note(Note::Closed(id.clone()));
     Ok(())
+}
+
+fn close_others(txn: &mut Txn, before: RequestId, kept: &BTreeSet<RequestId>) -> Result<()> {
+    let open = load_many(txn, txn.all(keys::open_runs())?.iter())?;
+    let is_other = |run: &Run| run.submit < before && !kept.contains(&run.submit);
+    open.iter().filter(|(_, (run, _))| is_other(run)).try_for_each(|(id, _)| close(txn, id))
+}
+
+/// Before format 4, only a run's own record said whether it was open.
+pub fn list_if_open((key, value): &Record) -> std::result::Result<Vec<Change>, String> {
+    let progress: Progress = serde_json::from_slice(value).map_err(|error| error.to_string())?;
+    let id: RunId = key.trim_start_matches("progress/").parse().map_err(|_| "it names no run")?;
+    Ok(Vec::from_iter((!progress.closed).then(|| Change::put(keys::open_run(&id).into(), &id))))
 }
 
 /// Marks the moment after which a run can change nothing. The caller stores the table.

@@ -229,19 +229,6 @@ fn way_back(records: &dyn Records, run: &Run, name: &TableName) -> Result<String
     })
 }
 
-/// A function run that opens only after a restore which was sent later has undone it.
-pub(crate) fn refuse_if_undone(records: &dyn Records, table: &Table, own: RunSeq) -> Result<()> {
-    let later = records.all(keys::writers_after(table.id, own))?;
-    match later.iter().find(|writer| matches!(writer.act, Act::Restore(to) if to < own)) {
-        None => Ok(()),
-        Some(Writer { run, .. }) => Err(Problem::conflict(format!(
-            "run `{run}` has restored `{}` since this one was sent",
-            table.name
-        ))
-        .hint("if you still want it, submit it again under another ID")),
-    }
-}
-
 /// The run's target, if it has this name. The caller's right to write was checked against that.
 fn table_of(records: &dyn Records, run: &Run, name: &TableName) -> Result<Option<Table>> {
     Ok(read::find_table(records, name)?.filter(|table| table.id == run.opened.table))

@@ -19,6 +19,7 @@ use rebundle_model::schema::Columns;
 use rebundle_model::{Coverage, JobId, Problem, RunId, TableId, TableName};
 use rebundle_node::http::receipts::{Receipts, answer_once};
 use rebundle_node::http::{EncodedResult, Json, Path, Query, Revision, body_limit};
+use rebundle_node::users::Bearer;
 use rebundle_node::{ApiResult, Caller};
 use uuid::Uuid;
 
@@ -46,9 +47,7 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     publish,
     drop_table,
     crate::undo::restore_table,
-    crate::undo::undone,
     crate::undo::target,
-    crate::undo::fates_of_runs,
     crate::undo::remains,
     uploads,
     reservations::reserve,
@@ -73,7 +72,6 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/import", import)
         .route("/api/v1/tables/{table}/publish", post(publish))
         .route("/api/v1/tables/{table}/restore", post(crate::undo::restore_table))
-        .route("/api/v1/undone/{run}", get(crate::undo::undone))
         .route("/api/v1/target/{run}", get(crate::undo::target))
         .route("/api/v1/fates", get(crate::undo::fates_of_runs))
         .route("/api/v1/remains/{run}", get(crate::undo::remains))
@@ -105,8 +103,14 @@ pub async fn answer<T: Send + 'static>(
     Ok(Json(shared.read(question).await?))
 }
 
-async fn change(shared: &Shared, edit: Edit, revision: Revision) -> ApiResult<TableSummary> {
+async fn change(
+    shared: &Shared,
+    bearer: Bearer,
+    edit: Edit,
+    revision: Revision,
+) -> ApiResult<TableSummary> {
     let seen = revision.require(&Collection::Tables.source())?;
+    bearer.caller().await?;
     match shared.inbox.command(Command::Edit(edit, seen)).await? {
         Answer::Table(summary) => Ok(Json(summary)),
         other => unreachable!("a change to a table was answered with {other:?}"),
@@ -212,6 +216,7 @@ async fn tables_revision(State(shared): State<Shared>, caller: Caller) -> ApiRes
 async fn import(
     State(shared): State<Shared>,
     caller: Caller,
+    bearer: Bearer,
     Path(name): Path<TableName>,
     revision: Revision,
     Query(flags): Query<ImportFlags>,
@@ -229,7 +234,7 @@ async fn import(
     })??;
     let (new_table, data_bucket) = (TableId(Uuid::new_v4()), shared.bucket.name.clone());
     let edit = Edit::Import { name, import, new_table, data_bucket };
-    change(&shared, edit, revision).await
+    change(&shared, bearer, edit, revision).await
 }
 
 /// Swap a whole table in under another name
@@ -242,6 +247,7 @@ async fn import(
 async fn publish(
     State(shared): State<Shared>,
     caller: Caller,
+    bearer: Bearer,
     Path(table): Path<TableName>,
     revision: Revision,
     Json(Publish { name, allow_shrink }): Json<Publish>,
@@ -252,7 +258,7 @@ async fn publish(
     let credit = listings::credit(&shared, &caller.name(), &table).await?;
     crate::publish::refuse_if_damaged(&shared, &table, &name).await?;
     drop(credit);
-    change(&shared, Edit::Publish { table, name, allow_shrink }, revision).await
+    change(&shared, bearer, Edit::Publish { table, name, allow_shrink }, revision).await
 }
 
 /// Drop a table
@@ -262,11 +268,12 @@ async fn publish(
 async fn drop_table(
     State(shared): State<Shared>,
     caller: Caller,
+    bearer: Bearer,
     Path(name): Path<TableName>,
     revision: Revision,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&name)?;
-    change(&shared, Edit::Drop(name), revision).await
+    change(&shared, bearer, Edit::Drop(name), revision).await
 }
 
 /// Get signed URLs for uploading files to import

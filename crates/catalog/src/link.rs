@@ -5,7 +5,7 @@ use std::pin::pin;
 use axum::Router;
 use axum::extract::State;
 use axum::response::Response;
-use axum::routing::get;
+use axum::routing::{get, post};
 use futures::{StreamExt, stream};
 use rebundle_model::catalog_link::{MAX_CALLS_PER_REQUEST, Reply, Request, RequestBody};
 use rebundle_node::link::{self, Link};
@@ -13,7 +13,7 @@ use rebundle_node::{ApiError, Caller};
 use tokio::sync::mpsc;
 use tokio::task::JoinError;
 
-use crate::{Shared, listings};
+use crate::{Shared, listings, reservations};
 
 /// Requests whose records are being read before the core sees them.
 const READ_AHEAD: usize = 4;
@@ -22,6 +22,7 @@ pub fn routes(shared: Shared) -> Router {
     Router::new()
         .route(link::CATALOG_PATH, get(accept))
         .route(&format!("{}/{{table}}/{{version}}", link::LISTINGS_PATH), get(listings::pinned))
+        .route(&format!("{}/{{run}}", link::RESUMES_PATH), post(reservations::before_resume))
         .with_state(shared)
 }
 

@@ -65,3 +65,13 @@ pub async fn withdraw(
         other => unreachable!("a withdrawal was answered with {other:?}"),
     }
 }
+
+/// Gives a resume its place in the order. Only the scheduler calls it.
+pub async fn before_resume(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(run): Path<RunId>,
+) -> ApiResult<()> {
+    caller.require_scheduler()?;
+    Ok(Json(shared.command_of(&caller, Command::Resume(run)).await.map(drop)?))
+}

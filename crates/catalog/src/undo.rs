@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use axum::extract::State;
 use rebundle_catalog_core::{Answer, Command, Edit, fates, redo, restore};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
-use rebundle_model::api::undo::{Fate, FatesQuery, MAX_FATES, Remains, Restored, Undone};
+use rebundle_model::api::undo::{Fate, FatesQuery, Remains, Restored};
 use rebundle_model::{Problem, RunId, TableName};
 use rebundle_node::http::{Json, Path, Query, Revision};
+use rebundle_node::users::Bearer;
 use rebundle_node::{ApiResult, Caller};
 
 use crate::Shared;
@@ -20,6 +21,7 @@ use crate::api::answer;
 pub async fn restore_table(
     State(shared): State<Shared>,
     caller: Caller,
+    bearer: Bearer,
     Path(name): Path<TableName>,
     revision: Revision,
 ) -> ApiResult<Restored> {
@@ -29,23 +31,12 @@ pub async fn restore_table(
     let other = shared.read(move |records| restore::other_name(records, &subject)).await?;
     other.iter().try_for_each(|other| caller.require_write(other))?;
     crate::import::check_earlier(&shared, &caller, &name).await?;
+    bearer.caller().await?;
     let edit = Edit::Restore { name, other, data_bucket: shared.bucket.name.clone() };
     match shared.inbox.command(Command::Edit(edit, seen)).await? {
         Answer::Restored(restored) => Ok(Json(restored)),
         other => unreachable!("a restore was answered with {other:?}"),
     }
-}
-
-/// Ask whether a run has been rolled back, or its table dropped or replaced
-#[utoipa::path(get, path = "/api/v1/undone/{run}",
-    params(("run" = String, Path)),
-    responses((status = OK, body = Option<Undone>), (status = "default", body = Problem)))]
-pub async fn undone(
-    State(shared): State<Shared>,
-    caller: Caller,
-    Path(run): Path<RunId>,
-) -> ApiResult<Option<Undone>> {
-    answer(&shared, &caller, move |records| fates::undone(records, &run)).await
 }
 
 /// Ask what name a run's table has now
@@ -60,19 +51,13 @@ pub async fn target(
     answer(&shared, &caller, move |records| redo::target(records, &run)).await
 }
 
-/// Ask what has become of several runs
-#[utoipa::path(get, path = "/api/v1/fates", params(FatesQuery),
-    responses((status = OK, body = BTreeMap<String, Fate>), (status = "default", body = Problem)))]
+/// The scheduler passes this on, with what it knows of the runs.
 pub async fn fates_of_runs(
     State(shared): State<Shared>,
     caller: Caller,
-    Query(FatesQuery { runs }): Query<FatesQuery>,
+    Query(query): Query<FatesQuery>,
 ) -> ApiResult<BTreeMap<RunId, Fate>> {
-    let runs: Vec<RunId> = runs.split(',').map(str::parse).collect::<Result<_, _>>()?;
-    if runs.len() > MAX_FATES {
-        let message = format!("`runs` names {} runs, and the limit is {MAX_FATES}", runs.len());
-        return Err(Problem::invalid(message).hint("ask in several requests").into());
-    }
+    let runs = query.ids()?;
     answer(&shared, &caller, move |records| fates::fates(records, &runs)).await
 }
 

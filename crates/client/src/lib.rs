@@ -24,7 +24,7 @@ use rebundle_model::api::tables::{
     Collected, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles, TableSummary,
     Upload, UploadRequest,
 };
-use rebundle_model::api::undo::{Fate, Restored, Undone};
+use rebundle_model::api::undo::{Fate, Restored, Undone, fates_path};
 use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
 use rebundle_model::connection::Connection;
 use rebundle_model::schema::Column;
@@ -297,15 +297,13 @@ impl Client {
         self.catalog(Request::new(Method::POST, path, Effect::Once)).await
     }
 
-    pub async fn undone(&self, run: &RunStatus) -> Result<Option<Undone>> {
-        let mut fates = self.fates(std::slice::from_ref(&run.run)).await?;
-        Ok(Undone::of(&run.counts, fates.remove(&run.run)))
+    pub async fn undone(&self, run: &RunId) -> Result<Option<Undone>> {
+        self.scheduler(Request::get(format!("undone/{run}"))).await
     }
 
     /// Of at most [`rebundle_model::api::undo::MAX_FATES`] runs.
     pub async fn fates(&self, runs: &[RunId]) -> Result<BTreeMap<RunId, Fate>> {
-        let runs: Vec<_> = runs.iter().map(RunId::as_str).collect();
-        self.catalog(Request::get(format!("fates?runs={}", runs.join(",")))).await
+        self.scheduler(Request::get(fates_path(runs))).await
     }
 
     /// The name that a run's table has now.

@@ -3,6 +3,8 @@
 //! Any message may be lost, late or doubled, so every call is idempotent and every answer names
 //! its subject.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -74,6 +76,14 @@ pub enum Call {
     },
     /// Marks the run's remaining jobs abandoned.
     Close(RunId),
+    /// Closes every run that was submitted `before` this, and is not one of the `kept` submits.
+    ///
+    /// A scheduler keeps each run from before its open until after its close. So this finds one only
+    /// if a state has gone back, and does no harm however late it is, or if its sender is deposed.
+    CloseOthers {
+        before: RequestId,
+        kept: BTreeSet<RequestId>,
+    },
 }
 
 /// Pins a run's tables, gives it its sequence number and opens all its jobs.

@@ -122,7 +122,7 @@ impl Scheduler {
             Event::Listing { table, version, listing } => self.on_listing(table, version, listing),
             Event::FromWorker { link, message } => self.on_worker_message(link, message),
             Event::LinkClosed(link) => self.on_link_closed(link),
-            Event::CatalogUp => self.catalog.connected = true,
+            Event::CatalogUp => self.on_catalog_up(),
             Event::CatalogDown => self.on_catalog_down(),
             Event::FromCatalog(reply) => self.on_reply(reply),
         }

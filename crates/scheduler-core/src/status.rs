@@ -23,6 +23,11 @@ impl Scheduler {
         }
     }
 
+    /// Whether the run has been recorded, and is not closed.
+    pub fn keeps(&self, run: &RunId) -> bool {
+        self.runs.contains_key(run) || self.ended.contains_key(run)
+    }
+
     /// Every accepted run that is not closed.
     pub fn runs(&self, now: Now) -> Vec<RunStatus> {
         self.runs.keys().chain(self.ended.keys()).filter_map(|run| self.status(now, run)).collect()

@@ -35,7 +35,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let dialer = node.dialer(Role::Catalog)?;
     let targets = Targets::new(node.settings())?;
     let listings = Listings::new(node.settings())?;
-    let sessions = Sessions::new(node.settings().token.as_ref().expect("the dialer needs it too"));
+    let token = node.settings().token.clone().expect("the dialer needs it too");
+    let sessions = Sessions::new(&token);
     let probes = Arc::new(Probes::new(node.settings())?);
     // The page is served here too, so that a reload after a takeover finds the active scheduler.
     let health = Health::new(probes.clone(), None);
@@ -56,6 +57,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         runs,
         submitter,
         catalogs,
+        token,
         sessions,
         sign_outs,
         url: node.url().into(),

@@ -1,4 +1,4 @@
-// What has become of runs since they ended. Only the catalog knows.
+// What has become of runs since they ended. The scheduler has to ask the catalog.
 
 import { aside } from "./api.js";
 import { isActive } from "./health.js";
@@ -6,8 +6,6 @@ import { hasEnded } from "./progress.js";
 
 // The most that one request may name.
 const RUNS_AT_ONCE = 50;
-
-const FORGOTTEN = { reason: "the catalog has gone back to a state that lacks commits of it" };
 
 // The last answers, so that an undone run does not look done again while the catalog is away.
 const fates = new Map();
@@ -22,12 +20,7 @@ export async function addFates(runs) {
     asked.push(isActive("catalog") && aside(["fates"], query));
   }
   const answers = await Promise.all(asked);
-  ended.forEach(({ run, table, counts }, place) => {
-    const answer = answers[Math.floor(place / RUNS_AT_ONCE)];
-    if (!answer) return;
-    const fate = Object.hasOwn(answer, run) ? answer[run] : { table, settled: 0 };
-    fates.set(run, { ...fate, undone: fate.undone ?? (fate.settled < counts.committed + counts.superseded ? FORGOTTEN : null) });
-  });
+  for (const [run, fate] of answers.flatMap((answer) => Object.entries(answer || {}))) fates.set(run, fate);
   for (const run of ended.filter(({ run }) => fates.has(run))) {
     const { table, undone } = fates.get(run.run);
     Object.assign(run, { undone, table: table ?? run.table, is_gone: !table });

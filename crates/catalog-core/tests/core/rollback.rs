@@ -177,8 +177,9 @@ fn a_restore_goes_back_over_runs_and_rollbacks_and_can_be_rolled_back() {
 
     catalog.undo("back", OpenKind::Restore(id("kept"))).unwrap();
     assert_eq!(catalog.rows("swaps"), [(0, 1), (1, 3), (2, 1)]);
-    let is_undone =
-        |catalog: &Harness, run| fates::undone(&catalog.state, &id(run)).unwrap().is_some();
+    let is_undone = |catalog: &Harness, run| {
+        fates::fates(&catalog.state, &[id(run)]).unwrap()[&id(run)].undone.is_some()
+    };
     let runs = ["first", "mistake", "later", "undo-first", "back"];
     assert_eq!(runs.map(|run| is_undone(&catalog, run)), [false, true, true, true, false]);
     catalog.roll_back("back");

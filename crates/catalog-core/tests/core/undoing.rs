@@ -67,10 +67,10 @@ fn a_late_rollback_is_not_done_where_its_runs_rows_stay() {
     let reserve =
         Command::Reserve { run: id("late"), user: id("ada"), on_arrival: false, key: None };
     let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
-    catalog.roll_back("c");
-    catalog.roll_back("a");
     let open = catalog.submit("late", "swaps", 0..0, vec![], &[]);
     catalog.try_open(&Open { kind: OpenKind::Rollback(id("b")), seq: Some(seq), ..open }).unwrap();
+    catalog.roll_back("c");
+    catalog.roll_back("a");
     assert_conflict(&catalog.restore("late.0.0"), "repeat the command");
     assert_eq!(catalog.roll_back("b"), [committed(1)]);
 }
@@ -87,7 +87,7 @@ fn an_undo_that_a_later_restore_has_overtaken_is_refused() {
     for kind in [OpenKind::Rollback(id("first")), OpenKind::Restore(id("first"))] {
         let open = catalog.submit("late", "swaps", 0..0, vec![], &[]);
         let problem = catalog.try_open(&Open { kind, seq: Some(seq), ..open }).unwrap_err();
-        assert!(problem.message.contains("`back` was sent after this undo"), "{problem}");
+        assert!(problem.message.contains("`back` has restored `swaps` since"), "{problem}");
     }
     assert_eq!(catalog.roll_back("first"), [committed(0)]);
 }

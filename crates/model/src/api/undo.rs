@@ -1,4 +1,5 @@
-//! What has been undone, and what is out of date. The catalog serves it.
+//! What has been undone, and what is out of date. The catalog serves it, but only the scheduler
+//! can add to a run's fate that its commits are lost.
 //!
 //! | Request | Body | Answer |
 //! |---|---|---|
@@ -12,10 +13,9 @@ use serde::{Deserialize, Serialize};
 use strum::Display;
 use utoipa::{IntoParams, ToSchema};
 
-use super::runs::Counts;
 use super::tables::TableSummary;
 use crate::table::TableVersion;
-use crate::{BlockRange, BundleSet, TableName};
+use crate::{BlockRange, BundleSet, Problem, RunId, TableName};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Restored {
@@ -39,6 +39,9 @@ pub enum TableEdit {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Undone {
     pub reason: String,
+    /// Nobody undid it: a restore of the catalog's state has lost commits of it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lost: bool,
 }
 
 /// The most runs in one [`FatesQuery`], so that its address stays short enough for any proxy.
@@ -51,24 +54,30 @@ pub struct FatesQuery {
     pub runs: String,
 }
 
+impl FatesQuery {
+    pub fn ids(&self) -> Result<Vec<RunId>, Problem> {
+        let runs: Vec<RunId> = self.runs.split(',').map(str::parse).collect::<Result<_, _>>()?;
+        if runs.len() > MAX_FATES {
+            let message = format!("`runs` names {} runs, and the limit is {MAX_FATES}", runs.len());
+            return Err(Problem::invalid(message).hint("ask in several requests"));
+        }
+        Ok(runs)
+    }
+}
+
+/// The request for these runs' fates, under `/api/v1/`.
+pub fn fates_path(runs: &[RunId]) -> String {
+    format!("fates?runs={}", runs.iter().map(RunId::as_str).collect::<Vec<_>>().join(","))
+}
+
 /// What has become of a run's work.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Fate {
     /// The name that its table has now. Null if that was dropped or replaced.
     pub table: Option<TableName>,
     pub undone: Option<Undone>,
-    /// Its bundles that are committed or superseded. A status that counts more was read from a
-    /// scheduler's state that is newer than the catalog's.
+    /// Its bundles that are committed or superseded.
     pub settled: u64,
-}
-
-impl Undone {
-    /// For a run with these `counts`, of which the catalog has since told this `fate`, or none.
-    pub fn of(counts: &Counts, fate: Option<Fate>) -> Option<Self> {
-        let (undone, settled) = fate.map_or((None, 0), |it| (it.undone, it.settled));
-        let reason = "the catalog has gone back to a state that lacks commits of it".to_owned();
-        undone.or((settled < counts.committed + counts.superseded).then_some(Self { reason }))
-    }
 }
 
 /// Where a run can be finished or mended without replacing a newer run's rows.
@@ -102,17 +111,4 @@ pub struct InputVersion {
 pub struct Stale {
     pub blocks: BlockRange,
     pub reason: String,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_run_whose_commits_the_catalog_lacks_is_undone() {
-        let counts = Counts { committed: 2, superseded: 1, ..Counts::default() };
-        let fate = |settled| Some(Fate { table: None, undone: None, settled });
-        let undone = [None, fate(2), fate(3), fate(4)].map(|it| Undone::of(&counts, it).is_some());
-        assert_eq!(undone, [true, true, false, false]);
-    }
 }

@@ -3,6 +3,7 @@
 //! They carry the user's token, so the catalog decides what is allowed. Only what the scheduler
 //! needs to check or start a run is read with the node's.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -14,6 +15,7 @@ use futures::future::select_ok;
 use rebundle_model::api::receipts::{FINAL_HEADER, KEY_HEADER};
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
+use rebundle_model::api::undo::{Fate, fates_path};
 use rebundle_model::connection::Secret;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableId, TableName};
@@ -22,7 +24,7 @@ use url::Url;
 
 use super::peer::{PROBE_DEADLINE, Peer, bearer, only};
 use crate::Settings;
-use crate::link::LISTINGS_PATH;
+use crate::link::{LISTINGS_PATH, RESUMES_PATH};
 
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
 /// For half a million files, behind other large answers.
@@ -118,9 +120,23 @@ impl Catalogs {
         self.call(Method::GET, &format!("replaced/{run}"), caller).await
     }
 
+    pub async fn fates(
+        &self,
+        runs: &[RunId],
+        caller: &HeaderMap,
+    ) -> Result<BTreeMap<RunId, Fate>, Problem> {
+        self.call(Method::GET, &fates_path(runs), caller).await
+    }
+
     /// For a submit that came without a sequence number.
     pub async fn reserve(&self, run: &RunId, caller: &HeaderMap) -> Result<RunSeq, Problem> {
         self.call(Method::POST, &format!("reservations/{run}?on_arrival=true"), caller).await
+    }
+
+    /// Once this has returned, no undo of the run that was sent before it can open.
+    pub async fn before_resume(&self, run: &RunId, token: &Secret) -> Result<(), Problem> {
+        let (caller, path) = (bearer(token), format!("{RESUMES_PATH}/{run}"));
+        send(self.active(&caller).await?.request(Method::POST, &path, &caller), CALL_DEADLINE).await
     }
 
     pub async fn withdraw(

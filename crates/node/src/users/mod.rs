@@ -10,7 +10,7 @@ use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use rebundle_model::api::users::TablePattern;
-use rebundle_model::connection::StoreAccess;
+use rebundle_model::connection::{Secret, StoreAccess};
 use rebundle_model::{Problem, ProblemKind, TableName, UserName};
 use serde::{Deserialize, Serialize};
 
@@ -99,8 +99,25 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let account = Node::of(parts).directory().account(token(parts)?).await?;
+        Ok(Bearer::from_request_parts(parts, &()).await?.caller().await?)
+    }
+}
+
+/// A request's token, to ask about again before it acts: its body or its check may have taken an hour.
+pub struct Bearer(Node, Secret);
+
+impl Bearer {
+    pub async fn caller(&self) -> Result<Caller, Problem> {
+        let account = self.0.directory().account(self.1.expose()).await?;
         Ok(account.ok_or_else(unknown_token)?.caller)
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Bearer {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        Ok(Self(Node::of(parts).clone(), token(parts)?.to_owned().into()))
     }
 }
 

@@ -79,6 +79,41 @@ async fn the_loss_of_a_change_that_the_data_bucket_could_not_mark_halts_the_node
     tokio::join!(trial(Condition::Full), trial(Condition::Cut));
 }
 
+/// What the notes under `folder` say of the node's term.
+fn noted(folder: &std::path::Path) -> Option<Vec<u8>> {
+    let mut entries = std::fs::read_dir(folder).ok()?.flatten();
+    std::fs::read(folder.join("term.json"))
+        .ok()
+        .or_else(|| entries.find_map(|it| noted(&it.path())))
+}
+
+#[tokio::test]
+async fn the_loss_of_a_change_together_with_its_mark_halts_the_node() {
+    let fixture = Fixture::new().await;
+    let settings = with_notes(&fixture, fixture.settings(Role::Catalog));
+    let folder = settings.notes_dir.clone().unwrap();
+    let (node, state) = active(settings).await;
+    let backup = back_up(&fixture.store.access()).await;
+    // The first new note may have been begun before the backup.
+    for _ in 0..2 {
+        let before = noted(&folder);
+        soon(state.commit(change("marked"))).await.unwrap();
+        soon(async {
+            while noted(&folder) == before {
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        })
+        .await;
+    }
+    node.stop();
+
+    let (settings, _store) = restored(&fixture, &backup).await;
+    assert!(
+        refusal(take_over(&with_notes(&fixture, settings), 0).await)
+            .contains("`accept_older_state = 1`")
+    );
+}
+
 #[tokio::test]
 async fn a_revocation_outlasts_a_restore_of_both_buckets_even_if_the_data_bucket_never_had_it() {
     let trial = async |trouble| {
@@ -128,6 +163,21 @@ async fn the_loss_of_the_newest_tokens_halts_a_node_until_it_is_accepted() {
     let (settings, _store) = restored(&fixture, &objects).await;
     assert!(refusal(take_over(&settings, 0).await).contains("/tokens/`. To accept the loss"));
     take_over(&settings, 1).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_change_that_takes_the_lost_ones_number_does_not_hide_that_loss() {
+    let fixture = Fixture::new().await;
+    let (node, _state) = fixture.active(Role::Catalog).await;
+    add_ada(&fixture, &node).await;
+    let mut objects = back_up(&fixture.store.access()).await;
+    node.stop();
+    let seal = objects.iter().rposition(|(key, _)| key.as_ref().contains(TOKENS_OF_THE_STATE));
+    objects.remove(seal.unwrap());
+
+    let (settings, _store) = restored(&fixture, &objects).await;
+    rotation::issue(&settings, Holder::Worker).await.unwrap();
+    assert!(refusal(take_over(&settings, 0).await).contains("/tokens/`. To accept the loss"));
 }
 
 #[tokio::test]

@@ -8,6 +8,7 @@ use rebundle_client::{Client, Error, Patience};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::BundleState::{Committed, Failed, Superseded};
 use rebundle_model::api::runs::{Counts, RunState, RunStatus, StatusQuery, WaitingFor};
+use rebundle_model::api::undo::Undone;
 use rebundle_model::job::APPLIED_BY_A_TWIN;
 use rebundle_model::{BundleSet, ProblemKind, list_ranges};
 use tokio::signal::unix::Signal;
@@ -42,7 +43,7 @@ pub async fn to_the_end(
     mut ctrl_c: Signal,
 ) -> anyhow::Result<()> {
     let run = status.run.clone();
-    let status = tokio::select! {
+    let (status, undone) = tokio::select! {
         status = follow(global, client, status, args) => {
             // The run was accepted, so no refusal means that nothing has changed.
             status.map_err(|error| match error {
@@ -61,16 +62,20 @@ pub async fn to_the_end(
     if global.json {
         print_json(&status)?;
     }
+    if let Some(Undone { reason, lost: true }) = undone {
+        let message = format!("run {run} is not done: {reason}");
+        return Err(Exit::new(Code::Failed, message, "submit it again under another `--id`").into());
+    }
     Ok(conclude(&status)?)
 }
 
 /// Shows progress until the run has ended, and if it is done, until its table's location has its rows.
-pub async fn follow(
+async fn follow(
     global: &Global,
     mut client: Client,
     mut status: RunStatus,
     args: &FollowArgs,
-) -> Result<RunStatus, Error> {
+) -> Result<(RunStatus, Option<Undone>), Error> {
     let mut progress = Progress::new(status.counts.total);
     let query = StatusQuery { bundles: false, wait_ms: progress.refresh_ms() };
     let mut silent_since = None;
@@ -83,20 +88,19 @@ pub async fn follow(
             RunState::Queued | RunState::Running => {
                 within(limit, Role::Scheduler, hasty.status(&status.run, query)).await
             }
-            // The catalog answers this once it has written the table's Iceberg metadata.
             RunState::Done => {
-                match within(limit, Role::Catalog, hasty.table(&status.table)).await {
-                    Ok(_) => return Ok(status),
+                match within(limit, Role::Catalog, once_readable(&hasty, &status)).await {
+                    Ok(undone) => return Ok((status, undone)),
                     Err(Error::Refused(busy)) if busy.kind == ProblemKind::Overloaded => {
                         tokio::time::sleep(RECONNECT_PAUSE).await;
                         continue;
                     }
-                    // The table has been dropped since, for instance.
-                    Err(Error::Refused(_)) => return Ok(status),
+                    // Its owner has been revoked since, for instance.
+                    Err(Error::Refused(_)) => return Ok((status, None)),
                     Err(error) => Err(error),
                 }
             }
-            RunState::Failed | RunState::Cancelled => return Ok(status),
+            RunState::Failed | RunState::Cancelled => return Ok((status, None)),
         };
         match latest {
             Ok(latest) => {
@@ -118,6 +122,14 @@ pub async fn follow(
                 }
             },
         }
+    }
+}
+
+/// The catalog describes a table once it has written its Iceberg metadata.
+async fn once_readable(client: &Client, done: &RunStatus) -> Result<Option<Undone>, Error> {
+    match tokio::join!(client.table(&done.table), client.undone(&done.run)) {
+        (Err(Error::Refused(gone)), undone) if gone.kind == ProblemKind::NotFound => undone,
+        (table, undone) => table.and(undone),
     }
 }
 
@@ -251,7 +263,7 @@ fn describe_rows(status: &RunStatus) -> String {
     }
 }
 
-pub fn conclude(status: &RunStatus) -> Result<(), Exit> {
+fn conclude(status: &RunStatus) -> Result<(), Exit> {
     let run = &status.run;
     if status.skipped > 0 {
         let skipped = counted(status.skipped, "bundle");

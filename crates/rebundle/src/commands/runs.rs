@@ -64,12 +64,12 @@ async fn with_fates(client: Client, runs: Vec<RunStatus>) -> Vec<Shown> {
             note("warning: the catalog does not answer, so it is not known what was rolled back");
             break;
         };
-        fates.extend(runs.iter().map(|run| (run.clone(), more.get(run).cloned())));
+        fates.extend(more);
     }
     let show = |status: RunStatus| {
         let fate = fates.remove(&status.run);
         let undone_unknown = fate.is_none() && status.state.has_ended();
-        let undone = fate.and_then(|fate| Undone::of(&status.counts, fate));
+        let undone = fate.and_then(|fate| fate.undone);
         Shown { status, undone, undone_unknown }
     };
     runs.into_iter().map(show).collect()
@@ -89,9 +89,10 @@ pub async fn wait(global: &Global, args: WaitArgs) -> anyhow::Result<()> {
     let client = global.client()?;
     let status = (client.status(&args.run, StatusQuery::default()).await)
         .map_err(|error| Exit::asking(error, &format!("rebundle wait {}", args.run)))?;
-    // The exit code is the run's own, even where the catalog cannot be asked.
+    // A run that somebody has undone still exits as it ended.
     if status.state.has_ended()
-        && let Ok(Ok(Some(undone))) = timeout(UNDONE_PATIENCE, client.undone(&status)).await
+        && let Ok(Ok(Some(undone))) = timeout(UNDONE_PATIENCE, client.undone(&args.run)).await
+        && !undone.lost
     {
         note(format_args!("Since run {} ended, {}", args.run, undone.reason));
     }

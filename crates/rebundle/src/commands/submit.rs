@@ -240,14 +240,14 @@ async fn start(
         status.table
     ));
     if status.state.has_ended() {
-        if let Some(undone) = client.undone(&status).await? {
+        if let Some(undone) = client.undone(&id).await? {
             let message = format!("run {id} has ended already, and since then {}", undone.reason);
             let hint = "an ID is never run again; choose another `--id`, or leave it out";
             return Err(Exit::new(Code::Failed, message, hint).into());
         }
         note("It has ended already, and is not run again. For a new run, choose another `--id`");
     } else if status.counts.committed > 0
-        && let Some(undone) = client.undone(&status).await?
+        && let Some(undone) = client.undone(&id).await?
     {
         let hint = format!("`rebundle cancel {id}`, and submit it again under another `--id`");
         return Err(Exit::new(Code::Failed, format!("run {id}: {}", undone.reason), &hint).into());

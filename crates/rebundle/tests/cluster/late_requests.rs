@@ -10,7 +10,10 @@ use rebundle_model::api::users::User;
 use rebundle_model::connection::Connection;
 use rebundle_node::settings::KeyPair;
 use rebundle_testkit::{Condition, Deployment, Layout, Proxy, Shell, USERS, eventually, numbers};
-use serde_json::json;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::http_api::{drive_run, request};
 
 fn start() -> Deployment {
     let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
@@ -92,6 +95,20 @@ fn a_refused_submit_never_runs_though_an_earlier_try_arrives_later() {
 
     cluster.run("status second").exits(2);
     cluster.ok("run f.sql --into u --id second");
+}
+
+#[test]
+fn a_submit_of_the_python_example_stays_refused_though_an_earlier_try_arrives_later() {
+    let cluster = start();
+    cluster.until_whole();
+    let link = link_to(&cluster, Role::Scheduler);
+    link.strike_next(Condition::Strands("PUT ", u64::MAX));
+    let task = drive_run(&cluster, one_try(&cluster).connection(), "f.sql").output().unwrap();
+    assert_eq!(task.status.code(), Some(2), "{task:?}");
+    cluster.import_numbers("numbers", 0..2);
+    deliver_the_first_try(link);
+
+    cluster.run("status nightly").exits(2);
 }
 
 #[test]
@@ -301,6 +318,72 @@ fn a_late_publish_does_not_replace_a_table_that_was_published_since() {
     deliver_the_first_try(link);
 
     assert_eq!(cluster.numbers("live"), numbers(0..2, |n| n));
+}
+
+#[test]
+fn a_late_restore_does_not_go_one_step_further_back() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..1);
+    cluster.import_numbers("numbers", 0..2);
+    cluster.import_numbers("numbers", 0..3);
+    let link = strand(&cluster, "POST ");
+    cluster.run("restore numbers").exits(4);
+    cluster.ok("restore numbers");
+    deliver_the_first_try(link);
+
+    assert_eq!(cluster.numbers("numbers"), numbers(0..2, |n| n));
+}
+
+/// Holds up a rollback of `fix`, and a restore to `base`. Calling the result lets them arrive.
+fn hold_undos(cluster: &Deployment) -> impl FnOnce() {
+    let undos = [json!({"rollback": "fix"}), json!({"restore": {"table": "t", "to": "base"}})];
+    let url = |path: String| format!("{}/api/v1/{path}", link_to(cluster, Role::Scheduler).url());
+    let ask = move |method, path, body: &Value| {
+        let token = cluster.client().connection().token.expose();
+        let (answer, text) =
+            cluster.block_on(request(method, &url(path), token, &body.to_string()));
+        (answer.as_u16(), text)
+    };
+    let seqs = [0, 1].map(|i| ask(Method::POST, format!("reservations/late-{i}"), &Value::Null).1);
+    move || {
+        for (i, (undo, seq)) in undos.iter().zip(seqs).enumerate() {
+            let (status, text) = ask(Method::PUT, format!("runs/late-{i}?seq={seq}"), undo);
+            assert!(status == 409 && text.contains("since this one was sent"), "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_late_undo_does_not_take_a_run_that_was_undone_and_brought_back() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..2);
+    cluster.write("fix.sql", "select block_number, n * 2 as n from numbers");
+    cluster.ok("run f.sql --into t --id base");
+    cluster.ok("run fix.sql --into t --id fix");
+    cluster.ok("run f.sql --into t --blocks 1000:");
+    let deliver = hold_undos(&cluster);
+    cluster.ok("rollback fix --id undo");
+    cluster.ok("rollback undo");
+    deliver();
+
+    assert_eq!(cluster.json::<Value>("status fix")["undone"], Value::Null);
+}
+
+#[test]
+fn a_late_undo_does_not_take_a_run_that_was_resumed_even_if_it_has_failed_again() {
+    let cluster = start();
+    cluster.import_numbers("numbers", 0..3);
+    cluster
+        .write("fix.sql", "select block_number, n / (block_number / 1000 - 2) as n from numbers");
+    cluster.ok("run f.sql --into t --id base");
+    cluster.run("run fix.sql --into t --id fix").exits(1).says("2 committed");
+    let deliver = hold_undos(&cluster);
+    cluster.ok("resume fix");
+    cluster.run("wait fix").exits(1);
+    deliver();
+
+    cluster.ok("rollback fix");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
 }
 
 #[test]

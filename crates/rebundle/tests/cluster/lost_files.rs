@@ -27,7 +27,7 @@ fn with_functions(shell: &Shell) {
 }
 
 /// Nothing is retained, but only `gc` collects.
-fn forgetful() -> Deployment {
+pub fn forgetful() -> Deployment {
     retaining(Duration::ZERO)
 }
 
@@ -43,13 +43,20 @@ fn retaining(retention: Duration) -> Deployment {
 
 /// Backs the state up, and restores it after `meanwhile`. Only then does the worker start again.
 fn forget(cluster: &Deployment, meanwhile: impl FnOnce()) {
+    go_back(cluster, "", meanwhile);
+    cluster.node("worker-1").start();
+    cluster.until_whole();
+}
+
+/// The state's objects that have `part` in their keys forget `meanwhile`. The worker is left dead.
+pub fn go_back(cluster: &Deployment, part: &str, meanwhile: impl FnOnce()) {
     let settings = Settings::read(&cluster.node("catalog-1").config).unwrap();
     let store = rebundle_s3::connect(settings.state_access()).unwrap();
     let stop_and_list = || {
         NODES.iter().for_each(|name| cluster.node(name).kill());
         let objects: Vec<_> = cluster.block_on(store.list(None).try_collect()).unwrap();
         let keys = objects.into_iter().map(|object| object.location);
-        keys.filter(|key| {
+        keys.filter(|key| key.as_ref().contains(part)).filter(|key| {
             !["tables/", "uploads/", "anchor/"].iter().any(|it| key.as_ref().starts_with(it))
         })
     };
@@ -65,8 +72,7 @@ fn forget(cluster: &Deployment, meanwhile: impl FnOnce()) {
         cluster.block_on(store.put(&key, bytes.into())).unwrap();
     }
     cluster.accept_older_state();
-    NODES.iter().for_each(|name| cluster.node(name).start());
-    cluster.until_whole();
+    NODES[..2].iter().for_each(|name| cluster.node(name).start());
 }
 
 #[test]

@@ -42,6 +42,8 @@ pub(crate) struct Control {
     opens: BTreeMap<TableName, BTreeMap<RequestId, RunId>>,
     releases: BTreeSet<RunId>,
     closes: BTreeSet<RunId>,
+    /// The catalog has yet to hear which runs this scheduler keeps.
+    pub(super) closes_others: bool,
     digests: BTreeMap<RunId, BundleId>,
     /// What recent requests were about, since an answer to any copy will do. Each has the
     /// count of requests at which it is forgotten.
@@ -68,6 +70,7 @@ enum Subject {
     Release(RunId, Offer),
     Digests(RunId, BundleId),
     Close(RunId),
+    CloseOthers,
 }
 
 impl Control {
@@ -127,7 +130,8 @@ impl Control {
             && self.opens.is_empty()
             && self.releases.is_empty()
             && self.digests.is_empty();
-        if self.awaited.is_some() || (only_closes && self.closes.is_empty()) {
+        if self.awaited.is_some() || (only_closes && self.closes.is_empty() && !self.closes_others)
+        {
             None
         } else if only_closes && others_are_running {
             Some(self.not_before.max(self.last_sent + CLOSES_WAIT))
@@ -140,6 +144,11 @@ impl Control {
 impl Scheduler {
     pub(super) fn next_control(&mut self, id: RequestId) -> RequestBody {
         let control = &self.catalog.control;
+        let others = control.closes_others.then(|| {
+            let headers = self.runs.values().map(|run| &run.header).chain(self.ended.values());
+            let kept = headers.map(|header| header.submit).collect();
+            (Subject::CloseOthers, Call::CloseOthers { before: id, kept })
+        });
         let closes = control.closes.iter();
         let closes = closes.map(|run| (Subject::Close(run.clone()), Call::Close(run.clone())));
         let opens = control.opens.values().filter_map(BTreeMap::first_key_value);
@@ -166,14 +175,15 @@ impl Scheduler {
         });
         let share = (MAX_CALLS_PER_REQUEST - MAX_PAGES_PER_REQUEST) / 4;
         let mut bytes = 0;
-        let (subjects, calls) = (closes.take(share).chain(opens.take(share)))
-            .chain(describes.take(share).chain(releases.take(MAX_RELEASES_PER_REQUEST)))
-            .chain(pages.take(MAX_PAGES_PER_REQUEST))
-            .take_while_inclusive(|(_, call)| {
-                bytes += size::bytes(call);
-                bytes < CONTROL_BYTES
-            })
-            .unzip();
+        let (subjects, calls) =
+            (others.into_iter().chain(closes.take(share)).chain(opens.take(share)))
+                .chain(describes.take(share).chain(releases.take(MAX_RELEASES_PER_REQUEST)))
+                .chain(pages.take(MAX_PAGES_PER_REQUEST))
+                .take_while_inclusive(|(_, call)| {
+                    bytes += size::bytes(call);
+                    bytes < CONTROL_BYTES
+                })
+                .unzip();
 
         let control = &mut self.catalog.control;
         (control.awaited, control.last_sent) = (Some(id), self.now.tick);
@@ -256,6 +266,7 @@ impl Scheduler {
                         self.on_closed(&run);
                     }
                 }
+                (Subject::CloseOthers, Ok(CallAnswer::Closed)) => control.closes_others = false,
                 (_, answer) => {
                     control.not_before = self.now.tick + RESEND_AFTER;
                     let alarm = format!("the catalog gave an answer that fits no call: {answer:?}");

@@ -104,6 +104,12 @@ impl Scheduler {
         }
     }
 
+    /// Either state may have been restored since the two last spoke.
+    pub(crate) fn on_catalog_up(&mut self) {
+        self.catalog.connected = true;
+        self.catalog.control.closes_others = true;
+    }
+
     pub(crate) fn on_catalog_down(&mut self) {
         self.catalog.connected = false;
         self.catalog.control.awaited = None;

@@ -1,7 +1,11 @@
 //! The operator has accepted states that went back, one of them further than the other.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use rebundle_catalog_core::Peer;
 use rebundle_model::api::runs::RunState;
-use rebundle_scheduler_core::Config;
+use rebundle_scheduler_core::{Config, Event};
 
 use crate::harness::{Ask, World};
 
@@ -50,47 +54,51 @@ fn a_run_that_yields_to_one_which_the_catalog_has_lost_fails() {
     assert!(status.errors[0].failure.cause.contains("rejected its commit"), "{status:?}");
 }
 
-/// `fix` is done, and the catalog has gone back to before its first commit, or before its open.
-fn with_a_lost_run(is_open: bool) -> World {
+#[test]
+fn a_run_that_is_open_again_in_the_catalog_lets_go_of_its_tables() {
     let mut world = world();
-    let before = world.catalog_store.clone();
     world.submit(Ask::new("fix").table("swaps"));
-    let opened = world.catalog_store.clone();
+    let backup = world.catalog_store.clone();
     world.finish("fix");
     world.pass(1000);
-    world.catalog_store = if is_open { opened } else { before };
-    world
+    world.step(Event::CatalogDown);
+    world.catalog_store = backup;
+    world.step(Event::CatalogUp);
+    world.pass(1000);
+    assert!(world.drops("swaps"));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_that_is_open_again_in_the_catalog_lets_go_of_its_tables() {
-    let mut world = with_a_lost_run(true);
-    world.take_over(0);
-    world.pass(60_000);
-    assert!(world.drops("swaps"), "known issue: the scheduler has closed it once already");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_that_the_scheduler_has_lost_lets_go_of_its_tables() {
+fn only_the_run_that_the_scheduler_has_lost_lets_go_of_its_tables() {
     let mut world = world();
+    let stop = |world: &mut World, run| {
+        world.submit(Ask::new(run));
+        world.cancel(run).unwrap();
+        world.wait(run);
+    };
+    stop(&mut world, "kept");
     let backup = world.store.clone();
-    world.submit(Ask::new("fix").table("swaps"));
-    world.cancel("fix").unwrap();
-    world.wait("fix");
+    stop(&mut world, "lost");
     world.store = backup;
     world.take_over(0);
-    world.pass(60_000);
-    assert!(world.drops("logs"), "known issue: no node closes it");
+    world.pass(1000);
+    assert_eq!(["lost", "kept"].map(|table| world.drops(table)), [true, false]);
+    world.resume("kept").unwrap();
+    world.finish("kept");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_that_the_catalog_has_lost_stays_in_the_list() {
-    let mut world = with_a_lost_run(false);
-    world.submit(Ask::new("next"));
-    world.finish("next");
-    world.pass(1000);
-    assert_eq!(world.records("history/").len(), 2, "known issue: the next run took its place");
+fn a_deposed_scheduler_closes_no_run_of_its_successor() {
+    let mut world = world();
+    let sent = Rc::new(Cell::new(None));
+    let held = Rc::clone(&sent);
+    world.lose_request = Box::new(move |request| held.replace(Some(request.clone())).is_none());
+    world.step(Event::CatalogUp);
+    world.pass(100);
+    let late = sent.take().expect("it names the runs that it keeps");
+    world.lose_request = Box::new(|_| false);
+    world.take_over(0);
+    world.submit(Ask::new("fix"));
+    world.step_catalog(rebundle_catalog_core::Event::Request(Peer(1), late));
+    world.finish("fix");
 }

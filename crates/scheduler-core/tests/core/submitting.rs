@@ -83,7 +83,8 @@ fn opens_on_one_table_keep_their_recorded_order_across_a_takeover() {
                 Call::Describe { .. }
                 | Call::Release { .. }
                 | Call::Digests { .. }
-                | Call::Close(_) => None,
+                | Call::Close(_)
+                | Call::CloseOthers { .. } => None,
             });
             seen.borrow_mut().extend(opens);
         }

@@ -5,6 +5,7 @@
 //! scheduler and that all it wrote before is durable, so a deposed one acknowledges nothing.
 //! Only [`health`] is spared the second.
 
+mod fates;
 mod health;
 mod nodes;
 mod runs;
@@ -20,6 +21,7 @@ use axum::routing::{any, get};
 use axum::{Extension, Json, Router};
 use rebundle_model::Problem;
 use rebundle_model::api::users::WebSession;
+use rebundle_model::connection::Secret;
 use rebundle_node::http::Catalogs;
 use rebundle_node::http::receipts::{Receipts, answer_once};
 use rebundle_node::{ApiError, Caller, now};
@@ -35,14 +37,12 @@ use crate::web::sessions::{self, SessionEnd, Sessions};
 use crate::web::sign_outs::{KeptSignOuts, SignOuts};
 
 /// The catalog's part of the users' API, which is passed on so that users need one address.
-const CATALOG_COLLECTIONS: [&str; 13] = [
+const CATALOG_COLLECTIONS: [&str; 11] = [
     "tables",
     "uploads",
     "jobs",
     "replaced",
-    "undone",
     "target",
-    "fates",
     "remains",
     "gc",
     "faults",
@@ -57,6 +57,8 @@ pub struct App {
     pub runs: Runs,
     pub submitter: Arc<Submitter>,
     pub catalogs: Catalogs,
+    /// The schedulers' own.
+    pub token: Secret,
     pub sessions: Sessions,
     pub sign_outs: Arc<KeptSignOuts>,
     /// Where users reach this scheduler.
@@ -125,6 +127,7 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .merge_from(rebundle_node::users::Description::openapi());
     OpenApiRouter::with_openapi(Description::openapi().merge_from(passed_on))
         .merge(runs::routes())
+        .merge(fates::routes())
         .merge(nodes::routes())
         .routes(utoipa_axum::routes!(begin_session, end_session))
 }

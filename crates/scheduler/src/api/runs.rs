@@ -10,13 +10,14 @@ use rebundle_model::api::reservations::{CancelQuery, SubmitQuery};
 use rebundle_model::api::revisions::RevisionQuery;
 use rebundle_model::api::runs::{
     BundleDetail, BundleState, BundleStatus, Cancelled, DryRun, FunctionRun, ListQuery,
-    MAX_FUNCTION_BYTES, RunLogs, RunStatus, StatusQuery, Stretch, Submit,
+    MAX_FUNCTION_BYTES, RunLogs, RunState, RunStatus, StatusQuery, Stretch, Submit,
 };
 use rebundle_model::schema::Column;
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId};
 use rebundle_node::http::{
     ApiResult, BodyCredit, Credit, EncodedResult, Json, Path, Query, Revision, body_limit,
 };
+use rebundle_node::users::Bearer;
 use rebundle_node::{ApiError, Caller, Node};
 use rebundle_scheduler_core::{Command, Order};
 use tokio::time::timeout;
@@ -62,7 +63,7 @@ pub fn routes() -> OpenApiRouter<Arc<App>> {
     ))]
 async fn submit(
     app: Shared,
-    caller: Caller,
+    (caller, bearer): (Caller, Bearer),
     headers: HeaderMap,
     Path(run): Path<RunId>,
     Query(SubmitQuery { mut seq }): Query<SubmitQuery>,
@@ -78,7 +79,7 @@ async fn submit(
     if seq.is_none() && is_unknown(&app.runs.status(&run).await)? {
         seq = Some(app.catalogs.reserve(&run, &headers).await?);
     }
-    Ok(Json(app.submitter.clone().submit(run, seq, caller.name(), submit, credit).await?))
+    Ok(Json(app.submitter.clone().submit(run, seq, caller.name(), bearer, submit, credit).await?))
 }
 
 /// Check a function and preview its output, writing nothing
@@ -87,10 +88,14 @@ async fn submit(
 async fn dry_run(
     app: Shared,
     caller: Caller,
+    bearer: Bearer,
     Json(request): Json<FunctionRun>,
 ) -> ApiResult<DryRun> {
     caller.require_write(&request.into)?;
-    Ok(Json(app.submitter.dry_run(&caller.name(), &request).await?))
+    let dry_run = app.submitter.dry_run(&caller.name(), &request).await;
+    // Even a refusal may quote rows.
+    bearer.caller().await?;
+    Ok(Json(dry_run?))
 }
 
 /// List runs, newest first
@@ -238,15 +243,26 @@ async fn cancel(
             tracing::info!(%run, user = %caller.name(), "withdrew a submit");
             return Ok(Json(Cancelled::NotAccepted(withdrawal)));
         }
-        Ok(_) => Problem::unavailable(format!("run `{run}` is just being accepted"))
-            .hint("cancel it again"),
+        Ok(_) => opened_but_unknown(&app, &run).await?,
         // The scheduler's has the closest name.
         Err(problem) => found.err().filter(|it| it.kind == problem.kind).unwrap_or(problem),
     };
     Err(problem.into())
 }
 
-fn is_unknown(found: &Result<RunStatus, Problem>) -> Result<bool, Problem> {
+/// A run is recorded here before the catalog opens it, and leaves memory only once it is filed.
+async fn opened_but_unknown(app: &App, run: &RunId) -> Result<Problem, Problem> {
+    let id = run.clone();
+    let is_kept = app.core.query(move |core, _| core.keeps(&id)).await?;
+    Ok(if is_kept || !is_unknown(&app.runs.status(run).await)? {
+        Problem::unavailable(format!("run `{run}` is just being accepted")).hint("cancel it again")
+    } else {
+        Problem::not_found(format!("the scheduler's state has lost run `{run}`, so it has ended"))
+            .hint("what it committed stays; to finish its work, submit it again under another ID")
+    })
+}
+
+pub(super) fn is_unknown(found: &Result<RunStatus, Problem>) -> Result<bool, Problem> {
     match found {
         Ok(_) => Ok(false),
         Err(problem) if problem.kind == ProblemKind::NotFound => Ok(true),
@@ -292,6 +308,13 @@ async fn give(
     revision: Revision,
 ) -> ApiResult<RunStatus> {
     let revision = revision.require(&format!("GET /api/v1/runs/{run}"))?;
+    if order == Order::Resume {
+        // A late copy, which will do nothing, must not get in the way of a newer undo.
+        let status = app.runs.status(&run).await?;
+        if status.revision == revision && status.state != RunState::Done {
+            app.catalogs.before_resume(&run, &app.token).await?;
+        }
+    }
     tracing::info!(%run, user = %caller.name(), ?order, revision, "took an order");
     Ok(Json(app.core.call_on_run(Command::Order { run, order, revision }).await?))
 }

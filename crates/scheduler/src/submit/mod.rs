@@ -29,6 +29,7 @@ use rebundle_model::{
     UserName,
 };
 use rebundle_node::http::BodyCredit;
+use rebundle_node::users::Bearer;
 use rebundle_node::{FairSemaphore, Turns, now};
 use rebundle_scheduler_core::{CheckedRun, Command, Described, Submission, Submitted};
 use sha2::{Digest, Sha256};
@@ -93,6 +94,7 @@ impl Submitter {
         run: RunId,
         seq: Option<RunSeq>,
         user: UserName,
+        bearer: Bearer,
         submit: Submit,
         credit: BodyCredit,
     ) -> Result<RunStatus, Problem> {
@@ -102,7 +104,8 @@ impl Submitter {
             // goes on to be accepted.
             let _turn = self.turns.take(&run).await;
             let outcome =
-                until_current(|| self.attach_or_start(&run, seq, &user, submit.clone())).await;
+                until_current(|| self.attach_or_start(&run, seq, &user, &bearer, submit.clone()))
+                    .await;
             match &outcome {
                 Ok(status) => {
                     tracing::info!(%run, %user, table = %status.table, "accepted a submit")
@@ -149,6 +152,7 @@ impl Submitter {
         run: &RunId,
         seq: Option<RunSeq>,
         user: &UserName,
+        bearer: &Bearer,
         submit: Submit,
     ) -> Result<RunStatus, Problem> {
         if let Submit::Function(request) = &submit {
@@ -181,6 +185,7 @@ impl Submitter {
                 }))
             }
         };
+        bearer.caller().await?;
         let submission =
             Submission { run: run.clone(), seq, user: user.clone(), submitted_at, work };
         self.core.call_on_run(Command::Submit(Box::new(submission))).await

@@ -85,6 +85,8 @@ impl Oracle {
                     Ok(())
                 }
                 Call::Close(run) => self.closing(run, durable),
+                // No state goes back here, so a run that this closed would be found abandoned.
+                Call::CloseOthers { .. } => Ok(()),
             }),
         }
     }

@@ -373,7 +373,7 @@ impl World {
         );
     }
 
-    fn step_catalog(&mut self, event: catalog::Event) {
+    pub fn step_catalog(&mut self, event: catalog::Event) {
         for action in self.catalog.step(self.clock(), &self.catalog_store, event) {
             match action {
                 catalog::Action::Persist(ticket, changes) => {

@@ -1,0 +1,66 @@
+//! What has become of runs. The catalog knows what was undone, but not what its own state has lost.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::http::HeaderMap;
+use futures::future::join_all;
+use rebundle_model::api::runs::RunStatus;
+use rebundle_model::api::undo::{Fate, FatesQuery, Undone};
+use rebundle_model::{Problem, RunId};
+use rebundle_node::http::{ApiResult, Json, Path, Query};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::runs::is_unknown;
+use super::{App, Shared};
+
+pub fn routes() -> OpenApiRouter<Arc<App>> {
+    OpenApiRouter::new().routes(routes!(undone)).routes(routes!(fates_of_runs))
+}
+
+/// Ask whether a run has been rolled back, has lost commits, or its table was dropped or replaced
+#[utoipa::path(get, path = "/api/v1/undone/{run}", tag = "runs", params(("run" = RunId, Path)),
+    responses((status = OK, body = Option<Undone>), (status = "default", body = Problem)))]
+async fn undone(
+    app: Shared,
+    headers: HeaderMap,
+    Path(run): Path<RunId>,
+) -> ApiResult<Option<Undone>> {
+    let fate = fates(&app, std::slice::from_ref(&run), &headers).await?.remove(&run);
+    Ok(Json(fate.ok_or_else(|| Problem::unknown_run(&run))?.undone))
+}
+
+/// Ask what has become of several runs
+#[utoipa::path(get, path = "/api/v1/fates", tag = "runs", params(FatesQuery),
+    responses((status = OK, body = BTreeMap<String, Fate>), (status = "default", body = Problem)))]
+async fn fates_of_runs(
+    app: Shared,
+    headers: HeaderMap,
+    Query(query): Query<FatesQuery>,
+) -> ApiResult<BTreeMap<RunId, Fate>> {
+    Ok(Json(fates(&app, &query.ids()?, &headers).await?))
+}
+
+async fn fates(
+    app: &App,
+    runs: &[RunId],
+    caller: &HeaderMap,
+) -> Result<BTreeMap<RunId, Fate>, Problem> {
+    // In this order, since a status counts only what the catalog has recorded before.
+    let statuses = join_all(runs.iter().map(|run| app.runs.status(run))).await;
+    let mut fates = app.catalogs.fates(runs, caller).await?;
+    for status in statuses {
+        if is_unknown(&status)? {
+            continue;
+        }
+        let RunStatus { run, table, counts, .. } = status?;
+        let fate =
+            fates.entry(run).or_insert(Fate { table: Some(table), undone: None, settled: 0 });
+        if fate.settled < counts.committed + counts.superseded {
+            let reason = "the catalog has gone back to a state that lacks commits of it".into();
+            fate.undone = Some(Undone { reason, lost: true });
+        }
+    }
+    Ok(fates)
+}
