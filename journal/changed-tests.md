@@ -148,7 +148,7 @@ These were read, and not run, by the same reviewer.
 
 `a_worker_tells_restarted_nodes_that_the_store_has_gone_back` failed once nodes kept notes: if those had caught up, they told of the loss before
 the worker could, and asked for `accept_older_state`. The nodes now restart without their notes, and the halt must name another node as its witness.
-A reviewer who did not make that change found it stricter, and free of races. No test covers the note that is written once a second.
+A reviewer who did not make that change found it stricter, and free of races.
 
 ## Changes for 0.4.0
 
@@ -162,3 +162,6 @@ A reviewer who did not make that change found it stricter, and free of races. No
 | A standby whose notes show a loss | The active node, the standby and a successor must halt, where the standby's start had to fail | Not yet checked |
 | A scheduler beside an older catalog | The tokens are really in the old place, and a revocation is waiting | Not yet checked |
 | A file outside a copied `up` folder | The copy must have other ports, not other tokens | Not yet checked |
+| The simulator's rare paths | A rollback that conflicts may be found in up to 11,400 further seeds, whose promises are checked too. Most such rollbacks are now refused at their open, and 4 of 6,000 seeds had one. Every other path must still be in the first 600 | Not yet checked |
+| A late rollback where its run's rows stay | It opens before the later rollbacks, since it is now refused after them. The assertions are the same | Not yet checked |
+| Uneven restores | Three expected failures became plain tests, one of them on real processes. A unit test of the rule for lost commits went with the clients' copies of that rule | Not yet checked |
