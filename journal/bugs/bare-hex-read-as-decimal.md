@@ -16,6 +16,10 @@ such as `12`, is decimal, as in every cast.
 Failing on all of them would fail columns of decimal amounts, which do reach 10^63. Failing unless the batch has shorter decimal
 numbers was tried, and [undone](first-row-of-64-digits-fails.md).
 
+No fix is possible while decimal text is read. A file whose one amount is `8` and 63 zeros is the same file, byte for byte, whether
+its writer meant 8 x 10^63 or 2^255. `uint256_to_text` writes the first, and must be read back. Only the author can say otherwise,
+with `'0x' ||`.
+
 **Test:** `hex_text_is_read_as_its_number` and `decimal_digits_among_words_of_bare_hex_are_not_read_as_decimal`. Each failed on the code before the fix.
 
 **Cost:** A zero-padded decimal text of an even length from 8 to 62 needs a cast first.
