@@ -165,3 +165,6 @@ A reviewer who did not make that change found it stricter, and free of races.
 | The simulator's rare paths | A rollback that conflicts may be found in up to 11,400 further seeds, whose promises are checked too. Most such rollbacks are now refused at their open, and 4 of 6,000 seeds had one. Every other path must still be in the first 600 | Not yet checked |
 | A late rollback where its run's rows stay | It opens before the later rollbacks, since it is now refused after them. The assertions are the same | Not yet checked |
 | Uneven restores | Three expected failures became plain tests, one of them on real processes. A unit test of the rule for lost commits went with the clients' copies of that rule | Not yet checked |
+| `*` over a `LEFT JOIN` with `USING` | It runs now, and `using.rs` checks its rows. The refused query also names the right side's key | Not yet checked |
+| The bare key of `USING` in a subquery; two sums of different series | They were refused, and now require the right rows. A name that is truly unclear is still refused | Not yet checked |
+| The witness of `DecimalLiterals` | Another patch mends its query too, so it has a longer constant | Not yet checked |

@@ -82,6 +82,7 @@ impl Languages {
                         sources.iter().map(|it| rebundle_columnar::scan_schema(&it.columns));
                     crate::sql::meaning::require_unchanged(
                         function,
+                        plan.meaning,
                         &schemas.collect::<Result<Vec<_>, _>>()?,
                     )?;
                 }

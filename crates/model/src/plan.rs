@@ -17,8 +17,8 @@ pub enum Language {
     Python,
 }
 
-/// Rises with each release in which the same SQL can give other rows. It was 0 before 0.3.0.
-pub const MEANING: u32 = 1;
+/// Rises with each release in which the same SQL can give other rows. It was 0 before 0.3.0, and 1 in it.
+pub const MEANING: u32 = 2;
 
 /// A function as the analyst wrote it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

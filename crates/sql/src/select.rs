@@ -23,7 +23,7 @@ use rebundle_model::schema::Columns;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
 use crate::errors::{FILES_HINT, only_select, problem};
-use crate::patch::Patches;
+use crate::patch::{Patch, Patches};
 use crate::{allowed, exact, size};
 
 const CATALOG: &str = "rebundle";
@@ -158,9 +158,12 @@ impl Select {
         session.register_catalog_list(catalogs);
 
         allowed::check_calls(&self.query, &session)?;
-        let (plan, kinds) = rebundle_abi::plan(&session, statement_of(&self.query), targets)
-            .await
-            .map_err(problem)?;
+        let mut query = self.query.clone();
+        if self.patches.has(Patch::OneKey) {
+            exact::mark_joins(&mut query);
+        }
+        let (plan, kinds) =
+            rebundle_abi::plan(&session, statement_of(&query), targets).await.map_err(problem)?;
         // No allowed syntax writes, but this does not depend on that list.
         SQLOptions::new()
             .with_allow_ddl(false)

@@ -1,8 +1,8 @@
 //! Lets a run that an earlier release accepted go on only if its SQL still means the same.
 //!
-//! Some of its bundles may have been made already, and a run never mixes two meanings. So this lists
-//! the forms whose rows are the same in every release, and takes any other for changed. A release
-//! that changes some rows raises [`rebundle_model::plan::MEANING`], and takes their forms off.
+//! Some of its bundles may have been made already, and a run never mixes two meanings. 0.3.0 changed
+//! much, so for earlier runs this lists the forms that it left alone. A later release that changes
+//! some rows raises [`rebundle_model::plan::MEANING`], and adds their forms to [`changes`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -18,6 +18,8 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use rebundle_model::{Problem, plan};
+
+use super::changes;
 
 const OF_ANYTHING: [&str; 17] = [
     "count",
@@ -41,21 +43,31 @@ const OF_ANYTHING: [&str; 17] = [
 const OF_INTEGERS: [&str; 7] = ["sum", "min", "max", "avg", "abs", "lag", "lead"];
 const COUNTS: [&str; 6] = ["count", "length", "octet_length", "row_number", "rank", "dense_rank"];
 
-pub fn require_unchanged(function: &plan::Function, sources: &[SchemaRef]) -> Result<(), Problem> {
-    let Break(form) = find_changed(function, sources) else { return Ok(()) };
+pub fn require_unchanged(
+    function: &plan::Function,
+    meaning: u32,
+    sources: &[SchemaRef],
+) -> Result<(), Problem> {
+    let Break(form) = find_changed(function, meaning, sources) else { return Ok(()) };
     let message = format!(
         "an earlier release accepted this run, and `{form:.80}` may give other rows in this one"
     );
     Err(Problem::invalid(message).hint("run the function again on all of this run's blocks"))
 }
 
-fn find_changed(function: &plan::Function, sources: &[SchemaRef]) -> ControlFlow<String> {
+fn find_changed(
+    function: &plan::Function,
+    meaning: u32,
+    sources: &[SchemaRef],
+) -> ControlFlow<String> {
     let text = function.text.trim_start_matches('\u{feff}');
     // A comment once ran on past a lone CR.
-    if let Some(line) = text.split('\n').find(|line| line.trim_end().contains('\r')) {
+    if meaning == 0
+        && let Some(line) = text.split('\n').find(|line| line.trim_end().contains('\r'))
+    {
         return Break(line.replace('\r', "\\r"));
     }
-    let Ok(statements) = Parser::parse_sql(&GenericDialect, text) else {
+    let Ok(statements) = Parser::parse_sql(&GenericDialect, &text.replace('\r', "\n")) else {
         return Break(text.into());
     };
     let fields = || sources.iter().flat_map(|schema| schema.fields().iter());
@@ -76,7 +88,15 @@ fn find_changed(function: &plan::Function, sources: &[SchemaRef]) -> ControlFlow
         arguments: decoded_arguments(text),
     };
     forms.learn(&names.aliases);
-    statements.visit(&mut forms)
+    if meaning == 0 {
+        statements.visit(&mut forms)?;
+    }
+    let exact = &named(|it| !it.is_floating() && !it.is_nested()) - &named(DataType::is_floating);
+    let is_exact = |expr: &Expr| {
+        let is_stored = |name| exact.contains(&name) && !forms.computed.contains(&name);
+        forms.is_integer(expr) || forms.column(expr).is_some_and(is_stored)
+    };
+    changes::find(&statements, &is_exact)
 }
 
 fn has_map(ty: &DataType) -> bool {
@@ -406,7 +426,7 @@ impl Visitor for Forms {
     }
 }
 
-fn require(is_listed: bool, form: &impl Display) -> ControlFlow<String> {
+pub(super) fn require(is_listed: bool, form: &impl Display) -> ControlFlow<String> {
     if is_listed { Continue(()) } else { Break(form.to_string()) }
 }
 
@@ -431,7 +451,7 @@ fn hex_digits(name: &str) -> Option<usize> {
     }
 }
 
-fn arguments(call: &Function) -> impl Iterator<Item = &Expr> {
+pub(super) fn arguments(call: &Function) -> impl Iterator<Item = &Expr> {
     let listed = match &call.args {
         FunctionArguments::List(list) => &list.args[..],
         FunctionArguments::None | FunctionArguments::Subquery(_) => &[],
@@ -453,13 +473,42 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn only_listed_forms_go_on() {
+    fn assert_verdict(meaning: u32, rest: &str, goes_on: bool) {
         let bytes = ["topic1", "data", "tx_hash"].map(|name| (name, DataType::Binary));
         let columns = [("b", DataType::Int64), ("text", DataType::Utf8)].into_iter().chain(bytes);
-        let source =
-            [Schema::new(columns.map(|(name, ty)| Field::new(name, ty, true)).collect::<Vec<_>>())
-                .into()];
+        let fields: Vec<_> = columns.map(|(name, ty)| Field::new(name, ty, true)).collect();
+        let (language, text) = (plan::Language::Sql, format!("select {rest}"));
+        let function = plan::Function { language, text, abis: Default::default() };
+        let verdict = require_unchanged(&function, meaning, &[Schema::new(fields).into()]);
+        assert_eq!(verdict.is_ok(), goes_on, "{rest}: {verdict:?}");
+    }
+
+    #[test]
+    fn a_run_of_the_last_release_stops_only_at_a_form_that_has_changed() {
+        for (rest, goes_on) in [
+            ("b, substr(text, -2), ifnull(b, 0) from t where text = 'x' limit 1", true),
+            ("b from t -- all\rwhere b > 1", true),
+            ("b, t.* from t join t u using (b)", true),
+            ("* from t join t u using (b)", false),
+            ("* from t v, (t natural join t u)", false),
+            ("unnest(l), unnest(m) from t", true),
+            ("unnest(l), unnest(l::double[]) from t", false),
+            ("to_timestamp(b) from t", true),
+            ("to_timestamp(text, '%F %H') from t", false),
+            ("percentile_cont(0.9) within group (order by b) from t", false),
+            ("text::decimal(38, 0), (b + 1)::numeric, 1.5::decimal from t", true),
+            ("(b / 1e6)::decimal(38, 18) from t", false),
+            ("text::decimal from (select 0.1 as text from t)", false),
+            ("b from t where b < 1e18", true),
+            ("b from t where b < 1e38", false),
+        ] {
+            assert_verdict(1, rest, goes_on);
+        }
+        assert_verdict(0, "* from t join t u using (b)", false);
+    }
+
+    #[test]
+    fn only_listed_forms_go_on() {
         let (word, address) = ("ab".repeat(32), "ab".repeat(20));
         let decoding = |columns: &str| {
             let call = "decode_call('f(int128 signedOne, uint256 plain)', topic1)";
@@ -508,10 +557,7 @@ mod tests {
             ("t.b from t join t u using (data)", false),
             (&format!("b from t where tx_hash = 0x{address:0>64}"), false),
         ] {
-            let (language, text) = (plan::Language::Sql, format!("select {rest}"));
-            let function = plan::Function { language, text, abis: Default::default() };
-            let verdict = require_unchanged(&function, &source);
-            assert_eq!(verdict.is_ok(), goes_on, "{rest}: {verdict:?}");
+            assert_verdict(0, rest, goes_on);
         }
     }
 }

@@ -463,7 +463,10 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
         (format!("{blocks} WHERE (id, n) IN ({}(0, 0))", "(1, 2), ".repeat(256)), "256 tuples"),
         (format!("{blocks} EXCEPT ALL {blocks} WHERE n = 1"), "EXCEPT ALL"),
         (format!("{blocks} UNION ALL {blocks} INTERSECT ALL {blocks}"), "INTERSECT ALL"),
-        ("SELECT * FROM logs LEFT JOIN (VALUES (1)) a(n) USING (n)".into(), "`*` over"),
+        (
+            "SELECT * FROM logs LEFT JOIN (VALUES (1)) a(n) USING (n) WHERE a.n = 1".into(),
+            "`*` over",
+        ),
         ("SELECT * FROM (logs NATURAL LEFT JOIN (VALUES (1)) a(n))".into(), "`*` over"),
         ("SELECT block_number, n FROM (VALUES (1)) a(n) RIGHT JOIN logs USING (n)".into(), "USING"),
         ("SELECT block_number, n FROM (VALUES (1)) a(n) FULL JOIN logs USING (n)".into(), "USING"),

@@ -6,6 +6,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
+use datafusion::functions::math::expr_fn::{log2, log10};
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, lit};
@@ -37,6 +38,10 @@ impl FunctionRewrite for OddCalls {
             }) => keep_backslashes(pattern),
             Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
                 ("regexp_like", [_, pattern, ..]) => keep_backslashes(pattern),
+                // It divides two logarithms, which gives less than 3 for 1000.
+                ("log", [x]) => expr = log10(x.clone()),
+                ("log", [base, x]) if is(base, 10) => expr = log10(x.clone()),
+                ("log", [base, x]) if is(base, 2) => expr = log2(x.clone()),
                 _ => return Ok(Transformed::no(expr)),
             },
             _ => return Ok(Transformed::no(expr)),
@@ -50,6 +55,11 @@ fn keep_backslashes(pattern: &mut Expr) {
     if let Some(text) = constant(pattern).filter(|text| text.contains(r"\\")) {
         *pattern = lit(format!("{text}()"));
     }
+}
+
+fn is(expr: &Expr, number: u8) -> bool {
+    let double = expr.as_literal().and_then(|it| it.cast_to(&DataType::Float64).ok());
+    double == Some(f64::from(number).into())
 }
 
 fn constant(expr: &Expr) -> Option<&str> {

@@ -1,10 +1,11 @@
 //! Lets one query have both `sum(x)` and `sum(x::DOUBLE)`.
 //!
-//! DataFusion knows an aggregate or a window by its text without the casts, and so would find two
-//! columns of one name. In such calls each cast is wrapped in a `CASE` that names its type, and
-//! that the optimiser removes.
+//! DataFusion knows an aggregate, a window or an `unnest` by its text without casts, brackets and
+//! subqueries. So it would find two columns of one name, or take two lists for one. In such calls each
+//! of those is wrapped in a `CASE` that names it, and that the optimiser removes.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::ControlFlow;
 
 use datafusion::functions_aggregate::all_default_aggregate_functions;
@@ -14,13 +15,17 @@ use datafusion::sql::sqlparser::ast::{
     visit_expressions_mut,
 };
 
+use super::unnest_names::{is_subquery, is_unnest};
+
 const GO_ON: ControlFlow<()> = ControlFlow::Continue(());
 
 pub fn name_casts(query: &mut Statement) {
     let mut meanings: HashMap<String, HashSet<String>> = HashMap::new();
     let _ = visit_expressions(query, |expr| {
-        if spans_rows(expr) {
-            meanings.entry(outline(expr, false)).or_default().insert(outline(expr, true));
+        if is_known_by_text(expr) {
+            let mut named = expr.clone();
+            visit_expressions_mut(&mut named, name_part)?;
+            meanings.entry(outline(expr, false)).or_default().insert(outline(&named, true));
         }
         GO_ON
     });
@@ -29,11 +34,15 @@ pub fn name_casts(query: &mut Statement) {
         return;
     }
     let _ = visit_expressions_mut(query, |expr| {
-        if spans_rows(expr) && meanings.contains_key(&outline(expr, false)) {
-            visit_expressions_mut(expr, wrap_cast)?;
+        if is_known_by_text(expr) && meanings.contains_key(&outline(expr, false)) {
+            visit_expressions_mut(expr, name_part)?;
         }
         GO_ON
     });
+}
+
+fn is_known_by_text(expr: &Expr) -> bool {
+    spans_rows(expr) || is_unnest(expr)
 }
 
 /// Whether it is a call of an aggregate or a window function.
@@ -55,6 +64,7 @@ pub fn outline(call: &Expr, with_casts: bool) -> String {
             }
             Expr::Nested(inner) => *expr = (**inner).clone(),
             Expr::Cast { expr: inner, .. } if !with_casts => *expr = (**inner).clone(),
+            _ if is_subquery(expr) && !with_casts => *expr = Expr::value(Value::Null),
             _ => {}
         }
         GO_ON
@@ -62,13 +72,27 @@ pub fn outline(call: &Expr, with_casts: bool) -> String {
     call.to_string().to_lowercase().replace('"', "")
 }
 
-fn wrap_cast(expr: &mut Expr) -> ControlFlow<()> {
-    if let Expr::Cast { kind, data_type, .. } = expr {
-        let is_try = matches!(kind, CastKind::TryCast | CastKind::SafeCast);
-        let label = format!("{}{data_type}", if is_try { "TRY " } else { "" });
-        disguise(expr, label);
-    }
+fn name_part(expr: &mut Expr) -> ControlFlow<()> {
+    let label = match &*expr {
+        Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, data_type, .. } => {
+            format!("TRY {data_type}")
+        }
+        Expr::Cast { data_type, .. } => data_type.to_string(),
+        Expr::Nested(inner) if !is_closed(inner) => "()".into(),
+        _ if is_subquery(expr) => {
+            format!("{:x}", BuildHasherDefault::<DefaultHasher>::new().hash_one(expr.to_string()))
+        }
+        _ => return GO_ON,
+    };
+    disguise(expr, label);
     GO_ON
+}
+
+/// Whether brackets around it could change nothing.
+fn is_closed(expr: &Expr) -> bool {
+    use Expr::{Case, CompoundFieldAccess, CompoundIdentifier, Function, Identifier, Nested};
+    matches!(expr, Expr::Value(_) | Identifier(_) | CompoundIdentifier(_) | Nested(_))
+        || matches!(expr, Function(_) | Case { .. } | CompoundFieldAccess { .. })
 }
 
 /// Keeps its value, and gives it a text with `label` in it until the optimiser has run.

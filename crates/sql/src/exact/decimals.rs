@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, i256};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
@@ -92,7 +92,15 @@ fn unify(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
     if doubles.is_empty() || decimals.is_empty() {
         return false;
     }
-    match doubles.iter().map(|it| as_decimal(&double(it)?)).collect::<Option<Vec<_>>>() {
+    let exact = doubles.iter().map(|it| as_decimal(&double(it)?)).collect::<Option<Vec<_>>>();
+    let is_held = |exact: &Vec<Expr>| {
+        let all = exact.iter().chain(decimals.iter().map(|it| &**it));
+        let (whole, places) = all
+            .filter_map(|it| digits(&it.get_type(schema).ok()?))
+            .fold((0, 0), |most, it| (it.0.max(most.0), it.1.max(most.1)));
+        whole + places <= DECIMAL256_MAX_PRECISION
+    };
+    match exact.filter(is_held) {
         Some(exact) => doubles.into_iter().zip(exact).for_each(|(it, exact)| *it = exact),
         None => {
             decimals.into_iter().for_each(|it| *it = cast(std::mem::take(it), DataType::Float64))
@@ -105,11 +113,8 @@ fn unify(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
 /// `FLOAT` beside an integer, or a decimal beside a longer constant. Whether it had to.
 fn widen(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
     let types: Vec<_> = operands.iter().filter_map(|it| it.get_type(schema).ok()).collect();
-    let digits = |(operand, ty): (&&mut Expr, &DataType)| match ty {
-        DataType::Decimal128(digits, scale @ 0..) => {
-            Some((operand.any_column_refs(), digits.saturating_sub(*scale as u8), *scale as u8))
-        }
-        _ => None,
+    let digits = |(operand, ty): (&&mut Expr, &DataType)| {
+        digits(ty).map(|(whole, places)| (operand.any_column_refs(), whole, places))
     };
     let decimals: Vec<_> = operands.iter().zip(&types).filter_map(digits).collect();
     let scale = decimals.iter().map(|it| it.2).max().unwrap_or(0);
@@ -129,17 +134,29 @@ fn widen(operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
     true
 }
 
+/// How many a decimal has before its point, and after.
+fn digits(ty: &DataType) -> Option<(u8, u8)> {
+    let (DataType::Decimal128(all, places @ 0..) | DataType::Decimal256(all, places @ 0..)) = *ty
+    else {
+        return None;
+    };
+    Some((all.saturating_sub(places as u8), places as u8))
+}
+
 /// In the narrowest type that holds `number`, if one does.
 pub fn as_decimal(number: &str) -> Option<Expr> {
     let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let scale = i8::try_from(fraction.len()).ok()?.checked_sub(exponent.parse().ok()?)?;
     let zeros = "0".repeat(scale.min(0).unsigned_abs().into());
-    let (value, scale) = (format!("{whole}{fraction}{zeros}").parse::<i128>().ok()?, scale.max(0));
-    let digits = value.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1;
+    let (value, scale) = (format!("{whole}{fraction}{zeros}").parse::<i256>().ok()?, scale.max(0));
+    let digits = value.to_string().trim_start_matches('-').len() as u8;
     let precision = digits.max(scale.unsigned_abs());
-    (precision <= DECIMAL128_MAX_PRECISION)
-        .then(|| lit(ScalarValue::Decimal128(Some(value), precision, scale)))
+    Some(lit(match precision {
+        ..=DECIMAL128_MAX_PRECISION => ScalarValue::Decimal128(value.to_i128(), precision, scale),
+        ..=DECIMAL256_MAX_PRECISION => ScalarValue::Decimal256(Some(value), precision, scale),
+        _ => return None,
+    }))
 }
 
 /// The digits of a constant double, as they were written.

@@ -16,6 +16,7 @@ mod doubles;
 mod exists;
 mod fields;
 mod filters;
+mod float_digits;
 mod frames;
 mod grouping;
 mod implied_keys;
@@ -27,6 +28,7 @@ mod null_keys;
 mod order;
 mod outer_sorts;
 mod overflow;
+mod percentiles;
 mod products;
 mod qualifiers;
 mod ranges;
@@ -37,12 +39,14 @@ mod sort_names;
 mod subqueries;
 mod survey;
 mod ties;
+mod time_formats;
 mod times;
 mod trials;
 mod try_casts;
 mod twins;
 mod unnest_names;
 mod unordered;
+mod using;
 mod wrapped;
 
 use std::fmt::Display;
@@ -73,6 +77,7 @@ use self::division::{WholeQuotients, widened_columns};
 use self::doubles::ExactDoubles;
 use self::fields::quote_field_names;
 use self::filters::PushSafeFilters;
+use self::float_digits::FloatDigits;
 use self::frames::ExactFrames;
 pub use self::frames::LISTING;
 use self::grouping::NamedGroupingKeys;
@@ -82,17 +87,20 @@ use self::merges::EnsureWithoutMerges;
 use self::null_keys::ExtractSafeKeys;
 use self::order::OneOrder;
 use self::overflow::{CheckedOperators, WideSums};
+use self::percentiles::ExactPercentile;
 use self::products::DecimalProducts;
 use self::ranges::WideRanges;
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
 };
 use self::ties::{NAME_TIES, check_outer_columns};
+use self::time_formats::TimeFormats;
 use self::times::{RefuseZonelessTimes, WholeTimes};
 use self::trials::TryAccumulators;
 pub use self::trials::try_calls;
 use self::try_casts::KeepTryCasts;
 use self::unordered::UnorderedJoins;
+pub use self::using::mark_joins;
 use crate::errors::{problem, unsupported};
 use crate::patch::{Patch, Patches};
 
@@ -149,6 +157,10 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     for rule in after_coercion(patches) {
         context.add_analyzer_rule(rule);
     }
+    if patches.has(Patch::Percentiles) {
+        context.register_udaf(ExactPercentile::default().into());
+    }
+    context.register_relation_planner(Arc::new(using::OneKey))?;
     let state = context.state();
     let mut rules = state.optimizers().to_vec();
     let place = |rules: &[Arc<dyn OptimizerRule + Send + Sync>], name| {
@@ -231,6 +243,8 @@ fn after_coercion(patches: &Patches) -> Vec<Analyzer> {
             (Patch::UnclearCasts, Arc::new(RefuseUnclearCasts)),
             (Patch::CheckedOperators, Arc::new(CheckedOperators)),
             (Patch::DecimalLiterals, Arc::new(DecimalLiterals)),
+            (Patch::FloatDigits, Arc::new(FloatDigits)),
+            (Patch::TimeFormats, Arc::new(TimeFormats)),
             (Patch::DecimalProducts, Arc::new(DecimalProducts)),
             (Patch::WatchLimits, Arc::new(WatchLimits)),
             (Patch::SecondArguments, Arc::new(SecondArguments)),

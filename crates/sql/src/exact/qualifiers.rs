@@ -112,7 +112,7 @@ impl VisitorMut for Scopes {
     }
 }
 
-fn normal(name: &Ident) -> String {
+pub fn normal(name: &Ident) -> String {
     IdentNormalizer::default().normalize(name.clone())
 }
 

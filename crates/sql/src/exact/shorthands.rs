@@ -6,9 +6,9 @@ use std::ops::ControlFlow;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    CaseWhen, Distinct, ExcludeSelectItem, Expr, FunctionArg, FunctionArgExpr,
-    FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, JoinOperator, NullTreatment,
-    ObjectNamePart, ReplaceSelectElement, Select, SelectFlavor, SelectItem,
+    CaseWhen, DataType, Distinct, ExactNumberInfo, ExcludeSelectItem, Expr, FunctionArg,
+    FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, JoinOperator,
+    NullTreatment, ObjectNamePart, ReplaceSelectElement, Select, SelectFlavor, SelectItem,
     SelectItemQualifiedWildcardKind, Statement, Value, VisitMut, VisitorMut,
     WildcardAdditionalOptions,
 };
@@ -58,6 +58,12 @@ impl VisitorMut for Shorthands {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Problem> {
         null_tests(expr);
+        // It would have 24 bits, whatever it asks for.
+        if let Expr::Cast { data_type, .. } = expr
+            && let DataType::Float(ExactNumberInfo::Precision(25..)) = data_type
+        {
+            *data_type = DataType::DoublePrecision;
+        }
         // `any_value` would ignore its `ORDER BY`.
         if let Expr::Function(call) = expr
             && let [ObjectNamePart::Identifier(name)] = &mut call.name.0[..]

@@ -32,8 +32,7 @@ impl Visitor for Survey {
                 "write IS NULL or IS NOT NULL; as a name it goes in double quotes",
             )?;
         }
-        let star = select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_)));
-        select.from.iter().try_for_each(|tables| check_joins(tables, star))
+        select.from.iter().try_for_each(check_joins)
     }
 
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Problem> {
@@ -56,29 +55,21 @@ fn check_set_operations(body: &SetExpr) -> ControlFlow<Problem> {
     check_set_operations(right)
 }
 
-/// A `USING` column should have the key of whichever side has a row. DataFusion takes the left
-/// side's where it is named, and for `*` the side whose name sorts first.
-fn check_joins(tables: &ast::TableWithJoins, star: bool) -> ControlFlow<Problem> {
-    use JoinOperator::{AsOf, FullOuter, Left, LeftOuter, Right, RightOuter};
-    let merges = |on: &_| matches!(on, JoinConstraint::Using(_) | JoinConstraint::Natural);
+/// A `USING` column should have the key of whichever side has a row. DataFusion takes the left side's.
+fn check_joins(tables: &ast::TableWithJoins) -> ControlFlow<Problem> {
+    use JoinOperator::{FullOuter, Right, RightOuter};
     for join in &tables.joins {
-        match &join.join_operator {
-            Left(on) | LeftOuter(on) | AsOf { constraint: on, .. } => refuse_if(
-                star && merges(on),
-                "`*` over an outer join with USING or NATURAL",
-                "name the columns, as in `SELECT logs.*, blocks.timestamp`",
-            )?,
-            Right(on) | RightOuter(on) | FullOuter(on) => refuse_if(
-                merges(on),
+        if let Right(on) | RightOuter(on) | FullOuter(on) = &join.join_operator {
+            refuse_if(
+                matches!(on, JoinConstraint::Using(_) | JoinConstraint::Natural),
                 "RIGHT and FULL JOIN with USING or NATURAL",
                 "join with ON, and select `coalesce(a.key, b.key)`",
-            )?,
-            _ => {}
+            )?;
         }
     }
     let mut relations = tables.joins.iter().map(|join| &join.relation).chain([&tables.relation]);
     relations.try_for_each(|relation| match relation {
-        TableFactor::NestedJoin { table_with_joins, .. } => check_joins(table_with_joins, star),
+        TableFactor::NestedJoin { table_with_joins, .. } => check_joins(table_with_joins),
         _ => ControlFlow::Continue(()),
     })
 }

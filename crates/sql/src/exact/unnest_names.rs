@@ -66,11 +66,11 @@ fn defer(items: &mut [SelectItem], unnest: &Expr) {
     }
 }
 
-fn is_unnest(expr: &Expr) -> bool {
+pub fn is_unnest(expr: &Expr) -> bool {
     matches!(expr, Expr::Function(call) if call.name.to_string().to_lowercase().starts_with("unnest"))
 }
 
-fn is_subquery(expr: &Expr) -> bool {
+pub fn is_subquery(expr: &Expr) -> bool {
     matches!(expr, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
 }
 

@@ -55,3 +55,47 @@ async fn a_power_of_ten_equals_its_256_bit_number() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn a_computed_double_becomes_a_decimal_by_its_digits() {
+    let of = |value: &str| format!("SELECT {value} FROM (VALUES (1e5)) v(x)");
+    expect(&[
+        (&of("x::DECIMAL(38, 18)"), "100000.000000000000000000"),
+        (&of("(x / 1e6)::FLOAT::DECIMAL(20, 18)"), "0.100000000000000000"),
+        (&of("(x / 1e6 * 11)::DECIMAL(20, 18)"), "1.100000000000000000"),
+        (&of("(-x / 1.5)::DECIMAL(10, 2)"), "-66666.67"),
+        (&of("(x / 1e300)::DECIMAL(10, 2)"), "0.00"),
+        (&of("[[x, NULL]]::DECIMAL(38, 18)[][]"), "[[100000.000000000000000000, null]]"),
+        (&of("power(2, x - 99936)::DECIMAL(38, 0)"), "18446744073709551616"),
+        (&of("power(10, x - 99977)::DECIMAL(38, 0)"), "100000000000000000000000"),
+        (&of("TRY_CAST(x / 0 AS DECIMAL(10, 2)), TRY_CAST(x AS DECIMAL(4, 2))"), "null|null"),
+        (&of("(x / 0)::DECIMAL(10, 2)"), "error: "),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_decimal_is_compared_exactly_with_a_constant_of_any_length() {
+    let (nines, over) = ("9".repeat(38), format!("1{}1", "0".repeat(39)));
+    let row = format!("('{nines}'::DECIMAL(38, 0), '{over}'::DECIMAL(76, 0), 0::DECIMAL(38, 18))");
+    let of = |tests| format!("SELECT {tests} FROM (VALUES {row}) v(a, b, c)");
+    expect(&[
+        (&of("a < 1e38, a BETWEEN 0.5 AND 1e38, b > 1e40, b NOT IN (1e40)"), "true|true|true|true"),
+        (&of("c < 1e50, c < 1e70, c < 1e300, c < 1e-40, b > 0.5"), "true|true|true|true|true"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_logarithm_of_a_power_of_its_base_is_whole_and_a_wide_float_is_a_double() {
+    let of = |value: &str| format!("SELECT {value} FROM (VALUES (1000)) v(x)");
+    expect(&[
+        (
+            &of("log(x), log(10, x), log(10.0, x::DECIMAL(38, 2)), log(2, x / 1000 * 536870912)"),
+            "3.0|3.0|3.0|29.0",
+        ),
+        (&of("arrow_typeof(log(x)) AS a, arrow_typeof(log(x::FLOAT))"), "Float64|Float32"),
+        (&of("(x + 16776217)::FLOAT(53) AS a, (x + 16776217)::FLOAT(24)"), "16777217.0|16777216.0"),
+    ])
+    .await;
+}

@@ -129,3 +129,19 @@ async fn no_part_of_the_text_is_passed_over() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn calls_that_differ_only_in_a_cast_or_in_brackets_are_two() {
+    let of =
+        |calls| format!("SELECT {calls} FROM (SELECT [1500] AS l, [2.5] AS p, 1 AS a, 3 AS b)");
+    expect(&[
+        (&of("unnest(l) AS x, unnest(l::DOUBLE[]) / 1000 AS y"), "1500|1.5"),
+        (&of("unnest(p::BIGINT[]) AS x, unnest(p) AS y"), "2|2.5"),
+        (&of("unnest([(a + b) * 2]) AS x, unnest([a + b * 2]) AS y"), "8|7"),
+        (&of("unnest(unnest([p]::BIGINT[][])) AS x, unnest(unnest([p])) AS y"), "2|2.5"),
+        (&of("unnest([(SELECT max(tx) FROM txs WHERE sender = 1)]) AS x, unnest([(SELECT max(tx) FROM txs)]) AS y"), "0|1"),
+        (&of("sum((a + b) * 2) AS x, sum(a + b * 2) AS y"), "8|7"),
+        (&of("sum(a - (b - 1)) OVER () AS x, sum(a - b - 1) OVER () AS y"), "-1|-3"),
+    ])
+    .await;
+}

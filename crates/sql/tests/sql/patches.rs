@@ -30,7 +30,9 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
             "error: a multiplication overflows",
             "-16",
         ),
-        Patch::DecimalLiterals => ("SELECT '1.1'::DECIMAL(38, 18) >= 1.1", "true", "false"),
+        Patch::DecimalLiterals => {
+            ("SELECT '1.1'::DECIMAL(38, 18) < 1.100000000000000001", "true", "false")
+        }
         Patch::DecimalProducts => (
             "SELECT r * 0 <> 1 FROM (SELECT dense_rank() OVER (ORDER BY gas) AS r FROM blocks)",
             "true true true",
@@ -54,6 +56,18 @@ fn witness(patch: Patch) -> (&'static str, &'static str, &'static str) {
         Patch::FieldNames => {
             ("SELECT named_struct('a', 1).a", "1", "error: not supported: Dot access")
         }
+        Patch::FloatDigits => (
+            "SELECT (gas * 1e3)::DECIMAL(38, 18) = 100000 FROM blocks WHERE gas = 100",
+            "true",
+            "false",
+        ),
+        Patch::OneKey => (
+            "SELECT * FROM (SELECT 1 AS k, 2 AS x) z JOIN (SELECT 1 AS k, 3 AS y) a USING (k)",
+            "1|2|3",
+            "2|1|3",
+        ),
+        Patch::Percentiles => ("SELECT quantile_cont(gas, 0.95) FROM blocks", "290.0", "289.9999"),
+        Patch::TimeFormats => ("SELECT to_unixtime('1970-01-01 01', '%F %H')", "3600", "0"),
         Patch::GroupingKeys => (
             "SELECT tx + 1, count(*) FROM txs GROUP BY ROLLUP (tx + 1)",
             "1|3 2|1 null|4",

@@ -51,8 +51,9 @@ async fn a_name_that_fits_two_inner_tables_is_not_taken_for_the_outer_rows() {
     expect(&[
         (
             "SELECT gas FROM blocks b WHERE EXISTS (SELECT 1 FROM events JOIN calls USING (block_number) WHERE block_number = b.block_number)",
-            ambiguous,
+            "100 200",
         ),
+        ("SELECT gas FROM blocks b WHERE EXISTS (SELECT 1 FROM events JOIN calls USING (tx) WHERE block_number = b.block_number)", ambiguous),
         ("SELECT (SELECT count(*) FROM events, calls WHERE block_number = 7) FROM blocks", ambiguous),
     ])
     .await;
@@ -136,10 +137,7 @@ async fn two_series_are_never_taken_for_one() {
     let (three, five) = (sum("range(3) r"), sum("range(5) r"));
     let cases = [
         (format!("SELECT {three} AS a, {five} AS b, {three} AS c"), "3|10|3"),
-        (
-            format!("SELECT sum({three} + 0) AS a, sum({five} + 0) AS b FROM blocks"),
-            "error: not supported: two aggregates",
-        ),
+        (format!("SELECT sum({three} + 0) AS a, sum({five} + 0) AS b FROM blocks"), "9|30"),
         (
             "SELECT r.n, s.value FROM range(2) r(n), LATERAL generate_series(5, 5) s".into(),
             "0|5 1|5",
@@ -200,6 +198,21 @@ async fn an_exists_in_a_joins_condition_may_need_none_of_its_columns() {
     expect(&[
         (&pairs("txs RIGHT JOIN events ON sender > 5"), "3"),
         (&pairs("txs JOIN events ON sender > 5"), "9"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_condition_that_can_fail_is_not_tried_on_rows_that_a_join_leaves_out() {
+    let of = |query| {
+        format!(
+            "WITH g(k, n, v) AS (VALUES (0, 0, 'x'), (1, 1, '101'), (2, 2, 'x'), (3, 0, 'x')) {query}"
+        )
+    };
+    expect(&[
+        (&of("SELECT x.k FROM (SELECT * FROM g WHERE n <> 0) x JOIN g y ON x.k = y.k AND x.n = y.n WHERE 10 / x.n > 6"), "1"),
+        (&of("SELECT k FROM (SELECT k, v::INT AS q FROM g WHERE k IN (SELECT k FROM g WHERE n = 1)) WHERE q > 100"), "1"),
+        (&of("SELECT k FROM g JOIN (SELECT 1 AS k) s USING (k) WHERE (k * 100)::TINYINT > 6"), "1"),
     ])
     .await;
 }

@@ -1,0 +1,88 @@
+//! The forms of SQL whose rows 0.4.0 changed. Any other means what it meant in 0.3.0.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use datafusion::sql::sqlparser::ast::{
+    DataType, ExactNumberInfo, Expr, Function, JoinConstraint, JoinOperator, Select, SelectFlavor,
+    SelectItem, Statement, TableFactor, TableWithJoins, Value, Visit, Visitor, visit_expressions,
+};
+
+use super::meaning::{arguments, require};
+
+const CHANGED_CALLS: [&str; 3] = ["log", "percentile_cont", "quantile_cont"];
+
+/// `is_exact` tells of an expression that it is surely no double.
+pub fn find(query: &Vec<Statement>, is_exact: &dyn Fn(&Expr) -> bool) -> ControlFlow<String> {
+    query.visit(&mut Changes { is_exact })
+}
+
+struct Changes<'a> {
+    is_exact: &'a dyn Fn(&Expr) -> bool,
+}
+
+impl Visitor for Changes<'_> {
+    type Break = String;
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<String> {
+        let has_star = select.flavor == SelectFlavor::FromFirstNoSelect
+            || select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_)));
+        require(!has_star || !select.from.iter().any(merges_keys), select)?;
+        // Two lists were once taken for one if they differed only in these parts.
+        let (mut lists, mut has_such_part) = (BTreeSet::new(), false);
+        let _ = visit_expressions(&select.projection, |expr| {
+            if matches!(expr, Expr::Function(call) if name(call).starts_with("unnest")) {
+                let search = visit_expressions(expr, |part| match part {
+                    Expr::Cast { .. } | Expr::Nested(_) | Expr::Subquery(_) => Break(()),
+                    _ => Continue(()),
+                });
+                has_such_part |= search.is_break();
+                lists.insert(expr.to_string());
+            }
+            Continue::<()>(())
+        });
+        require(lists.len() < 2 || !has_such_part, select)
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<String> {
+        let is_changed = match expr {
+            Expr::Function(call) => {
+                let name = name(call);
+                let reads_time = name.starts_with("to_time") || name == "to_unixtime";
+                CHANGED_CALLS.contains(&&*name) || reads_time && arguments(call).count() > 1
+            }
+            Expr::Cast { data_type: DataType::Float(ExactNumberInfo::Precision(25..)), .. } => true,
+            Expr::Cast { expr: value, data_type, .. } => {
+                let ty = data_type.to_string();
+                let is_constant = matches!(**value, Expr::Value(_));
+                (ty.contains("DEC") || ty.contains("NUMERIC"))
+                    && !is_constant
+                    && !(self.is_exact)(value)
+            }
+            // Such a constant was compared with a decimal as a double.
+            Expr::Value(it) if let Value::Number(digits, _) = &it.value => {
+                let is_far = |it: f64| it != 0.0 && !(1e-38..1e38).contains(&it);
+                digits.contains(['.', 'e', 'E']) && digits.parse().is_ok_and(is_far)
+            }
+            _ => false,
+        };
+        require(!is_changed, expr)
+    }
+}
+
+fn name(call: &Function) -> String {
+    call.name.to_string().to_lowercase()
+}
+
+fn merges_keys(tables: &TableWithJoins) -> bool {
+    let is_nested_merge = |table: &TableFactor| match table {
+        TableFactor::NestedJoin { table_with_joins, .. } => merges_keys(table_with_joins),
+        _ => false,
+    };
+    is_nested_merge(&tables.relation)
+        || tables.joins.iter().any(|join| {
+            is_nested_merge(&join.relation)
+                || matches!(&join.join_operator, JoinOperator::Join(on) | JoinOperator::Inner(on)
+                    if matches!(on, JoinConstraint::Using(_) | JoinConstraint::Natural))
+        })
+}

@@ -1,0 +1,199 @@
+//! Makes one column of each key of `USING` or `NATURAL`: the left side's, in its place.
+//!
+//! DataFusion keeps both, and for `*` hides the one whose table's name sorts last. So the order of
+//! columns would depend on aliases, and the bare name would be unclear in `WHERE` or after two joins.
+//! The right side's is dropped instead, unless the query names it.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::ops::ControlFlow::{self, Continue};
+
+use datafusion::common::Column;
+use datafusion::error::Result;
+use datafusion::logical_expr::planner::{
+    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
+};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::sql::sqlparser::ast::{
+    self, AccessExpr, Ident, Join, JoinConstraint, JoinOperator, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, Statement, TableAlias, TableAliasColumnDef, TableFactor,
+    TableWithJoins, Visit, VisitMut, Visitor, VisitorMut,
+};
+use itertools::Itertools;
+
+use super::qualifiers::normal;
+use super::refuse;
+
+/// The alias of the brackets around such a join. Its columns are the query's [`Mentions`].
+const MARK: &str = "USING join";
+
+/// Puts each such join in brackets, for [`OneKey`] to plan.
+pub fn mark_joins(query: &mut Statement) {
+    let Continue(()) = VisitMut::visit(query, &mut Joins(Vec::new()));
+}
+
+/// What each `ORDER BY` around the visit mentions. It is no part of its `SELECT`.
+struct Joins(Vec<Mentions>);
+
+impl VisitorMut for Joins {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        let mut mentions = Mentions::default();
+        Visit::visit(&query.order_by, &mut mentions)?;
+        self.0.push(mentions);
+        Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.0.pop();
+        Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
+        let mut mentions = self.0.last().cloned().unwrap_or_default();
+        Visit::visit(&*select, &mut mentions)?;
+        if select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_))) {
+            mentions.0.insert("*".into());
+        }
+        select.from.iter_mut().for_each(|tables| bracket(tables, &mentions));
+        Continue(())
+    }
+}
+
+/// Such as `t.k` and `t.*`. They may be of another `t`, which only keeps a column.
+#[derive(Clone, Default)]
+struct Mentions(BTreeSet<String>);
+
+impl Visitor for Mentions {
+    type Break = Infallible;
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Infallible> {
+        use SelectItemQualifiedWildcardKind::ObjectName;
+        for item in &select.projection {
+            if let SelectItem::QualifiedWildcard(ObjectName(name), _) = item {
+                let table = name.0.last().and_then(|it| it.as_ident());
+                self.0.extend(table.map(|table| format!("{}.*", normal(table))));
+            }
+        }
+        Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Infallible> {
+        let pairs = path(expr).into_iter().map(normal).tuple_windows();
+        self.0.extend(pairs.map(|(table, column)| format!("{table}.{column}")));
+        Continue(())
+    }
+}
+
+fn path(expr: &ast::Expr) -> Vec<&Ident> {
+    match expr {
+        ast::Expr::Identifier(name) => vec![name],
+        ast::Expr::CompoundIdentifier(names) => names.iter().collect(),
+        ast::Expr::CompoundFieldAccess { root, access_chain } => {
+            let fields = access_chain.iter().filter_map(|access| match access {
+                AccessExpr::Dot(field) => Some(field),
+                AccessExpr::Subscript(_) => None,
+            });
+            [&**root].into_iter().chain(fields).flat_map(path).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn bracket(tables: &mut TableWithJoins, mentions: &Mentions) {
+    let joined = tables.joins.iter_mut().map(|join| &mut join.relation);
+    for relation in joined.chain([&mut tables.relation]) {
+        if let TableFactor::NestedJoin { table_with_joins, .. } = relation {
+            bracket(table_with_joins, mentions);
+        }
+    }
+    for join in std::mem::take(&mut tables.joins) {
+        let is_merging = merging(&join).is_some();
+        tables.joins.push(join);
+        if is_merging {
+            let columns = mentions.0.iter().map(TableAliasColumnDef::from_name).collect();
+            let alias = TableAlias { explicit: true, name: MARK.into(), columns, at: None };
+            let table_with_joins = Box::new(tables.clone());
+            let relation = TableFactor::NestedJoin { table_with_joins, alias: Some(alias) };
+            *tables = TableWithJoins { relation, joins: Vec::new() };
+        }
+    }
+}
+
+/// The constraint, if it is `USING` or `NATURAL` and the left side has a key in every row.
+fn merging(join: &Join) -> Option<&JoinConstraint> {
+    use JoinOperator::{AsOf, Inner, Left, LeftOuter};
+    match &join.join_operator {
+        JoinOperator::Join(on) | Inner(on) | Left(on) | LeftOuter(on) => Some(on),
+        AsOf { constraint, .. } => Some(constraint),
+        _ => None,
+    }
+    .filter(|on| matches!(on, JoinConstraint::Using(_) | JoinConstraint::Natural))
+}
+
+#[derive(Debug)]
+pub struct OneKey;
+
+impl RelationPlanner for OneKey {
+    fn plan_relation(
+        &self,
+        relation: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        match relation {
+            TableFactor::NestedJoin { table_with_joins, alias: Some(alias) }
+                if alias.name == MARK.into() =>
+            {
+                let on = table_with_joins.joins.last().and_then(merging).cloned();
+                let join =
+                    context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })?;
+                let mentions =
+                    Mentions(alias.columns.into_iter().map(|it| it.name.value).collect());
+                let plan =
+                    without_right_keys(join, &on.expect("only these are marked"), &mentions)?;
+                Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
+            }
+            other => Ok(RelationPlanning::Original(Box::new(other))),
+        }
+    }
+}
+
+fn without_right_keys(
+    mut plan: LogicalPlan,
+    on: &JoinConstraint,
+    Mentions(mentions): &Mentions,
+) -> Result<LogicalPlan> {
+    // Keys that cannot be hashed are compared in a filter above the join.
+    let join = if let LogicalPlan::Filter(filter) = &plan { &filter.input } else { &plan };
+    let [left, right] = join.inputs()[..] else { return Ok(plan) };
+    let is_key = |column: &Column| match on {
+        JoinConstraint::Using(names) => {
+            names.iter().filter_map(|it| it.0[0].as_ident()).any(|it| normal(it) == column.name)
+        }
+        _ => true,
+    };
+    let mut columns = plan.schema().columns();
+    for key in right.schema().columns().into_iter().filter(is_key) {
+        let Some(kept) = left.schema().columns_with_unqualified_name(&key.name).into_iter().next()
+        else {
+            continue;
+        };
+        let table = key.relation.as_ref().map_or("", |table| table.table());
+        if ![&key.name, "*"].iter().any(|name| mentions.contains(&format!("{table}.{name}"))) {
+            columns.retain(|column| *column != key);
+        } else if mentions.contains("*") && key < kept {
+            return refuse(
+                format!("`*` over USING or NATURAL in a query that also reads `{key}`"),
+                &format!("write `{}` for `{key}`, or name the columns", key.name),
+            );
+        }
+    }
+    // DataFusion would hide these columns' namesakes from every `*` further out.
+    if let LogicalPlan::Join(join) = &mut plan
+        && join.on.iter().all(|(_, key)| key.try_as_col().is_some_and(|it| !columns.contains(it)))
+    {
+        join.join_constraint = datafusion::common::JoinConstraint::On;
+    }
+    LogicalPlanBuilder::from(plan).project(columns.into_iter().map(Expr::Column))?.build()
+}

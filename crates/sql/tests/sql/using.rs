@@ -1,0 +1,56 @@
+//! A key of `USING` or `NATURAL` is one column.
+
+use crate::harness::expect;
+
+const A: &str = "(SELECT 2 AS x, 1 AS k)";
+const B: &str = "(SELECT 1 AS k, 3 AS y)";
+
+#[tokio::test]
+async fn star_has_the_left_sides_key_in_its_place_under_any_aliases() {
+    for [a, b, c] in [["a", "b", "c"], ["c", "b", "a"], ["b", "c", "a"]] {
+        let (a, b, c) = (format!("{A} {a}"), format!("{B} {b}"), format!("(SELECT 1 k, 4 z) {c}"));
+        expect(&[
+            (&format!("SELECT * FROM {a} JOIN {b} USING (k)"), "2|1|3"),
+            (&format!("SELECT * FROM {a} NATURAL JOIN {b}"), "2|1|3"),
+            (&format!("SELECT * EXCLUDE (x) FROM {a} JOIN {b} USING (K)"), "1|3"),
+            (&format!("SELECT * FROM {a} JOIN {b} USING (k) JOIN {c} USING (k)"), "2|1|3|4"),
+            (&format!("SELECT * FROM {a} JOIN ({b} JOIN {c} USING (k)) USING (k)"), "2|1|3|4"),
+            (&format!("WITH j(p, q, r, s) AS (SELECT * FROM {a}, {b} WHERE EXISTS (SELECT 1 FROM {a} JOIN {b} USING (k))) FROM j"), "2|1|1|3"),
+            (&format!("SELECT * FROM {a} LEFT JOIN {} USING (k)", b.replace('1', "9")), "2|1|null"),
+        ])
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn the_bare_name_of_a_key_is_clear_everywhere() {
+    let from = "FROM blocks JOIN txs USING (block_number)";
+    expect(&[
+        (&format!("SELECT gas {from} WHERE block_number > 7"), "200 300"),
+        (&format!("SELECT DISTINCT block_number {from} JOIN events USING (block_number)"), "7 8"),
+        (&format!("SELECT gas {from} JOIN (SELECT 9 AS n) s ON n = block_number"), "300"),
+        (
+            &format!(
+                "SELECT gas {from} WHERE EXISTS (SELECT 1 FROM {B} b WHERE y + 5 = block_number)"
+            ),
+            "200",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn the_right_sides_key_can_still_be_named() {
+    let from = "FROM blocks b LEFT JOIN events e USING (block_number)";
+    expect(&[
+        (&format!("SELECT gas {from} WHERE e.block_number IS NULL"), "300"),
+        (&format!("SELECT gas {from} ORDER BY e.block_number NULLS FIRST LIMIT 1"), "300"),
+        (&format!("SELECT e.* {from} WHERE pool = 12"), "8|0|3|12"),
+        (&format!("SELECT * {from} WHERE e.block_number IS NULL"), "9|300|null|null|null"),
+        (
+            &format!("SELECT * FROM {A} z JOIN {B} a USING (k) WHERE a.k = 1"),
+            "error: not supported: `*`",
+        ),
+    ])
+    .await;
+}

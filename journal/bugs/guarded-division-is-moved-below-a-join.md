@@ -1,0 +1,14 @@
+# A guarded division failed below a join
+
+**Found by:** An independent test of SQL.
+
+**How it showed:** `10 / x.n > 6` failed with a division by zero, though `x` had no zero.
+
+**Cause:** The optimiser copied the condition to the join's other side, or moved it below. Only arithmetic on words was held
+back.
+
+**Fix:** So are a division by a column, and a cast that may not fit.
+
+**Test:** `a_condition_that_can_fail_is_not_tried_on_rows_that_a_join_leaves_out`.
+
+**Cost:** Such a condition no longer makes a join's input smaller.
