@@ -159,15 +159,7 @@ impl Arithmetic {
                 let sums = high.iter().zip(low).map(|(high, low)| high.zip(low));
                 self.words(sums, |(high, low)| total(high, low), |_| "a sum".into())
             }
-            Operation::Digits => {
-                let texts = texts(&columns[0])?;
-                let digits = texts.iter().map(|text| {
-                    let number =
-                        hex_number(text?).and_then(|digits| Integer::parse(&format!("0x{digits}")));
-                    Some(number.map_or(text?.into(), |it| std::borrow::Cow::from(it.to_string())))
-                });
-                Ok(Arc::new(digits.collect::<StringViewArray>()))
-            }
+            Operation::Digits => decimal_digits(&columns[0]),
         }
     }
 
@@ -226,6 +218,16 @@ fn integers(column: &dyn Array, signed: bool) -> Result<Vec<Option<Integer>>> {
         number.ok_or_else(unread).map(Some)
     };
     texts(column)?.iter().map(parse).collect()
+}
+
+/// Each text, in decimal if it is a hex number.
+pub fn decimal_digits(column: &ArrayRef) -> Result<ArrayRef> {
+    let texts = texts(column)?;
+    let digits = texts.iter().map(|text| {
+        let number = hex_number(text?).and_then(|digits| Integer::parse(&format!("0x{digits}")));
+        Some(number.map_or(text?.into(), |it| std::borrow::Cow::from(it.to_string())))
+    });
+    Ok(Arc::new(digits.collect::<StringViewArray>()))
 }
 
 /// Its digits, if `text` is hex: it says so, or is made of words that no decimal number looks like.

@@ -15,6 +15,7 @@ mod equality;
 mod fit;
 mod helpers;
 mod integer;
+mod leaves;
 mod mixed;
 mod numbers;
 mod planner;
@@ -40,6 +41,7 @@ use rebundle_model::Problem;
 
 pub use constants::{keep_wide_numbers, tokenize};
 pub use dense::topic0_test;
+pub use leaves::Leaves;
 pub use planner::PICKING;
 pub use rewrite::can_overflow;
 pub use spelling::CANONICAL_HEX;

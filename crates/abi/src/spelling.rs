@@ -1,7 +1,8 @@
 //! One spelling for each address and hash, so that a comparison finds it however it was written.
 //!
-//! An address is the same in a word as alone. Hex text is the same in any case, and an address or a
-//! hash is the same without its `0x`. Any other value is its own only spelling.
+//! An address is the same in a word as alone. Hex text is the same in any case, an address or a hash
+//! is the same without its `0x`, and `0x0` is the zero address. Any other value is its own only
+//! spelling.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -71,6 +72,9 @@ fn canonical_text(text: &str) -> Cow<'_, str> {
     let Some(digits) = hex_digits(text) else {
         return if is_hex_piece(text) { text.to_ascii_lowercase().into() } else { text.into() };
     };
+    if digits == "0" {
+        return format!("0x{}", "00".repeat(ADDRESS)).into();
+    }
     let (padding, address) = digits.split_at(digits.len().saturating_sub(2 * ADDRESS));
     let is_padded = digits.len() == 2 * WORD && padding.bytes().all(|digit| digit == b'0');
     if !is_padded && text.starts_with("0x") && !text.bytes().any(|it| it.is_ascii_uppercase()) {

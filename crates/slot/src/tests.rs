@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use tokio::process::Command;
 
 use crate::supervise::excuse;
-use crate::watchdog::{Disk, scratch_headroom};
+use crate::watchdog::{Disk, lacks_inodes, scratch_headroom};
 use crate::{Exit, ExitCause, Launcher, Slot};
 
 const MEMORY: u64 = 64 << 20;
@@ -107,6 +107,15 @@ fn a_full_disk_is_the_fault_of_whoever_filled_it() {
         let cause = headroom_in_mib(used, free, size).unwrap_err();
         let exit = Exit { cause, stderr: String::new() };
         assert_eq!((exit.failure().is_some(), exit.unfitness().is_none()), (is_own, is_own));
+    }
+}
+
+#[test]
+fn a_disk_with_few_inodes_left_is_full() {
+    for (all, left, is_full) in
+        [(1000, 49, true), (1000, 50, false), (1 << 30, 10_000, false), (0, 0, false)]
+    {
+        assert_eq!(lacks_inodes(all, left), is_full, "{left} of {all}");
     }
 }
 

@@ -31,6 +31,8 @@ const LONGEST_SCRATCH_PAUSE: Duration = Duration::from_secs(2);
 const LEAST_FILE_BYTES: u64 = 32 << 10;
 /// A disk is full if less than a twentieth is left, taken to within these bytes.
 const FULL_BELOW: Range<u64> = 2 << 20..1 << 30;
+/// The same, for its inodes.
+const FEW_INODES: Range<u64> = 16..10_000;
 
 /// Returns once the family of `pid` holds more than `limit` bytes, or has too many threads.
 pub async fn memory_and_threads(pid: i32, limit: u64) -> ExitCause {
@@ -70,7 +72,18 @@ pub async fn scratch(pid: i32, folder: &Path, limit: u64) -> ExitCause {
 }
 
 pub async fn others_filled_the_disk(pid: i32, folder: &Path) -> bool {
-    measure(pid, folder).await.is_some_and(|(used, disk)| disk.is_full_without(used))
+    let is_full = measure(pid, folder).await.is_some_and(|(used, disk)| disk.is_full_without(used));
+    let folder = folder.to_owned();
+    let has_no_inodes = move || {
+        let own = WalkDir::new(&folder).min_depth(1).into_iter().count() as u64;
+        rustix::fs::statvfs(&folder).is_ok_and(|it| lacks_inodes(it.f_files, it.f_favail + own))
+    };
+    is_full || spawn_blocking(has_no_inodes).await.unwrap_or(false)
+}
+
+/// A disk that makes inodes as it needs them reports none at all.
+pub(crate) fn lacks_inodes(all: u64, left: u64) -> bool {
+    all > 0 && left < (all / 20).clamp(FEW_INODES.start, FEW_INODES.end)
 }
 
 /// The bytes of the family's files, and their disk. None once `folder` has been removed.

@@ -2,6 +2,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::error::Result;
+use datafusion::functions_nested::expr_fn::make_array;
 use datafusion::logical_expr::Expr;
 
 use super::hex_text;
@@ -213,6 +214,15 @@ pub fn search(mut operands: [Operand; 2], gives_items: bool) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// After a [`search`], gives each item that is looked for the one spelling that will find it.
+pub fn spell_as_sought(mut operands: [Operand; 2], seeks_list: bool) {
+    if may_differ_in_spelling(&operands) {
+        let [list, sought] = &mut operands;
+        let sought = sought.expr.clone();
+        list.wrap(|it| spelt_as_in(it, if seeks_list { sought } else { make_array(vec![sought]) }));
+    }
 }
 
 /// Gives a constant the width of `value`, or refuses it.

@@ -11,12 +11,14 @@ use datafusion::logical_expr::{
     Cast, Expr, ExprSchemable, Operator, SortExpr, Subquery, TryCast, lit,
 };
 
-use super::comparison::{Test, as_digits, compare, order, search, spellings};
+use super::comparison::{Test, as_digits, compare, order, search, spell_as_sought, spellings};
 use super::kind::Kind;
 use super::operand::{Operand, binary, shown};
 use super::order_guard::guard;
 use super::scope::{Scope, constant_bytes, constant_text};
 use super::{hex_text, project};
+use crate::Leaves;
+use crate::arithmetic::decimal_digits;
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{after_prefix, has_leaf, is_bytes, is_hex, is_text, list_item};
 use crate::mixed::HEX_HINT;
@@ -114,6 +116,10 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
     }
     Ok(())
 }
+
+/// They take out each item that they find, and not only the first.
+const TAKING_SEVERAL: [&str; 5] =
+    ["array_except", "array_remove_all", "array_remove_n", "array_replace_all", "array_replace_n"];
 
 /// If the function is a cast: whether it gives null where it would fail.
 fn casting(function: &str) -> Option<bool> {
@@ -223,7 +229,9 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
     }
     if is_text(&from) && to.is_numeric() {
         as_digits(value);
-    } else if has_leaf(&from, is_bytes) && (to.is_numeric() || has_leaf(to, is_text)) {
+        return Ok(());
+    }
+    if has_leaf(&from, is_bytes) && (to.is_numeric() || has_leaf(to, is_text)) {
         let mut operand = Operand::new(value, scope);
         let target = if to.is_floating() { Target::Double } else { Target::Text };
         match operand.kind.sign().filter(|_| is_bytes(&from)) {
@@ -237,7 +245,9 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
             None => {}
         }
     }
-    Ok(())
+    let applies = |from: &DataType, to: &DataType| is_text(from) && to.is_numeric();
+    let digits = Leaves { name: "digits", applies, convert: decimal_digits };
+    digits.before_cast(value, &from, to).map(drop)
 }
 
 /// A table's binary may be addresses under any name. A `CAST` then fails, but this would give nulls.
@@ -355,7 +365,14 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
             }
         }
         (name, [list, item, ..]) if FINDING.contains(&name) || PICKING.contains(&name) => {
-            search([list, item].map(|it| Operand::new(it, scope)), PICKING.contains(&name))?;
+            search(
+                [&mut *list, &mut *item].map(|it| Operand::new(it, scope)),
+                PICKING.contains(&name),
+            )?;
+            if TAKING_SEVERAL.contains(&name) {
+                let both = [list, item].map(|it| Operand::new(it, scope));
+                spell_as_sought(both, name == "array_except");
+            }
         }
         (name @ ("get_field" | "map_extract"), [map, key])
             if matches!(scope.data_type(map), DataType::Map(..)) =>

@@ -264,3 +264,43 @@ async fn a_decimal_number_of_64_digits_needs_no_shorter_one_in_its_batch() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn hex_text_is_cast_to_a_number_at_any_depth() {
+    expect_true(&[
+        "TRY_CAST([amount, 'x', NULL] AS BIGINT[]) = [1000, NULL, NULL]",
+        "[[amount]]::DECIMAL(38, 0)[][][1][1] = 1000",
+        "TRY_CAST({'a': amount, 'b': amount} AS STRUCT(b TEXT, a BIGINT))['a'] = 1000",
+        "TRY_CAST({'a': amount, 'b': amount} AS STRUCT(b TEXT, a BIGINT))['b'] LIKE '0x3e8'",
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn the_zero_address_may_be_written_short() {
+    let zero = "('0x' || repeat('0', n / 25))";
+    expect_true(&[
+        &format!("{zero} = '0x0'"),
+        &format!("{zero} IN ('0x0', '$low')"),
+        &format!("array_has([low, {zero}], '0x0')"),
+        "low <> '0x0'",
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn every_spelling_of_an_item_is_taken_out_of_a_list() {
+    let list = "[mixed, label, long, low]";
+    expect(&[
+        (&format!("array_remove_all({list}, bare)"), "[Swap]"),
+        (&format!("array_except({list}, [bare, 'x'])"), "[Swap]"),
+        (&format!("array_replace_all({list}, '$low', '-')"), "[-, Swap, -, -]"),
+        (&format!("array_replace_n({list}, low, '-', 2)[1:3]"), "[-, Swap, -]"),
+        (&format!("array_remove_n({list}, low, 2)[1]"), "Swap"),
+        (&format!("array_remove({list}, low)[2] LIKE long"), "true"),
+        (&format!("array_remove_all({list}, 'Swap')[1] ~ '^0xC02'"), "true"),
+        ("array_remove_all([[mixed], [label], [long]], [low])", "[[Swap]]"),
+        ("cardinality(array_remove_all([short, word, ones], word))", "1"),
+    ])
+    .await;
+}

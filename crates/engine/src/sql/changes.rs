@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    DataType, ExactNumberInfo, Expr, Function, JoinConstraint, JoinOperator, Select, SelectFlavor,
-    SelectItem, Statement, TableFactor, TableWithJoins, Value, Visit, Visitor, visit_expressions,
+    CastKind, DataType, ExactNumberInfo, Expr, Function, JoinConstraint, JoinOperator, Select,
+    SelectFlavor, SelectItem, Statement, TableFactor, TableWithJoins, Value, Visit, Visitor,
+    visit_expressions,
 };
 
 use super::meaning::{arguments, require};
 
-const CHANGED_CALLS: [&str; 3] = ["log", "percentile_cont", "quantile_cont"];
+const CHANGED_CALLS: &str = "\
+    array_except array_remove_all array_remove_n array_replace_all array_replace_n list_except
+    list_remove_all list_remove_n list_replace_all list_replace_n log percentile_cont quantile_cont";
 
 /// `is_exact` tells of an expression that it is surely no double.
 pub fn find(query: &Vec<Statement>, is_exact: &dyn Fn(&Expr) -> bool) -> ControlFlow<String> {
@@ -49,15 +52,25 @@ impl Visitor for Changes<'_> {
             Expr::Function(call) => {
                 let name = name(call);
                 let reads_time = name.starts_with("to_time") || name == "to_unixtime";
-                CHANGED_CALLS.contains(&&*name) || reads_time && arguments(call).count() > 1
+                CHANGED_CALLS.split_whitespace().any(|it| it == name)
+                    || reads_time && arguments(call).count() > 1
             }
             Expr::Cast { data_type: DataType::Float(ExactNumberInfo::Precision(25..)), .. } => true,
+            // Hex text inside it was null.
+            Expr::Cast {
+                kind: CastKind::TryCast | CastKind::SafeCast,
+                data_type: DataType::Array(_) | DataType::Struct(..),
+                ..
+            } => true,
             Expr::Cast { expr: value, data_type, .. } => {
                 let ty = data_type.to_string();
                 let is_constant = matches!(**value, Expr::Value(_));
                 (ty.contains("DEC") || ty.contains("NUMERIC"))
                     && !is_constant
                     && !(self.is_exact)(value)
+            }
+            Expr::Value(it) if let Value::SingleQuotedString(text) = &it.value => {
+                text.eq_ignore_ascii_case("0x0")
             }
             // Such a constant was compared with a decimal as a double.
             Expr::Value(it) if let Value::Number(digits, _) = &it.value => {

@@ -499,6 +499,9 @@ mod tests {
             ("text::decimal(38, 0), (b + 1)::numeric, 1.5::decimal from t", true),
             ("(b / 1e6)::decimal(38, 18) from t", false),
             ("text::decimal from (select 0.1 as text from t)", false),
+            ("b from t where text = '0x0'", false),
+            ("array_remove_all(l, text) from t", false),
+            ("try_cast(l as bigint[]) from t", false),
             ("b from t where b < 1e18", true),
             ("b from t where b < 1e38", false),
         ] {
