@@ -269,9 +269,9 @@ async fn a_decimal_number_of_64_digits_needs_no_shorter_one_in_its_batch() {
 async fn hex_text_is_cast_to_a_number_at_any_depth() {
     expect_true(&[
         "TRY_CAST([amount, 'x', NULL] AS BIGINT[]) = [1000, NULL, NULL]",
-        "[[amount]]::DECIMAL(38, 0)[][][1][1] = 1000",
-        "TRY_CAST({'a': amount, 'b': amount} AS STRUCT(b TEXT, a BIGINT))['a'] = 1000",
-        "TRY_CAST({'a': amount, 'b': amount} AS STRUCT(b TEXT, a BIGINT))['b'] LIKE '0x3e8'",
+        "([[amount]]::DECIMAL(38, 0)[][])[1][1] = 1000",
+        "TRY_CAST({'a': amount, 'b': amount} AS STRUCT<b TEXT, a BIGINT>)['a'] = 1000",
+        "TRY_CAST({'a': amount, 'b': amount} AS STRUCT<b TEXT, a BIGINT>)['b'] LIKE '0x3e8'",
     ])
     .await;
 }

@@ -467,7 +467,10 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
             "SELECT * FROM logs LEFT JOIN (VALUES (1)) a(n) USING (n) WHERE a.n = 1".into(),
             "`*` over",
         ),
-        ("SELECT * FROM (logs NATURAL LEFT JOIN (VALUES (1)) a(n))".into(), "`*` over"),
+        (
+            "SELECT * FROM (logs NATURAL LEFT JOIN (VALUES (1)) a(n)) WHERE a.n = 1".into(),
+            "`*` over",
+        ),
         ("SELECT block_number, n FROM (VALUES (1)) a(n) RIGHT JOIN logs USING (n)".into(), "USING"),
         ("SELECT block_number, n FROM (VALUES (1)) a(n) FULL JOIN logs USING (n)".into(), "USING"),
         (format!("{blocks} WHERE id + 100000000000000000001 > 0"), "100000000000000000001"),
