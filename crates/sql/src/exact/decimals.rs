@@ -152,11 +152,11 @@ pub fn as_decimal(number: &str) -> Option<Expr> {
     let (value, scale) = (format!("{whole}{fraction}{zeros}").parse::<i256>().ok()?, scale.max(0));
     let digits = value.to_string().trim_start_matches('-').len() as u8;
     let precision = digits.max(scale.unsigned_abs());
-    Some(lit(match precision {
-        ..=DECIMAL128_MAX_PRECISION => ScalarValue::Decimal128(value.to_i128(), precision, scale),
-        ..=DECIMAL256_MAX_PRECISION => ScalarValue::Decimal256(Some(value), precision, scale),
-        _ => return None,
-    }))
+    let decimal = match precision <= DECIMAL128_MAX_PRECISION {
+        true => ScalarValue::Decimal128(value.to_i128(), precision, scale),
+        false => ScalarValue::Decimal256(Some(value), precision, scale),
+    };
+    (precision <= DECIMAL256_MAX_PRECISION).then(|| lit(decimal))
 }
 
 /// The digits of a constant double, as they were written.
