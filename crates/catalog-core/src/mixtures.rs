@@ -74,8 +74,9 @@ pub(crate) fn leftovers(
         // Nor has one that would have made the rows beneath it in the same way, from the same tables.
         let is_alike = |older: &RunSeq| {
             // A function may mean something else than it did to an earlier release.
-            let is_of_this_release = |run| history.recipe(run).tells_origin;
-            let is_one_meaning = is_of_this_release(*older) == is_of_this_release(writer.seq);
+            // Format 3 also changed how Python's values are converted.
+            let (own, its) = (history.recipe(writer.seq), history.recipe(*older));
+            let is_one_meaning = own.shares_meaning(its) && own.tells_origin == its.tells_origin;
             let (older, _) = &loaded[&history.get(*older).run];
             is_one_meaning
                 && !run.builds_on_target()

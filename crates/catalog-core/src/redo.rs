@@ -105,6 +105,7 @@ impl Newcomer<'_> {
             if let Some(holder) = &redo.repair {
                 self.check_repair(history, bases, origin, holder)?;
             }
+            recipe.redo_of.map_or(Ok(()), |it| self.keep_one_meaning(history, it))?;
             // An update keeps the rows of other runs, and fails where it crosses one.
             if !recipe.is_update {
                 self.spare_unfinished(history, bases, origin)?;
@@ -149,6 +150,41 @@ impl Newcomer<'_> {
         let blocks = list_ranges(others.ranges());
         let message = format!("blocks {blocks} of `{name}` are not as run `{holder}` left them");
         Err(Problem::conflict(message).hint(again))
+    }
+
+    /// SQL that may give other rows since an upgrade has to replace all that it gave before. A repair
+    /// cannot, since its rows pass for the old ones.
+    fn keep_one_meaning(&self, history: &History, origin: RunSeq) -> Result<()> {
+        let Self { records, table, request, recipe, .. } = *self;
+        let differs = |run: RunSeq| !recipe.shares_meaning(history.recipe(run));
+        if !differs(origin) {
+            return Ok(());
+        }
+        let first = history.get(history.age(origin));
+        let is_old = |run: &RunSeq| history.age(*run) == first.seq && differs(*run);
+        let bases = history.bases_at(records, table, table.version, &first.bundles)?;
+        let held = bases.bundles(&first.bundles, |basis| basis.iter().any(is_old));
+        if !recipe.is_repair && held.difference(&request.bundles).is_empty() {
+            return Ok(());
+        }
+        let (run, name) = (&first.run, &table.name);
+        let redo = format!("`rebundle redo {run} {}`", held.union(&request.bundles).as_options());
+        let hint = if recipe.is_update {
+            format!(
+                "roll `{run}` back and go on with {redo}, or make the table again with `rebundle run`"
+            )
+        } else if bases.bundles(&held, |basis| !is_old(&basis[0])).is_empty() {
+            format!("make all of its rows again with {redo}")
+        } else {
+            format!(
+                "make all of its rows again with {redo}, and then redo the updates that followed it"
+            )
+        };
+        Err(Problem::conflict(format!(
+            "an earlier release accepted run `{run}`, and its SQL may give other rows in this one, \
+             so `{name}` would mix two meanings of it"
+        ))
+        .hint(hint))
     }
 
     /// The redo would supersede a fix that is on its way, or hide that one has stopped.

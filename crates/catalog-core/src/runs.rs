@@ -121,6 +121,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             block_column,
             evolve_schema,
             redo,
+            meanings,
             new_table,
         } => {
             let (mut inputs, redo) = (Vec::new(), redo.as_ref());
@@ -140,8 +141,15 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let origin =
                 redo.map(|it| redo::origin(txn, it, request, existing.as_ref(), is_update));
             let redo_of = origin.transpose()?.flatten();
-            let (digest, tells_origin) = (request.digest.clone(), true);
-            let recipe = Recipe { digest, is_update, inputs, redo_of, tells_origin, is_repair };
+            let recipe = Recipe {
+                digest: request.digest.clone(),
+                is_update,
+                inputs,
+                redo_of,
+                tells_origin: true,
+                is_repair,
+                meanings: Some(*meanings),
+            };
             let table = match existing {
                 Some(mut table) => {
                     written = Some(evolution::fit(

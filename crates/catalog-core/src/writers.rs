@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rangemap::RangeMap;
+use rebundle_model::plan::Meanings;
 use rebundle_model::state::{Change, Record};
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,21 @@ pub struct Recipe {
     /// It makes that run's damaged rows again, and so its own are no newer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_repair: bool,
+    /// None before format 4.
+    #[serde(default)]
+    pub meanings: Option<Meanings>,
+}
+
+impl Recipe {
+    /// Whether one text would surely give both runs the same rows.
+    pub(crate) fn shares_meaning(&self, other: &Self) -> bool {
+        let meanings = |it: &Self| {
+            // Format 3 came with meaning 1.
+            let own = it.tells_origin.into();
+            it.meanings.unwrap_or(Meanings { oldest: own, own })
+        };
+        meanings(self).overlap(meanings(other))
+    }
 }
 
 /// A function run, kept under its function's digest. Unlike its [`Writer`], it outlasts its table.

@@ -11,7 +11,7 @@ use rebundle_sql::Select;
 
 use crate::budget::Budget;
 use crate::python::{self, PythonFunction};
-use crate::sql::{EvenPool, Repeats, SqlFunction};
+use crate::sql::{EvenPool, Repeats, SqlFunction, meaning};
 use crate::task::Stores;
 use crate::{Function, check};
 
@@ -78,12 +78,10 @@ impl Languages {
         match function.language {
             Language::Sql => {
                 if plan.meaning != plan::MEANING {
-                    let schemas =
-                        sources.iter().map(|it| rebundle_columnar::scan_schema(&it.columns));
-                    crate::sql::meaning::require_unchanged(
+                    meaning::require_unchanged(
                         function,
                         plan.meaning,
-                        &schemas.collect::<Result<Vec<_>, _>>()?,
+                        &meaning::schemas(sources)?,
                     )?;
                 }
                 // The check has decided. Only a run with a lock has something left to prove.

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 use crate::api::runs::Redo;
 use crate::digest::{DigestKey, RowDigest};
 use crate::job::{Manifest, Outcome};
+use crate::plan::Meanings;
 use crate::schema::Column;
 use crate::table::TablePin;
 use crate::{
@@ -123,6 +124,7 @@ pub enum OpenKind {
         block_column: String,
         evolve_schema: bool,
         redo: Option<Redo>,
+        meanings: Meanings,
         /// The target's identity, if this run creates it.
         new_table: TableId,
     },

@@ -20,6 +20,24 @@ pub enum Language {
 /// Rises with each release in which the same SQL can give other rows. It was 0 before 0.3.0, and 1 in it.
 pub const MEANING: u32 = 2;
 
+/// The values of [`MEANING`] under which a run's function is known to give the same rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Meanings {
+    pub oldest: u32,
+    /// That of the release which accepted the run.
+    pub own: u32,
+}
+
+impl Meanings {
+    pub fn since(oldest: u32) -> Self {
+        Self { oldest, own: MEANING }
+    }
+
+    pub fn overlap(self, other: Self) -> bool {
+        self.oldest.max(other.oldest) <= self.own.min(other.own)
+    }
+}
+
 /// A function as the analyst wrote it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -65,6 +65,16 @@ function afterFailure(run, known) {
   ];
 }
 
+const isOutdated = (run) => run.errors.some(({ failure }) => failure.cause.startsWith("an earlier release accepted this run"));
+
+function afterUpgrade(run, remains) {
+  const cause = p("Its SQL may give other rows since the upgrade, so all of its blocks have to be made again.");
+  if (remains.is_update && run.counts.committed > 0) {
+    return [cause, p("Roll it back first. This page then gives the next command."), onRun("rollback", run)];
+  }
+  return [cause, redo(run, { ...remains, left: remains.own })];
+}
+
 function steps(run, known) {
   if (!known) return p("The catalog does not answer, so it is not known what other runs have done since, nor what is safe to do.");
   const { remains } = known;
@@ -88,6 +98,7 @@ function steps(run, known) {
       redo(run, remains, "--allow-shrink"),
     ];
   }
+  if (isOutdated(run) && !remains.is_repair) return afterUpgrade(run, remains);
   if (run.state === "cancelled") {
     return run.resumable ? resume : [closed, p("To run its function on the blocks that remain:"), redo(run, remains)];
   }

@@ -17,6 +17,7 @@ use rebundle_model::catalog_link::{
     RequestId,
 };
 use rebundle_model::job::{DataFile, Manifest, Outcome};
+use rebundle_model::plan::Meanings;
 use rebundle_model::schema::{Column, ColumnType, SourceColumn};
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::{Listing, SourceFile};
@@ -89,6 +90,8 @@ pub struct Harness {
     pub hold_writes: bool,
     /// While set, no file check ends.
     pub hold_checks: bool,
+    /// Of the functions that are submitted.
+    pub oldest_meaning: u32,
     pub replies: Vec<ReplyBody>,
     answers: Vec<Result<Answer>>,
     writes: VecDeque<(Ticket, Vec<Change>)>,
@@ -111,6 +114,7 @@ impl Harness {
             bucket: BTreeMap::new(),
             hold_writes: false,
             hold_checks: false,
+            oldest_meaning: 0,
             replies: Vec::new(),
             answers: Vec::new(),
             writes: VecDeque::new(),
@@ -261,6 +265,7 @@ impl Harness {
                 evolve_schema: false,
                 left_null: Vec::new(),
                 redo: None,
+                meanings: Meanings::since(self.oldest_meaning),
                 new_table,
             },
         }

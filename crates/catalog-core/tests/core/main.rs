@@ -10,6 +10,7 @@ mod harness;
 mod histories;
 mod lineage;
 mod marks;
+mod meanings;
 mod opens;
 mod redo;
 mod reservations;

@@ -28,11 +28,12 @@ impl Harness {
         self.close(run);
     }
 
-    /// Forgets by which paths tables were read, and upgrades the rest.
+    /// Forgets by which paths tables were read and what functions meant, and upgrades the rest.
     pub fn as_in_format_3(&mut self) {
         let records = &mut self.state.records;
         for (_, record) in records.iter_mut().filter(|it| it.0.contains("/writer/")) {
             let mut writer: Value = serde_json::from_slice(record).unwrap();
+            writer["act"]["function"].as_object_mut().unwrap().remove("meanings");
             let inputs = writer["act"]["function"]["inputs"].as_array_mut().unwrap();
             for ancestor in inputs.iter_mut().flat_map(|it| it["ancestry"].as_array_mut().unwrap())
             {

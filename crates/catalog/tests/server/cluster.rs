@@ -14,6 +14,7 @@ use rebundle_model::catalog_link::{
 };
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::job::{DataFile, Manifest};
+use rebundle_model::plan::Meanings;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::{BundleId, Epoch, JobId, Problem, TableId, layout};
 use rebundle_node::init::{self, NewCluster};
@@ -128,6 +129,7 @@ impl Cluster {
                 evolve_schema: false,
                 left_null: Vec::new(),
                 redo: None,
+                meanings: Meanings::since(0),
                 new_table: TableId(Uuid::new_v4()),
             },
         };

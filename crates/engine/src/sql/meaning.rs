@@ -17,6 +17,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use rebundle_model::job::OF_AN_EARLIER_RELEASE;
+use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, plan};
 
 use super::changes;
@@ -49,10 +51,22 @@ pub fn require_unchanged(
     sources: &[SchemaRef],
 ) -> Result<(), Problem> {
     let Break(form) = find_changed(function, meaning, sources) else { return Ok(()) };
-    let message = format!(
-        "an earlier release accepted this run, and `{form:.80}` may give other rows in this one"
-    );
+    let message =
+        format!("{OF_AN_EARLIER_RELEASE}, and `{form:.80}` may give other rows in this one");
     Err(Problem::invalid(message).hint("run the function again on all of this run's blocks"))
+}
+
+/// The oldest meaning under which the function surely gives the rows that it gives now.
+pub fn oldest(function: &plan::Function, sources: &[SchemaRef]) -> u32 {
+    let is_unchanged = |meaning: &u32| find_changed(function, *meaning, sources).is_continue();
+    // A long chain of operators is a deep tree, and dropping it recurses.
+    let stack = function.text.len().min(2 << 20) * 128;
+    stacker::maybe_grow(stack, 2 * stack, || (0..plan::MEANING).find(is_unchanged))
+        .unwrap_or(plan::MEANING)
+}
+
+pub fn schemas(sources: &[TablePin]) -> Result<Vec<SchemaRef>, Problem> {
+    sources.iter().map(|it| rebundle_columnar::scan_schema(&it.columns)).collect()
 }
 
 fn find_changed(
@@ -479,7 +493,9 @@ mod tests {
         let fields: Vec<_> = columns.map(|(name, ty)| Field::new(name, ty, true)).collect();
         let (language, text) = (plan::Language::Sql, format!("select {rest}"));
         let function = plan::Function { language, text, abis: Default::default() };
-        let verdict = require_unchanged(&function, meaning, &[Schema::new(fields).into()]);
+        let sources = [Schema::new(fields).into()];
+        assert_eq!(oldest(&function, &sources) <= meaning, goes_on, "{rest}");
+        let verdict = require_unchanged(&function, meaning, &sources);
         assert_eq!(verdict.is_ok(), goes_on, "{rest}: {verdict:?}");
     }
 

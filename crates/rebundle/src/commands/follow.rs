@@ -9,7 +9,7 @@ use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::BundleState::{Committed, Failed, Superseded};
 use rebundle_model::api::runs::{Counts, RunState, RunStatus, StatusQuery, WaitingFor};
 use rebundle_model::api::undo::Undone;
-use rebundle_model::job::APPLIED_BY_A_TWIN;
+use rebundle_model::job::{APPLIED_BY_A_TWIN, OF_AN_EARLIER_RELEASE};
 use rebundle_model::{BundleSet, ProblemKind, list_ranges};
 use tokio::signal::unix::Signal;
 
@@ -299,7 +299,13 @@ fn conclude(status: &RunStatus) -> Result<(), Exit> {
         RunState::Cancelled => ("was cancelled", ""),
         RunState::Queued | RunState::Running => unreachable!("run {run} has ended"),
     };
-    let hint = if status.resumable {
+    let hint = if status.errors.iter().any(|it| it.failure.cause.starts_with(OF_AN_EARLIER_RELEASE))
+    {
+        format!(
+            "`rebundle redo {run}` gives all of its blocks one meaning; if it has updated its table \
+             in place, first `rebundle rollback {run}`"
+        )
+    } else if status.resumable {
         format!("`rebundle resume {run}` redoes only the bundles that are not committed{otherwise}")
     } else {
         "it can no longer be resumed; start a new run on the `--blocks` that remain".to_owned()
@@ -319,5 +325,27 @@ fn sparing_twins(status: &RunStatus, hint: String) -> String {
         format!("{hint}, but for blocks {}, which have its change", list_ranges(changed.ranges()))
     } else {
         "all its blocks have its change, so nothing is left to do".into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rebundle_model::api::runs::Work;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_run_that_an_upgrade_failed_is_to_be_redone_on_all_its_blocks() {
+        let failure = json!({ "cause": format!("{OF_AN_EARLIER_RELEASE}, and `log(n)` differs") });
+        let status = json!({
+            "run": "old", "state": "failed", "user": "ada", "table": "t", "seq": 1, "digest": "",
+            "counts": Counts::default(), "work": Work::default(), "rows": 0, "submitted_at": 0,
+            "stopping": false, "resumable": true, "revision": 0,
+            "errors": [{ "failure": failure, "bundles": BundleSet::default() }],
+        });
+        let exit = conclude(&serde_json::from_value(status).unwrap()).unwrap_err();
+        let said = format!("{exit:?}");
+        assert!(said.contains("`rebundle redo old`") && !said.contains("resume"), "{said}");
     }
 }

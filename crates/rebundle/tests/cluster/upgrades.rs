@@ -78,6 +78,17 @@ fn cancelled_runs_of_each_format_resume() {
 }
 
 #[test]
+fn a_run_of_each_format_is_repaired_with_no_option_of_its_own() {
+    for cluster in each_format() {
+        cluster.ok("faults --clear");
+        cluster.ok("resume totals");
+        cluster.ok("wait totals");
+        cluster.ok("redo totals --into totals --blocks 0:1000 --repair totals");
+        assert_eq!(cluster.numbers("totals"), [(0, 45), (1000, 145), (2000, 245), (3000, 345)]);
+    }
+}
+
+#[test]
 fn runs_of_each_format_roll_back() {
     for cluster in each_format() {
         cluster.ok("faults --clear");

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rebundle_model::api::runs::MAX_RUN_BUNDLES;
 use rebundle_model::catalog_link::{Open, OpenKind, Opened, RequestId, Undoing};
+use rebundle_model::plan::{MEANING, Meanings};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
@@ -131,7 +132,8 @@ impl Scheduler {
         size::check_columns("the target's", &columns, size::MAX_TABLE_COLUMN_BYTES)?;
         let function = FunctionSpec {
             function: request.function,
-            meaning: rebundle_model::plan::MEANING,
+            meaning: MEANING,
+            oldest_meaning: Some(checked.oldest_meaning),
             lock: checked.lock,
             splitting: checked.splitting,
             sources: described.sources,
@@ -250,6 +252,10 @@ impl Scheduler {
                     columns: function.columns.clone(),
                     left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),
                     redo: function.redo.clone(),
+                    meanings: Meanings {
+                        oldest: function.oldest_meaning.unwrap_or(function.meaning),
+                        own: function.meaning,
+                    },
                     block_column: function.block_column.clone(),
                     evolve_schema: function.evolve_schema,
                     new_table: function.new_table,

@@ -146,6 +146,9 @@ pub(crate) struct FunctionSpec {
     pub function: Function,
     #[serde(default)]
     pub meaning: u32,
+    /// The oldest that gives the same rows, if the check was asked.
+    #[serde(default)]
+    pub oldest_meaning: Option<u32>,
     pub lock: Option<String>,
     pub splitting: Splitting,
     pub sources: Vec<TablePin>,

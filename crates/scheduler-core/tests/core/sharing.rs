@@ -170,8 +170,9 @@ fn a_run_of_an_older_release_keeps_its_order_of_files_and_shares_no_scan_in_anot
     world.more_files.push(SourceFile { key: "a.parquet".into(), rows: 0, ..first });
     world.submit(Ask::new("old"));
     world.pass(100);
+    let meaning = format!(r#""meaning":{},"#, rebundle_model::plan::MEANING);
     for record in world.store.values_mut() {
-        *record = String::from_utf8_lossy(record).replace(r#""meaning":1,"#, "").into_bytes();
+        *record = String::from_utf8_lossy(record).replace(&meaning, "").into_bytes();
     }
     world.take_over(0);
     world.submit(Ask::new("new"));

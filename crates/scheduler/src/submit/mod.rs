@@ -232,13 +232,20 @@ impl Submitter {
             (Some(redo), Language::Python) => self.runs.lock(&redo.run, &request.function).await?,
             (None, _) | (_, Language::Sql) => None,
         };
+        // As for a run that goes on, the first check has decided. 0.1.0 had no such option.
+        let is_decided = match (&request.redo, request.function.language) {
+            (Some(redo), Language::Sql) if redo.repair.is_some() => {
+                self.runs.lock(&redo.run, &request.function).await?.is_none()
+            }
+            _ => false,
+        };
         let check = Check {
             function: request.function.clone(),
             sources: pins.clone(),
             target: target_columns,
             block_column: block_column.clone(),
             submitted_at,
-            per_bundle: request.per_bundle,
+            per_bundle: request.per_bundle || is_decided,
             samples: sample::pick(&chosen.bundles, &listings),
             earlier_lock,
             preview_rows,

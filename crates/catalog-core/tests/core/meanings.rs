@@ -1,0 +1,80 @@
+//! A table does not mix two meanings of one SQL text unnoticed.
+
+use rebundle_model::plan::MEANING;
+
+use crate::harness::{Harness, committed};
+use crate::lineage::NONE;
+use crate::marks::decoded;
+use crate::redo::{of, repair};
+
+type Forget = fn(&mut Harness);
+
+/// Each earlier format, with its meaning.
+const RELEASES: [(Forget, u32); 3] =
+    [(Harness::as_in_format_1, 0), (Harness::as_in_format_2, 0), (Harness::as_in_format_3, 1)];
+
+fn upgraded(mut catalog: Harness, oldest_meaning: u32) -> Harness {
+    catalog.as_in_format_3();
+    catalog.oldest_meaning = oldest_meaning;
+    catalog
+}
+
+#[test]
+fn an_earlier_releases_run_is_repaired_or_partly_redone_only_if_its_sql_means_the_same() {
+    for (forget, meaning) in RELEASES {
+        for how in [repair("bug", "bug"), of("bug")] {
+            let mut catalog = decoded();
+            forget(&mut catalog);
+            catalog.oldest_meaning = meaning + 1;
+            let refusal = catalog.redo("refused", how.clone(), "logs", 0..1).unwrap_err();
+            assert!(refusal.hint.unwrap().ends_with("`rebundle redo bug --blocks 0:3000`"));
+            catalog.oldest_meaning = meaning;
+            catalog.redo("same", how, "logs", 0..1).unwrap();
+            assert_eq!(catalog.stale("swaps"), NONE);
+        }
+    }
+}
+
+#[test]
+fn sql_with_a_new_meaning_is_redone_wherever_its_rows_still_are_and_can_then_be_repaired() {
+    let mut catalog = decoded();
+    catalog.derive("other", "logs", "swaps", 2..3);
+    let mut catalog = upgraded(catalog, MEANING);
+    let refusal = catalog.redo("refused", repair("bug", "bug"), "logs", 0..2).unwrap_err();
+    assert!(refusal.hint.unwrap().ends_with("`rebundle redo bug --blocks 0:2000`"));
+    catalog.redo("again", of("bug"), "logs", 0..2).unwrap();
+    catalog.redo("mend", repair("again", "again"), "logs", 0..1).unwrap();
+    assert_eq!(catalog.stale("swaps"), NONE);
+}
+
+#[test]
+fn an_update_with_a_new_meaning_is_not_finished_but_rolled_back_and_redone() {
+    let mut catalog = decoded();
+    catalog.stop("add", "swaps");
+    let mut catalog = upgraded(catalog, MEANING);
+    let refusal = catalog.redo("refused", of("add"), "swaps", 2..3).unwrap_err();
+    assert!(refusal.hint.unwrap().starts_with("roll `add` back"));
+    catalog.roll_back("add");
+    catalog.redo("again", of("add"), "swaps", 0..3).unwrap();
+    assert_eq!(catalog.stale("swaps"), NONE);
+}
+
+#[test]
+fn a_stopped_rerun_over_rows_of_format_3_is_marked_only_if_its_sql_has_a_new_meaning() {
+    for (oldest_meaning, marks) in [(0, 0), (1, 0), (MEANING, 1)] {
+        let mut catalog = upgraded(decoded(), oldest_meaning);
+        assert!(catalog.open_like("fix", "bug", "logs", 0..3));
+        assert_eq!(catalog.land("fix", 0), committed(7));
+        assert_eq!(catalog.stale("swaps").len(), marks);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_run_of_sql_with_a_new_meaning_on_some_blocks_is_refused_or_marked() {
+    let mut catalog = upgraded(decoded(), MEANING);
+    if catalog.open_like("part", "bug", "logs", 0..1) {
+        assert_eq!(catalog.land("part", 0), committed(7));
+        assert_ne!(catalog.stale("swaps"), NONE, "known issue: two meanings, and no mark");
+    }
+}
