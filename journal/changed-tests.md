@@ -152,19 +152,21 @@ A reviewer who did not make that change found it stricter, and free of races.
 
 ## Changes for 0.4.0
 
+A reviewer who made none of these changes read those that have a verdict, and did not run them.
+
 | Test | Change | As strict? |
 |---|---|---|
-| The way on from a half-repaired bundle | It is the command that `verify` prints, with `--into` | Not yet checked |
-| The simulator's half-rewritten marks | None is required where an older run of the same update has changed the rows that the newer one read | Not yet checked |
-| The simulator's targets without a run | A change to a target's columns needs an accepted run too | Not yet checked |
-| Which failures a full disk excuses | An error in other words than the system's is now excused too, on a full disk alone | Not yet checked |
-| A second upgrade after going back | It must halt until it is accepted, where it had to go on unasked | Yes, by the new rule. Not yet checked |
-| A standby whose notes show a loss | The active node, the standby and a successor must halt, where the standby's start had to fail | Not yet checked |
-| A scheduler beside an older catalog | The tokens are really in the old place, and a revocation is waiting | Not yet checked |
-| A file outside a copied `up` folder | The copy must have other ports, not other tokens | Not yet checked |
-| The simulator's rare paths | A rollback that conflicts may be found in up to 11,400 further seeds, whose promises are checked too. Most such rollbacks are now refused at their open, and 4 of 6,000 seeds had one. Every other path must still be in the first 600 | Not yet checked |
-| A late rollback where its run's rows stay | It opens before the later rollbacks, since it is now refused after them. The assertions are the same | Not yet checked |
-| Uneven restores | Three expected failures became plain tests, one of them on real processes. A unit test of the rule for lost commits went with the clients' copies of that rule | Not yet checked |
-| `*` over a `LEFT JOIN` with `USING` | It runs now, and `using.rs` checks its rows. The refused query also names the right side's key | Not yet checked |
-| The bare key of `USING` in a subquery; two sums of different series | They were refused, and now require the right rows. A name that is truly unclear is still refused | Not yet checked |
-| The witness of `DecimalLiterals` | Another patch mends its query too, so it has a longer constant | Not yet checked |
+| The way on from a half-repaired bundle | It is the command that `verify` prints, with `--into` | Yes. Both hints keep every option, and one must now name the table |
+| The simulator's half-rewritten marks | None is required where an older run of the same update has changed the rows that the newer one read | Looser by that one case, and rightly: those rows have the change once. The oracle finds the case from its own history, and a core test requires that there is no mark |
+| The simulator's targets without a run | A change to a target's columns needs an accepted run too | Stricter. A new target still needs a run in the same write |
+| Which failures a full disk excuses | An error in other words than the system's is now excused too, on a full disk alone | Yes, by the new rule. The case of a `ValueError` on a full disk is reversed, since no words tell a mistake from a failed write. On a disk with room the failure must now stay unchanged, and an excuse must quote it. The old code would fail on SQLite's words |
+| A second upgrade after going back | It must halt until it is accepted, where it had to go on unasked | Stricter. It requires the halt, then the same rows, from formats 2 and 3. The changelog has the step |
+| A standby whose notes show a loss | The active node, the standby and a successor must halt, where the standby's start had to fail | Stricter. A failed start left the active node serving the older state |
+| A scheduler beside an older catalog | The tokens are really in the old place, and a revocation is waiting | Stricter. It still forbids an early write to the new place, and requires that the revocation holds before and after the catalog's takeover |
+| A file outside a copied `up` folder | The copy must have other ports, not other tokens | It requires another thing. With other ports, such a file cannot reach the copy, and the code rules those ports out. But the copy still takes the original's tokens at its own ports. A copy whose original has moved stays an expected failure |
+| The simulator's rare paths | A rollback that conflicts may be found in up to 11,400 further seeds, whose promises are checked too. Most such rollbacks are now refused at their open, and 4 of 6,000 seeds had one. Every other path must still be in the first 600 | Yes for the promises: the same 600 seeds, and more. Looser for coverage: that one path may be 20 times as rare |
+| A late rollback where its run's rows stay | It opens before the later rollbacks, since it is now refused after them. The assertions are the same | Yes. The same conflict is required, by the order that is still accepted |
+| Uneven restores | Three expected failures became plain tests, one of them on real processes. A unit test of the rule for lost commits went with the clients' copies of that rule | The three are as strict, but that of the catalog alone now follows a new link, not a takeover. The deleted unit test had the edges of the count, with superseded bundles, and these tests do not |
+| `*` over a `LEFT JOIN` with `USING` | It runs now, and `using.rs` checks its rows. The refused query also names the right side's key | Yes. The rows are required with and without a match, and the refusal is still tested |
+| The bare key of `USING` in a subquery; two sums of different series | They were refused, and now require the right rows. A name that is truly unclear is still refused | Stricter. The rows were worked out by hand from the fixtures |
+| The witness of `DecimalLiterals` | Another patch mends its query too, so it has a longer constant | Yes. It still differs without the patch, and the engine's tests compare a decimal with `>= 1.1` |
