@@ -53,10 +53,10 @@ A move, a restore and a trial all begin with a copy of the buckets at another ad
 | Option | Verdict |
 |---|---|
 | A folder of notes for each pair of buckets' names | 0.3.0's. A restore under a new name passed them over, and a trial under the same names halted the original |
-| One folder for the cluster | Every trial halts the original, and passes its revocations on |
+| **One folder for the cluster** | Chosen. A trial that shares it halts the original, and passes its revocations on |
 | A new identity for a trial | One more step, and a trial without it does as much harm |
 | A folder for each address, begun as a copy | A restore to an address that was used before meets only its old notes |
-| **That, and the node signs each bucket that it starts on** | Chosen. Copies carry the signatures along, so a bucket shows whether it has been filled from a later place |
+| That, and the node signs each bucket that it starts on | Built, and [undone](bugs/return-to-a-former-store.md). It served older stores with no halt in three ways, and still halted originals in three |
 
 A standby has no note of another's term, and cannot read the state.
 

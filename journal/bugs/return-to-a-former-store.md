@@ -1,15 +1,18 @@
-# A return to a store that the cluster has left is not noticed (open)
+# Notes for each address let an older store be served
 
-**Found by:** The design of the fix for [a tried backup](tried-backup-halts-the-original.md).
+**Found by:** An independent test of the fixes to restores.
 
-**How it showed:** Both buckets are copied to another store, and the cluster works there. Started on the old buckets again, its nodes
-serve those with no halt.
+**How it showed:** A cluster's address changed and changed back, or it was restored onto the store of an earlier trial, or it
+returned to a store that it had left. Older tables and revoked tokens were then served with no halt. A full disk for the
+notes hid them too.
 
-**Cause:** Every byte that a node can read equals that after the trial of a backup, and then the original must start.
+**Cause:** The fix for [a tried backup](tried-backup-halts-the-original.md) gave each address its own notes, and guessed from
+signatures in the bucket which of them held. It also rewrote notes at each start, and did without any if that failed.
 
-**Fix:** None is possible for both. 0.3.0 halted in both cases if the buckets had the same names, and in neither otherwise.
-The manual says to delete the old `identity*` after a move, which halts any node that is started there.
+**Fix:** That fix is undone. A node has one folder of notes for its cluster and role, at any address and under any names.
+0.3.0's folder is only read.
 
-**Test:** `known_issue_a_return_to_the_store_that_a_cluster_has_left_is_noticed`, expected to fail.
+**Test:** `a_return_to_the_store_that_a_cluster_has_left_halts_and_revives_no_token`, which was an expected failure before.
+The full disk has only the finder's script.
 
-**Cost:** None.
+**Cost:** A trial that shares the original's notes halts it.

@@ -1,16 +1,16 @@
-# A backup that was tried on a spare store halted the original
+# A backup that is tried with the original's notes halts the original (open)
 
 **Found by:** An independent test of restores and upgrades.
 
-**How it showed:** The spare's buckets had the same names, and the nodes the same `notes_dir`. Back on the untouched store
-they halted, and an analyst who was revoked only in the trial stayed revoked.
+**How it showed:** The trial ran on a spare store, with the same `notes_dir`. Back on the untouched store the nodes halted,
+and an analyst who was revoked only in the trial stayed revoked. A machine that had run a trial, and then joined as a
+standby, halted the running original.
 
-**Cause:** `Notes::open` tells histories apart by bucket names only, and `exchange` in `traces.rs` copies the trial's
-revocations into the real data bucket.
+**Cause:** Every byte that a node can read is the same after a trial as after a return to a store that the cluster has left.
 
-**Fix:** Each address of the data bucket has [notes of its own](../restores.md#whose-notes-count), which begin as a copy.
+**Fix:** None is possible for both. Notes for each address were tried, and [undone](return-to-a-former-store.md), since a
+halt is the safer mistake. The halt names this cause. By default a trial's own settings file gives it its own notes.
 
-**Test:** `places::a_backup_that_is_tried_on_a_spare_store_leaves_the_original_alone`.
+**Test:** `known_issue_a_trial_that_shares_the_notes_leaves_the_original_alone`.
 
-**Cost:** [A return to a store that the cluster has left](return-to-a-former-store.md) looks like the end of a trial. A node that
-first runs this release on the trial knows no other address, and holds the original to the trial's notes.
+**Cost:** None.

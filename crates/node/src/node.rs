@@ -92,7 +92,7 @@ impl Node {
         let mut registry = Registry::with_prefix("rebundle");
         let active = Gauge::default();
         registry.register("active", "1 on the active node, 0 on a standby", active.clone());
-        let notes = Notes::unopened();
+        let notes = Notes::open(&settings, role);
         let node = Self(Arc::new(Inner {
             role,
             url: listener.url.clone(),
@@ -135,7 +135,6 @@ impl Node {
         let checks = async {
             data_bucket.belongs_to(settings.cluster).await?;
             state_bucket.belongs_to(settings.cluster).await?;
-            node.notes().open(settings, role, node.store()).await?;
             tokio::try_join!(state_bucket.is_fit(), data_bucket.is_fit())?;
             node.directory().require_whole(&state_bucket).await?;
             node.directory().share_notes().await;

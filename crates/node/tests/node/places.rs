@@ -1,4 +1,4 @@
-//! A node's notes follow the buckets to other addresses, and a trial leaves the original alone.
+//! A node's notes follow the buckets to other addresses.
 
 use std::fs;
 
@@ -48,10 +48,10 @@ async fn halts_and_then_refuses(ada: &Connection, settings: &Settings) {
 }
 
 #[tokio::test]
-async fn a_backup_that_is_tried_on_a_spare_store_leaves_the_original_alone() {
+async fn a_backup_that_is_tried_with_its_own_notes_leaves_the_original_alone() {
     let (fixture, original, ada, backup) = stopped().await;
     let (spare, _store) = restored(&fixture, &backup).await;
-    let spare = with_notes(&fixture, spare);
+    let spare = Settings { notes_dir: Some(fixture.dir.path().join("trial")), ..spare };
     revoke_ada(&fixture, &spare).await;
     assert!(serves(&ada, &original, 0).await);
     assert!(!serves(&ada, &spare, 0).await);
@@ -95,9 +95,7 @@ async fn the_notes_of_format_3_count_under_any_buckets_name() {
         let (fixture, original, ada, backup) = stopped().await;
         revoke_ada(&fixture, &original).await;
         let (root, id) = (original.notes_dir.unwrap(), fixture.cluster.id);
-        let home = root.join(format!("catalog_{id}"));
-        let mut folders = fs::read_dir(&home).unwrap().map(|it| it.unwrap().path());
-        let folder = folders.find(|it| it.is_dir()).unwrap();
+        let folder = root.join(format!("catalog_{id}"));
         let old_root = fixture.dir.path().join("old");
         let old = old_root.join(format!("catalog_{id}_{data}_{data}"));
         fs::create_dir_all(&old).unwrap();
@@ -116,10 +114,18 @@ async fn the_notes_of_format_3_count_under_any_buckets_name() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_return_to_the_store_that_a_cluster_has_left_is_noticed() {
+async fn a_return_to_the_store_that_a_cluster_has_left_halts_and_revives_no_token() {
     let (fixture, left, ada, backup) = stopped().await;
     let (new, _store) = restored(&fixture, &backup).await;
     revoke_ada(&fixture, &with_notes(&fixture, new)).await;
-    assert!(!serves(&ada, &left, 0).await, "known issue: the move counts as a trial");
+    halts_and_then_refuses(&ada, &left).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_trial_that_shares_the_notes_leaves_the_original_alone() {
+    let (fixture, original, _ada, backup) = stopped().await;
+    let (spare, _store) = restored(&fixture, &backup).await;
+    revoke_ada(&fixture, &with_notes(&fixture, spare)).await;
+    assert!(take_over(&original, 0).await.is_ok(), "known issue: the trial counts as a move");
 }
