@@ -1,6 +1,7 @@
 //! What the holes in each block's indexes of logs tell of the logs that are missing.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt64Array};
@@ -40,7 +41,7 @@ pub struct Lack<'a> {
 
 /// For each chain that the new `files` have. Nothing, if the rows have no index.
 pub async fn lacks<'a>(version: &Version<'a>, files: &[&'a File]) -> anyhow::Result<Vec<Lack<'a>>> {
-    let mut lacks = probe(version, files).await?;
+    let mut lacks = probe(version, files, true).await?;
     // Files with no rows in that stretch may be of another chain, which is at another height.
     let (mut rest, mut known) = (files.to_vec(), 0);
     while first_of(version.columns, &CHAIN).is_some() && known < lacks.len() {
@@ -48,12 +49,16 @@ pub async fn lacks<'a>(version: &Version<'a>, files: &[&'a File]) -> anyhow::Res
         let seen: HashSet<_> = seen.collect();
         rest.retain(|file| !seen.contains(&file.name));
         known = lacks.len();
-        lacks.extend(probe(version, &rest).await?);
+        lacks.extend(probe(version, &rest, true).await?);
     }
     Ok(lacks)
 }
 
-async fn probe<'a>(version: &Version<'a>, files: &[&File]) -> anyhow::Result<Vec<Lack<'a>>> {
+async fn probe<'a>(
+    version: &Version<'a>,
+    files: &[&File],
+    by_column: bool,
+) -> anyhow::Result<Vec<Lack<'a>>> {
     let starts = files.iter().map(|file| file.input.file.blocks.start).sorted().collect_vec();
     let (Some(index), Some(&start)) =
         (first_of(version.columns, &LOG_INDEX), starts.get(starts.len() / 2))
@@ -63,19 +68,23 @@ async fn probe<'a>(version: &Version<'a>, files: &[&File]) -> anyhow::Result<Vec
     let end = files.iter().map(|file| file.input.file.blocks.end).fold(start, u64::max);
     let probed = BlockRange { start, end: end.min(start + PROBED_BLOCKS) };
     let mut columns = [blocks::column(version.columns, version.block_column), vec![index]].concat();
-    columns.extend(first_of(version.columns, &CHAIN));
+    columns.extend(first_of(version.columns, &CHAIN).filter(|_| by_column));
     let read =
         version.files.iter().filter(|it| it.input.file.blocks.overlaps(probed)).collect_vec();
 
     let counts = Arc::new(Mutex::new(BTreeMap::<(u64, i64), Count>::new()));
+    let has_null_chain = Arc::new(AtomicBool::new(false));
     let count = |place: usize| {
         let (input, in_path) = (read[place].input.clone(), chain_in(&read[place].name));
         let (columns, counts) = (columns.clone(), counts.clone());
+        let has_null_chain = has_null_chain.clone();
         let names = columns.iter().map(|column| column.name.clone()).collect_vec();
         async move {
             let mut chains = BTreeSet::new();
             let add = |batch: &RecordBatch, blocks: &[i64]| {
                 let Some(indexes) = numbers(&batch[&names[1]]) else { return Ok(()) };
+                let is_null = names[2..].iter().any(|name| batch[name].logical_null_count() > 0);
+                has_null_chain.fetch_or(is_null, Ordering::Relaxed);
                 let in_rows = hashes(batch, &names[2..]);
                 let in_rows = in_rows.map_err(|error| Problem::invalid(error.to_string()))?;
                 let mut counts = counts.lock().expect("no holder panics");
@@ -96,6 +105,10 @@ async fn probe<'a>(version: &Version<'a>, files: &[&File]) -> anyhow::Result<Vec
         }
     };
     let chains = scanning((0..read.len()).collect(), || (), count).await?;
+    // Such a column cannot tell chains apart.
+    if has_null_chain.load(Ordering::Relaxed) {
+        return Box::pin(probe(version, files, false)).await;
+    }
 
     let names: HashSet<_> = files.iter().map(|file| &file.name).collect();
     let holders =

@@ -81,7 +81,7 @@ pub(crate) async fn refuse(version: &Version<'_>) -> anyhow::Result<()> {
         }
     }
     let nests = nested::find(&groups).await?;
-    for nest in &nests {
+    for nest in nests.iter().filter(|nest| !nest.is_by_value()) {
         let shards = nest.imported.values().cloned().collect_vec();
         refuse_holes(version, nest.parent, &nest.parts(), &shards, nest.is_of_shards()).await?;
     }
@@ -275,7 +275,10 @@ async fn refuse_uncounted<'a>(
 
 fn is_a_first_part(file: &File) -> bool {
     let is_first = |part: &Part| part.number == 0 || part.number == 1 && part.is_called_a_shard();
+    // In a shard's own folder, each shard's file is a first part.
+    let within = Part::all(folder::name(folder::split(&file.name).0));
     names::parse(&file.name).is_none_or(|named| named.is_part)
+        && !within.iter().any(Part::is_called_a_shard)
         && Part::all(folder::split(&file.name).1).last().is_some_and(is_first)
 }
 

@@ -35,6 +35,11 @@ impl Nest<'_> {
         self.parts().iter().any(|part| part.is_called_a_shard() || is_bare_zero(part))
     }
 
+    /// Whether it is partitioned by a column's value, of which any may have no rows.
+    pub fn is_by_value(&self) -> bool {
+        self.series.0.contains('=') && !self.is_of_shards()
+    }
+
     /// Whether the numbers count anything. Those of `erc20/` and `erc721/` do not.
     fn is_counted(&self) -> bool {
         let numbers: BTreeSet<_> = self.parts().iter().map(|part| part.number).collect();

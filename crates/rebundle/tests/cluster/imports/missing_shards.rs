@@ -409,3 +409,60 @@ fn raw_logs_show_one_shard_of_two_and_a_small_rest_after_full_files() {
     cluster.ok("import no_spam no_spam");
     cluster.ok("import chosen no_spam --only 'part-[012]*'");
 }
+
+#[test]
+fn a_partition_without_rows_and_a_shard_that_is_left_out_are_not_missing() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..1000, 11);
+    for kind in [0, 1, 2, 4] {
+        write_logs(
+            &cluster,
+            &format!("kinds/tx_type={kind}/data"),
+            &shard(&all, kind, 5),
+            &[INDEX],
+        );
+    }
+    for part in 0..2 {
+        let file = format!("two/shard={part}/data_0");
+        write_logs(&cluster, &file, &shard(&all, part, 2), &raw_with(N));
+    }
+    cluster.ok("import kinds kinds");
+    cluster.ok("import two two --only 'shard=0/*'");
+}
+
+#[test]
+fn a_chain_column_with_nulls_neither_hides_a_shard_nor_makes_one_missing() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..1000, 33);
+    for (folder, parts) in [("whole", 16), ("short", 15)] {
+        for part in 0..parts {
+            let rows = shard(&all, part, 16);
+            let numbers = |of: fn(&(i64, i64)) -> Option<i64>| {
+                Arc::new(rows.iter().map(of).collect::<Int64Array>()) as ArrayRef
+            };
+            let batch = RecordBatch::try_from_iter([
+                ("block_number", numbers(|it| Some(it.0))),
+                ("log_index", numbers(|it| Some(it.1))),
+                ("topic0", numbers(|_| Some(1))),
+                ("data", numbers(|_| Some(1))),
+                ("chain_id", numbers(|it| (it.1 % 16 != 5).then_some(1))),
+            ]);
+            write_parquet(&cluster.path(format!("{folder}/part-{part}.parquet")), &batch.unwrap());
+        }
+    }
+    cluster.ok("import sound whole");
+    refused(&cluster, "short", "lacks a file", "incomplete");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_chain_in_a_plain_folder_does_not_hide_a_missing_shard() {
+    let cluster = Cluster::start("--workers 0");
+    write_raw(&cluster, 4, ("tx_hash", |_, _| 1), |part| format!("in/ethereum/part-{part}"));
+    write_raw(&cluster, 3, ("tx_hash", |_, _| 2), |part| format!("in/optimism/part-{part}"));
+    assert_eq!(
+        cluster.run("import logs in").code,
+        2,
+        "known issue: the other chain fills the holes"
+    );
+}
