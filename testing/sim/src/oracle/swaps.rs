@@ -64,8 +64,9 @@ impl Oracle {
         // Within one write, the only order of swaps that could be right is that of their runs.
         write.jobs.sort_by_key(|(id, _)| self.runs.get(&id.run).map(|run| run.opened.seq));
         let mut touched: BTreeSet<_> = write.partitions.keys().copied().collect();
-        let settled = write.jobs.iter().filter(|(_, job)| {
-            job.manifest == Manifest::Restore
+        let settled = write.jobs.iter().filter(|(id, job)| {
+            // An undo yields a bundle that a newer run has written, which settles it too.
+            self.runs.get(&id.run).is_some_and(|run| run.function.is_none())
                 && matches!(job.outcome, Outcome::Committed { .. } | Outcome::Superseded { .. })
         });
         let newly: BTreeSet<_> = settled.map(|(id, _)| id.run.clone()).collect();
