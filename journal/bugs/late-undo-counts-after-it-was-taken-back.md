@@ -12,6 +12,6 @@ bundles at once.
 **Fix:** An undo is refused if one that was sent later shares a bundle with it. The scheduler already refused it while that
 one was at work.
 
-**Test:** `a_late_undo_does_not_take_a_run_that_was_undone_and_brought_back`.
+**Test:** `a_late_undo_does_not_take_a_run_that_was_undone_and_brought_back`. It failed without the fix.
 
 **Cost:** None.

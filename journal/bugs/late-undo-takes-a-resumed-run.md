@@ -11,6 +11,6 @@ The undo then arrived, and wiped all of it.
 no higher one. Looking for commits since the reservation would miss a run that fails again, and refuse a program that
 reserves before the run has ended. Telling the catalog afterwards could refuse an undo that was sent after the resume.
 
-**Test:** `a_late_undo_does_not_take_a_run_that_was_resumed_even_if_it_has_failed_again`.
+**Test:** `a_late_undo_does_not_take_a_run_that_was_resumed_even_if_it_has_failed_again`. It failed without the fix.
 
 **Cost:** `resume` now needs an active catalog, and one write to its state.

@@ -143,9 +143,11 @@ impl Ancestry {
         let mut draft = Draft::default();
         parts.iter().for_each(|(part, bundles)| draft.add(part, bundles));
         let mut all = draft.finish();
-        // No table is published over one that has been purged, so paths past those are forgotten.
+        // No table is published over one that has lost its name, so paths past those are forgotten.
+        // Each publish leaves one, and a record of every pair would soon outgrow all else.
         let kept = records.find_many(all.0.iter().map(|it| keys::table(it.id)))?;
-        let kept: Beside = kept.iter().flatten().map(|it| (it.id, all.made_from(it.id))).collect();
+        let kept = kept.iter().flatten().filter(|it| it.retired.is_none());
+        let kept: Beside = kept.map(|it| (it.id, all.made_from(it.id))).collect();
         for (part, bundles) in parts {
             for (&other, its) in &kept {
                 let without = its.intersection(bundles).difference(&part.made_from(other));

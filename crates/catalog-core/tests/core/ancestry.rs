@@ -502,3 +502,75 @@ fn known_issue_a_copy_that_format_3_made_of_a_join_of_both_tables_is_known() {
     catalog.as_in_format_3();
     assert!(catalog.publish("next", "swaps").is_err(), "known issue: no path was recorded");
 }
+
+#[test]
+fn the_record_of_a_copy_grows_only_in_step_with_the_tables_behind_it() {
+    let mut catalog = decoded();
+    let mut largest_after = |cycles: std::ops::Range<u32>| {
+        for cycle in cycles {
+            catalog.derive(&format!("copy-{cycle}"), "swaps", "next", 0..3);
+            catalog.publish("next", "swaps").unwrap();
+        }
+        catalog.state.records.values().map(|it| it.len()).max().unwrap()
+    };
+    let (early, late) = (largest_after(0..20), largest_after(20..40));
+    assert!(late < early * 5 / 2, "{early} bytes, and then {late}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_plain_copy_is_redone_after_another_was_published() {
+    let mut catalog = decoded();
+    catalog.derive("export", "swaps", "stage", 0..3);
+    catalog.join(["copy", "export"], &["swaps"], "next");
+    catalog.publish("next", "swaps").unwrap();
+    let redo = catalog.open_redo("again", of("export"), ["swaps", "stage"], 0..3);
+    assert!(redo.is_ok(), "known issue: a copy counts as a change");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_second_step_of_one_function_is_redone_after_a_rerun_of_the_first() {
+    let mut catalog = decoded();
+    catalog.derive("first", "logs", "stage", 0..3);
+    catalog.join(["second", "first"], &["stage"], "next");
+    catalog.join(["rerun", "first"], &["logs"], "stage");
+    let redo = catalog.open_redo("again", of("second"), ["stage", "next"], 0..3);
+    assert!(redo.is_ok(), "known issue: the rerun counts as one more change");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_rerun_of_one_bundle_is_not_redone_over_its_change_in_others() {
+    let mut catalog = decoded();
+    catalog.derive("change", "swaps", "stage", 0..3);
+    catalog.derive("tidied", "swaps", "stage", 0..1);
+    catalog.derive("back", "stage", "swaps", 0..3);
+    let redo = catalog.open_redo("again", of("tidied"), ["swaps", "stage"], 1..3);
+    assert!(redo.is_err(), "known issue: the change is made twice");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_is_repaired_from_its_repaired_original_though_that_changed_elsewhere() {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.publish("swaps", "old").unwrap();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.open_redo("first", repair("bug", "bug"), ["logs", "old"], 2..3).unwrap();
+    assert_eq!(catalog.land("first", 2), committed(7));
+    catalog.derive("unrelated", "logs", "old", 0..1);
+    catalog.redo("mend", repair("copy", "copy"), "swaps", 2..3).unwrap();
+    assert_ne!(catalog.read_by("mend"), catalog.read_by("copy"), "known issue: the lost file");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_table_that_had_the_name_can_be_the_one_between() {
+    let mut catalog = decoded();
+    catalog.publish("swaps", "old").unwrap();
+    catalog.derive("fix", "logs", "swaps", 0..3);
+    catalog.derive("out", "swaps", "old", 0..3);
+    catalog.derive("copy", "old", "next", 0..3);
+    assert!(catalog.publish("next", "swaps").is_ok(), "known issue: it counts as an earlier one");
+}

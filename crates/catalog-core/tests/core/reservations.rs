@@ -1,5 +1,6 @@
 use std::ops::Range;
 
+use rebundle_catalog_core::records::MIGRATIONS;
 use rebundle_catalog_core::{Answer, Command, Result};
 use rebundle_model::catalog_link::{JobAnswer, Open, OpenKind};
 use rebundle_model::{ProblemKind, RunSeq};
@@ -134,4 +135,22 @@ fn unused_reservations_lapse_and_only_their_own_user_can_crowd_them_out() {
     assert_eq!(catalog.withdraw("old", Some("bo")).unwrap_err().kind, ProblemKind::Forbidden);
     flood(&mut catalog, "ada", 30_000..30_001, u64::MAX);
     assert_eq!(catalog.refusal(&lapsed), ProblemKind::Invalid);
+}
+
+#[test]
+fn the_upgrade_lists_the_runs_that_are_open_as_this_release_does() {
+    let mut catalog = Harness::new();
+    for run in ["closed", "open"] {
+        let open = catalog.reserve(run, 0..1, false);
+        catalog.try_open(&open).unwrap();
+    }
+    catalog.close("closed");
+    let under = |prefix: &'static str| {
+        catalog.state.records.clone().into_iter().filter(move |(key, _)| key.starts_with(prefix))
+    };
+    let migration = MIGRATIONS.iter().find(|it| it.name == "open-runs").unwrap();
+    let changes = under(migration.prefix).flat_map(|it| (migration.rewrite)(&it).unwrap());
+    let listed: Vec<_> = changes.map(|it| (it.key, it.value.unwrap())).collect();
+    assert_eq!(listed.len(), 1);
+    assert_eq!(listed, Vec::from_iter(under("open/")));
 }
