@@ -9,7 +9,7 @@ publish leaves one more such table.
 
 **Fix:** Paths are kept only past tables that have a name, since only those can be published over.
 
-**Test:** `the_record_of_a_copy_grows_only_in_step_with_the_tables_behind_it`.
+**Test:** `the_record_of_a_copy_grows_only_in_step_with_the_tables_behind_it`. It failed without the fix.
 
 **Cost:** If a table is restored, runs from while it had no name know no path past it. A copy that they joined with an
 earlier table is then published as in 0.3.0.

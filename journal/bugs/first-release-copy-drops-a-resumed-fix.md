@@ -8,6 +8,6 @@
 
 **Fix:** None yet. A run that swapped a bundle in after the version that the copy read should not count as read.
 
-**Test:** None yet.
+**Test:** `known_issue_a_copy_of_format_1_lacks_a_fix_that_was_resumed`.
 
 **Cost:** None.

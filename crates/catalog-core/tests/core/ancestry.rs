@@ -574,3 +574,15 @@ fn known_issue_a_table_that_had_the_name_can_be_the_one_between() {
     catalog.derive("copy", "old", "next", 0..3);
     assert!(catalog.publish("next", "swaps").is_ok(), "known issue: it counts as an earlier one");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_of_format_1_lacks_a_fix_that_was_resumed() {
+    let mut catalog = decoded();
+    catalog.open_over("fix", "logs", "swaps", 0..3).unwrap();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    (0..3).for_each(|bundle| assert_eq!(catalog.land("fix", bundle), committed(7)));
+    catalog.close("fix");
+    catalog.as_in_format_1();
+    assert!(catalog.publish("next", "swaps").is_err(), "known issue: the fix counts as read");
+}

@@ -305,3 +305,16 @@ fn known_issue_shards_whose_rows_are_mostly_equal_by_chance_are_no_copies() {
     }
     assert_eq!(cluster.run("import logs in").code, 0, "known issue: they are taken for copies");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_few_doubled_rows_inside_an_export_without_a_key_are_refused() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..1000, 4);
+    write_logs(&cluster, "in/a", &shard(&all, 0, 2), &[N]);
+    let doubled = shard(&logs(500..502, 4), 0, 2);
+    let mut rows = [shard(&all, 1, 2), doubled].concat();
+    rows.sort_unstable();
+    write_logs(&cluster, "in/b", &rows, &[N]);
+    assert_eq!(cluster.run("import logs in").code, 2, "known issue: they may be equal by chance");
+}
