@@ -170,9 +170,10 @@ A reviewer who made none of these changes read those that have a verdict, and di
 | `*` over a `LEFT JOIN` with `USING` | It runs now, and `using.rs` checks its rows. The refused query also names the right side's key | Yes. The rows are required with and without a match, and the refusal is still tested |
 | The bare key of `USING` in a subquery; two sums of different series | They were refused, and now require the right rows. A name that is truly unclear is still refused | Stricter. The rows were worked out by hand from the fixtures |
 | The witness of `DecimalLiterals` | Another patch mends its query too, so it has a longer constant | Yes. It still differs without the patch, and the engine's tests compare a decimal with `>= 1.1` |
-| A trial of a backup; a return to a former store | The first has its own notes, and with shared ones is an expected failure. The second was one, and now requires the halt | Not yet checked |
-| The simulator's undos that count | One that only yields counts too, as the docs say | Not yet checked |
-| Surveys, doubts and TLS chains | Expected failures became plain tests, and `Command::Doubt` has a new shape | Not yet checked |
-| A run of an older release that shares no scan | It takes the present meaning from its constant | Not yet checked |
+| A trial of a backup; a return to a former store | The first has its own notes, and with shared ones is an expected failure. The second was one, and now requires the halt | Looser for the trial, which is an expected failure again, and stricter for the return. The two have the same steps, so only one can pass |
+| The simulator's undos that count | One that only yields counts too, as the docs say | Yes. The oracle was wrong by the docs, and each superseded job is still checked |
+| Surveys, doubts and TLS chains | Expected failures became plain tests, and `Command::Doubt` has a new shape | Yes, or stricter. A source that is purged before its survey is a new expected failure |
+| A run of an older release that shares no scan | It takes the present meaning from its constant | Yes. The assertions are the same |
+| Missing shards and doubled rows | Four expected failures became plain tests, and the query generator imports without `--allow-duplicates` | Stricter. One refusal now names the missing folder |
 
 An independent reader found `a_run_needs_nothing_of_the_data_bucket_but_its_sources_files` as strict as the script of a late write that destroyed a listing.

@@ -10,6 +10,6 @@ had `Yield`. The docs say that any settled bundle counts, and the catalog does s
 
 **Fix:** The oracle counts any settled job of an undo.
 
-**Test:** That seed, which passes now.
+**Test:** That seed, which passes now, and `a_rollback_that_only_yields_to_a_newer_run_still_counts`.
 
 **Cost:** None.

@@ -16,7 +16,7 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, RunId, RunSeq, TableId};
 use crate::lineage::{self, MarkMap};
 use crate::records::{Content, Held, Table};
 use crate::store::Typed;
-use crate::writers::{Act, Recipe, Writer, presume_origins};
+use crate::writers::{Act, Recipe, Writer, is_one_function, presume_origins};
 use crate::{Records, Result, keys, read, runs, undo};
 
 #[derive(Clone)]
@@ -195,14 +195,18 @@ impl History {
     /// cannot have been meant to finish it.
     fn has_crossed(&self, update: RunSeq, other: RunSeq) -> bool {
         let read = self.recipe(update).inputs.iter().find(|it| it.id == self.table);
-        self.recipe(update).digest != self.recipe(other).digest
+        !self.have_one_function(update, other)
             && read.zip(self.begun.get(&other)).is_some_and(|(read, begun)| read.version < *begun)
+    }
+
+    fn have_one_function(&self, run: RunSeq, other: RunSeq) -> bool {
+        is_one_function(&self.recipe(run).digest, &self.recipe(other).digest)
     }
 
     /// The run in a basis that has applied the function of `update` since that one `read` its rows.
     pub(crate) fn twin(&self, update: RunSeq, read: RunSeq, basis: &[RunSeq]) -> Option<&Writer> {
         let mut since = basis.iter().take_while(|it| self.age(**it) > self.age(read));
-        let twin = since.find(|it| self.recipe(**it).digest == self.recipe(update).digest);
+        let twin = since.find(|it| self.have_one_function(**it, update));
         twin.map(|it| self.get(*it))
     }
 

@@ -6,6 +6,7 @@ use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 
 use crate::history::{Bases, History};
 use crate::records::Table;
+use crate::writers::hashes;
 use crate::{Records, Result, read, runs};
 
 pub(crate) struct Leftover {
@@ -80,7 +81,8 @@ pub(crate) fn leftovers(
             let (older, _) = &loaded[&history.get(*older).run];
             is_one_meaning
                 && !run.builds_on_target()
-                && (&older.digest, &older.sources) == (&run.digest, &run.sources)
+                && hashes(&older.digest).next() == hashes(&run.digest).next()
+                && older.sources == run.sources
         };
         let is_mixed = |basis: &[RunSeq]| {
             !basis.iter().filter(|it| history.age(**it) < writer.seq).all(is_alike)

@@ -12,7 +12,7 @@ use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
 use crate::history::{Bases, History};
 use crate::lineage::Input;
 use crate::records::{Run, Table, TableKind};
-use crate::writers::{Recipe, Writer};
+use crate::writers::{Recipe, Writer, is_one_function};
 use crate::{Records, Result, mixtures, read, runs, undo};
 
 pub(crate) const ANOTHER_RUN: &str =
@@ -256,7 +256,7 @@ impl Newcomer<'_> {
             let is_redone = recipe.redo_of.is_some_and(|it| history.have_one_origin(it, *seq));
             let is_repeated = !recipe.is_repair
                 && (parts.contains(seq)
-                    || (run.digest == recipe.digest && recipe.redo_of.is_some()));
+                    || (is_one_function(&run.digest, &recipe.digest) && recipe.redo_of.is_some()));
             if is_redone || is_repeated {
                 let hint = match recipe.redo_of {
                     Some(_) => {
@@ -285,7 +285,8 @@ impl Newcomer<'_> {
     /// texts. Of any that this function was a part of, these are the first part and its own. Another
     /// function's part may be an unrelated update, under which the first has yet to be applied.
     fn parts_of_stopped_updates(&self, history: &History) -> Result<BTreeSet<RunSeq>> {
-        let is_own = |it: &&Writer| history.recipe(it.seq).digest == self.recipe.digest;
+        let is_own =
+            |it: &&Writer| is_one_function(&history.recipe(it.seq).digest, &self.recipe.digest);
         let mut found = BTreeSet::new();
         if !history.updates().any(|it| is_own(&it)) {
             return Ok(found);
@@ -314,7 +315,7 @@ impl Newcomer<'_> {
         let (own, other) = (self.recipe, history.recipe(run));
         let names = |it: &Input| it.name.clone();
         own.redo_of.is_some_and(|origin| history.have_one_origin(origin, run))
-            || (own.digest == other.digest
+            || (is_one_function(&own.digest, &other.digest)
                 && own.inputs.iter().map(names).eq(other.inputs.iter().map(names)))
     }
 

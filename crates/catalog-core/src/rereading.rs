@@ -15,7 +15,7 @@ use crate::lineage::{self, Input};
 use crate::records::{Run, Table, TableKind};
 use crate::redo::ANOTHER_RUN;
 use crate::store::Typed;
-use crate::writers::{Application, Writer};
+use crate::writers::{Application, Writer, hashes, is_one_function};
 use crate::{Records, Result, keys, read, stale};
 
 /// The table that a redo's function means by one of its `names`, pinned under that name.
@@ -180,7 +180,10 @@ impl<'a> Source<'a> {
         let Some(ancestry) = ancestry.filter(|_| !bundles.is_empty()) else { return Ok(false) };
         let writer = records.find(&keys::writer(*own, *seq))?;
         let earlier = Ancestry::of_runs(records, writer.as_slice())?;
-        let applications = records.all(keys::applications(&self.origin.digest))?;
+        let mut applications = Vec::new();
+        for hash in hashes(&self.origin.digest) {
+            applications.extend(records.all(keys::applications(hash))?);
+        }
         let by_table: BTreeMap<_, _> =
             applications.into_iter().into_group_map_by(|it| it.table).into_iter().collect();
         for (table, applications) in by_table {
@@ -221,7 +224,7 @@ impl<'a> Source<'a> {
             let had = before.get(&history.first_origin(run));
             let new = its.difference(had.unwrap_or(&BundleSet::default()));
             let (writer, recipe) = (history.get(run), history.recipe(run));
-            let is_alike = (recipe.digest == *digest && !new.is_empty())
+            let is_alike = (is_one_function(&recipe.digest, digest) && !new.is_empty())
                 || (own.is_some() && new.intersects(bundles) && self.reruns(history, writer)?);
             if is_alike || own.is_some_and(|own| history.have_one_origin(run, own)) {
                 return Ok(true);

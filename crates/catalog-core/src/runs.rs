@@ -223,7 +223,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     revisions::raise(txn, keys::name_revision(&table.name))?;
     txn.put(keys::table(table.id), &table);
     txn.put(keys::run(id), &run);
-    if let Some((key, application)) = Application::of(&run) {
+    for (key, application) in Application::of(&run) {
         txn.put(key, &application);
     }
     txn.put(keys::open_run(id), id);

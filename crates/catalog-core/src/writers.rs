@@ -75,12 +75,25 @@ pub struct Application {
 }
 
 impl Application {
-    /// With its key. None for an undo.
-    pub(crate) fn of(run: &Run) -> Option<(Key<Self>, Self)> {
-        let (table, seq, bundles) = (run.opened.table, run.opened.seq, run.bundles.clone());
-        let key = keys::application(&run.digest, seq);
-        run.rolls_back.is_none().then_some((key, Self { table, seq, bundles }))
+    /// With each of its keys. None for an undo.
+    pub(crate) fn of(run: &Run) -> impl Iterator<Item = (Key<Self>, Self)> {
+        let (table, seq) = (run.opened.table, run.opened.seq);
+        let hashes = hashes(&run.digest).filter(|_| run.rolls_back.is_none());
+        hashes.map(move |it| {
+            (keys::application(it, seq), Self { table, seq, bundles: run.bundles.clone() })
+        })
     }
+}
+
+/// The parts of a run's digest. The first covers its function and all that the check fixed for it.
+/// Since format 4, a Python run has a second, of its function alone.
+pub(crate) fn hashes(digest: &str) -> impl Iterator<Item = &str> {
+    digest.split('+')
+}
+
+/// Whether runs with these digests have one function, whatever columns and packages each got.
+pub(crate) fn is_one_function(digest: &str, other: &str) -> bool {
+    hashes(digest).zip(hashes(other)).any(|(own, its)| own == its)
 }
 
 impl Writer {
@@ -152,5 +165,5 @@ pub fn from_format_1((key, value): &Record) -> Result<Vec<Change>, String> {
 /// Until format 4, runs were not kept by their functions.
 pub fn from_format_3((_, value): &Record) -> Result<Vec<Change>, String> {
     let run: Run = serde_json::from_slice(value).map_err(|error| error.to_string())?;
-    Ok(Application::of(&run).map(|(key, it)| Change::put(key.into(), &it)).into_iter().collect())
+    Ok(Application::of(&run).map(|(key, it)| Change::put(key.into(), &it)).collect())
 }

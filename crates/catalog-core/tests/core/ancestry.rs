@@ -586,3 +586,27 @@ fn known_issue_a_copy_of_format_1_lacks_a_fix_that_was_resumed() {
     catalog.as_in_format_1();
     assert!(catalog.publish("next", "swaps").is_err(), "known issue: the fix counts as read");
 }
+
+/// Whether the redo of a run with the `first` digest sees the change of an update with the `second`.
+fn is_known_again(first: &str, second: &str) -> bool {
+    let mut catalog = decoded();
+    for (run, digest, into) in [("change", first, "stage"), ("update", second, "swaps")] {
+        let open = catalog.submit(run, into, 0..3, columns(), &["swaps"]);
+        catalog.try_open(&Open { digest: digest.into(), ..open }).unwrap();
+        (0..3).for_each(|bundle| assert_eq!(catalog.land(run, bundle), committed(7)));
+        catalog.close(run);
+    }
+    catalog.open_redo("again", of("change"), ["swaps", "stage"], 0..3).is_err()
+}
+
+#[test]
+fn a_function_is_known_by_either_hash_of_its_digest() {
+    assert!(is_known_again("a+f", "b+f") && is_known_again("a", "a+f"));
+    assert!(!is_known_again("a+f", "b+g"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_python_run_of_format_3_is_known_again_under_another_lock() {
+    assert!(is_known_again("a", "b+f"), "known issue: it has no hash of its function alone");
+}

@@ -2,7 +2,8 @@
 
 use rebundle_catalog_core::{Answer, Command, Edit, restore};
 use rebundle_model::ProblemKind;
-use rebundle_model::catalog_link::{Open, OpenKind};
+use rebundle_model::catalog_link::{Commit, Open, OpenKind};
+use rebundle_model::job::Manifest;
 
 use crate::harness::{DATA_BUCKET, Harness, columns, committed, id};
 use crate::lineage::NONE;
@@ -155,4 +156,15 @@ fn an_update_of_format_1_rests_on_the_run_that_had_got_there() {
         assert!(problem.message.contains(blocks), "{problem}");
     }
     assert_eq!(catalog.roll_back("update"), [committed(2), committed(1)]);
+}
+
+#[test]
+fn a_rollback_that_only_yields_to_a_newer_run_still_counts() {
+    let mut catalog = written_by(&["bad"]);
+    let open = catalog.submit("undo", "swaps", 0..0, vec![], &[]);
+    catalog.try_open(&Open { kind: OpenKind::Rollback(id("bad")), ..open }).unwrap();
+    catalog.write("newer", "swaps", 0..1, 2);
+    catalog.commit(&Commit { job: id("undo.0.0"), manifest: Manifest::Yield });
+    catalog.close("undo");
+    assert_eq!(catalog.roll_back("newer"), [committed(0)]);
 }

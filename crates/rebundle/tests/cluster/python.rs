@@ -355,3 +355,19 @@ fn a_slot_keeps_nothing_of_the_bundles_that_it_has_served() {
         if memory <= most && processes <= 2 { Ok(()) } else { Err((before, memory, processes)) }
     });
 }
+
+#[test]
+fn a_function_is_known_again_once_its_source_has_gained_a_column() {
+    let cluster = with_python("", 1);
+    cluster.ok("run double.sql --into t");
+    let code = "import pyarrow as pa, pyarrow.compute as pc
+def transform(batch):
+    n = pc.add(batch['n'], 100)
+    return pa.table({'block_number': batch['block_number'], 'n': n, 'fee': n})";
+    cluster.write("add.py", code);
+    cluster.write("widen.sql", "select *, 0 * n as fee from t");
+    cluster.ok("run add.py --from t --into stage --id trial");
+    cluster.ok("run widen.sql --into t --evolve-schema");
+    cluster.ok("run add.py --from t --into t");
+    cluster.run("redo trial").exits(2).says("twice");
+}

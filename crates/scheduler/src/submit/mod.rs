@@ -299,9 +299,16 @@ fn target_columns(target: &TablePin) -> Result<Vec<Column>, Problem> {
     }
 }
 
+/// A Python function's lock changes with its source's columns, so it also has a hash without that.
 fn digest(request: &FunctionRun, checked: &Checked) -> String {
-    let pinned = serde_json::to_vec(&(&request.function, &checked.lock)).expect("only strings");
-    const_hex::encode(Sha256::digest(pinned))
+    let hash = |lock: &Option<String>| {
+        let json = serde_json::to_vec(&(&request.function, lock)).expect("only strings");
+        const_hex::encode(Sha256::digest(json))
+    };
+    match request.function.language {
+        Language::Sql => hash(&checked.lock),
+        Language::Python => format!("{}+{}", hash(&checked.lock), hash(&None)),
+    }
 }
 
 #[cfg(test)]

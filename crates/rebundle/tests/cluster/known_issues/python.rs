@@ -12,20 +12,3 @@ def transform_bundle(numbers):
         assert_eq!(cluster.rows("t", &["x"]), [["07:00:00"]], "known issue: the zone is lost");
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_function_is_known_again_once_its_source_has_gained_a_column() {
-    let cluster = with_python("", 1);
-    cluster.ok("run double.sql --into t");
-    let code = "import pyarrow as pa, pyarrow.compute as pc
-def transform(batch):
-    n = pc.add(batch['n'], 100)
-    return pa.table({'block_number': batch['block_number'], 'n': n, 'fee': n})";
-    cluster.write("add.py", code);
-    cluster.write("widen.sql", "select *, 0 * n as fee from t");
-    cluster.ok("run add.py --from t --into stage --id trial");
-    cluster.ok("run widen.sql --into t --evolve-schema");
-    cluster.ok("run add.py --from t --into t");
-    assert_eq!(cluster.run("redo trial").code, 2, "known issue: the change is made twice");
-}
