@@ -5,7 +5,7 @@ use rebundle_model::ProblemKind;
 use rebundle_model::catalog_link::{Commit, Open, OpenKind};
 use rebundle_model::job::Manifest;
 
-use crate::harness::{DATA_BUCKET, Harness, columns, committed, id};
+use crate::harness::{DATA_BUCKET, Harness, columns, committed, id, superseded};
 use crate::lineage::NONE;
 use crate::rollback::assert_conflict;
 
@@ -164,7 +164,8 @@ fn a_rollback_that_only_yields_to_a_newer_run_still_counts() {
     let open = catalog.submit("undo", "swaps", 0..0, vec![], &[]);
     catalog.try_open(&Open { kind: OpenKind::Rollback(id("bad")), ..open }).unwrap();
     catalog.write("newer", "swaps", 0..1, 2);
-    catalog.commit(&Commit { job: id("undo.0.0"), manifest: Manifest::Yield });
+    let answer = catalog.commit(&Commit { job: id("undo.0.0"), manifest: Manifest::Yield });
+    assert_eq!(answer, superseded("newer"));
     catalog.close("undo");
     assert_eq!(catalog.roll_back("newer"), [committed(0)]);
 }
