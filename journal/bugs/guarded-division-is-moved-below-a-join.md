@@ -11,4 +11,5 @@ back.
 
 **Test:** `a_condition_that_can_fail_is_not_tried_on_rows_that_a_join_leaves_out`.
 
-**Cost:** Such a condition no longer makes a join's input smaller.
+**Cost:** Such a condition no longer makes a join's input smaller. A join of 500,000 rows with themselves by block, with a cast in a
+condition on each side, took 30 to 100 times as long. A copy of the condition with `TRY_CAST` could be pushed down in its place.

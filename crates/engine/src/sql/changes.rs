@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, ExactNumberInfo, Expr, Function, JoinConstraint, JoinOperator, Select,
-    SelectFlavor, SelectItem, Statement, TableFactor, TableWithJoins, Value, Visit, Visitor,
-    visit_expressions,
+    CastKind, DataType, ExactNumberInfo, Expr, Function, Join, JoinConstraint, JoinOperator,
+    Select, SelectFlavor, SelectItem, Statement, TableFactor, TableWithJoins, Value, Visit,
+    Visitor, visit_expressions,
 };
 
 use super::meaning::{arguments, require};
@@ -28,6 +28,10 @@ impl Visitor for Changes<'_> {
     type Break = String;
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<String> {
+        let is_lateral =
+            |it: &Join| matches!(it.relation, TableFactor::Derived { lateral: true, .. });
+        let joins = || select.from.iter().flat_map(|it| &it.joins);
+        require(!joins().any(|it| is_lateral(it) && is_merging(it)), select)?;
         let has_star = select.flavor == SelectFlavor::FromFirstNoSelect
             || select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_)));
         require(!has_star || !select.from.iter().any(merges_keys), select)?;
@@ -37,6 +41,7 @@ impl Visitor for Changes<'_> {
             if matches!(expr, Expr::Function(call) if name(call).starts_with("unnest")) {
                 let search = visit_expressions(expr, |part| match part {
                     Expr::Cast { .. } | Expr::Nested(_) | Expr::Subquery(_) => Break(()),
+                    Expr::InSubquery { .. } | Expr::Exists { .. } => Break(()),
                     _ => Continue(()),
                 });
                 has_such_part |= search.is_break();
@@ -52,7 +57,9 @@ impl Visitor for Changes<'_> {
             Expr::Function(call) => {
                 let name = name(call);
                 let reads_time = name.starts_with("to_time") || name == "to_unixtime";
-                CHANGED_CALLS.split_whitespace().any(|it| it == name)
+                let casts = name.starts_with("arrow_") && expr.to_string().contains("Decimal");
+                casts
+                    || CHANGED_CALLS.split_whitespace().any(|it| it == name)
                     || reads_time && arguments(call).count() > 1
             }
             Expr::Cast { data_type: DataType::Float(ExactNumberInfo::Precision(25..)), .. } => true,
@@ -75,7 +82,8 @@ impl Visitor for Changes<'_> {
             // Such a constant was compared with a decimal as a double.
             Expr::Value(it) if let Value::Number(digits, _) = &it.value => {
                 let is_far = |it: f64| it != 0.0 && !(1e-38..1e38).contains(&it);
-                digits.contains(['.', 'e', 'E']) && digits.parse().is_ok_and(is_far)
+                digits.contains(['.', 'e', 'E'])
+                    && (digits.len() > 38 || digits.parse().is_ok_and(is_far))
             }
             _ => false,
         };
@@ -93,9 +101,11 @@ fn merges_keys(tables: &TableWithJoins) -> bool {
         _ => false,
     };
     is_nested_merge(&tables.relation)
-        || tables.joins.iter().any(|join| {
-            is_nested_merge(&join.relation)
-                || matches!(&join.join_operator, JoinOperator::Join(on) | JoinOperator::Inner(on)
-                    if matches!(on, JoinConstraint::Using(_) | JoinConstraint::Natural))
-        })
+        || tables.joins.iter().any(|join| is_nested_merge(&join.relation) || is_merging(join))
+}
+
+fn is_merging(join: &Join) -> bool {
+    use JoinOperator::{Inner, Left, LeftOuter};
+    matches!(&join.join_operator, JoinOperator::Join(on) | Inner(on) | Left(on) | LeftOuter(on)
+        if matches!(on, JoinConstraint::Using(_) | JoinConstraint::Natural))
 }

@@ -518,6 +518,9 @@ mod tests {
             ("b from t where text = '0x0'", false),
             ("array_remove_all(l, text) from t", false),
             ("try_cast(l as bigint[]) from t", false),
+            ("b from t join lateral (select t.b) u using (b)", false),
+            ("arrow_cast(b / 1e6, 'Decimal128(38, 18)') from t", false),
+            ("unnest([b in (select 1)]), unnest([b in (select 2)]) from t", false),
             ("b from t where b < 1e18", true),
             ("b from t where b < 1e38", false),
         ] {

@@ -9,7 +9,9 @@ use datafusion::error::Result;
 use datafusion::functions::math::expr_fn::{log2, log10};
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, lit};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, cast, lit,
+};
 
 use super::refuse;
 
@@ -40,8 +42,8 @@ impl FunctionRewrite for OddCalls {
                 ("regexp_like", [_, pattern, ..]) => keep_backslashes(pattern),
                 // It divides two logarithms, which gives less than 3 for 1000.
                 ("log", [x]) => expr = log10(x.clone()),
-                ("log", [base, x]) if is(base, 10) => expr = log10(x.clone()),
-                ("log", [base, x]) if is(base, 2) => expr = log2(x.clone()),
+                ("log", [base, x]) if is(base, 10) => expr = log10(widened(x, schema)?),
+                ("log", [base, x]) if is(base, 2) => expr = log2(widened(x, schema)?),
                 _ => return Ok(Transformed::no(expr)),
             },
             _ => return Ok(Transformed::no(expr)),
@@ -55,6 +57,11 @@ fn keep_backslashes(pattern: &mut Expr) {
     if let Some(text) = constant(pattern).filter(|text| text.contains(r"\\")) {
         *pattern = lit(format!("{text}()"));
     }
+}
+
+fn widened(value: &Expr, schema: &DFSchema) -> Result<Expr> {
+    let is_float = value.get_type(schema)?.is_floating();
+    Ok(if is_float { cast(value.clone(), DataType::Float64) } else { value.clone() })
 }
 
 fn is(expr: &Expr, number: u8) -> bool {

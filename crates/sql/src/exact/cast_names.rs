@@ -25,7 +25,7 @@ pub fn name_casts(query: &mut Statement) {
         if is_known_by_text(expr) {
             let mut named = expr.clone();
             visit_expressions_mut(&mut named, name_part)?;
-            meanings.entry(outline(expr, false)).or_default().insert(outline(&named, true));
+            meanings.entry(family(expr)).or_default().insert(outline(&named, true));
         }
         GO_ON
     });
@@ -34,11 +34,16 @@ pub fn name_casts(query: &mut Statement) {
         return;
     }
     let _ = visit_expressions_mut(query, |expr| {
-        if is_known_by_text(expr) && meanings.contains_key(&outline(expr, false)) {
+        if is_known_by_text(expr) && meanings.contains_key(&family(expr)) {
             visit_expressions_mut(expr, name_part)?;
         }
         GO_ON
     });
+}
+
+/// Equal for calls that may get one name. A list has too many spellings to tell.
+fn family(call: &Expr) -> String {
+    if is_unnest(call) { String::new() } else { outline(call, false) }
 }
 
 fn is_known_by_text(expr: &Expr) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! Arrow multiplies it by a power of ten in doubles, which makes 99999.999999999991611392 of 100000.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
@@ -45,18 +46,22 @@ impl FunctionRewrite for FloatDigits {
 
 fn written_out(values: &ArrayRef) -> Result<ArrayRef> {
     let texts: StringArray = match values.as_primitive_opt::<Float64Type>() {
-        Some(doubles) => doubles.iter().map(|it| it.map(digits)).collect(),
+        Some(doubles) => doubles.iter().map(|it| Some(digits(it?, f64::DIGITS))).collect(),
         None => {
             let floats = cast(values, &DataType::Float32)?;
-            floats.as_primitive::<Float32Type>().iter().map(|it| Some(it?.to_string())).collect()
+            floats
+                .as_primitive::<Float32Type>()
+                .iter()
+                .map(|it| Some(digits(it?, f32::DIGITS)))
+                .collect()
         }
     };
     Ok(Arc::new(texts))
 }
 
-/// The fewest that give this double. A whole number that is not round, such as 2^64, keeps them all.
-fn digits(double: f64) -> String {
-    let fewest = double.to_string();
-    let is_round = fewest.trim_matches(['-', '0']).len() <= f64::DIGITS as usize;
+/// The fewest that give this float. A whole number that is not round, such as 2^64, keeps them all.
+fn digits(float: impl Display + Into<f64>, precision: u32) -> String {
+    let (fewest, double) = (float.to_string(), float.into());
+    let is_round = fewest.trim_matches(['-', '0']).len() <= precision as usize;
     if is_round || double.fract() != 0.0 { fewest } else { format!("{double:.0}") }
 }

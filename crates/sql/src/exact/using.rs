@@ -7,12 +7,15 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Continue};
+use std::sync::Arc;
 
 use datafusion::common::Column;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::error::Result;
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
 };
+use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, Ident, Join, JoinConstraint, JoinOperator, Query, Select, SelectItem,
@@ -173,6 +176,7 @@ fn without_right_keys(
         }
         _ => true,
     };
+    let is_lateral = right.exists(|it| Ok(it.contains_outer_reference()))?;
     let mut columns = plan.schema().columns();
     for key in right.schema().columns().into_iter().filter(is_key) {
         let Some(kept) = left.schema().columns_with_unqualified_name(&key.name).into_iter().next()
@@ -182,12 +186,21 @@ fn without_right_keys(
         let table = key.relation.as_ref().map_or("", |table| table.table());
         if ![&key.name, "*"].iter().any(|name| mentions.contains(&format!("{table}.{name}"))) {
             columns.retain(|column| *column != key);
-        } else if mentions.contains("*") && key < kept {
+        } else if mentions.contains("*") && (key < kept || is_lateral) {
             return refuse(
                 format!("`*` over USING or NATURAL in a query that also reads `{key}`"),
-                &format!("write `{}` for `{key}`, or name the columns", key.name),
+                "name the columns, as in `SELECT logs.*, blocks.timestamp`",
             );
         }
+    }
+    // DataFusion drops the keys of a lateral join, and keeps only its other conditions.
+    let join = match &mut plan {
+        LogicalPlan::Filter(filter) => Arc::make_mut(&mut filter.input),
+        other => other,
+    };
+    if is_lateral && let LogicalPlan::Join(join) = join {
+        let keys = join.on.drain(..).map(|(left, right)| left.eq(right));
+        join.filter = conjunction(keys.chain(join.filter.take()));
     }
     // DataFusion would hide these columns' namesakes from every `*` further out.
     if let LogicalPlan::Join(join) = &mut plan

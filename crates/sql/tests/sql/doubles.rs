@@ -69,6 +69,7 @@ async fn a_computed_double_becomes_a_decimal_by_its_digits() {
         (&of("power(2, x - 99936)::DECIMAL(38, 0)"), "18446744073709551616"),
         (&of("power(10, x - 99977)::DECIMAL(38, 0)"), "100000000000000000000000"),
         (&of("TRY_CAST(x / 0 AS DECIMAL(10, 2)), TRY_CAST(x AS DECIMAL(4, 2))"), "null|null"),
+        (&of("power(2, x - 99970)::FLOAT::DECIMAL(38, 0)"), "1073741824"),
         (&of("(x / 0)::DECIMAL(10, 2)"), "error: "),
     ])
     .await;
@@ -95,6 +96,7 @@ async fn a_logarithm_of_a_power_of_its_base_is_whole_and_a_wide_float_is_a_doubl
             "3.0|3.0|3.0|29.0",
         ),
         (&of("arrow_typeof(log(x)) AS a, arrow_typeof(log(x::FLOAT))"), "Float64|Float32"),
+        (&of("arrow_typeof(log(2, x::FLOAT))"), "Float64"),
         (&of("(x + 16776217)::FLOAT(53) AS a, (x + 16776217)::FLOAT(24)"), "16777217.0|16777216.0"),
     ])
     .await;

@@ -140,6 +140,7 @@ async fn calls_that_differ_only_in_a_cast_or_in_brackets_are_two() {
         (&of("unnest([(a + b) * 2]) AS x, unnest([a + b * 2]) AS y"), "8|7"),
         (&of("unnest(unnest([p]::BIGINT[][])) AS x, unnest(unnest([p])) AS y"), "2|2.5"),
         (&of("unnest([(SELECT max(tx) FROM txs WHERE sender = 1)]) AS x, unnest([(SELECT max(tx) FROM txs)]) AS y"), "0|1"),
+        (&of("unnest([a]) AS x, unnest(make_array(a::DOUBLE)) / 2 AS y"), "1|0.5"),
         (&of("sum((a + b) * 2) AS x, sum(a + b * 2) AS y"), "8|7"),
         (&of("sum(a - (b - 1)) OVER () AS x, sum(a - b - 1) OVER () AS y"), "-1|-3"),
     ])

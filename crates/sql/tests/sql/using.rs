@@ -1,6 +1,6 @@
 //! A key of `USING` or `NATURAL` is one column.
 
-use crate::harness::expect;
+use crate::harness::{answer, expect};
 
 const A: &str = "(SELECT 2 AS x, 1 AS k)";
 const B: &str = "(SELECT 1 AS k, 3 AS y)";
@@ -53,4 +53,28 @@ async fn the_right_sides_key_can_still_be_named() {
         ),
     ])
     .await;
+}
+
+#[tokio::test]
+async fn the_key_of_a_lateral_join_is_compared() {
+    let of = |join, on| {
+        let calls = "SELECT tx, pool FROM calls c WHERE c.block_number = t.block_number";
+        format!(
+            "SELECT t.target, pool FROM txs t {join} LATERAL ({calls}) q {on} WHERE t.block_number = 7"
+        )
+    };
+    expect(&[
+        (&of("JOIN", "USING (tx)"), "1|11 2|10"),
+        (&of("LEFT JOIN", "USING (tx)"), "1|11 2|10"),
+        (&of("NATURAL JOIN", ""), "1|11 2|10"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_bare_key_is_the_left_sides_though_the_right_sides_is_selected() {
+    let from = "FROM (VALUES (1), (2), (3)) a(k) LEFT JOIN (VALUES (1)) b(k) USING (k)";
+    let groups = answer(&format!("SELECT b.k, count(*) {from} GROUP BY k, b.k")).await;
+    assert_eq!(groups, "1|1 null|1 null|1", "known issue: `k` is taken for the output");
 }
