@@ -2,17 +2,14 @@
 //!
 //! DataFusion moves down any condition whose columns allow that. Below a total, a false
 //! `HAVING (SELECT ...) > 0` would leave a row of nulls, and `HAVING random() < 0.1` would sample
-//! rows and not groups. Below a join to trusted tokens, another token's amount could overflow,
-//! be zero in a division, or be text that is no number.
+//! rows and not groups. Below a join to trusted tokens, another token's amount could overflow.
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
-use datafusion::common::DFSchema;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Filter, LogicalPlan, Operator};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use rebundle_abi::can_overflow;
@@ -67,29 +64,9 @@ fn stays_above(condition: &Expr, node: &LogicalPlan) -> bool {
             let columns = condition.column_refs();
             let is_of = |side: &LogicalPlan| columns.iter().all(|it| side.schema().has_column(it));
             condition.is_volatile()
-                || can_fail(condition, &join.schema) && (is_of(&join.left) || is_of(&join.right))
+                || can_overflow(condition) && (is_of(&join.left) || is_of(&join.right))
         }
         LogicalPlan::Unnest(_) => condition.is_volatile(),
         _ => false,
-    }
-}
-
-fn can_fail(condition: &Expr, schema: &DFSchema) -> bool {
-    let fails = |expr: &Expr| match expr {
-        Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => {
-            right.any_column_refs()
-        }
-        Expr::Cast(cast) => {
-            cast.expr.get_type(schema).is_ok_and(|from| may_not_fit(&from, cast.field.data_type()))
-        }
-        _ => false,
-    };
-    can_overflow(condition) || condition.exists(|it| Ok(fails(it))).expect("the search cannot fail")
-}
-
-fn may_not_fit(from: &DataType, to: &DataType) -> bool {
-    match to.is_integer() || to.is_decimal() {
-        true => !from.is_integer() || to.primitive_width() <= from.primitive_width(),
-        false => from.is_string() && !to.is_string(),
     }
 }
