@@ -65,12 +65,17 @@ differed: one for each of the first three faults, and six by dialect. Later ones
 | 61000 to 61059, with the wider forms | 5d51334 | 30,000 | 0, and a false report | 6.0% | 0.8% |
 | 84 of 910000 to 910119 | 0.3.0, with the check of hashes | 42,000 | 0 | 4.9% | 0.5% |
 | 920000 to 920035 | 0.3.0, also with sorts kept above unions | 18,000 | 0 | 5.1% | 0.8% |
+| 940000 to 940039 | 0.3.0 | 20,000 | 0 | 4.9% | 1.0% |
+| 950000 to 950023, and 960000 to 960175 | 6ee3533, a little short of 0.4.0's last changes to SQL | 100,000 | 0, and a false report | 5.0% | 0.6% |
 
 So 0.3.0 refused 5.0% of 60,000, where 0.2.0 had refused 6.1% of 100,000. The generator has more forms now, so the two mixes differ.
 The aim was 100,000, and time ran out. Three batches of twelve seeds are not counted: in each, `import` took one seed's sound shards of
 `logs` for copies, which ended the batch.
 
-In the false report, DuckDB's spelling of one form was the same as a key beside it in a `CUBE`. It has another now.
+In the last row's report, seed 960104's query 310 has a frame that ends 3 before infinity, and so holds its peers. DuckDB, asked directly, gives
+rebundle's rows. Why the judge's copy of the query did not is unknown.
+
+In the earlier false report, DuckDB's spelling of one form was the same as a key beside it in a `CUBE`. It has another now.
 
 Of seeds 30000 to 30199, DuckDB judged 92,923 answers of a slot alone, 41,151 split, 57,609 shared, 384
 through a cluster, and 94,268 of `query`. It could not answer 18 queries. They took 12 minutes with 24 jobs.

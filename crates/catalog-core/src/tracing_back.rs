@@ -180,7 +180,8 @@ impl<'a> Tracer<'a> {
             doubts.add(&unsure, &survey.unseen.intersection(&unsure), &same);
             left = left.difference(&same);
         }
-        let lost = left.difference(&unchanged);
+        let mut lost = left.difference(&unchanged);
+        // Doubts that no run could ever settle would only make the table useless as a source.
         match source {
             Some(source) => {
                 if left != lost {
@@ -191,8 +192,9 @@ impl<'a> Tracer<'a> {
                 if !alike(&read, &marks).intersection(&lost).is_empty() {
                     self.note((id, oldest), true)?;
                 }
+                let (covered, _) = coverage::of_import(self.records, id, source.version)?;
+                lost = lost.intersection(&BlockSet::from(&covered));
             }
-            // Doubts that no run could ever settle would only make the table useless as a source.
             None if !is_imported_anew(self.records, input)? => return Ok(()),
             None => {}
         }

@@ -183,6 +183,16 @@ fn bundles_whose_files_expired_before_any_survey_neither_replace_rows_nor_lose_t
 }
 
 #[test]
+fn a_table_whose_source_no_longer_has_its_blocks_can_be_updated() {
+    let (mut catalog, _) = staged();
+    catalog.import("logs", &[5]).unwrap();
+    catalog.outlast_retention();
+    catalog.upgrade();
+    catalog.survey_behind("staging", None);
+    catalog.derive("update", "staging", "staging", 0..2);
+}
+
+#[test]
 fn a_table_made_from_a_file_that_cannot_be_read_keeps_its_rows_until_that_file_shows_its_holes() {
     let (mut catalog, read) = staged();
     catalog.import("holey", &[0, 1]).unwrap();
