@@ -18,7 +18,7 @@ pub enum Language {
 }
 
 /// Rises with each release in which the same SQL can give other rows. It was 0 before 0.3.0, and 1 in it.
-pub const MEANING: u32 = 2;
+pub const MEANING: u32 = 3;
 
 /// The values of [`MEANING`] under which a run's function is known to give the same rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -110,7 +110,10 @@ fn find_changed(
         let is_stored = |name| exact.contains(&name) && !forms.computed.contains(&name);
         forms.is_integer(expr) || forms.column(expr).is_some_and(is_stored)
     };
-    changes::find(&statements, &is_exact)
+    if meaning < 2 {
+        changes::find(&statements, &is_exact)?;
+    }
+    Continue(())
 }
 
 fn has_map(ty: &DataType) -> bool {
