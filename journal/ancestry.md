@@ -18,7 +18,13 @@ Two paths may have read one bundle in two states, and the entry then has both ma
 A mark names a run, so the table's own history says what lies behind it. The first design kept the newest version that was read
 instead. That refused sound redos and missed others, since [a version does not say whose rows a bundle had](bugs/redo-goes-by-versions.md).
 
-Runs of formats 1 and 2 recorded none. Theirs [follows from the marks that they read](bugs/older-copy-through-a-rewritten-table-drops-a-fix.md), until a table between is purged.
+Runs of formats 1 and 2 recorded none. Theirs [follows from the marks that they read](bugs/older-copy-through-a-rewritten-table-drops-a-fix.md).
+
+## Purged tables
+
+A purge takes a table's history, but the records of runs and jobs stay. Each run has an *outline* under its table's ID, outside
+what is purged: its place, blocks and function, or what it undid. The upgrade makes them from the runs' records. That is all that format 1 knew of a
+run, so the same code presumes what it read: the newest run that stood and had got there. The jobs' records say which of those kept the same rows.
 
 ## Paths
 
@@ -37,8 +43,7 @@ An earlier `t` behind a copy is harmless only if every path to it leads through 
 | Count each function's applications in the ancestry | Earlier releases recorded no count to compare with |
 | List runs under their function's digest | Chosen. The upgrade makes the list from the runs' records, which are never deleted |
 
-A redo follows only the tables in that list. One that still exists says by its history which runs lie behind the rows. In a purged
-one, a run is taken to lie behind every later run's rows in its blocks.
+A redo follows only the tables in that list. Each says by its history which runs lie behind the rows.
 
 ## What a copy inherits
 

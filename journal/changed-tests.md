@@ -177,3 +177,11 @@ A reviewer who made none of these changes read those that have a verdict, and di
 | Missing shards and doubled rows | Four expected failures became plain tests, and the query generator imports without `--allow-duplicates` | Stricter. One refusal now names the missing folder |
 
 An independent reader found `a_run_needs_nothing_of_the_data_bucket_but_its_sources_files` as strict as the script of a late write that destroyed a listing.
+
+## Tables' history, in 0.5.0
+
+| Test | Change | As strict? |
+|---|---|---|
+| What a purge leaves | The outline of the table's one run may stay, by its exact key | Yes for all else. Like the run's own record, it is meant to last |
+| A plain copy's redo; a fix that was resumed under format 1 | As plain tests, their commits carry digests and task numbers, as real ones do | Stricter. The first also requires the refusal where the rows differ, and the second names the blocks |
+| Two meanings; a purged table between; a join of format 3 | Expected failures became plain tests, for more formats and with sound cases | Stricter |

@@ -14,8 +14,7 @@ table that no path reaches past the present one is excused.
 **Test:** `a_copy_of_an_earlier_table_is_known_beside_a_fix_that_was_made_from_it`. It failed without the fix.
 `a_table_that_was_made_by_a_join_is_copied_and_replaced_like_any_other` holds what must still be accepted.
 
-**What is left:** A run of 0.3.0 that read such a join recorded no paths. Its ancestry could be worked out anew from its marks, as for
-0.2.0, but only while the tables between exist, and that is not built. `known_issue_a_copy_that_format_3_made_of_a_join_of_both_tables_is_known`
-shows it.
+**For runs of 0.3.0,** which recorded no paths, they are worked out from the marks that were read, also through [purged tables](../ancestry.md#purged-tables).
+`a_copy_that_format_3_made_of_a_join_of_both_tables_is_known` failed without that.
 
 **Cost:** A helper table that was made from an earlier `t` must be made again before a copy that joins it is published.

@@ -7,12 +7,13 @@ dropped a fix. With a change that had been written back, a repair applied it twi
 
 **Cause:** Those runs recorded no ancestry, and that of the staging table's present rows stood in for it.
 
-**Fix:** It is worked out from the marks that the run read, which name the runs behind those rows. **Still open** if the table
-between has been purged: its runs' inputs went with it, and they alone said which rows had been read. To refuse every such copy
-would refuse sound ones for good.
+**Fix:** It is worked out from the marks that the run read, which name the runs behind those rows. If the table
+between has been purged, the [outlines](../ancestry.md#purged-tables) of its runs stand in. What 0.3.0 and 0.4.0 recorded of a trail that they had lost is
+worked out again.
 
 **Test:** `a_copy_of_an_earlier_release_lacks_a_fix_though_the_table_between_is_written_again` and
 `a_change_that_an_earlier_release_wrote_back_is_known_though_the_table_between_is_reused`. Both failed without the fix.
-`known_issue_a_copy_of_an_earlier_release_lacks_a_fix_though_the_table_between_is_purged` shows the rest.
+So did `a_copy_of_an_earlier_release_lacks_a_fix_though_the_table_between_is_purged`,
+`a_change_that_an_earlier_release_wrote_back_is_known_though_the_table_between_is_purged` and `what_format_4_could_not_trace_is_traced_again`.
 
 **Cost:** A question about such rows follows every earlier run behind them, not one for each table.

@@ -8,16 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeMap;
-use rebundle_model::{BlockRange, BundleSet, RunSeq, TableId, TableName};
+use rebundle_model::{BlockRange, BundleSet, RunId, RunSeq, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::history::{Bases, History, overlap};
 use crate::lineage::{self, Input, MarkMap};
-use crate::records::{Content, Table, TableKind};
+use crate::records::{Table, TableKind};
 use crate::store::Typed;
 use crate::writers::Writer;
-use crate::{Records, Result, keys, read};
+use crate::{Records, Result, keys, presuming, read};
 
 /// The mark of a bundle that the table lacked.
 const ABSENT: u64 = 0;
@@ -177,6 +177,19 @@ impl Ancestry {
         draft.finish()
     }
 
+    /// With the tables and paths that only `traced` has.
+    fn amended(&self, traced: Self, bundles: &BundleSet) -> Self {
+        let mut draft = Draft::default();
+        draft.add(self, bundles);
+        for ancestor in traced.0 {
+            let (.., beside) = draft.0.entry(ancestor.id).or_default();
+            ancestor.beside.iter().for_each(|(&other, its)| unite(beside, other, its));
+            let lacking = bundles.difference(&self.made_from(ancestor.id));
+            draft.add(&Self(vec![ancestor]), &lacking);
+        }
+        draft.finish()
+    }
+
     /// Each table, with the names that it was read under and the bundles that were made from it.
     pub(crate) fn tables(
         &self,
@@ -257,19 +270,28 @@ pub(crate) fn runs_behind(
 /// One input of one run.
 #[derive(Clone)]
 struct Read {
-    run: RunSeq,
+    run: RunId,
     bundles: BundleSet,
     input: Input,
+    has_paths: bool,
+    is_traced: bool,
 }
 
 impl Read {
     fn of(writer: &Writer, input: Input) -> Self {
-        Self { run: writer.seq, bundles: writer.bundles.clone(), input }
+        let is_traced = writer.recipe().is_some_and(|it| it.is_traced);
+        let (run, bundles) = (writer.run.clone(), writer.bundles.clone());
+        Self { run, bundles, input, has_paths: has_paths(writer), is_traced }
     }
 
-    fn key(&self) -> (RunSeq, TableId) {
-        (self.run, self.input.id)
+    fn key(&self) -> (RunId, TableId) {
+        (self.run.clone(), self.input.id)
     }
+}
+
+/// Format 4 began to record both paths and meanings.
+fn has_paths(writer: &Writer) -> bool {
+    writer.recipe().is_some_and(|it| it.meanings.is_some())
 }
 
 /// What the runs in `bases` read of other tables, each with the bundles that have its rows. An
@@ -289,13 +311,12 @@ fn reads(
     Ok(found)
 }
 
-/// Formats 1 and 2 recorded no ancestry. For their runs it follows from the marks that they read, as
-/// far as the tables between have not been purged.
+/// Formats 1 and 2 recorded no ancestry, format 3 no paths, and format 4 took over what they lacked.
+/// For their runs it follows from the marks that they read.
 struct Walk<'a> {
     records: &'a dyn Records,
-    /// Each with the runs that last changed its present rows, and those that last made them.
-    tables: BTreeMap<TableId, (History, MarkMap, MarkMap)>,
-    seen: BTreeMap<(RunSeq, TableId), Ancestry>,
+    tables: BTreeMap<TableId, History>,
+    seen: BTreeMap<(RunId, TableId), Ancestry>,
 }
 
 impl<'a> Walk<'a> {
@@ -310,9 +331,13 @@ impl<'a> Walk<'a> {
             if let Some(parts) = parts {
                 let parts = parts.into_iter().map(|(it, bundles)| (self.known(&it), bundles));
                 let behind = Ancestry::joined(self.records, &parts.collect::<Vec<_>>())?;
-                self.seen.insert(read.key(), behind.and(&read.input, &read.bundles));
-            } else if read.input.ancestry.is_none() && !self.seen.contains_key(&read.key()) {
-                self.seen.insert(read.key(), Ancestry::default());
+                let mut traced = behind.and(&read.input, &read.bundles);
+                if let Some(recorded) = &read.input.ancestry {
+                    traced = recorded.amended(traced, &read.bundles);
+                }
+                self.seen.insert(read.key(), traced);
+            } else if !self.seen.contains_key(&read.key()) && self.may_lack_some(&read)? {
+                self.seen.insert(read.key(), read.input.ancestry.clone().unwrap_or_default());
                 let Some(parts) = self.reads_behind(&read)? else { continue };
                 let first: Vec<_> = parts.iter().map(|(it, _)| (it.clone(), None)).collect();
                 pending.push((read, Some(parts)));
@@ -322,36 +347,31 @@ impl<'a> Walk<'a> {
         Ok(self.known(wanted))
     }
 
+    fn may_lack_some(&self, read: &Read) -> Result<bool> {
+        let Some(recorded) = &read.input.ancestry else { return Ok(true) };
+        for ancestor in recorded.0.iter().filter(|_| !read.is_traced) {
+            let first = || self.records.first(keys::writers_after(ancestor.id, RunSeq(0)), 1);
+            if !read.has_paths || !first()?.iter().all(has_paths) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn known(&self, read: &Read) -> Ancestry {
-        read.input.ancestry.as_ref().unwrap_or_else(|| &self.seen[&read.key()]).clone()
+        self.seen.get(&read.key()).or(read.input.ancestry.as_ref()).expect("it was traced").clone()
     }
 
     /// None for an import.
     fn reads_behind(&mut self, read: &Read) -> Result<Option<Vec<(Read, BundleSet)>>> {
-        let (history, marks, present) = match self.tables.entry(read.input.id) {
+        let history = match self.tables.entry(read.input.id) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => match read::table_with_id(self.records, read.input.id)? {
-                Some(Table { kind: TableKind::Imported(_), .. }) => return Ok(None),
-                Some(table) if table.retains(table.version) => {
-                    let history = History::load(self.records, table.id)?;
-                    let held =
-                        read::partitions(self.records, &table, table.version, read::EVERY_BUNDLE)?;
-                    let marks = history.marks(&held, Content::changed_by);
-                    let makers = history.marks(&held, |content| &content.made_by().run);
-                    place.insert((history, marks, makers))
-                }
-                Some(_) | None => return Ok(Some(Vec::new())),
-            },
+            Entry::Vacant(place) => place.insert(History::recall(self.records, read.input.id)?),
         };
-        // Another run may have made the same rows anew before they were read.
-        let mut makers = read.input.marks.map();
-        for (blocks, mark) in read.input.marks.map() {
-            for (same, _) in marks.overlapping(&blocks).filter(|(_, now)| **now == mark) {
-                let same = overlap(same, &blocks);
-                let older = present.overlapping(&same).filter(|(_, maker)| **maker < read.run.0);
-                makers.extend(older.map(|(part, maker)| (overlap(part, &same), *maker)));
-            }
+        if history.is_empty() {
+            return Ok(None);
         }
+        let makers = presuming::makers(self.records, &read.run, history, &read.input.marks.map())?;
         reads(self.records, history, &history.bases_of(makers)).map(Some)
     }
 }

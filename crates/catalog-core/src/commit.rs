@@ -73,6 +73,9 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
     /// Reads nothing more for a request of ordinary runs that nothing newer has overtaken.
     fn load_histories(&mut self, commits: &[Commit]) -> Result<()> {
         let (mut entangled, mut newer) = (BTreeSet::new(), BTreeSet::new());
+        // A repair may take a bundle in this very request, ahead of a run that was sent before it.
+        let repairs = self.runs.values().filter(|(_, progress)| progress.repairs.is_some());
+        entangled.extend(repairs.map(|(run, _)| run.opened.table));
         for (id, (run, _)) in self.runs.iter().filter(|(_, (run, _))| run.builds_on_target()) {
             entangled.insert(run.opened.table);
             let read =

@@ -17,7 +17,7 @@ use crate::lineage::{self, MarkMap};
 use crate::records::{Content, Held, Table};
 use crate::store::Typed;
 use crate::writers::{Act, Recipe, Writer, is_one_function, presume_origins};
-use crate::{Records, Result, keys, read, runs, undo};
+use crate::{Records, Result, keys, presuming, read};
 
 #[derive(Clone)]
 pub struct History {
@@ -43,23 +43,43 @@ pub(crate) struct Bases(RangeMap<u64, Vec<RunSeq>>);
 impl History {
     pub fn load(records: &dyn Records, table: TableId) -> Result<Self> {
         let writers = records.all(keys::writers_after(table, RunSeq(0)))?;
-        let undos = || writers.iter().filter(|it| it.recipe().is_none());
+        let mut writers = writers.into_iter().map(|it| (it.seq, it)).collect();
+        presume_origins(&mut writers);
+        Self::of(records, table, writers)
+    }
+
+    /// Also of a purged table, from the outlines of its runs. It is empty for an import.
+    pub(crate) fn recall(records: &dyn Records, table: TableId) -> Result<Self> {
+        if read::whole_table(records, table)?.is_some() {
+            return Self::load(records, table);
+        }
+        let outlines = records.all(keys::outlines(table))?;
+        Self::of(records, table, outlines.into_iter().map(|it| (it.seq, it)).collect())
+    }
+
+    fn of(
+        records: &dyn Records,
+        table: TableId,
+        writers: BTreeMap<RunSeq, Writer>,
+    ) -> Result<Self> {
+        let undos = || writers.values().filter(|it| it.recipe().is_none());
         let progress = records.find_many(undos().map(|it| keys::progress(&it.run)))?;
         let idle = undos().zip(progress).filter(|(_, its)| its.is_none_or(|it| it.settled == 0));
         let idle = idle.map(|(undo, _)| undo.seq).collect();
-        let updates = || writers.iter().filter(|it| it.recipe().is_some_and(|it| it.is_update));
+        let updates = || writers.values().filter(|it| it.recipe().is_some_and(|it| it.is_update));
         let progress = records.find_many(updates().map(|it| keys::progress(&it.run)))?;
         let begun =
             updates().zip(progress).filter_map(|(it, its)| Some((it.seq, its?.first_swap?)));
         let begun = Arc::new(begun.collect());
-        let mut writers: BTreeMap<_, _> = writers.into_iter().map(|it| (it.seq, it)).collect();
-        presume_origins(&mut writers);
         let mut beneath = BTreeMap::new();
         for writer in writers.values() {
             let Some(recipe) = writer.recipe().filter(|it| it.is_update) else { continue };
             let marks = match recipe.inputs.iter().find(|input| input.id == table) {
                 Some(own_rows) => own_rows.marks.map(),
-                None => read_in_format_1(records, &writers, &idle, writer)?,
+                None => {
+                    let standing = standing_before(&writers, &idle, writer.seq);
+                    presuming::newest(records, standing, &writer.bundles, |_, its| Ok(its))?
+                }
             };
             beneath.insert(writer.seq, marks);
         }
@@ -73,9 +93,18 @@ impl History {
         Ok(Self { functions: functions.into(), ..history })
     }
 
-    /// The runs whose rows `reader`, a run of format 1 into any table, found in this one.
-    pub(crate) fn found_by(&self, records: &dyn Records, reader: &Writer) -> Result<MarkMap> {
-        read_in_format_1(records, &self.writers, &self.idle, reader)
+    /// The function runs that stood when `run`, into any table, was opened. Newest first.
+    pub(crate) fn standing_before(&self, run: RunSeq) -> impl Iterator<Item = &Writer> {
+        standing_before(&self.writers, &self.idle, run)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.writers.is_empty()
+    }
+
+    /// Each run's place in the order.
+    pub(crate) fn places(&self) -> BTreeMap<&RunId, RunSeq> {
+        self.writers.values().map(|it| (&it.run, it.seq)).collect()
     }
 
     /// As it would be with an undo that is yet to open.
@@ -220,7 +249,7 @@ impl History {
 
     /// Marks each bundle with the place in the order of one of the runs in its content.
     pub(crate) fn marks(&self, held: &[Held], run: fn(&Content) -> &RunId) -> MarkMap {
-        let places: BTreeMap<_, _> = self.writers.values().map(|it| (&it.run, it.seq)).collect();
+        let places = self.places();
         let contents = held.iter().filter_map(|held| held.content.as_ref());
         lineage::joined(contents.map(|it| (it.staged_by.bundle, places[run(it)].0)))
     }
@@ -321,23 +350,12 @@ fn undoers<'a>(
     undoers
 }
 
-/// Format 1 did not record what a run read. It was the newest run that stood, and had got there.
-fn read_in_format_1(
-    records: &dyn Records,
-    writers: &BTreeMap<RunSeq, Writer>,
+fn standing_before<'a>(
+    writers: &'a BTreeMap<RunSeq, Writer>,
     idle: &BTreeSet<RunSeq>,
-    reader: &Writer,
-) -> Result<MarkMap> {
-    let older = || writers.range(..reader.seq).map(|(_, writer)| writer);
-    let undone = undoers(older(), idle);
-    let standing = older().filter(|it| it.recipe().is_some() && !undone.contains_key(&it.seq));
-    let standing = standing.filter(|it| it.bundles.intersects(&reader.bundles));
-    let loaded = runs::load_many(records, standing.clone().map(|it| &it.run))?;
-    let mut marks = MarkMap::new();
-    for Writer { run: id, seq, .. } in standing {
-        let (run, progress) = &loaded[id];
-        let reached = undo::reach(records, id, run, progress)?;
-        marks.extend(reached.ranges().iter().map(|it| (it.start..it.end, seq.0)));
-    }
-    Ok(marks)
+    run: RunSeq,
+) -> impl Iterator<Item = &'a Writer> + use<'a> {
+    let older = writers.range(..run).map(|(_, writer)| writer);
+    let undone = undoers(older.clone(), idle);
+    older.rev().filter(move |it| it.recipe().is_some() && !undone.contains_key(&it.seq))
 }

@@ -214,6 +214,15 @@ pub fn writers_after(table: TableId, run: RunSeq) -> Keys<Writer> {
     between(writer(table, RunSeq(run.0.saturating_add(1))), writer(table, RunSeq(u64::MAX)))
 }
 
+/// Outside [`contents`], so that it is not purged.
+pub fn outline(table: TableId, run: RunSeq) -> Key<Writer> {
+    key(format!("outline/{table}/{:020}", run.0))
+}
+
+pub fn outlines(table: TableId) -> Keys<Writer> {
+    under(&format!("outline/{table}"))
+}
+
 pub fn application(digest: &str, run: RunSeq) -> Key<Application> {
     key(format!("function/{digest}/{:020}", run.0))
 }

@@ -29,7 +29,7 @@ use crate::records::{Content, Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::writers::Writer;
-use crate::{Records, Result, keys, mixtures, read, runs};
+use crate::{Records, Result, keys, mixtures, presuming, read};
 
 /// One source as a run read it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -112,6 +112,20 @@ fn within(marks: &MarkMap, bundles: &BundleSet) -> MarkMap {
         }
     }
     clipped
+}
+
+pub(crate) fn marked(bundles: &BundleSet, run: RunSeq) -> MarkMap {
+    bundles.ranges().iter().map(|it| (it.start..it.end, run.0)).collect()
+}
+
+/// Those of `bundles` that have this mark.
+pub(crate) fn with_mark(marks: &MarkMap, run: RunSeq, bundles: &BundleSet) -> BundleSet {
+    bundles_of(&within(marks, bundles).into_iter().filter(|(_, mark)| *mark == run.0).collect())
+}
+
+/// Those that have a mark.
+pub(crate) fn bundles_of(marks: &MarkMap) -> BundleSet {
+    BundleSet::covering(marks.iter().map(|(&Range { start, end }, _)| BlockRange { start, end }))
 }
 
 /// From single bundles, in block order.
@@ -243,7 +257,7 @@ pub(crate) fn inputs(records: &dyn Records, writer: &Writer) -> Result<Vec<Input
     }
     let run = read::run(records, &writer.run)?;
     let others = run.sources.iter().filter(|it| **it != run.opened.table);
-    others.filter_map(|id| presumed(records, writer, *id).transpose()).collect()
+    others.filter_map(|id| presuming::input(records, writer, *id).transpose()).collect()
 }
 
 /// What a function run read under one of the `names` in its function.
@@ -262,27 +276,10 @@ pub(crate) fn input_named(
     let now = || sources.iter().zip(tables.iter().map(|it| it.as_ref().map(|it| &it.name)));
     let renamed = now().filter(|(_, its)| its.is_none_or(|it| !names.contains(it)));
     let found = now().find(|(_, its)| *its == Some(name)).or(renamed.exactly_one().ok());
-    let input = found.map(|(id, _)| presumed(records, writer, *id)).transpose()?.flatten();
-    Ok(input.map(|it| Input { name: name.clone(), ..it }))
-}
-
-/// Format 1 recorded only which tables a run read. It is taken to have found a target as the runs
-/// before it had left that.
-fn presumed(records: &dyn Records, reader: &Writer, id: TableId) -> Result<Option<Input>> {
-    let table = read::whole_table(records, id)?;
-    let Some(Table { name, kind: TableKind::Target(target), version, .. }) = table else {
+    let Some((&id, _)) = found else { return Ok(None) };
+    if read::whole_table(records, id)?.is_none() {
         return Ok(None);
-    };
-    let writers = records.all(keys::writers_after(id, RunSeq(0)))?;
-    let (earlier, later) = writers.split_at(writers.partition_point(|it| it.seq < reader.seq));
-    let later = runs::load_many(records, later.iter().map(|it| &it.run))?;
-    let swaps = later.values().filter_map(|(_, progress)| progress.first_swap);
-    // It added columns as a run opened, and gave each run all that the table had.
-    let last = earlier.last().map(|it| read::run(records, &it.run)).transpose()?;
-    let had = last.map_or(0, |it| it.opened.columns.len());
-    let wider = target.schemas.iter().skip(1).filter(|it| it.columns.len() > had);
-    let changed = swaps.chain(wider.map(|it| it.since)).min();
-    let version = changed.map_or(version, |it| TableVersion(it.0 - 1));
-    let marks = within(&History::load(records, id)?.found_by(records, reader)?, &reader.bundles);
-    Ok(Some(Input { name, id, version, marks: Marks::of(&marks), ancestry: None }))
+    }
+    let input = presuming::input(records, writer, id)?;
+    Ok(input.map(|it| Input { name: name.clone(), ..it }))
 }

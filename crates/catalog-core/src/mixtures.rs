@@ -1,9 +1,12 @@
 //! Half-rewritten blocks: those that a run or an undo set out to replace, and did not.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 
+use crate::ancestry::Runs;
 use crate::history::{Bases, History};
 use crate::records::Table;
 use crate::writers::hashes;
@@ -91,6 +94,20 @@ pub(crate) fn leftovers(
     }
     found.retain(|it| !it.bundles.is_empty());
     Ok(found)
+}
+
+/// The runs whose SQL a later release has also run in this table, though it may mean something else
+/// there. They hold up nothing, or no new blocks could be added to such a table.
+pub(crate) fn older_meanings(history: &History, bases: &Bases) -> Runs {
+    let (mut runs, mut newest) = (bases.by_run(), BTreeMap::new());
+    for recipe in runs.keys().map(|it| history.recipe(*it)).filter(|it| it.meanings.is_some()) {
+        newest.insert(&recipe.digest, recipe);
+    }
+    runs.retain(|run, _| {
+        let own = history.recipe(*run);
+        newest.get(&own.digest).is_some_and(|it| !it.shares_meaning(own))
+    });
+    runs
 }
 
 /// A table whose rows come partly from a function that was meant to be replaced is no fit successor.

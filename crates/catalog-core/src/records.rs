@@ -29,6 +29,7 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration { name: "edits", prefix: "table/", rewrite: restore::from_format_1 },
     Migration { name: "functions", prefix: "run/", rewrite: writers::from_format_3 },
     Migration { name: "open-runs", prefix: "progress/", rewrite: crate::runs::list_if_open },
+    Migration { name: "outlines", prefix: "run/", rewrite: writers::from_format_4 },
 ];
 
 stored_records![

@@ -1,21 +1,19 @@
 //! What a redo reads in the place of each table that its run read. It never reads its own change.
 
-use std::collections::BTreeMap;
-
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
-use rebundle_model::catalog_link::{Open, Opened};
+use rebundle_model::catalog_link::Open;
 use rebundle_model::schema::Columns;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, BundleSet, Problem, RunSeq, TableId, TableName, list_ranges};
 
-use crate::ancestry::{self, Ancestry, Runs, unite};
 use crate::history::History;
 use crate::lineage::{self, Input};
 use crate::records::{Run, Table, TableKind};
 use crate::redo::ANOTHER_RUN;
 use crate::store::Typed;
-use crate::writers::{Application, Writer, hashes, is_one_function};
+use crate::twice::Change;
+use crate::writers::hashes;
 use crate::{Records, Result, keys, read, stale};
 
 /// The table that a redo's function means by one of its `names`, pinned under that name.
@@ -49,6 +47,7 @@ pub(crate) fn input(
 ) -> Result<Input> {
     let names = pins.iter().map(|it| it.name.clone()).collect_vec();
     let source = Source::load(records, redo, &pin.name, &names)?;
+    let source = Source { digest: Some(&request.digest), ..source };
     let (origin, then) = (&source.origin, source.reread(pin.id));
     // That version was whole when it was first read, whatever has been undone since.
     let is_as_read = then.is_some_and(|it| it.version == pin.version);
@@ -86,6 +85,8 @@ struct Source<'a> {
     /// What the origin read under it. For a repair, it is what that one's origin read, if that is
     /// the same table.
     then: Option<Input>,
+    /// The redo's own, once it has been checked. It may have a hash that the origin's lacks.
+    digest: Option<&'a str>,
 }
 
 impl<'a> Source<'a> {
@@ -104,7 +105,7 @@ impl<'a> Source<'a> {
             then = lineage::input_named(records, &writer, name, names)?.filter(is_same).or(then);
             next = writer.recipe().filter(|it| it.is_repair).and_then(|it| it.redo_of);
         }
-        Ok(Self { records, redo, origin, name, then })
+        Ok(Self { records, redo, origin, name, then, digest: None })
     }
 
     /// What the origin read of `table`, if this is a repair that reads the same one.
@@ -170,77 +171,10 @@ impl<'a> Source<'a> {
         Ok(others.iter().filter(|it| !is_repaired(it)).collect())
     }
 
-    /// Whether some of `bundles` of a source have the origin's change once more than the rows that
-    /// it read. Any run of its function can have made it, in any table.
     fn has_its_change(&self, now: &Input, bundles: &BundleSet) -> Result<bool> {
-        let (records, Opened { table: own, seq, .. }) = (self.records, &self.origin.opened);
-        let same = self.then.as_ref().map(|it| it.shared_with(now, bundles)).unwrap_or_default();
-        let bundles = &bundles.difference(&same);
-        let ancestry = now.ancestry.as_ref().filter(|it| it.tables().next().is_some());
-        let Some(ancestry) = ancestry.filter(|_| !bundles.is_empty()) else { return Ok(false) };
-        let writer = records.find(&keys::writer(*own, *seq))?;
-        let earlier = Ancestry::of_runs(records, writer.as_slice())?;
-        let mut applications = Vec::new();
-        for hash in hashes(&self.origin.digest) {
-            applications.extend(records.all(keys::applications(hash))?);
-        }
-        let by_table: BTreeMap<_, _> =
-            applications.into_iter().into_group_map_by(|it| it.table).into_iter().collect();
-        for (table, applications) in by_table {
-            let marks = ancestry.runs_of(table, bundles);
-            if marks.is_empty() {
-                continue;
-            }
-            let marks_then = earlier.runs_of(table, bundles);
-            let is_new = match read::whole_table(records, table)? {
-                Some(_) => self.is_new_in(&History::load(records, table)?, marks, marks_then)?,
-                None => applications.iter().any(|it| {
-                    !presumed(it, &marks).difference(&presumed(it, &marks_then)).is_empty()
-                }),
-            };
-            if is_new {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Whether the change lies behind the rows of these runs of a table, and not behind those `then`.
-    fn is_new_in(
-        &self,
-        history: &History,
-        now: Vec<(RunSeq, BundleSet)>,
-        mut then: Vec<(RunSeq, BundleSet)>,
-    ) -> Result<bool> {
-        let (Run { opened, digest, bundles, .. }, records) = (&self.origin, self.records);
-        let own = (history.table == opened.table).then_some(opened.seq);
-        then.extend(own.map(|seq| (seq, bundles.clone())));
-        // A redo takes the place of its origin, and makes the change no second time.
-        let mut before = Runs::new();
-        for (run, its) in ancestry::runs_behind(records, history, then)? {
-            unite(&mut before, history.first_origin(run), &its);
-        }
-        for (run, its) in ancestry::runs_behind(records, history, now)? {
-            let had = before.get(&history.first_origin(run));
-            let new = its.difference(had.unwrap_or(&BundleSet::default()));
-            let (writer, recipe) = (history.get(run), history.recipe(run));
-            let is_alike = (is_one_function(&recipe.digest, digest) && !new.is_empty())
-                || (own.is_some() && new.intersects(bundles) && self.reruns(history, writer)?);
-            if is_alike || own.is_some_and(|own| history.have_one_origin(run, own)) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Whether the origin may be a rerun, with another text, of an earlier run from that name into
-    /// its table.
-    fn reruns(&self, history: &History, writer: &Writer) -> Result<bool> {
-        let is_read = |it: &Input| {
-            it.name == *self.name || self.then.as_ref().is_some_and(|then| then.id == it.id)
-        };
-        Ok(history.age(writer.seq) < history.age(self.origin.opened.seq)
-            && lineage::inputs(self.records, writer)?.iter().any(is_read))
+        let Self { records, redo, ref origin, name, ref then, digest } = *self;
+        let hashes = hashes(&origin.digest).chain(digest.into_iter().flat_map(hashes)).collect();
+        Change { records, redo, origin, name, then: then.as_ref(), hashes }.is_in(now, bundles)
     }
 
     fn twice(&self) -> Problem {
@@ -254,10 +188,4 @@ impl<'a> Source<'a> {
             None => ANOTHER_RUN.into(),
         })
     }
-}
-
-/// Where a run of a purged table may lie behind the rows of others: wherever those are no older.
-fn presumed(run: &Application, others: &[(RunSeq, BundleSet)]) -> BundleSet {
-    let later = others.iter().filter(|(other, _)| *other >= run.seq);
-    BundleSet::covering(later.flat_map(|(_, its)| its.ranges()).copied()).intersection(&run.bundles)
 }

@@ -149,6 +149,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 tells_origin: true,
                 is_repair,
                 meanings: Some(*meanings),
+                is_traced: true,
             };
             let table = match existing {
                 Some(mut table) => {
@@ -223,6 +224,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     revisions::raise(txn, keys::name_revision(&table.name))?;
     txn.put(keys::table(table.id), &table);
     txn.put(keys::run(id), &run);
+    txn.put(keys::outline(table.id, seq), &Writer::outline(id, &run));
     for (key, application) in Application::of(&run) {
         txn.put(key, &application);
     }

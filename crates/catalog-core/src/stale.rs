@@ -3,13 +3,11 @@
 //! A bundle's inputs are those of every run in its basis. A table that was made from the one that
 //! it was then published over also inherits that one's, whose own records will be purged.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::api::undo::Stale;
-use rebundle_model::{
-    BlockRange, BundleId, BundleSet, Problem, RunSeq, TableId, TableName, list_ranges,
-};
+use rebundle_model::{BlockRange, BundleId, BundleSet, RunSeq, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,7 +18,7 @@ use crate::records::{Table, TableKind};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::writers::Writer;
-use crate::{Records, Result, keys, mixtures, read, restore};
+use crate::{Records, Result, keys, mixtures, read};
 
 /// Some bundles, and one of the tables that they were made from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -191,58 +189,6 @@ pub(crate) fn bequeath(txn: &mut Txn, old: &Table) -> Result<()> {
     Ok(())
 }
 
-/// The bundles of `new` that were made from a table which had `old`'s name before it, other than by
-/// way of `old`. A table that has had the name has accounted for those that had it before.
-fn made_from_earlier(
-    records: &dyn Records,
-    ancestry: &Ancestry,
-    new: &Table,
-    old: &Table,
-) -> Result<BundleSet> {
-    let own_turn = restore::last_borne(records, new.id, &old.name, &BTreeSet::new())?;
-    let writers = records.all(keys::writers_after(old.id, RunSeq(0)))?;
-    let behind_old = Ancestry::of_runs(records, &writers)?;
-    let mut found = Vec::new();
-    for (id, names, bundles) in ancestry.tables().filter(|it| ![new.id, old.id].contains(&it.0)) {
-        let turn = restore::last_borne(records, id, &old.name, names)?;
-        if turn.or(names.contains(&old.name).then_some(0)) > own_turn {
-            let by_way_of_old =
-                ancestry.by_way_of(old.id, id).intersection(&behind_old.made_from(id));
-            found.extend_from_slice(bundles.difference(&by_way_of_old).ranges());
-        }
-    }
-    Ok(BundleSet::covering(found))
-}
-
-/// A copy that is older than a change to its original would take that change away.
-pub(crate) fn refuse_to_publish(records: &dyn Records, new: &Table, old: &Table) -> Result<()> {
-    let ancestry = Ancestry::of(records, new)?;
-    let from_earlier = made_from_earlier(records, &ancestry, new, old)?;
-    if !from_earlier.is_empty() {
-        let blocks = list_ranges(from_earlier.ranges());
-        let (new, old) = (&new.name, &old.name);
-        return Err(Problem::conflict(format!(
-            "`{new}` was made from an earlier `{old}` in blocks {blocks}, and would lose whatever the present one has gained"
-        ))
-        .hint(format!(
-            "make it again from the present `{old}`, and first any table between the two. If the \
-             present one is meant to go, drop `{old}` and publish again"
-        )));
-    }
-    let behind = ancestry.changed(old.id, &lineage::marks(records, old)?);
-    if behind.is_empty() {
-        return Ok(());
-    }
-    let (new, old, blocks) = (&new.name, &old.name, list_ranges(behind.ranges()));
-    Err(Problem::conflict(format!(
-        "`{old}` has changed in blocks {blocks} since `{new}` was made from it, and would lose that"
-    ))
-    .hint(format!(
-        "redo those `--blocks` of `{new}`, and first of any table between the two. If the change \
-         is meant to go, drop `{old}` and publish again"
-    )))
-}
-
 /// The bundles of a target that are half rewritten, or whose inputs have changed. `bases` are of
 /// all that it has.
 pub(crate) fn stale(
@@ -255,8 +201,16 @@ pub(crate) fn stale(
     let mut note = |reason, bundles: &BundleSet| {
         by_reason.entry(reason).or_default().extend(bundles.ranges());
     };
+    let mut half_rewritten = BundleSet::default();
     for leftover in mixtures::leftovers(records, history, bases, table.version)? {
         note(leftover.reason(history), &leftover.bundles);
+        half_rewritten = half_rewritten.union(&leftover.bundles);
+    }
+    for (run, bundles) in mixtures::older_meanings(history, bases) {
+        let run = &history.get(run).run;
+        let doubt = "the same SQL may give other rows in this one";
+        let reason = format!("an earlier release accepted run `{run}`, and {doubt}");
+        note(reason, &bundles.difference(&half_rewritten));
     }
     let mut inherited = records.all(keys::all_inherited(table.id))?;
     let (mut sources, mut pending) = (Sources::new(records), direct(history, bases));

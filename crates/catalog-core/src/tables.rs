@@ -16,7 +16,7 @@ use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::uploads::{self, Listed};
-use crate::{Result, keys, mixtures, read, reservations, revisions, runs, stale};
+use crate::{Result, keys, mixtures, publishing, read, reservations, revisions, runs, stale};
 
 const FILES_PER_RECORD: usize = 500;
 /// In a refusal to drop or publish.
@@ -144,7 +144,7 @@ pub fn publish(
         if !allow_shrink {
             refuse_to_shrink(txn, &table, &replaced)?;
         }
-        stale::refuse_to_publish(txn, &table, &replaced)?;
+        publishing::refuse_to_lose_a_change(txn, &table, &replaced)?;
         replaced.retired =
             Some(Retired { at: txn.now, successor: Some(target.newest_run.clone()) });
         txn.put(keys::table(replaced.id), &replaced);

@@ -4,17 +4,20 @@
 //! what the bundle holds at that moment, so it needs no pin and no lock: if other rows got there
 //! first, or a file is bad, the job fails and its next generation uploads.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use rebundle_model::catalog_link::{DigestPage, HeldRows};
-use rebundle_model::digest::DigestKey;
-use rebundle_model::job::Manifest;
-use rebundle_model::{BundleId, BundleSet, JobId, RunId};
+use rebundle_model::digest::{DigestKey, RowDigest};
+use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::{BundleId, BundleSet, JobId, RunId, RunSeq};
 
 use crate::overwrites::{self, BUNDLES_PER_SCAN};
 use crate::probes::Sabotage;
 use crate::records::{Content, Job};
 use crate::store::Typed;
 use crate::txn::Txn;
-use crate::{Result, Sabotaged, coverage, keys, runs};
+use crate::writers::Writer;
+use crate::{Records, Result, Sabotaged, coverage, keys, lineage, presuming, read, runs};
 
 pub const GONE: &str = "the bundle no longer has the rows that this job would have kept";
 
@@ -85,4 +88,31 @@ pub fn committed_by(id: JobId, job: Job) -> Content {
         None => (id, manifest.files().to_vec(), None),
     };
     Content { staged_by, files, kept_by, digest: manifest.digest(), same_since }
+}
+
+/// Those of `bundles` in which a function run is known to have made just the rows of its only source.
+pub fn copied(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Result<BundleSet> {
+    let (inputs, run) = (lineage::inputs(records, writer)?, read::run(records, &writer.run)?);
+    let ([input], [_]) = (&inputs[..], &run.sources[..]) else { return Ok(BundleSet::default()) };
+    let (marks, mut read) = (input.marks.map(), BTreeMap::new());
+    for mark in marks.iter().map(|(_, mark)| RunSeq(*mark)).collect::<BTreeSet<_>>() {
+        if let Some(maker) = records.find(&keys::outline(input.id, mark))? {
+            read.extend(digests(records, &maker.run, &lineage::with_mark(&marks, mark, bundles))?);
+        }
+    }
+    let made = digests(records, &writer.run, &read.keys().copied().collect())?;
+    Ok(made.into_iter().filter(|(bundle, its)| read[bundle] == *its).map(|it| it.0).collect())
+}
+
+/// Of what a run has committed in `bundles`, where that has one.
+fn digests(
+    records: &dyn Records,
+    run: &RunId,
+    bundles: &BundleSet,
+) -> Result<Vec<(BundleId, RowDigest)>> {
+    let digest = |(bundle, job): (_, Job)| match job.outcome {
+        Outcome::Committed { rows: 0 } => Some((bundle, RowDigest::EMPTY)),
+        _ => Some((bundle, job.manifest.digest()?)),
+    };
+    Ok(presuming::last_jobs(records, run, bundles)?.into_iter().filter_map(digest).collect())
 }

@@ -52,6 +52,9 @@ pub struct Recipe {
     /// None before format 4.
     #[serde(default)]
     pub meanings: Option<Meanings>,
+    /// False before format 5, when an ancestry had no more than the records behind it said.
+    #[serde(default)]
+    pub is_traced: bool,
 }
 
 impl Recipe {
@@ -97,7 +100,23 @@ pub(crate) fn is_one_function(digest: &str, other: &str) -> bool {
 }
 
 impl Writer {
-    /// Whether it is a function run that recorded no inputs.
+    /// What follows from a run's own record. It outlasts its table, and is all that format 1 knew.
+    pub(crate) fn outline(id: &RunId, run: &Run) -> Self {
+        let is_undone =
+            |subject| run.opened.undoing.as_ref().is_none_or(|it| it.runs.contains(subject));
+        let act = match &run.rolls_back {
+            Some((subject, seq)) if is_undone(subject) => Act::Rollback(*seq),
+            Some((_, seq)) => Act::Restore(*seq),
+            None => Act::Function(Recipe {
+                digest: run.digest.clone(),
+                is_update: run.builds_on_target(),
+                ..Recipe::default()
+            }),
+        };
+        Self { run: id.clone(), seq: run.opened.seq, bundles: run.bundles.clone(), act }
+    }
+
+    /// Whether it is a function run that recorded no inputs, or the outline of one.
     pub(crate) fn is_of_format_1(&self) -> bool {
         self.recipe().is_some_and(|it| !it.tells_origin && it.inputs.is_empty())
     }
@@ -147,19 +166,25 @@ pub(crate) fn presume_origins(writers: &mut BTreeMap<RunSeq, Writer>) {
 }
 
 /// Format 1 had only the runs' own records.
-pub fn from_format_1((key, value): &Record) -> Result<Vec<Change>, String> {
+pub fn from_format_1(record: &Record) -> Result<Vec<Change>, String> {
+    put_outline(record, keys::writer)
+}
+
+/// Until format 5, a purge left nothing by which to find a table's runs.
+pub fn from_format_4(record: &Record) -> Result<Vec<Change>, String> {
+    put_outline(record, keys::outline)
+}
+
+fn put_outline(
+    (key, value): &Record,
+    place: fn(TableId, RunSeq) -> Key<Writer>,
+) -> Result<Vec<Change>, String> {
     let run: Run = serde_json::from_slice(value).map_err(|error| error.to_string())?;
     let id = key.trim_start_matches("run/").parse().map_err(|_| "it names no run")?;
-    let (table, seq) = (run.opened.table, run.opened.seq);
-    let act = match run.rolls_back {
-        Some((_, undone)) => Act::Rollback(undone),
-        None => {
-            let is_update = run.sources.contains(&table);
-            Act::Function(Recipe { digest: run.digest, is_update, ..Recipe::default() })
-        }
-    };
-    let writer = Writer { run: id, seq, bundles: run.bundles, act };
-    Ok(vec![Change::put(keys::writer(table, seq).into(), &writer)])
+    Ok(vec![Change::put(
+        place(run.opened.table, run.opened.seq).into(),
+        &Writer::outline(&id, &run),
+    )])
 }
 
 /// Until format 4, runs were not kept by their functions.

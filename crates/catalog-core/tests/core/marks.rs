@@ -28,8 +28,33 @@ impl Harness {
         self.close(run);
     }
 
-    /// Forgets by which paths tables were read and what functions meant, and upgrades the rest.
+    /// Forgets that ancestries are whole, and makes the runs' outlines as an upgrade does.
+    pub fn as_in_format_4(&mut self) {
+        for (_, record) in self.state.records.iter_mut().filter(|it| it.0.contains("/writer/")) {
+            let mut writer: Value = serde_json::from_slice(record).unwrap();
+            if let Some(Value::Object(recipe)) = writer.pointer_mut("/act/function") {
+                recipe.remove("is_traced");
+            }
+            *record = serde_json::to_vec(&writer).unwrap();
+        }
+        self.migrate("outlines", "outline/");
+    }
+
+    /// Makes the records under `prefix` anew.
+    fn migrate(&mut self, name: &str, prefix: &str) {
+        let records = &mut self.state.records;
+        records.retain(|key, _| !key.starts_with(prefix));
+        for migration in MIGRATIONS.iter().filter(|it| it.name == name) {
+            let old = records.clone().into_iter().filter(|it| it.0.starts_with(migration.prefix));
+            let changes = old.flat_map(|it| (migration.rewrite)(&it).unwrap());
+            records.extend(changes.map(|it| (it.key, it.value.unwrap())));
+        }
+        self.restart();
+    }
+
+    /// Also forgets by which paths tables were read and what functions meant.
     pub fn as_in_format_3(&mut self) {
+        self.as_in_format_4();
         let records = &mut self.state.records;
         for (_, record) in records.iter_mut().filter(|it| it.0.contains("/writer/")) {
             let mut writer: Value = serde_json::from_slice(record).unwrap();
@@ -41,13 +66,7 @@ impl Harness {
             }
             *record = serde_json::to_vec(&writer).unwrap();
         }
-        records.retain(|key, _| !key.starts_with("function/"));
-        for migration in MIGRATIONS.iter().filter(|it| it.name == "functions") {
-            let old = records.clone().into_iter().filter(|it| it.0.starts_with(migration.prefix));
-            let changes = old.flat_map(|it| (migration.rewrite)(&it).unwrap());
-            records.extend(changes.map(|it| (it.key, it.value.unwrap())));
-        }
-        self.restart();
+        self.migrate("functions", "function/");
     }
 
     /// Forgets what format 2 did not record: the origins of redos, and what published copies inherit.

@@ -70,11 +70,27 @@ fn a_stopped_rerun_over_rows_of_format_3_is_marked_only_if_its_sql_has_a_new_mea
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_run_of_sql_with_a_new_meaning_on_some_blocks_is_refused_or_marked() {
-    let mut catalog = upgraded(decoded(), MEANING);
-    if catalog.open_like("part", "bug", "logs", 0..1) {
-        assert_eq!(catalog.land("part", 0), committed(7));
-        assert_ne!(catalog.stale("swaps"), NONE, "known issue: two meanings, and no mark");
+fn a_run_of_sql_with_a_new_meaning_marks_the_blocks_that_keep_the_old_one() {
+    for (forget, meaning) in RELEASES {
+        for (is_changed, bundle) in [(true, 0), (true, 3), (false, 0), (false, 3)] {
+            let mut catalog = Harness::new();
+            catalog.import("logs", &[0, 1, 2, 3]).unwrap();
+            catalog.derive("bug", "logs", "swaps", 0..3);
+            catalog.derive("other", "logs", "swaps", 2..3);
+            forget(&mut catalog);
+            catalog.oldest_meaning = meaning + u32::from(is_changed);
+            assert!(catalog.open_like("part", "bug", "logs", bundle..bundle + 1));
+            assert_eq!(catalog.land("part", bundle), committed(7));
+            catalog.close("part");
+            let blocks = if bundle == 0 { "1000:2000" } else { "0:2000" };
+            let mark = format!(
+                "{blocks} an earlier release accepted run `bug`, and the same SQL may give other \
+                 rows in this one"
+            );
+            assert_eq!(catalog.stale("swaps"), Vec::from_iter(is_changed.then_some(mark)));
+            catalog.derive("reader", "swaps", "volume", 0..3);
+            catalog.redo("rest", of("part"), "logs", 0..2).unwrap();
+            assert_eq!(catalog.stale("swaps"), NONE);
+        }
     }
 }

@@ -121,9 +121,16 @@ fn a_run_that_arrives_after_a_repair_of_older_rows_is_not_done_there() {
         Command::Reserve { run: id("fix"), user: id("ada"), on_arrival: false, key: None };
     let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
     catalog.redo("mend", repair("bug", "bug"), "logs", 0..1).unwrap();
-    let fix = catalog.submit("fix", "swaps", 0..1, columns(), &["logs"]);
+    catalog.open_redo("mend-more", repair("bug", "bug"), ["logs", "swaps"], 1..2).unwrap();
+    let fix = catalog.submit("fix", "swaps", 0..2, columns(), &["logs"]);
     catalog.try_open(&Open { seq: Some(seq), ..fix }).unwrap();
     assert_conflict(&catalog.land("fix", 0), "lack this run's change");
+
+    let together = ["mend-more.1000.0", "fix.1000.0"].map(|job| catalog.stage(job, 7));
+    catalog.send_jobs(&together, &[]);
+    let answers = catalog.job_answers();
+    assert_eq!(answers[0], committed(7));
+    assert_conflict(&answers[1], "lack this run's change");
 }
 
 #[test]

@@ -1,0 +1,218 @@
+//! What rows were made from is also known for the runs of earlier releases, which recorded less.
+
+use rebundle_catalog_core::read;
+use rebundle_model::catalog_link::{Call, CallAnswer, Commit, Open, OpenKind};
+use rebundle_model::job::Manifest;
+use rebundle_model::schema::{ColumnType, Columns};
+
+use crate::ancestry::staged;
+use crate::harness::{Harness, column, columns, committed, id};
+use crate::marks::decoded;
+use crate::redo::{of, repair};
+
+#[test]
+fn what_runs_of_format_1_read_is_presumed_from_their_order() {
+    let mut catalog = staged();
+    let original = catalog.table("swaps").id;
+    catalog.publish("next", "swaps").unwrap();
+    catalog.as_in_format_1();
+    catalog.refuses_to_redo("change", ["swaps", "stage"]);
+    catalog.open_redo("mend", repair("change", "change"), ["swaps", "stage"], 0..1).unwrap();
+    assert_eq!(read::run(&catalog.state, &id("mend")).unwrap().sources, [original]);
+
+    let mut catalog = staged();
+    catalog.as_in_format_1();
+    catalog.derive("fix", "logs", "swaps", 1..2);
+    catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
+}
+
+const EARLIER_FORMATS: [fn(&mut Harness); 2] = [Harness::as_in_format_1, Harness::as_in_format_2];
+
+#[test]
+fn a_copy_of_an_earlier_release_lacks_a_fix_though_the_table_between_is_written_again() {
+    for (format, from) in EARLIER_FORMATS.into_iter().flat_map(|it| [(it, "swaps"), (it, "logs")]) {
+        let mut catalog = staged();
+        format(&mut catalog);
+        catalog.derive("fix", "logs", "swaps", 1..2);
+        catalog.derive("again", from, "stage", 0..3);
+        catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
+    }
+}
+
+#[test]
+fn a_copy_of_an_earlier_release_lacks_a_fix_though_the_table_between_is_purged() {
+    for format in EARLIER_FORMATS {
+        let mut catalog = staged();
+        catalog.discard("stage");
+        format(&mut catalog);
+        catalog.derive("fix", "logs", "swaps", 1..2);
+        catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
+        catalog.roll_back("fix");
+        catalog.publish("next", "swaps").unwrap();
+        catalog.purge();
+        catalog.derive("later", "swaps", "next", 0..3);
+        catalog.publish("next", "swaps").unwrap();
+    }
+}
+
+#[test]
+fn a_copy_through_a_purged_table_has_what_reruns_left_unchanged() {
+    let mut catalog = decoded();
+    for run in ["first", "second"] {
+        catalog.make([run, "decode"], ["logs", "swaps"], 1);
+        catalog.make([&format!("{run}-out"), "out"], ["swaps", "stage"], 2);
+        catalog.derive(&format!("{run}-fix"), "logs", "swaps", 0..u64::from(run == "first") + 1);
+    }
+    catalog.make(["third", "decode"], ["logs", "swaps"], 1);
+    catalog.make(["third-out", "out"], ["swaps", "stage"], 2);
+    catalog.derive("copy", "stage", "next", 0..3);
+    catalog.discard("stage");
+    catalog.as_in_format_2();
+    catalog.publish("next", "swaps").unwrap();
+}
+
+#[test]
+fn a_change_that_an_earlier_release_wrote_back_is_known_though_the_table_between_is_purged() {
+    for format in EARLIER_FORMATS {
+        let mut catalog = staged();
+        catalog.derive("back", "next", "swaps", 0..3);
+        catalog.discard("next");
+        format(&mut catalog);
+        catalog.refuses_to_redo("change", ["swaps", "stage"]);
+    }
+}
+
+#[test]
+fn what_format_4_could_not_trace_is_traced_again() {
+    let mut catalog = staged();
+    catalog.discard("stage");
+    catalog.as_in_format_2();
+    let outlines: Vec<_> =
+        catalog.state.records.extract_if(.., |key, _| key.starts_with("outline/")).collect();
+    catalog.derive("onward", "next", "last", 0..3);
+    catalog.state.records.extend(outlines);
+    catalog.as_in_format_4();
+    catalog.derive("fix", "logs", "swaps", 1..2);
+    catalog.refuses_to_publish("last", "`swaps` has changed in blocks 1000:2000");
+}
+
+#[test]
+fn a_change_that_an_earlier_release_wrote_back_is_known_though_the_table_between_is_reused() {
+    for format in EARLIER_FORMATS {
+        let mut catalog = staged();
+        for day in 0..20 {
+            catalog.derive(&format!("back-{day}"), "next", "swaps", 0..3);
+            catalog.derive(&format!("out-{day}"), "swaps", "next", 0..3);
+        }
+        format(&mut catalog);
+        catalog.derive("other", "logs", "next", 0..3);
+        catalog.refuses_to_redo("change", ["swaps", "stage"]);
+    }
+}
+
+#[test]
+fn a_copy_of_format_1_does_not_bring_back_a_run_that_was_rolled_back_since() {
+    let mut catalog = decoded();
+    catalog.derive("bad", "logs", "swaps", 1..2);
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.as_in_format_1();
+    catalog.roll_back("bad");
+    catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
+    catalog.roll_back("undo-bad");
+    catalog.publish("next", "swaps").unwrap();
+}
+
+#[test]
+fn the_repair_of_an_update_of_format_1_finds_its_table_renamed_and_without_the_columns_it_added() {
+    let mut catalog = Harness::new();
+    catalog.write("base", "draft", 0..1, 1);
+    let wider = [columns(), vec![column("fee", ColumnType::Int)]].concat();
+    let mut open = catalog.submit("add", "draft", 0..1, wider, &["draft"]);
+    let OpenKind::Function { evolve_schema, .. } = &mut open.kind else { panic!() };
+    *evolve_schema = true;
+    catalog.try_open(&open).unwrap();
+    assert_eq!(catalog.land("add", 0), committed(7));
+    catalog.publish("draft", "swaps").unwrap();
+    catalog.as_in_format_1();
+
+    let (sources, redo) = (vec![id("draft")], Some(repair("add", "base")));
+    let described = catalog.call(Call::Describe { sources, target: id("swaps"), redo }).unwrap();
+    let CallAnswer::Described { sources, .. } = described else { panic!() };
+    let Columns::Target(found) = &sources[0].columns else { panic!() };
+    assert_eq!((sources[0].id, found.len()), (catalog.table("swaps").id, columns().len()));
+}
+
+#[test]
+fn a_copy_that_format_3_made_of_a_join_of_both_tables_is_known() {
+    for (is_sound, is_purged) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut catalog = staged();
+        catalog.derive("fix", "swaps", "fixed", 0..3);
+        catalog.publish("fixed", "swaps").unwrap();
+        if is_sound {
+            catalog.derive("again", "swaps", "stage", 0..3);
+        }
+        catalog.join(["join", "join"], &["stage", "swaps"], "joined");
+        catalog.derive("onward", "joined", "next", 0..3);
+        if is_purged {
+            ["joined", "stage"].into_iter().for_each(|it| catalog.discard(it));
+        }
+        catalog.as_in_format_3();
+        assert_eq!(catalog.publish("next", "swaps").is_ok(), is_sound);
+    }
+}
+
+#[test]
+fn a_copy_of_format_1_lacks_a_fix_that_was_resumed() {
+    let mut catalog = decoded();
+    catalog.open_over("fix", "logs", "swaps", 0..3).unwrap();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    // A scheduler numbers its submits and its tasks in one series. The first task came before the copy.
+    let copy = read::run(&catalog.state, &id("copy")).unwrap().submit.serial as u32;
+    for (job, task) in [("fix.0.0", copy - 1), ("fix.1000.0", copy + 1)] {
+        let manifest = Manifest::Files(vec![catalog.upload(job, task, 7)]);
+        assert_eq!(catalog.commit(&Commit { job: id(job), manifest }), committed(7));
+    }
+    let emptied = Commit { job: id("fix.2000.0"), manifest: Manifest::Files(Vec::new()) };
+    assert_eq!(catalog.commit(&emptied), committed(0));
+    catalog.close("fix");
+    catalog.purge();
+    catalog.as_in_format_1();
+    catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:3000");
+}
+
+/// Whether the redo of a run with the `first` digest sees the change of an update with the `second`.
+fn is_known_again(first: &str, second: &str) -> bool {
+    let mut catalog = decoded();
+    for (run, digest, into) in [("change", first, "stage"), ("update", second, "swaps")] {
+        let open = catalog.submit(run, into, 0..3, columns(), &["swaps"]);
+        catalog.try_open(&Open { digest: digest.into(), ..open }).unwrap();
+        (0..3).for_each(|bundle| assert_eq!(catalog.land(run, bundle), committed(7)));
+        catalog.close(run);
+    }
+    catalog.open_redo("again", of("change"), ["swaps", "stage"], 0..3).is_err()
+}
+
+#[test]
+fn a_function_is_known_by_either_hash_of_its_digest() {
+    assert!(is_known_again("a+f", "b+f") && is_known_again("a", "a+f"));
+    assert!(!is_known_again("a+f", "b+g"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_python_run_of_format_3_is_known_again_under_another_lock() {
+    assert!(is_known_again("a", "b+f"), "known issue: it has no hash of its function alone");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_of_format_1_lacks_a_resumed_fix_that_wrote_no_file() {
+    let mut catalog = decoded();
+    catalog.open_over("fix", "logs", "swaps", 2..3).unwrap();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    let emptied = Commit { job: id("fix.2000.0"), manifest: Manifest::Files(Vec::new()) };
+    assert_eq!(catalog.commit(&emptied), committed(0));
+    catalog.close("fix");
+    catalog.as_in_format_1();
+    assert!(catalog.publish("next", "swaps").is_err(), "known issue: the fix counts as read");
+}

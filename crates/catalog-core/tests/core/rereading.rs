@@ -1,0 +1,326 @@
+//! What redos and repairs read, and that it never has their change already.
+
+use rebundle_catalog_core::{Edit, read};
+
+use crate::ancestry::staged;
+use crate::harness::{Harness, committed, id};
+use crate::marks::decoded;
+use crate::redo::{of, repair};
+
+impl Harness {
+    #[track_caller]
+    pub fn refuses_to_redo(&mut self, run: &str, tables: [&str; 2]) {
+        let problem = self.open_redo("no", of(run), tables, 0..3).unwrap_err();
+        assert!(problem.message.contains("twice"), "{problem}");
+    }
+
+    pub fn read_by(&self, run: &str) -> String {
+        self.read_for("swaps", run)
+    }
+
+    /// The ID and version of the only table that a run into `target` reads.
+    pub fn read_for(&self, target: &str, run: &str) -> String {
+        let written = read::detail(&self.state, &id(target)).unwrap().written;
+        let written = written.iter().find(|it| it.run == id(run)).unwrap();
+        let source = read::run(&self.state, &id(run)).unwrap().sources[0];
+        format!("{source} {}", written.inputs[0].version.0)
+    }
+}
+
+#[test]
+fn a_redo_does_not_read_the_change_that_an_earlier_run_made_of_the_same_rows() {
+    let mut catalog = staged();
+    catalog.derive("again", "swaps", "stage", 0..3);
+    let original = catalog.table("swaps").id;
+    catalog.publish("next", "swaps").unwrap();
+    catalog.refuses_to_redo("again", ["swaps", "stage"]);
+    catalog.open_redo("mend", repair("again", "again"), ["swaps", "stage"], 0..1).unwrap();
+    assert_eq!(read::run(&catalog.state, &id("mend")).unwrap().sources, [original]);
+}
+
+#[test]
+fn a_redo_does_not_read_its_change_after_the_tables_between_are_purged() {
+    let mut catalog = staged();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.derive("later", "swaps", "next", 0..3);
+    catalog.publish("next", "swaps").unwrap();
+    catalog.purge();
+    catalog.refuses_to_redo("change", ["swaps", "stage"]);
+}
+
+#[test]
+fn an_update_is_not_redone_on_its_rows_that_were_copied_out_and_back() {
+    let mut catalog = decoded();
+    catalog.derive("add", "swaps", "swaps", 0..3);
+    catalog.derive("out", "swaps", "checked", 0..3);
+    catalog.derive("back", "checked", "swaps", 0..3);
+    catalog.refuses_to_redo("add", ["swaps", "swaps"]);
+}
+
+#[test]
+fn a_repair_reads_a_table_as_its_run_did_if_that_has_its_change_now() {
+    let mut catalog = decoded();
+    for day in ["monday", "tuesday"] {
+        catalog.derive(&format!("{day}-out"), "swaps", "stage", 0..3);
+        catalog.derive(day, "stage", "swaps", 0..3);
+    }
+    catalog.redo("mend", repair("tuesday", "tuesday"), "stage", 0..1).unwrap();
+    catalog.derive("wednesday-out", "swaps", "stage", 0..3);
+    catalog.redo("mend-more", repair("tuesday", "tuesday"), "stage", 1..2).unwrap();
+    assert_eq!(catalog.read_by("mend-more"), catalog.read_by("tuesday"));
+}
+
+#[test]
+fn a_copy_that_was_moved_aside_is_still_repaired_from_its_original() {
+    let mut catalog = decoded();
+    let original = catalog.table("swaps").id;
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.publish("next", "swaps").unwrap();
+    catalog.publish("swaps", "old").unwrap();
+    catalog.derive("unrelated", "logs", "swaps", 0..3);
+    catalog.open_redo("mend", repair("copy", "copy"), ["swaps", "old"], 0..1).unwrap();
+    assert_eq!(read::run(&catalog.state, &id("mend")).unwrap().sources, [original]);
+}
+
+#[test]
+fn a_redo_may_read_rows_that_came_from_its_table_without_its_change() {
+    let mut catalog = decoded();
+    catalog.derive("out", "swaps", "stage", 0..3);
+    catalog.derive("back", "stage", "swaps", 0..3);
+    catalog.roll_back("back");
+    catalog.derive("out-again", "swaps", "stage", 0..3);
+    catalog.redo("again", of("back"), "stage", 0..3).unwrap();
+}
+
+#[test]
+fn a_rerun_has_the_change_of_its_function_whatever_it_read() {
+    let mut catalog = staged();
+    catalog.derive("relabel", "logs", "swaps", 0..3);
+    catalog.join(["again", "change"], &["swaps"], "stage");
+    catalog.derive("back", "next", "swaps", 0..3);
+    catalog.refuses_to_redo("again", ["swaps", "stage"]);
+}
+
+#[test]
+fn a_repair_reads_the_repaired_rows_of_an_original() {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.redo("mend-old", repair("bug", "bug"), "logs", 0..1).unwrap();
+    catalog.publish("swaps", "old").unwrap();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
+    let old = catalog.table("old");
+    assert_eq!(catalog.read_by("mend"), format!("{} {}", old.id, old.version.0));
+}
+
+#[test]
+fn a_repair_reads_rows_that_were_undone_after_its_run_had_read_them() {
+    let mut catalog = decoded();
+    catalog.derive("base", "logs", "prices", 0..3);
+    catalog.derive("out", "prices", "swaps", 0..3);
+    catalog.derive("back", "swaps", "prices", 0..3);
+    catalog.roll_back("out");
+    catalog.derive("out-again", "prices", "swaps", 0..3);
+    catalog.open_redo("mend", repair("back", "back"), ["swaps", "prices"], 0..1).unwrap();
+}
+
+#[test]
+fn a_repair_does_not_bring_back_a_change_that_was_dropped() {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.derive("unwanted", "logs", "swaps", 0..3);
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
+    assert_eq!(catalog.read_by("mend"), catalog.read_by("copy"));
+}
+
+#[test]
+fn a_redo_does_not_read_the_change_that_its_function_made_in_another_table() {
+    for into in ["next", "swaps"] {
+        let mut catalog = decoded();
+        catalog.derive("change", "swaps", "stage", 0..3);
+        catalog.join(["elsewhere", "change"], &["swaps"], into);
+        if into == "next" {
+            catalog.publish("next", "swaps").unwrap();
+        }
+        catalog.refuses_to_redo("change", ["swaps", "stage"]);
+        catalog.open_redo("mend", repair("change", "change"), ["swaps", "stage"], 0..1).unwrap();
+        assert_eq!(catalog.land("mend", 0), committed(7));
+        assert_eq!(catalog.read_for("stage", "mend"), catalog.read_for("stage", "change"));
+
+        catalog.derive("later", "swaps", "next", 0..3);
+        catalog.publish("next", "swaps").unwrap();
+        catalog.purge();
+        catalog.refuses_to_redo("change", ["swaps", "stage"]);
+        catalog.as_in_format_3();
+        catalog.refuses_to_redo("change", ["swaps", "stage"]);
+    }
+}
+
+#[test]
+fn a_redo_may_read_as_much_of_its_functions_change_as_its_run_did() {
+    let mut catalog = decoded();
+    catalog.derive("add", "swaps", "swaps", 0..3);
+    catalog.redo("first", repair("bug", "add"), "logs", 1..2).unwrap();
+    catalog.redo("second", repair("add", "bug"), "swaps", 1..2).unwrap();
+    catalog.join(["more", "add"], &["swaps"], "stage");
+    catalog.derive("rebuild", "logs", "swaps", 0..3);
+    catalog.open_redo("less", of("more"), ["swaps", "stage"], 0..3).unwrap();
+    catalog.redo("add-again", of("add"), "swaps", 0..3).unwrap();
+    catalog.open_redo("as-much", of("more"), ["swaps", "stage"], 0..3).unwrap();
+    catalog.join(["add-twice", "add"], &["swaps"], "swaps");
+    catalog.refuses_to_redo("more", ["swaps", "stage"]);
+}
+
+#[test]
+fn a_redo_may_read_rows_of_which_some_were_repaired_before_its_run() {
+    let mut catalog = decoded();
+    catalog.derive("out", "swaps", "stage", 0..3);
+    catalog.open_redo("mend", repair("out", "out"), ["swaps", "stage"], 0..1).unwrap();
+    assert_eq!(catalog.land("mend", 0), committed(7));
+    catalog.derive("back", "stage", "swaps", 0..3);
+    catalog.join(["again", "out"], &["swaps"], "stage");
+    catalog.derive("label", "swaps", "swaps", 0..3);
+    catalog.open_redo("redone", of("again"), ["swaps", "stage"], 0..3).unwrap();
+}
+
+#[test]
+fn a_rerun_with_another_text_has_the_change_of_the_run_before_it() {
+    let mut catalog = staged();
+    catalog.derive("relabel", "logs", "swaps", 0..3);
+    catalog.derive("again", "swaps", "stage", 0..3);
+    catalog.derive("back", "next", "swaps", 0..3);
+    catalog.refuses_to_redo("again", ["swaps", "stage"]);
+}
+
+#[test]
+fn a_trial_in_a_staging_table_that_was_used_before_is_redone_on_other_blocks() {
+    let mut catalog = staged();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.derive("trial", "swaps", "stage", 0..1);
+    catalog.derive("label", "swaps", "swaps", 0..3);
+    catalog.open_redo("whole", of("trial"), ["swaps", "stage"], 0..3).unwrap();
+}
+
+#[test]
+fn a_repair_does_not_read_what_was_written_over_an_original_that_was_moved_aside() {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.publish("swaps", "old").unwrap();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.derive("unrelated", "logs", "old", 0..2);
+    catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
+    assert_eq!(catalog.read_by("mend"), catalog.read_by("copy"));
+    catalog.purge();
+    let problem = catalog.redo("no", repair("copy", "copy"), "swaps", 1..2).unwrap_err();
+    assert!(problem.message.contains("has changed in blocks 1000:2000"), "{problem}");
+    catalog.redo("untouched", repair("copy", "copy"), "swaps", 2..3).unwrap();
+}
+
+#[test]
+fn a_plain_copy_is_redone_after_another_was_published() {
+    for (sum, is_plain) in [(1, true), (2, false)] {
+        let mut catalog = decoded();
+        catalog.make(["decode", "decode"], ["logs", "swaps"], 1);
+        catalog.make(["export", "export"], ["swaps", "stage"], sum);
+        catalog.make(["copy", "export"], ["swaps", "next"], sum);
+        catalog.publish("next", "swaps").unwrap();
+        catalog.purge();
+        let redo = catalog.open_redo("again", of("export"), ["swaps", "stage"], 0..3);
+        assert_eq!(redo.is_ok(), is_plain);
+    }
+}
+
+#[test]
+fn the_second_step_of_one_function_is_redone_after_a_rerun_of_the_first() {
+    let mut catalog = decoded();
+    catalog.derive("first", "logs", "stage", 0..3);
+    catalog.join(["second", "first"], &["stage"], "next");
+    catalog.join(["rerun", "first"], &["logs"], "stage");
+    let redo = catalog.open_redo("again", of("second"), ["stage", "next"], 0..3);
+    assert!(redo.is_ok());
+}
+
+#[test]
+fn a_rerun_of_one_bundle_is_not_redone_over_its_change_in_others() {
+    let mut catalog = decoded();
+    catalog.derive("change", "swaps", "stage", 0..3);
+    catalog.derive("tidied", "swaps", "stage", 0..1);
+    catalog.derive("back", "stage", "swaps", 0..3);
+    let redo = catalog.open_redo("again", of("tidied"), ["swaps", "stage"], 1..3);
+    assert!(redo.is_err());
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_is_repaired_from_its_repaired_original_though_that_changed_elsewhere() {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.publish("swaps", "old").unwrap();
+    catalog.publish("next", "swaps").unwrap();
+    catalog.open_redo("first", repair("bug", "bug"), ["logs", "old"], 2..3).unwrap();
+    assert_eq!(catalog.land("first", 2), committed(7));
+    catalog.derive("unrelated", "logs", "old", 0..1);
+    catalog.redo("mend", repair("copy", "copy"), "swaps", 2..3).unwrap();
+    assert_ne!(catalog.read_by("mend"), catalog.read_by("copy"), "known issue: the lost file");
+}
+
+#[test]
+fn the_second_step_of_one_function_is_not_redone_on_its_own_change() {
+    let mut catalog = decoded();
+    catalog.derive("first", "logs", "stage", 0..3);
+    catalog.join(["second", "first"], &["stage"], "next");
+    catalog.join(["rerun", "first"], &["logs"], "spare");
+    catalog.publish("spare", "stage").unwrap();
+    catalog.open_redo("again", of("second"), ["stage", "next"], 0..3).unwrap();
+    catalog.join(["update", "first"], &["stage"], "stage");
+    catalog.refuses_to_redo("second", ["stage", "next"]);
+}
+
+#[test]
+fn a_rerun_is_not_redone_over_the_part_of_an_earlier_text_that_was_written_back() {
+    for (changed, is_back_first) in [(0..3, true), (1..3, false)] {
+        let mut catalog = decoded();
+        catalog.derive("change", "swaps", "stage", changed);
+        if is_back_first {
+            catalog.derive("back", "stage", "swaps", 1..3);
+        }
+        catalog.derive("tidied", "swaps", "stage", 0..1);
+        if !is_back_first {
+            catalog.derive("back", "stage", "swaps", 0..3);
+        }
+        assert!(catalog.open_redo("no", of("tidied"), ["swaps", "stage"], 1..3).is_err());
+    }
+}
+
+#[test]
+fn a_trial_on_new_rows_is_redone_on_those_that_went_through_its_table_before() {
+    for changed in [0..3, 0..2] {
+        let mut catalog = decoded();
+        catalog.derive("change", "swaps", "stage", changed.clone());
+        catalog.derive("back", "stage", "swaps", changed);
+        catalog.derive("tip", "logs", "swaps", 2..3);
+        catalog.derive("trial", "swaps", "stage", 2..3);
+        catalog.derive("label", "swaps", "swaps", 0..3);
+        catalog.open_redo("whole", of("trial"), ["swaps", "stage"], 0..3).unwrap();
+    }
+}
+
+#[test]
+fn a_redo_does_not_read_a_change_that_a_rollback_brought_back_in_a_purged_table() {
+    for is_back in [true, false] {
+        let mut catalog = decoded();
+        catalog.derive("add", "swaps", "swaps", 0..3);
+        catalog.derive("rebuild", "logs", "swaps", 0..3);
+        catalog.join(["change", "add"], &["swaps"], "stage");
+        if is_back {
+            catalog.roll_back("rebuild");
+        }
+        catalog.derive("copy", "swaps", "next", 0..3);
+        catalog.publish("next", "swaps").unwrap();
+        catalog.purge();
+        let redo = catalog.open_redo("again", of("change"), ["swaps", "stage"], 0..3);
+        assert_eq!(redo.is_err(), is_back);
+    }
+}
