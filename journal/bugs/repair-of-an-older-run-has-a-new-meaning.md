@@ -18,5 +18,4 @@ Marking every rerun over an earlier release's rows would need no such record, bu
 **Test:** `meanings.rs` in the catalog's core, and `a_run_of_each_format_is_repaired_with_no_option_of_its_own`.
 
 **Cost:** For releases before 0.3.0, only listed forms are known to mean the same, so other SQL is made again on all its blocks though its
-rows may be equal. If only an update's meaning has changed, the repair of the rows beneath it runs before its own is refused, and the
-bundle is listed as half rewritten until the update is rolled back or the table is made again.
+rows may be equal. Where no redo can replace it, [a repair goes ahead](refusal-for-two-meanings-leads-nowhere.md).

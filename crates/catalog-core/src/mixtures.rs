@@ -100,12 +100,15 @@ pub(crate) fn leftovers(
 /// there. They hold up nothing, or no new blocks could be added to such a table.
 pub(crate) fn older_meanings(history: &History, bases: &Bases) -> Runs {
     let (mut runs, mut newest) = (bases.by_run(), BTreeMap::new());
-    for recipe in runs.keys().map(|it| history.recipe(*it)).filter(|it| it.meanings.is_some()) {
-        newest.insert(&recipe.digest, recipe);
+    // A redo has its origin's function, though this release may give that another digest.
+    let digests =
+        |run: &RunSeq| [*run, history.first_origin(*run)].map(|it| &history.recipe(it).digest);
+    for run in runs.keys().filter(|it| history.recipe(**it).meanings.is_some()) {
+        newest.extend(digests(run).map(|digest| (digest, history.recipe(*run))));
     }
     runs.retain(|run, _| {
-        let own = history.recipe(*run);
-        newest.get(&own.digest).is_some_and(|it| !it.shares_meaning(own))
+        let mut others = digests(run).into_iter().filter_map(|digest| newest.get(digest));
+        others.any(|it| !it.shares_meaning(history.recipe(*run)))
     });
     runs
 }

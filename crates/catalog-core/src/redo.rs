@@ -105,7 +105,6 @@ impl Newcomer<'_> {
             if let Some(holder) = &redo.repair {
                 self.check_repair(history, bases, origin, holder)?;
             }
-            recipe.redo_of.map_or(Ok(()), |it| self.keep_one_meaning(history, it))?;
             // An update keeps the rows of other runs, and fails where it crosses one.
             if !recipe.is_update {
                 self.spare_unfinished(history, bases, origin)?;
@@ -113,6 +112,7 @@ impl Newcomer<'_> {
                     self.spare_newer(history, bases, origin)?;
                 }
             }
+            recipe.redo_of.map_or(Ok(()), |it| self.keep_one_meaning(history, it))?;
         }
         if recipe.is_update { self.check_update(history, bases) } else { Ok(()) }
     }
@@ -153,7 +153,7 @@ impl Newcomer<'_> {
     }
 
     /// SQL that may give other rows since an upgrade has to replace all that it gave before. A repair
-    /// cannot, since its rows pass for the old ones.
+    /// goes ahead only where no redo could take its place, and the other rows are then marked.
     fn keep_one_meaning(&self, history: &History, origin: RunSeq) -> Result<()> {
         let Self { records, table, request, recipe, .. } = *self;
         let differs = |run: RunSeq| !recipe.shares_meaning(history.recipe(run));
@@ -164,16 +164,24 @@ impl Newcomer<'_> {
         let is_old = |run: &RunSeq| history.age(*run) == first.seq && differs(*run);
         let bases = history.bases_at(records, table, table.version, &first.bundles)?;
         let held = bases.bundles(&first.bundles, |basis| basis.iter().any(is_old));
-        if !recipe.is_repair && held.difference(&request.bundles).is_empty() {
+        let is_updated = !bases.bundles(&held, |basis| !is_old(&basis[0])).is_empty();
+        let may_go_ahead = match recipe.is_repair {
+            true => recipe.is_update || is_updated || self.reads_earlier_rows()?,
+            false => held.difference(&request.bundles).is_empty(),
+        };
+        if may_go_ahead {
             return Ok(());
         }
         let (run, name) = (&first.run, &table.name);
-        let redo = format!("`rebundle redo {run} {}`", held.union(&request.bundles).as_options());
+        let sparing =
+            if self.redo.is_some_and(|it| it.spare_newer) { " --spare-newer" } else { "" };
+        let blocks = held.union(&request.bundles).as_options();
+        let redo = format!("`rebundle redo {run} {blocks}{sparing}`");
         let hint = if recipe.is_update {
             format!(
                 "roll `{run}` back and go on with {redo}, or make the table again with `rebundle run`"
             )
-        } else if bases.bundles(&held, |basis| !is_old(&basis[0])).is_empty() {
+        } else if !is_updated {
             format!("make all of its rows again with {redo}")
         } else {
             format!(
@@ -185,6 +193,17 @@ impl Newcomer<'_> {
              so `{name}` would mix two meanings of it"
         ))
         .hint(hint))
+    }
+
+    /// Only a repair can read a source as it was.
+    fn reads_earlier_rows(&self) -> Result<bool> {
+        for input in &self.recipe.inputs {
+            let now = input.table_now(self.records)?;
+            if now.is_none_or(|it| (it.id, it.version) != (input.id, input.version)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The redo would supersede a fix that is on its way, or hide that one has stopped.

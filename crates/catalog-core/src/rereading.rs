@@ -164,7 +164,9 @@ impl<'a> Source<'a> {
             marks.map(|(read, held)| (RunSeq(read), RunSeq(held))).is_some_and(|(read, held)| {
                 // The run that was read may have kept the rows of the one that marks them.
                 let age = history.age(held);
-                age < held && (history.age(read)..self.origin.opened.seq).contains(&age)
+                age < held
+                    && (history.age(read)..self.origin.opened.seq).contains(&age)
+                    && history.recipe(held).shares_meaning(history.recipe(age))
             })
         };
         let others = bundles.difference(&then.shared_with(now, bundles));

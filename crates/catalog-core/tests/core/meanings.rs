@@ -1,5 +1,6 @@
 //! A table does not mix two meanings of one SQL text unnoticed.
 
+use rebundle_model::api::runs::Redo;
 use rebundle_model::plan::MEANING;
 
 use crate::harness::{Harness, committed};
@@ -93,4 +94,50 @@ fn a_run_of_sql_with_a_new_meaning_marks_the_blocks_that_keep_the_old_one() {
             assert_eq!(catalog.stale("swaps"), NONE);
         }
     }
+}
+
+#[test]
+fn the_redo_that_a_refusal_names_marks_the_rows_that_other_runs_made_with_its_sql() {
+    let mut catalog = decoded();
+    catalog.redo("again", of("bug"), "logs", 2..3).unwrap();
+    let mut catalog = upgraded(catalog, MEANING);
+    catalog.redo("anew", of("again"), "logs", 2..3).unwrap();
+    assert!(catalog.stale("swaps")[0].starts_with("0:2000 an earlier release accepted run `bug`"));
+}
+
+#[test]
+fn the_redo_that_a_refusal_names_spares_newer_runs_if_that_was_asked() {
+    let mut catalog = decoded();
+    catalog.derive("fix", "logs", "swaps", 2..3);
+    let mut catalog = upgraded(catalog, MEANING);
+    let sparing = Redo { spare_newer: true, ..of("bug") };
+    let refusal = catalog.redo("refused", sparing.clone(), "logs", 1..3).unwrap_err();
+    assert!(refusal.message.contains("newer runs, such as `fix`"), "{refusal}");
+    let hint = catalog.redo("partly", sparing, "logs", 1..2).unwrap_err().hint.unwrap();
+    assert!(hint.ends_with("`rebundle redo bug --blocks 0:2000 --spare-newer`"), "{hint}");
+}
+
+#[test]
+fn rows_that_no_redo_can_make_again_are_repaired_and_the_others_marked() {
+    let marked = |catalog: &Harness, run: &str| {
+        let reason = format!("1000:3000 an earlier release accepted run `{run}`");
+        catalog.stale("swaps").iter().any(|it| it.starts_with(&reason))
+    };
+    for base_meaning in [0, MEANING] {
+        let mut catalog = decoded();
+        catalog.derive("add", "swaps", "swaps", 0..3);
+        let mut catalog = upgraded(catalog, base_meaning);
+        catalog.redo("first", repair("bug", "add"), "logs", 0..1).unwrap();
+        catalog.oldest_meaning = MEANING;
+        catalog.redo("second", repair("add", "first"), "swaps", 0..1).unwrap();
+        assert!(marked(&catalog, "add"));
+        assert_eq!(marked(&catalog, "bug"), base_meaning == MEANING);
+    }
+
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.publish("next", "swaps").unwrap();
+    let mut catalog = upgraded(catalog, MEANING);
+    catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
+    assert!(marked(&catalog, "copy"));
 }
