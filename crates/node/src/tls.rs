@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rustls::CertificateError::{Expired, ExpiredContext};
+use rustls::Error::InvalidCertificate;
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
@@ -32,21 +33,56 @@ pub(crate) struct Server {
 struct Chain {
     certificates: Vec<CertificateDer<'static>>,
     roots: RootCertStore,
+    /// Without `tls.ca_certificate`, clients may trust an authority that this node does not know.
+    knows_authority: bool,
 }
 
 impl Chain {
     /// Nobody could reach a node with such a chain, and it would still hold its role. It is verified
     /// as a client would, since it may also hold an expired certificate that no client needs.
     fn has_expired(&self) -> bool {
-        let (own, others) = self.certificates.split_first().expect("a chain has a certificate");
-        let algorithms = default_provider().signature_verification_algorithms.all;
-        // A certificate's dates are checked before its issuer is looked for.
-        let verdict = ParsedCertificate::try_from(own).and_then(|own| {
-            let now = UnixTime::now();
-            verify_server_cert_signed_by_trust_anchor(&own, &self.roots, others, now, algorithms)
-        });
-        matches!(verdict, Err(rustls::Error::InvalidCertificate(Expired | ExpiredContext { .. })))
+        let (others, now) = (&self.certificates[1..], UnixTime::now());
+        if !is_expiry(&self.verify(&self.roots, others, now)) {
+            return false;
+        }
+        // Above its own issuer, any certificate may be one that cross-signs the clients' authority.
+        self.knows_authority || self.once_led_to_a_root(now) || !self.has_sound_issuer(now)
     }
+
+    fn once_led_to_a_root(&self, mut time: UnixTime) -> bool {
+        loop {
+            match self.verify(&self.roots, &self.certificates[1..], time) {
+                Err(InvalidCertificate(ExpiredContext { not_after, .. })) => time = not_after,
+                verdict => return verdict.is_ok(),
+            }
+        }
+    }
+
+    fn has_sound_issuer(&self, now: UnixTime) -> bool {
+        self.certificates[1..].chunks(1).any(|issuer| {
+            // A root's dates are not checked, and an intermediate's only if it is on the way.
+            let mut as_root = RootCertStore::empty();
+            as_root.add_parsable_certificates(issuer.iter().cloned());
+            self.verify(&as_root, &[], now).is_ok()
+                && !is_expiry(&self.verify(&RootCertStore::empty(), issuer, now))
+        })
+    }
+
+    /// A certificate's dates are checked before its issuer is looked for.
+    fn verify(
+        &self,
+        roots: &RootCertStore,
+        others: &[CertificateDer],
+        time: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        let own = ParsedCertificate::try_from(&self.certificates[0])?;
+        let algorithms = default_provider().signature_verification_algorithms.all;
+        verify_server_cert_signed_by_trust_anchor(&own, roots, others, time, algorithms)
+    }
+}
+
+fn is_expiry(verdict: &Result<(), rustls::Error>) -> bool {
+    matches!(verdict, Err(InvalidCertificate(Expired | ExpiredContext { .. })))
 }
 
 /// Returns once the chain that a node serves has expired. The node then starts again, with
@@ -67,13 +103,15 @@ pub(crate) fn server(tls: &Tls) -> Result<Option<Server>, Halt> {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     roots.add_parsable_certificates(own_authorities(tls)?);
+    let certificates = certificates("tls.certificate", certificate)?;
     let chain =
-        Arc::new(Chain { certificates: certificates("tls.certificate", certificate)?, roots });
+        Arc::new(Chain { certificates, roots, knows_authority: tls.ca_certificate.is_some() });
     if chain.has_expired() {
         let message = format!("`tls.certificate` ({}) has expired", certificate.display());
         return Err(Halt::new(
             message,
-            "renew it and its intermediates, or set this machine's clock",
+            "renew it and its intermediates, take out any that clients do not need, or set this \
+             machine's clock",
         ));
     }
     let key = PrivateKeyDer::from_pem_file(key_file)

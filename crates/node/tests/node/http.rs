@@ -179,3 +179,41 @@ async fn a_node_whose_intermediate_has_expired_halts_unless_clients_can_do_witho
     std::fs::write(&file, chain.concat() + &sound).unwrap();
     Node::start(Role::Catalog, settings).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_node_that_knows_no_authority_halts_only_if_its_own_issuer_has_expired() {
+    let fixture = Fixture::new().await;
+    let keys = [(); 4].map(|()| rcgen::KeyPair::generate().unwrap());
+    let params = |place: usize| {
+        let mut params = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+        params.distinguished_name.push(rcgen::DnType::CommonName, place.to_string());
+        if place > 0 {
+            params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        }
+        params
+    };
+    let signed = |place: usize, by: usize, until| {
+        let mut own = params(place);
+        own.not_after = rcgen::date_time_ymd(until, 1, 1);
+        own.signed_by(&keys[place], &rcgen::Issuer::new(params(by), &keys[by])).unwrap().pem()
+    };
+    // The node's own is 0, its issuer 1, the clients' authority 2, and their former one 3.
+    let [middle, old_middle, crossed_middle, crossed_root] =
+        [signed(1, 2, 4000), signed(1, 2, 2001), signed(1, 3, 2001), signed(2, 3, 2001)];
+    let file = fixture.dir.path().join("pem");
+    let mut settings = fixture.settings(Role::Catalog);
+    [settings.tls.certificate, settings.tls.key] = [(); 2].map(|()| Some(file.clone()));
+    for (until, others, serves) in [
+        (2001, [&middle, &crossed_root], false),
+        (4000, [&old_middle, &crossed_middle], false),
+        (4000, [&crossed_middle, &middle], true),
+        (4000, [&middle, &crossed_root], true),
+    ] {
+        let chain = signed(0, 1, until) + others[0] + others[1] + &keys[0].serialize_pem();
+        std::fs::write(&file, chain).unwrap();
+        match Node::start(Role::Catalog, settings.clone()).await {
+            Ok(_) => assert!(serves),
+            Err(halt) => assert!(!serves && halt.to_string().ends_with("has expired"), "{halt}"),
+        }
+    }
+}
