@@ -12,7 +12,7 @@ A block of an older table is now in one of three states, by the files that its r
 | Cannot be read, or expired unchecked | No | No |
 
 A survey's record has the marks of its files, so it serves every version that shares them, and is never deleted. A later pass can only lift
-doubts. So the verdicts of 0.3.0 need no migration: an empty one stands, and any other gets a second pass. Runs of 0.4.0 record all three
+doubts. So the verdicts of 0.3.0 need no migration: an empty one stands, and any other gets a second pass. Runs of 0.5.0 record all three
 states when they open. Those of earlier releases are traced back each time, since a file may have come back meanwhile.
 
 | Option | Why not |

@@ -10,13 +10,13 @@ use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{JobId, RunId, TableId, UnixMillis};
 
-use crate::coverage::{self, Shortfall};
 use crate::evolution::Makers;
 use crate::history::History;
 use crate::probes::Sabotage;
 use crate::records::{
     Content, Guard, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
 };
+use crate::risks::{self, Shortfall};
 use crate::staged::{self, Checked, ToCheck, Verdict};
 use crate::store::Typed;
 use crate::txn::Txn;
@@ -276,7 +276,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                 if let Some(reason) = staged::flaw(run.opened.table, job, manifest) {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason }));
                 }
-                match coverage::shortfall(self.txn, run, job, held.as_ref())? {
+                match risks::shortfall(self.txn, run, job, held.as_ref())? {
                     Some(Shortfall::Unsurveyed) => return Ok(Ruling::Answer(JobAnswer::Doubted)),
                     Some(Shortfall::Lost(reason)) => {
                         return Ok(Ruling::Refuse(Outcome::Failed { reason }));

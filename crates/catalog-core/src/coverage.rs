@@ -6,13 +6,15 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::ops::Range;
 
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{BlockSet, BundleId, BundleSet, Coverage, JobId, RunId, TableId, list_ranges};
+use rebundle_model::{BlockSet, BundleId, BundleSet, Coverage, JobId, RunId, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::records::{Content, Held, Run, Table, TableKind};
+use crate::doubts::Version;
+use crate::records::{Content, Held, Table, TableKind};
 use crate::store::Typed;
 use crate::tracing_back::{self, Tracer};
 use crate::txn::Txn;
@@ -24,19 +26,22 @@ pub struct Holes {
     pub missing: BlockSet,
     /// Covered, but a source has no rows there, and nothing vouches that there are none.
     pub unsure: BlockSet,
-    /// Those of `unsure` that another of a run's sources was sure of, and may have had rows in.
+    /// Those of `unsure` that another import behind a run was sure of, and may have had rows in.
     #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
     pub partly: BlockSet,
     /// Under stored format 2, a run recorded what was unsure only in its first and last bundles.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_of_every_bundle: bool,
     /// Those of `unsure` in which a run's source may have rows that no survey has seen. None before
-    /// stored format 4, whose runs are [traced back](crate::tracing_back) instead.
+    /// stored format 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unseen: Option<BlockSet>,
+    /// False before stored format 5, whose runs are [traced back](crate::tracing_back) for the rest.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_complete: bool,
 }
 
-fn ends(bundles: &BundleSet) -> BundleSet {
+pub(crate) fn ends(bundles: &BundleSet) -> BundleSet {
     bundles.iter().next().into_iter().chain(bundles.iter().next_back()).collect()
 }
 
@@ -112,12 +117,12 @@ pub(crate) fn of_bundles<'a>(
     Ok(traced(records, held, &mut Tracer::new(records))?.0)
 }
 
-/// Also gives their [`Holes::unseen`].
-fn traced<'a>(
+/// Also gives all that a run would take over from them.
+pub(crate) fn traced<'a>(
     records: &dyn Records,
     held: impl IntoIterator<Item = &'a Held>,
     tracer: &mut Tracer,
-) -> Result<(Coverage, BlockSet)> {
+) -> Result<(Coverage, Holes)> {
     let contents: Vec<&Content> = held.into_iter().filter_map(|it| it.content.as_ref()).collect();
     let spans = |contents: &[&Content]| -> BlockSet {
         contents.iter().flat_map(|content| &content.files).map(|file| file.blocks).collect()
@@ -126,7 +131,7 @@ fn traced<'a>(
     contents.iter().for_each(|it| by_run.entry(&it.made_by().run).or_default().push(it));
     let recorded = records.find_many(by_run.keys().map(|run| keys::run_holes(run)))?;
     let (mut missing, mut unsure, mut quiet) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut unseen, mut sources) = (Vec::new(), BTreeMap::new());
+    let (mut unseen, mut partly, mut sources) = (Vec::new(), Vec::new(), BTreeMap::new());
     for ((run, made), holes) in by_run.into_iter().zip(recorded) {
         let blocks: BlockSet = made.iter().map(|it| it.made_by().bundle.blocks()).collect();
         let unrecorded = || {
@@ -141,21 +146,18 @@ fn traced<'a>(
             let gaps = gaps_since(records, run, &mut sources)?.difference(&spans(&made));
             unsure.extend(blocks.intersection(&gaps).ranges());
         }
-        let mut had_no_rows = holes.unsure;
-        // Another source may have had rows there. Before 0.3.0 that was not told from a hole in all.
-        if !doubts.unsure.is_empty()
-            && (!holes.is_of_every_bundle || read::run(records, run)?.sources.len() == 1)
-        {
-            had_no_rows = had_no_rows.union(&doubts.unsure);
-        }
-        let had_no_rows = had_no_rows.difference(&holes.partly).difference(&doubts.unseen);
+        let had_no_rows =
+            holes.unsure.union(&doubts.unsure).difference(&doubts.partly.union(&doubts.unseen));
+        partly.extend(blocks.intersection(&doubts.partly).ranges());
         quiet.extend(blocks.intersection(&had_no_rows).ranges());
         unseen.extend(blocks.intersection(&doubts.unseen).ranges());
     }
     let bundles = contents.iter().map(|content| content.staged_by.bundle).collect();
     let coverage = Coverage::of(&bundles, &missing.into(), &unsure.into());
     let spanned = spans(&contents).intersection(&coverage.blocks);
-    Ok((Coverage { spanned, quiet: quiet.into(), ..coverage }, unseen.into()))
+    let (missing, unsure, unseen) = (coverage.missing(), coverage.unsure(), Some(unseen.into()));
+    let holes = Holes { missing, unsure, partly: partly.into(), unseen, ..Holes::default() };
+    Ok((Coverage { spanned, quiet: quiet.into(), ..coverage }, holes))
 }
 
 /// Of the table's current version.
@@ -169,31 +171,36 @@ pub fn of(records: &dyn Records, table: &Table) -> Result<Coverage> {
     }
 }
 
+/// What one version of a run's source lacks. For a target, also the bundles that it has in `span`.
+pub(crate) fn of_source(
+    records: &dyn Records,
+    (id, version): Version,
+    span: Range<BundleId>,
+    tracer: &mut Tracer,
+) -> Result<(Holes, Option<Vec<Held>>)> {
+    let table = read::table_with_id(records, id)?.filter(|it| it.retains(version));
+    let table = table.ok_or_else(|| read::expired(version))?;
+    if matches!(table.kind, TableKind::Target(_)) {
+        let held = read::partitions(records, &table, version, span)?;
+        return Ok((traced(records, &held, tracer)?.1, Some(held)));
+    }
+    let marks = lineage::import_marks(records, id, version)?;
+    let unseen = Some(tracing_back::unseen(records, id, &marks)?);
+    Ok((Holes { unseen, ..of_import(records, id, version)?.1 }, None))
+}
+
 /// What a run's bundles will lack: whatever any of its sources does.
 pub(crate) fn of_run(txn: &Txn, sources: &[TablePin], bundles: &BundleSet) -> Result<Holes> {
     let (ends, blocks) = (BlockSet::from(&ends(bundles)), BlockSet::from(bundles));
-    let mut holes = Holes { is_of_every_bundle: true, ..Holes::default() };
+    let mut holes = Holes { is_of_every_bundle: true, is_complete: true, ..Holes::default() };
     let (mut of_all, mut unseen) = (blocks.clone(), BlockSet::default());
+    let all = blocks.hull().expect("a run has bundles");
     for pin in sources {
-        let table = txn.require(&keys::table(pin.id))?;
-        let source = match table.kind {
-            TableKind::Imported(_) => {
-                let marks = lineage::import_marks(txn, pin.id, pin.version)?;
-                let unseen = Some(tracing_back::unseen(txn, pin.id, &marks)?);
-                Holes { unseen, ..of_import(txn, pin.id, pin.version)?.1 }
-            }
-            TableKind::Target(_) => {
-                let all = blocks.hull().expect("a run has bundles");
-                let span = BundleId::of_block(all.start)..BundleId::of_block(all.end);
-                let held = read::partitions(txn, &table, pin.version, span)?;
-                let (coverage, unseen) = traced(txn, &held, &mut Tracer::new(txn))?;
-                let (missing, unsure) = (coverage.missing(), coverage.unsure());
-                Holes { missing, unsure, unseen: Some(unseen), ..Holes::default() }
-            }
-        };
+        let span = BundleId::of_block(all.start)..BundleId::of_block(all.end);
+        let (source, _) = of_source(txn, (pin.id, pin.version), span, &mut Tracer::new(txn))?;
         holes.missing = holes.missing.union(&source.missing.intersection(&ends));
         holes.unsure = holes.unsure.union(&source.unsure.intersection(&blocks));
-        of_all = of_all.intersection(&source.unsure);
+        of_all = of_all.intersection(&source.unsure.difference(&source.partly));
         unseen = unseen.union(&source.unseen.unwrap_or_default().intersection(&source.unsure));
     }
     let unseen = Some(unseen.intersection(&blocks));
@@ -208,47 +215,4 @@ pub(crate) fn same_blocks(records: &dyn Records, jobs: [&JobId; 2]) -> Result<bo
         Result::Ok(holes.map(|it| [it.missing, it.unsure].map(|holes| blocks.intersection(&holes))))
     });
     Ok(a?.zip(b?).is_some_and(|(a, b)| a == b))
-}
-
-/// Why a job may not replace what is held.
-pub(crate) enum Shortfall {
-    /// That was made from blocks which its input lacks, or may have rows in blocks which its input is
-    /// unsure of.
-    Lost(String),
-    /// Nothing can be told until the files behind one or the other have been surveyed.
-    Unsurveyed,
-}
-
-/// The check at submit cannot see a bundle that an earlier run has yet to commit.
-pub(crate) fn shortfall(
-    txn: &Txn,
-    run: &Run,
-    job: &JobId,
-    held: Option<&Held>,
-) -> Result<Option<Shortfall>> {
-    let has_rows =
-        held.and_then(|held| held.content.as_ref()).is_some_and(|it| !it.files.is_empty());
-    if !has_rows && (held.is_none() || !ends(&run.bundles).contains(job.bundle)) {
-        return Ok(None);
-    }
-    let Holes { missing, unsure, partly, .. } =
-        txn.find(&keys::run_holes(&job.run))?.unwrap_or_default();
-    let mut tracer = Tracer::new(txn);
-    let doubts = tracer.doubts(&job.run)?.unsure.difference(&unsure);
-    // Another of its sources may have been sure of these.
-    let partly = if run.sources.len() > 1 { partly.union(&doubts) } else { partly };
-    let unsure = unsure.union(&doubts);
-    let mut lost = Vec::new();
-    if missing.overlaps(job.bundle.blocks()) || unsure.overlaps(job.bundle.blocks()) {
-        let (now, _) = traced(txn, held, &mut tracer)?;
-        lost.push(("lacks", now.held().intersection(&missing)));
-        lost.push(("may lack", now.doubted(&unsure, &unsure.difference(&partly))));
-    }
-    if !tracer.awaited.is_empty() {
-        return Ok(Some(Shortfall::Unsurveyed));
-    }
-    Ok(lost.into_iter().find(|(_, lost)| !lost.is_empty()).map(|(lacks, lost)| {
-        let lost = list_ranges(lost.ranges());
-        Shortfall::Lost(format!("the input {lacks} blocks {lost}, which the table has"))
-    }))
 }

@@ -90,8 +90,10 @@ pub fn behind(
 ) -> Result<BTreeSet<Version>> {
     let mut tracer = Tracer::new(records);
     for id in tables {
-        if tracer.has_unchecked_origins(id)? {
-            for writer in records.all(keys::writers_after(id, RunSeq(0)))? {
+        let has_unchecked_origins = tracer.has_unchecked_origins(id)?;
+        for writer in records.all(keys::writers_after(id, RunSeq(0)))? {
+            // 0.3.0, which recorded no meanings, may have doubted a file that it could not read.
+            if has_unchecked_origins || writer.recipe().is_some_and(|it| it.meanings.is_none()) {
                 tracer.doubts(&writer.run)?;
             }
         }

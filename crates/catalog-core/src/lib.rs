@@ -34,6 +34,7 @@ mod reservations;
 pub mod restore;
 pub mod restored;
 mod revisions;
+pub mod risks;
 mod runs;
 mod shrink;
 mod staged;

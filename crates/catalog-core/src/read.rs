@@ -210,7 +210,7 @@ fn swaps_after(
     Ok(swaps.collect())
 }
 
-fn expired(version: TableVersion) -> Problem {
+pub(crate) fn expired(version: TableVersion) -> Problem {
     Problem::conflict(format!("version {} of the table has expired", version.0))
         .hint("try again, to use the current version")
 }

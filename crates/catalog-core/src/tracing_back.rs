@@ -4,26 +4,31 @@
 //! [`Survey`](crate::doubts::Survey) is found by their marks. Where there is none and those files
 //! have expired, the run's rows vouch for nothing, and nothing shows that they may be replaced.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 
 use itertools::Itertools;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BlockSet, RunId, RunSeq, TableId};
+use rebundle_model::{BlockRange, BlockSet, BundleId, RunId, RunSeq, TableId};
 
 use crate::coverage::{self, whole_import};
 use crate::doubts::{self, Need, Version};
+use crate::history::{History, overlap};
 use crate::lineage::{self, Input, MarkMap};
 use crate::records::{Run, Table, TableKind};
 use crate::store::Typed;
-use crate::writers::{Recipe, Writer};
-use crate::{Records, Result, keys, read};
+use crate::writers::Writer;
+use crate::{Records, Result, keys, presuming, read};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Doubts {
     pub unsure: BlockSet,
     /// Blocks in which the input may have had rows, though it was unsure of them.
     pub unseen: BlockSet,
+    /// As in [`coverage::Holes`], and with those that the run has rightly recorded.
+    pub partly: BlockSet,
 }
 
 impl Doubts {
@@ -31,12 +36,33 @@ impl Doubts {
         self.unsure = self.unsure.union(&unsure.intersection(within));
         self.unseen = self.unseen.union(&unseen.intersection(within));
     }
+
+    fn sets(&self) -> [&BlockSet; 3] {
+        [&self.unsure, &self.unseen, &self.partly]
+    }
+
+    /// Takes those of `other` in these blocks.
+    fn replace(&mut self, other: &Self, blocks: &BlockSet) {
+        let own = [&mut self.unsure, &mut self.unseen, &mut self.partly];
+        for (own, its) in own.into_iter().zip(other.sets()) {
+            *own = own.difference(blocks).union(&its.intersection(blocks));
+        }
+    }
+
+    fn differences(&self, other: &Self) -> BlockSet {
+        let pairs = self.sets().into_iter().zip(other.sets());
+        let each = pairs.map(|(own, its)| own.union(its).difference(&own.intersection(its)));
+        each.fold(BlockSet::default(), |all, blocks| all.union(&blocks))
+    }
 }
 
 pub(crate) struct Tracer<'a> {
     records: &'a dyn Records,
+    /// The answers hold only for these blocks.
+    scope: Range<u64>,
     doubts: BTreeMap<RunId, Doubts>,
     writers: BTreeMap<TableId, Rc<[Writer]>>,
+    histories: BTreeMap<TableId, History>,
     has_unchecked_origins: BTreeMap<TableId, bool>,
     /// The answers so far are provisional until these are surveyed.
     pub awaited: BTreeSet<Version>,
@@ -47,7 +73,13 @@ pub(crate) struct Tracer<'a> {
 impl<'a> Tracer<'a> {
     pub fn new(records: &'a dyn Records) -> Self {
         let (doubts, writers, has_unchecked_origins, awaited, unread) = Default::default();
-        Self { records, doubts, writers, has_unchecked_origins, awaited, unread }
+        let (scope, histories) = (0..u64::MAX, BTreeMap::new());
+        Self { records, scope, doubts, writers, histories, has_unchecked_origins, awaited, unread }
+    }
+
+    pub fn of_bundle(records: &'a dyn Records, bundle: BundleId) -> Self {
+        let BlockRange { start, end } = bundle.blocks();
+        Self { scope: start..end, ..Self::new(records) }
     }
 
     /// Beyond what the run has recorded. A chain of updates is too long for recursion.
@@ -63,7 +95,7 @@ impl<'a> Tracer<'a> {
         Ok(self.doubts[id].clone())
     }
 
-    /// Whether a release before 0.3.0 wrote this table, or one that it was made from.
+    /// Whether a release before 0.3.0 may have written this table, or one that it was made from.
     pub fn has_unchecked_origins(&mut self, target: TableId) -> Result<bool> {
         if let Some(&answer) = self.has_unchecked_origins.get(&target) {
             return Ok(answer);
@@ -79,86 +111,152 @@ impl<'a> Tracer<'a> {
         Ok(answer)
     }
 
+    /// Only their outlines once the table has been purged, and none for an import.
     fn writers(&mut self, id: TableId) -> Result<Rc<[Writer]>> {
         if !self.writers.contains_key(&id) {
-            self.writers.insert(id, self.records.all(keys::writers_after(id, RunSeq(0)))?.into());
+            let keys = match read::whole_table(self.records, id)? {
+                Some(_) => keys::writers_after(id, RunSeq(0)),
+                None => keys::outlines(id),
+            };
+            self.writers.insert(id, self.records.all(keys)?.into());
         }
         Ok(self.writers[&id].clone())
     }
 
+    pub fn writer(&self, id: &RunId, run: &Run) -> Result<Writer> {
+        let writer = self.records.find(&keys::writer(run.opened.table, run.opened.seq))?;
+        Ok(writer.unwrap_or_else(|| Writer::outline(id, run)))
+    }
+
     /// None until the runs that this adds to `pending` have been traced.
     fn of_run(&mut self, id: &RunId, pending: &mut Vec<RunId>) -> Result<Option<Doubts>> {
-        let holes = self.records.find(&keys::run_holes(id))?.unwrap_or_default();
-        let (mut doubts, before) = (Doubts::default(), pending.len());
-        if let Some(unseen) = holes.unseen {
-            return Ok(Some(Doubts { unseen, ..doubts }));
+        let holes = self.records.find(&keys::run_holes(id))?;
+        let (is_of_format_1, holes) = (holes.is_none(), holes.unwrap_or_default());
+        let (is_surveyed, before) = (holes.unseen.is_some(), pending.len());
+        let (unseen, partly) = (holes.unseen.unwrap_or_default(), holes.partly);
+        let mut doubts = Doubts { unseen, partly, ..Doubts::default() };
+        if holes.is_complete {
+            return Ok(Some(doubts));
         }
         let run = read::run(self.records, id)?;
-        let writer = self.records.find(&keys::writer(run.opened.table, run.opened.seq))?;
-        let Some(recipe) = writer.as_ref().and_then(Writer::recipe) else {
-            return Ok(Some(doubts));
-        };
+        let writer = &self.writer(id, &run)?;
+        let Some(recipe) = writer.recipe() else { return Ok(Some(doubts)) };
+        // Before 0.3.0, a record did not tell a hole in one source from a hole in all.
+        let mut recorded = BlockSet::default();
+        if holes.is_of_every_bundle {
+            recorded = holes.unsure.difference(&doubts.partly);
+        }
+        let mut of_all = BlockSet::from(&run.bundles);
         for &source in &run.sources {
             let input = recipe.inputs.iter().find(|input| input.id == source);
-            let kind = read::table_with_id(self.records, source)?.map(|it| it.kind);
-            if matches!(kind, Some(TableKind::Target(_))) {
-                for (maker, blocks) in self.makers(source, input, run.opened.seq, recipe)? {
-                    match self.doubts.get(&maker) {
-                        Some(theirs) => doubts.add(&theirs.unsure, &theirs.unseen, &blocks),
-                        None => pending.push(maker),
-                    }
+            let mut its = Doubts::default();
+            if self.is_target(source)? {
+                if !recipe.tells_origin
+                    || !recorded.is_empty()
+                    || self.has_unchecked_origins(source)?
+                {
+                    its = self.of_target(source, writer, pending)?;
                 }
+            } else if is_surveyed {
+                // Its record has all that this import's survey found.
             } else if let Some(input) = input.filter(|_| holes.is_of_every_bundle) {
                 self.note((source, input.version), false)?;
                 if !holes.unsure.is_empty() {
-                    let unseen = unseen(self.records, source, &input.marks.map())?;
-                    doubts.add(&BlockSet::default(), &unseen, &holes.unsure);
+                    let unseen = self::unseen(self.records, source, &input.marks.map())?;
+                    its.add(&BlockSet::default(), &unseen, &holes.unsure);
                 }
             } else if let Some(input) = input {
-                self.of_import(input, &mut doubts)?;
-            } else {
-                self.of_unknown_version(source, id, &run, &mut doubts)?;
+                self.of_import(input, &mut its)?;
+            } else if is_of_format_1 {
+                self.of_unknown_version(source, id, &run, &mut its)?;
+            } else if !holes.is_of_every_bundle {
+                // Which version it read went with its table.
+                self.of_first_files(source, &run, &mut its)?;
             }
+            of_all = of_all.intersection(&recorded.union(&its.unsure).difference(&its.partly));
+            doubts.add(&its.unsure, &its.unseen, &BlockSet::from(&run.bundles));
         }
+        doubts.partly = holes.unsure.union(&doubts.unsure).difference(&of_all);
         Ok((pending.len() == before).then_some(doubts))
     }
 
-    /// The runs whose rows a `reader` found in a target, and where. Under format 1, which recorded no
-    /// `input`, each is taken to have replaced those before it.
-    fn makers(
+    pub fn is_target(&mut self, id: TableId) -> Result<bool> {
+        Ok(match read::table_with_id(self.records, id)? {
+            Some(table) => matches!(table.kind, TableKind::Target(_)),
+            None => !self.writers(id)?.is_empty(),
+        })
+    }
+
+    /// The earlier runs that mark the rows which a `reader` found in a target, and where.
+    pub fn found(&mut self, target: TableId, reader: &Writer) -> Result<Vec<(Writer, BlockSet)>> {
+        let mut inputs = reader.recipe().into_iter().flat_map(|it| &it.inputs);
+        let marks = match inputs.find(|it| it.id == target) {
+            Some(input) => input.marks.map(),
+            None => self.presumed(target, reader)?,
+        };
+        let blocks = marks.overlapping(&self.scope).map(|(blocks, seq)| {
+            let Range { start, end } = overlap(blocks, &self.scope);
+            (*seq, BlockRange { start, end })
+        });
+        let mut blocks = blocks.into_group_map();
+        let writers = self.writers(target)?;
+        let earlier = writers.iter().filter(|it| it.seq < reader.seq);
+        let found = |it: &Writer| blocks.remove(&it.seq.0).map(|its| (it.clone(), its.into()));
+        Ok(earlier.filter_map(found).collect())
+    }
+
+    /// For a run of format 1, or of a table that has been purged.
+    fn presumed(&mut self, target: TableId, reader: &Writer) -> Result<MarkMap> {
+        let scope = BlockRange { start: self.scope.start, end: self.scope.end };
+        let bundles = BlockSet::from(&reader.bundles).intersection(&scope.into()).bundles();
+        let history = match self.histories.entry(target) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert(History::recall(self.records, target)?),
+        };
+        // One history serves a whole chain of updates.
+        if history.find(reader.seq).is_some_and(|it| it.run == reader.run) {
+            let read = history.read_by(reader.seq, &bundles);
+            return Ok(read.iter().flat_map(|(run, its)| lineage::marked(its, *run)).collect());
+        }
+        let input = presuming::input(self.records, &Writer { bundles, ..reader.clone() }, target)?;
+        Ok(input.map(|it| it.marks.map()).unwrap_or_default())
+    }
+
+    /// Of the rows that a `reader` found there. It adds the runs that have yet to be traced to `pending`.
+    fn of_target(
         &mut self,
         target: TableId,
-        input: Option<&Input>,
-        reader: RunSeq,
-        recipe: &Recipe,
-    ) -> Result<Vec<(RunId, BlockSet)>> {
-        if recipe.tells_origin && !self.has_unchecked_origins(target)? {
-            return Ok(Vec::new());
-        }
-        let writers = self.writers(target)?;
-        let earlier = &writers[..writers.partition_point(|it| it.seq < reader)];
-        let functions = earlier.iter().filter(|it| it.recipe().is_some());
-        let marks_of = |writer: &Writer| {
-            writer.bundles.ranges().iter().map(|it| (it.start..it.end, writer.seq.0)).collect_vec()
+        reader: &Writer,
+        pending: &mut Vec<RunId>,
+    ) -> Result<Doubts> {
+        let (writers, mut doubts) = (self.writers(target)?, Doubts::default());
+        let mut traced = |run: &RunId, known: &BTreeMap<RunId, Doubts>| {
+            let doubts = known.get(run).cloned();
+            pending.extend(doubts.is_none().then(|| run.clone()));
+            doubts
         };
-        let mut marks: MarkMap = match input {
-            Some(input) => input.marks.map(),
-            None => functions.clone().flat_map(marks_of).collect(),
-        };
-        // A later run that made the same rows left their marks alone, and yet vouches for them.
-        let newest = marks.iter().map(|(_, mark)| *mark).max().unwrap_or(u64::MAX);
-        let since =
-            earlier.iter().rev().take_while(|it| it.seq.0 > newest && it.recipe().is_some());
-        for writer in since.collect_vec().into_iter().rev() {
-            if self.records.require(&keys::progress(&writer.run))?.settled == writer.bundles.len() {
-                marks.extend(marks_of(writer));
+        for (maker, blocks) in self.found(target, reader)? {
+            let its = traced(&maker.run, &self.doubts);
+            its.iter().for_each(|its| doubts.replace(its, &blocks));
+            // A later run that made the same rows left their mark alone, and yet speaks for them. Only
+            // its jobs say where, and that holds whether they came before the reader or after it.
+            let since = writers.iter().filter(|it| maker.seq < it.seq && it.seq < reader.seq);
+            let since =
+                since.filter(|it| it.bundles.ranges().iter().any(|it| blocks.overlaps(*it)));
+            for later in since.filter(|it| it.recipe().is_some()) {
+                let shared = blocks.intersection(&BlockSet::from(&later.bundles));
+                let theirs = traced(&later.run, &self.doubts);
+                let Some(theirs) = theirs.filter(|_| its.is_some()) else { continue };
+                let unlike = doubts.differences(&theirs).intersection(&shared).bundles();
+                let jobs =
+                    self.records.find_many(unlike.iter().map(|it| keys::jobs(&later.run, it)))?;
+                let same = jobs.into_iter().flatten().filter(|jobs| {
+                    jobs.generations.iter().any(|it| it.same_since.as_ref() == Some(&maker.run))
+                });
+                doubts.replace(&theirs, &same.map(|it| it.bundle.blocks()).collect());
             }
         }
-        let blocks =
-            marks.iter().map(|(it, seq)| (*seq, BlockRange { start: it.start, end: it.end }));
-        let mut blocks = blocks.into_group_map();
-        let found = |it: &Writer| Some((it.run.clone(), blocks.remove(&it.seq.0)?.into()));
-        Ok(functions.filter_map(found).collect())
+        Ok(doubts)
     }
 
     /// For a run of format 2.
@@ -211,9 +309,7 @@ impl<'a> Tracer<'a> {
         doubts: &mut Doubts,
     ) -> Result<()> {
         let (source, blocks) = (whole_import(self.records, id)?, BlockSet::from(&run.bundles));
-        let as_at_first = blocks.ranges().iter().map(|it| (it.start..it.end, 1)).collect();
-        let (unchanged, unsure_now) = self.present(source.as_ref(), &as_at_first)?;
-        doubts.add(&unsure_now, &BlockSet::default(), &unchanged);
+        let (unchanged, unsure_now) = self.of_first_files(id, run, doubts)?;
 
         let pinned = self.records.find(&keys::table_use(id, run_id))?.and_then(|it| it.pins);
         for version in source.iter().flat_map(|it| it.oldest.0..=it.version.0).map(TableVersion) {
@@ -237,6 +333,20 @@ impl<'a> Tracer<'a> {
         Ok(())
     }
 
+    /// Whichever version a run read had the files that have never changed. Gives as [`Self::present`].
+    fn of_first_files(
+        &mut self,
+        id: TableId,
+        run: &Run,
+        doubts: &mut Doubts,
+    ) -> Result<(BlockSet, BlockSet)> {
+        let as_at_first = run.bundles.ranges().iter().map(|it| (it.start..it.end, 1)).collect();
+        let source = whole_import(self.records, id)?;
+        let (unchanged, unsure_now) = self.present(source.as_ref(), &as_at_first)?;
+        doubts.add(&unsure_now, &BlockSet::default(), &unchanged);
+        Ok((unchanged, unsure_now))
+    }
+
     /// Where a source still has the files that were `read`, and what it is now unsure of. Importing
     /// those files again may have vouched for more.
     fn present(&mut self, source: Option<&Table>, read: &MarkMap) -> Result<(BlockSet, BlockSet)> {
@@ -248,7 +358,7 @@ impl<'a> Tracer<'a> {
         Ok((unchanged, coverage::of_import(self.records, id, version)?.1.unsure))
     }
 
-    fn note(&mut self, version: Version, needs_record: bool) -> Result<()> {
+    pub fn note(&mut self, version: Version, needs_record: bool) -> Result<()> {
         match doubts::need(self.records, version)? {
             Need::Record if needs_record => self.awaited.insert(version),
             Need::Pass => self.awaited.insert(version),

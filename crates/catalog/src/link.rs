@@ -22,6 +22,7 @@ pub fn routes(shared: Shared) -> Router {
     Router::new()
         .route(link::CATALOG_PATH, get(accept))
         .route(&format!("{}/{{table}}/{{version}}", link::LISTINGS_PATH), get(listings::pinned))
+        .route(&format!("{}/{{table}}", link::RISKS_PATH), post(listings::risks))
         .route(&format!("{}/{{run}}", link::RESUMES_PATH), post(reservations::before_resume))
         .with_state(shared)
 }

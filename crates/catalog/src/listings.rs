@@ -1,12 +1,13 @@
 //! Reads that go through all of a table's files, within the node's budget for answers.
 
 use axum::extract::State;
+use rebundle_catalog_core::doubts::Version;
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Records, Result, read};
+use rebundle_catalog_core::{Records, Result, read, risks};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{TableId, TableName, UserName};
 use rebundle_node::Caller;
-use rebundle_node::http::{Credit, Encoded, EncodedResult, Path};
+use rebundle_node::http::{Credit, Encoded, EncodedResult, Json, Path};
 use serde::Serialize;
 
 use crate::stored::Stored;
@@ -49,6 +50,22 @@ pub async fn of_version<T: Serialize>(
         Stored::At(snapshot).read(move |records| Ok(credit.encode(question(records, &table)?)))
     };
     shared.node.answers().share(key, &caller.name(), cost, build).await
+}
+
+/// Where a run from these sources could erase a table's rows. The scheduler has just waited for the
+/// surveys behind them all, and each commit is checked again.
+pub async fn risks(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<TableName>,
+    Json(sources): Json<Vec<Version>>,
+) -> EncodedResult {
+    caller.require_scheduler()?;
+    let credit = credit(&shared, &caller.name(), &name).await?;
+    let find = move |records: &dyn Records| {
+        Ok(credit.encode(risks::of_sources(records, &sources, &read::table(records, &name)?)?))
+    };
+    Ok(crate::stored::read(&shared.state, find).await?)
 }
 
 /// The files of a version that a run reads. A conflict once that is no longer retained.

@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 
 use crate::harness::{Harness, RETENTION, committed, id};
 
-const HOLE: BlockRange = BlockRange { start: 1200, end: 1400 };
-const SECOND_FILE: BlockRange = BlockRange { start: 1000, end: 2000 };
+pub const HOLE: BlockRange = BlockRange { start: 1200, end: 1400 };
+pub const SECOND_FILE: BlockRange = BlockRange { start: 1000, end: 2000 };
 
 impl Harness {
     fn forget_doubts(&mut self) {
@@ -23,17 +23,23 @@ impl Harness {
     }
 
     /// All so far was the work of 0.2.0.
-    fn upgrade(&mut self) {
+    pub fn upgrade(&mut self) {
         self.forget_doubts();
         self.as_in_format_2();
     }
 
     /// As 0.3.0 did, it keeps only their verdicts.
-    fn forget_surveys(&mut self) {
+    pub fn forget_surveys(&mut self) {
         self.state.records.retain(|key, _| !key.starts_with("survey/"));
-        for (_, record) in self.state.records.iter_mut().filter(|it| it.0.starts_with("holes/")) {
+        self.forget_in_holes("", &["unseen", "is_complete"]);
+    }
+
+    /// Of the runs whose IDs begin with `run`.
+    pub fn forget_in_holes(&mut self, run: &str, fields: &[&str]) {
+        let prefix = format!("holes/{run}");
+        for (_, record) in self.state.records.iter_mut().filter(|it| it.0.starts_with(&prefix)) {
             let mut holes: Value = serde_json::from_slice(record).unwrap();
-            holes.as_object_mut().unwrap().remove("unseen");
+            holes.as_object_mut().unwrap().retain(|field, _| !fields.contains(&&field[..]));
             *record = serde_json::to_vec(&holes).unwrap();
         }
         self.restart();
@@ -46,17 +52,17 @@ impl Harness {
         self.restart();
     }
 
-    fn logs(&self) -> Version {
+    pub fn logs(&self) -> Version {
         (self.table("logs").id, self.table("logs").version)
     }
 
-    fn survey(&mut self, version: Version, doubts: impl Into<BlockSet>, unread: &[usize]) {
+    pub fn survey(&mut self, version: Version, doubts: impl Into<BlockSet>, unread: &[usize]) {
         let found = Findings { doubts: doubts.into(), unread: unread.into() };
         self.command(Command::Doubt(version, found)).unwrap();
     }
 
     /// As the server does, where only the version `holey` has a hole.
-    fn survey_behind(&mut self, table: &str, holey: Option<Version>) {
+    pub fn survey_behind(&mut self, table: &str, holey: Option<Version>) {
         for version in doubts::behind(&self.state, [self.table(table).id]).unwrap() {
             self.survey(
                 version,
@@ -68,32 +74,32 @@ impl Harness {
     }
 
     /// Imports another second file.
-    fn mend_logs(&mut self) {
+    pub fn mend_logs(&mut self) {
         let mut files: Vec<SourceFile> =
             read::listing(&self.state, self.logs().0, self.logs().1, "").unwrap().files;
         files[1].etag.push('+');
         self.import_files("logs", files).unwrap();
     }
 
-    fn outlast_retention(&mut self) {
+    pub fn outlast_retention(&mut self) {
         self.wait(RETENTION);
         self.collect();
     }
 
     /// What a table is unsure of, and where it counts as having no rows.
-    fn doubts(&self, table: &str) -> [String; 2] {
+    pub fn doubts(&self, table: &str) -> [String; 2] {
         let coverage = coverage::of(&self.state, &self.table(table)).unwrap();
         [coverage.unsure(), coverage.quiet].map(|blocks| list_ranges(blocks.ranges()))
     }
 }
 
-fn may_lack(blocks: &str) -> JobAnswer {
+pub fn may_lack(blocks: &str) -> JobAnswer {
     let reason = format!("the input may lack blocks {blocks}, which the table has");
     JobAnswer::Recorded(Outcome::Failed { reason })
 }
 
 /// With a table `staging` that was made from `logs`.
-fn staged() -> (Harness, Version) {
+pub fn staged() -> (Harness, Version) {
     let mut catalog = Harness::new();
     catalog.import("logs", &[0, 1]).unwrap();
     catalog.write("sound", "other", 0..2, 1);

@@ -18,6 +18,7 @@ mod rereading;
 mod reservations;
 mod restore;
 mod revisions;
+mod risks;
 mod rollback;
 #[cfg(feature = "sabotage")]
 mod sabotage;

@@ -18,13 +18,13 @@ use rebundle_model::api::tables::Written;
 use rebundle_model::api::undo::{Fate, fates_path};
 use rebundle_model::connection::Secret;
 use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableId, TableName};
+use rebundle_model::{BlockSet, Coverage, Problem, ProblemKind, RunId, RunSeq, TableId, TableName};
 use serde::de::DeserializeOwned;
 use url::Url;
 
 use super::peer::{PROBE_DEADLINE, Peer, bearer, only};
 use crate::Settings;
-use crate::link::{LISTINGS_PATH, RESUMES_PATH};
+use crate::link::{LISTINGS_PATH, RESUMES_PATH, RISKS_PATH};
 
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
 /// For half a million files, behind other large answers.
@@ -85,10 +85,20 @@ impl Catalogs {
     pub async fn coverage(&self, table: &TableName, token: &Secret) -> Result<Coverage, Problem> {
         let caller = bearer(token);
         let answer = self.call(Method::GET, &format!("tables/{table}/coverage"), &caller).await;
-        answer.map_err(|problem| match problem {
-            Problem { kind: ProblemKind::NotFound, .. } => Problem::outdated(table),
-            problem => problem,
-        })
+        answer.map_err(|problem| outdated_if_gone(table, problem))
+    }
+
+    /// The blocks in which these sources could erase the table's rows.
+    pub async fn risks(
+        &self,
+        table: &TableName,
+        sources: &[(TableId, TableVersion)],
+        token: &Secret,
+    ) -> Result<BlockSet, Problem> {
+        let (caller, path) = (bearer(token), format!("{RISKS_PATH}/{table}"));
+        let request = self.active(&caller).await?.request(Method::POST, &path, &caller);
+        let answer = send(request.json(sources), LISTING_DEADLINE).await;
+        answer.map_err(|problem| outdated_if_gone(table, problem))
     }
 
     /// A conflict if the version is no longer retained.
@@ -171,6 +181,10 @@ async fn send<T: DeserializeOwned>(
     } else {
         Err(answer.json().await.map_err(no_answer)?)
     }
+}
+
+fn outdated_if_gone(table: &TableName, problem: Problem) -> Problem {
+    if problem.kind == ProblemKind::NotFound { Problem::outdated(table) } else { problem }
 }
 
 fn no_answer(error: reqwest::Error) -> Problem {

@@ -8,6 +8,10 @@ use rebundle_model::{
     BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, Coverage, Problem, TableName, list_ranges,
 };
 
+const IF_UNSURE: &str = "import the missing files, and make any table between again. If the files are \
+    complete, say so with `rebundle import --blocks`. If they are gone, write a new table, and \
+    `publish` it with `--allow-shrink`";
+
 #[derive(Debug)]
 pub struct Chosen {
     /// Not empty.
@@ -51,15 +55,21 @@ pub fn needs_target(blocks: &[BlockBounds], sources: &[Covered]) -> bool {
         || sources.iter().any(|(_, source)| source.known != source.blocks.widened())
 }
 
+/// Whether the target may have rows in any block that a source is unsure of.
+pub fn needs_risks(sources: &[Covered], target: &Coverage) -> bool {
+    sources.iter().map(|(_, it)| it.unsure()).any(|it| !target.doubted(&it, &it).is_empty())
+}
+
 /// The request's `blocks` have passed [`check_bounds`].
 ///
 /// A bundle is a gap if a source lacks any of its blocks, unless the sources begin or end together
 /// there. It is one even then if the target has those blocks. So is one with blocks that a source is
-/// unsure of, if the target may have rows in them.
+/// unsure of, if they are among the catalog's `risks` for the target.
 pub fn choose(
     request: &FunctionRun,
     sources: &[Covered],
     target: &Coverage,
+    risks: &BlockSet,
 ) -> Result<Chosen, Problem> {
     let extent = extent(sources)?;
     let all = [BlockBounds { start: None, end: None }];
@@ -94,9 +104,9 @@ pub fn choose(
     }
     let lost = past_the_ends.intersection(&target.held());
     causes.push((fewer_blocks_refusal(&request.into, &lost), lost));
-    let of_all = sources.iter().fold(wanted.clone(), |all, (_, it)| all.intersection(&it.unsure()));
-    for (name, source) in sources {
-        let doubted = target.doubted(&source.unsure().intersection(&wanted), &of_all);
+    // An update's own doubts are never the cause.
+    for (name, source) in sources.iter().sorted_by_key(|(name, _)| **name == request.into) {
+        let doubted = source.unsure().intersection(&wanted).intersection(risks);
         causes.push((unsure_refusal(name, &request.into, &doubted), doubted));
     }
     let left = BlockSet::from(beyond).intersection(&target.blocks).difference(&wanted);
@@ -106,6 +116,9 @@ pub fn choose(
     let skipped = causes.iter().fold(BlockSet::default(), |all, (_, blocks)| all.union(blocks));
     let bundles = wanted.difference(&skipped.widened()).bundles();
     match causes.into_iter().next() {
+        Some((refusal, blocks)) if bundles.is_empty() && blocks.difference(risks).is_empty() => {
+            Err(refusal.hint(IF_UNSURE))
+        }
         Some((refusal, _)) if bundles.is_empty() || !request.skip_gaps => {
             let nothing =
                 format!("that leaves no bundle to run; the input lies within blocks {extent}");
@@ -182,10 +195,7 @@ fn unsure_refusal(source: &TableName, target: &TableName, blocks: &BlockSet) -> 
     Problem::invalid(format!(
         "source `{source}` may have a gap: it has no rows in blocks {shown}, where `{target}` may"
     ))
-    .hint(
-        "import the missing files, or pass `--skip-gaps` to leave those bundles alone. If the files \
-         are complete, say so with `rebundle import --blocks`",
-    )
+    .hint(format!("pass `--skip-gaps` to leave those bundles alone, or {IF_UNSURE}"))
 }
 
 fn left_behind_refusal(target: &TableName, left: &BlockSet, extent: BlockRange) -> Problem {
@@ -251,7 +261,11 @@ mod tests {
         let names = ["logs", "blocks"].map(|name| name.parse().unwrap());
         let covered = sources.iter().map(|source| coverage(source)).collect_vec();
         check_bounds(&request.blocks, request.skip_gaps)?;
-        choose(request, &names.iter().zip(&covered).collect_vec(), &coverage(target))
+        let (target, unsure) = (coverage(target), covered.iter().map(Coverage::unsure));
+        let any = unsure.clone().fold(BlockSet::default(), |any, it| any.union(&it));
+        let risks =
+            target.doubted(&any, &unsure.fold(any.clone(), |all, it| all.intersection(&it)));
+        choose(request, &names.iter().zip(&covered).collect_vec(), &target, &risks)
     }
 
     /// Over `logs`, which lacks 3000:5000, and `blocks`, which ends earlier.
@@ -307,6 +321,12 @@ mod tests {
             hint("select union_id from logs, blocks", &["0:3000", "0:2000"])
                 .contains("--skip-gaps")
         );
+    }
+
+    #[test]
+    fn a_source_that_is_unsure_of_every_bundle_is_refused_with_a_way_on() {
+        let refusal = choose_among(&request("", "", false), &["? 0:2000"], "0:2000").unwrap_err();
+        assert_eq!(refusal.hint.unwrap(), IF_UNSURE);
     }
 
     fn refusal(blocks: &str, skip_gaps: bool) -> String {

@@ -225,7 +225,10 @@ impl Submitter {
         let coverages = listings.iter().map(|listing| listing.coverage()).collect_vec();
         let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
         let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
-        let chosen = bundles::choose(request, &sources, &self.targets.coverage(relevant).await?)?;
+        let held = self.targets.coverage(relevant).await?;
+        let at_risk = target.filter(|_| bundles::needs_risks(&sources, &held));
+        let risks = self.targets.risks(at_risk, pins).await?;
+        let chosen = bundles::choose(request, &sources, &held, &risks)?;
         limits::check_leases(listings.iter().flat_map(|listing| &listing.files), &chosen.bundles)?;
 
         let earlier_lock = match (&request.redo, request.function.language) {

@@ -1,8 +1,8 @@
-//! Asks the catalog which blocks a run's target has now.
+//! Asks the catalog which blocks a run's target has now, and in which it could lose rows.
 
 use rebundle_model::connection::Secret;
 use rebundle_model::table::TablePin;
-use rebundle_model::{Coverage, Problem};
+use rebundle_model::{BlockSet, Coverage, Problem};
 use rebundle_node::Settings;
 use rebundle_node::http::Catalogs;
 
@@ -24,5 +24,15 @@ impl Targets {
             Some(target) => self.catalogs.coverage(&target.name, &self.token).await,
             None => Ok(Coverage::default()),
         }
+    }
+
+    pub async fn risks(
+        &self,
+        target: Option<&TablePin>,
+        sources: &[TablePin],
+    ) -> Result<BlockSet, Problem> {
+        let Some(target) = target else { return Ok(BlockSet::default()) };
+        let sources: Vec<_> = sources.iter().map(|it| (it.id, it.version)).collect();
+        self.catalogs.risks(&target.name, &sources, &self.token).await
     }
 }

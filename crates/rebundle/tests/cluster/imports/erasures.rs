@@ -97,6 +97,26 @@ fn a_sparse_source_in_a_join_leaves_the_other_ones_rows_protected() {
 }
 
 #[test]
+fn a_join_with_a_sparse_source_is_updated_and_copied_and_its_rows_stay_protected() {
+    let cluster = cluster();
+    write(&cluster, "rare/part", [5, 5995]);
+    write(&cluster, "hole/part", (0..2200).chain(2300..6000));
+    cluster.ok("import rare rare");
+    cluster.ok("import logs hole");
+    let join = "select block_number, whole.n from whole left join rare using (block_number)";
+    cluster.write("join.sql", join);
+    cluster.write("joined.sql", "select * from joined");
+    cluster.ok("run join.sql --into joined");
+    for table in ["joined", "copy", "copy"] {
+        cluster.ok(&format!("run joined.sql --into {table}"));
+    }
+    for table in ["joined", "copy"] {
+        cluster.run(&format!("run f.sql --into {table}")).exits(2).says("2200:2300");
+        assert!(cluster.numbers(table) == rows(0..6000, 1), "rows were erased");
+    }
+}
+
+#[test]
 fn a_run_that_was_checked_before_the_target_had_rows_does_not_erase_them() {
     let cluster = cluster();
     write(&cluster, "logs/part", (0..2200).chain(2300..6000));
