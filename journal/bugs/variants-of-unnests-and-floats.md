@@ -12,9 +12,9 @@ changed forms was short.
 and a whole float keeps its digits. The list has `arrow_cast`, `IN` in an `unnest`, and long constants.
 
 **What is left:** A run of 0.3.0 goes on if only its data has `0x0`, which now equals the zero address. To stop it, every
-comparison of text would have to count as changed. It has no test.
+comparison of text would have to count as changed. Its test is `known_issue_a_run_of_0_3_0_stops_if_its_data_may_have_a_short_zero`.
 
 **Test:** New cases in the tests of [those](two-unnests-are-taken-for-one.md)
-[fixes](double-cast-to-decimal-makes-up-digits.md), and in `a_run_of_the_last_release_stops_only_at_a_form_that_has_changed`.
+[fixes](double-cast-to-decimal-makes-up-digits.md), and in `a_run_of_0_3_0_stops_only_at_a_form_that_has_changed`.
 
 **Cost:** None.

@@ -11,7 +11,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, make_array, make_comparator,
 };
 use arrow::compute::{SortOptions, cast, interleave};
-use arrow::datatypes::{DataType, FieldRef};
+use arrow::datatypes::{DataType, FieldRef, Int64Type};
 use datafusion::common::utils::list_ndims;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
@@ -36,6 +36,11 @@ pub fn canonical(value: Expr) -> Expr {
 /// `wanted` as `among` spells it, if it is there. Either may be a list.
 pub fn spelt_as_in(wanted: Expr, among: Expr) -> Expr {
     Way::AsIn.call(vec![wanted, among])
+}
+
+/// As [`spelt_as_in`], for only the first `count` items of a list that are there.
+pub fn first_spelt_as_in(wanted: Expr, among: Expr, count: Expr) -> Expr {
+    Way::AsIn.call(vec![wanted, among, count])
 }
 
 /// Puts both in lower case, in the rows where `pattern` is a piece of hex.
@@ -118,17 +123,20 @@ fn items(rows: &ArrayRef, is_one: bool) -> Result<(ArrayRef, Vec<usize>)> {
     Ok((Arc::clone(lists.values()), lists.offsets().iter().map(|at| *at as usize).collect()))
 }
 
-fn respell_as_in(rows: &ArrayRef, among: &ArrayRef) -> Result<ArrayRef> {
+fn respell_as_in(rows: &ArrayRef, among: &ArrayRef, counts: Option<ArrayRef>) -> Result<ArrayRef> {
+    let counts = counts.map(|it| cast(&it, &DataType::Int64)).transpose()?;
     let is_one = list_ndims(rows.data_type()) < list_ndims(among.data_type()).max(1);
     let ((wanted, wanted_starts), (among, among_starts)) =
         (items(rows, is_one)?, items(among, false)?);
     let among = cast(&among, wanted.data_type())?;
     let order = make_comparator(&respell(&wanted)?, &respell(&among)?, SortOptions::default())?;
     let mut picks: Vec<_> = (0..wanted.len()).map(|at| (0, at)).collect();
-    for (own, others) in wanted_starts.windows(2).zip(among_starts.windows(2)) {
-        for (at, pick) in picks.iter_mut().enumerate().take(own[1]).skip(own[0]) {
-            let found = (others[0]..others[1]).find(|other| order(at, *other).is_eq());
-            *pick = found.map_or(*pick, |other| (1, other));
+    for (row, (own, others)) in wanted_starts.windows(2).zip(among_starts.windows(2)).enumerate() {
+        let count =
+            counts.as_ref().map_or(i64::MAX, |it| it.as_primitive::<Int64Type>().value(row));
+        let find = |at| Some((at, (others[0]..others[1]).find(|other| order(at, *other).is_eq())?));
+        for (at, other) in (own[0]..own[1]).filter_map(find).take(count.max(0) as usize) {
+            picks[at] = (1, other);
         }
     }
     let picked = interleave(&[&wanted, &among], &picks)?;
@@ -197,7 +205,10 @@ impl ScalarUDFImpl for Respell {
         let column = |at: usize| call.args[at].to_array(call.number_rows);
         Ok(ColumnarValue::Array(match self.way {
             Way::Canonical => respell(&column(0)?)?,
-            Way::AsIn => respell_as_in(&column(0)?, &column(1)?)?,
+            Way::AsIn => {
+                let counts = (call.args.len() > 2).then(|| column(2)).transpose()?;
+                respell_as_in(&column(0)?, &column(1)?, counts)?
+            }
             Way::LowerBesideHex => lower_beside_hex(&column(0)?, &column(call.args.len() - 1)?)?,
         }))
     }

@@ -13,7 +13,7 @@ mod spill;
 mod walk;
 
 pub use errors::{duplicate, problem};
-pub use exact::{LISTING, try_calls};
+pub use exact::{LISTING, disguise_lookalikes, mark_joins, merging, try_calls, widen_floats};
 pub use patch::Patch;
 pub use rebundle_abi::OutputKinds;
 pub use select::{Select, Table};

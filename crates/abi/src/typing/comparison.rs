@@ -14,7 +14,9 @@ use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{after_prefix, has_leaf, is_bytes, is_text, list_item};
 use crate::integer::is_whole;
 use crate::refusal;
-use crate::spelling::{canonical, hex_digits, is_hex_piece, spelt_as_in, unpadded};
+use crate::spelling::{
+    canonical, first_spelt_as_in, hex_digits, is_hex_piece, spelt_as_in, unpadded,
+};
 use crate::types::{ADDRESS, WORD};
 
 /// A constant that is shorter than a selector is no slip of the hand. It says that a column's name
@@ -217,11 +219,16 @@ pub fn search(mut operands: [Operand; 2], gives_items: bool) -> Result<()> {
 }
 
 /// After a [`search`], gives each item that is looked for the one spelling that will find it.
-pub fn spell_as_sought(mut operands: [Operand; 2], seeks_list: bool) {
+/// With a `count`, only so many are.
+pub fn spell_as_sought(mut operands: [Operand; 2], seeks_list: bool, count: Option<&Expr>) {
     if may_differ_in_spelling(&operands) {
         let [list, sought] = &mut operands;
         let sought = sought.expr.clone();
-        list.wrap(|it| spelt_as_in(it, if seeks_list { sought } else { make_array(vec![sought]) }));
+        let sought = if seeks_list { sought } else { make_array(vec![sought]) };
+        list.wrap(|it| match count {
+            Some(count) => first_spelt_as_in(it, sought, count.clone()),
+            None => spelt_as_in(it, sought),
+        });
     }
 }
 

@@ -364,14 +364,15 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
                 }
             }
         }
-        (name, [list, item, ..]) if FINDING.contains(&name) || PICKING.contains(&name) => {
+        (name, [list, item, rest @ ..]) if FINDING.contains(&name) || PICKING.contains(&name) => {
             search(
                 [&mut *list, &mut *item].map(|it| Operand::new(it, scope)),
                 PICKING.contains(&name),
             )?;
             if TAKING_SEVERAL.contains(&name) {
                 let both = [list, item].map(|it| Operand::new(it, scope));
-                spell_as_sought(both, name == "array_except");
+                let count = rest.last().filter(|_| name.ends_with("_n"));
+                spell_as_sought(both, name == "array_except", count);
             }
         }
         (name @ ("get_field" | "map_extract"), [map, key])

@@ -297,6 +297,8 @@ async fn every_spelling_of_an_item_is_taken_out_of_a_list() {
         (&format!("array_replace_all({list}, '$low', '-')"), "[-, Swap, -, -]"),
         (&format!("array_replace_n({list}, low, '-', 2)[1:3]"), "[-, Swap, -]"),
         (&format!("array_remove_n({list}, low, 2)[1]"), "Swap"),
+        (&format!("array_remove_n({list}, low, 1)[2] LIKE long"), "true"),
+        (&format!("array_replace_n({list}, low, '-', 1)[3] LIKE long"), "true"),
         (&format!("array_remove({list}, low)[2] LIKE long"), "true"),
         (&format!("array_remove_all({list}, 'Swap')[1] ~ '^0xC02'"), "true"),
         ("array_remove_all([[mixed], [label], [long]], [low])", "[[Swap]]"),

@@ -1,22 +1,52 @@
-//! The forms of SQL whose rows 0.4.0 changed. Any other means what it meant in 0.3.0.
+//! The forms of SQL whose rows 0.4.0 and 0.5.0 changed. Any other means what it meant in 0.3.0.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, ExactNumberInfo, Expr, Function, Join, JoinConstraint, JoinOperator,
-    Select, SelectFlavor, SelectItem, Statement, TableFactor, TableWithJoins, Value, Visit,
-    Visitor, visit_expressions,
+    CastKind, DataType, ExactNumberInfo, Expr, Function, Join, Select, SelectFlavor, SelectItem,
+    Statement, TableFactor, TableWithJoins, Value, Visit, Visitor, visit_expressions,
 };
+use rebundle_sql::{disguise_lookalikes, mark_joins, merging, widen_floats};
 
 use super::meaning::{arguments, require};
 
 const CHANGED_CALLS: &str = "\
-    array_except array_remove_all array_remove_n array_replace_all array_replace_n list_except
-    list_remove_all list_remove_n list_replace_all list_replace_n log percentile_cont quantile_cont";
+    array_except array_remove_all array_remove_n array_replace_all array_replace_n arrow_try_cast
+    cast_to_type list_except list_remove_all list_remove_n list_replace_all list_replace_n log
+    percentile_cont quantile_cont try_cast_to_type";
 
-/// `is_exact` tells of an expression that it is surely no double.
-pub fn find(query: &Vec<Statement>, is_exact: &dyn Fn(&Expr) -> bool) -> ControlFlow<String> {
+/// Those of 0.5.0.
+pub fn since_meaning_2(
+    query: &Vec<Statement>,
+    is_integer: &dyn Fn(&Expr) -> bool,
+) -> ControlFlow<String> {
+    visit_expressions(query, |expr| {
+        let is_changed = match expr {
+            Expr::Cast { data_type: DataType::Array(_) | DataType::Struct(..), .. }
+            | Expr::TypedString(_) => widen_floats(&mut expr.clone()),
+            Expr::Function(call) => match &*name(call) {
+                "median" | "quantile_cont" | "percentile_cont" => {
+                    let sorted = call.within_group.first().map(|key| &key.expr);
+                    !sorted.or(arguments(call).next()).is_some_and(is_integer)
+                }
+                name => name.ends_with("_remove_n") || name.ends_with("_replace_n"),
+            },
+            _ => false,
+        };
+        require(!is_changed, expr)
+    })?;
+    query.iter().try_for_each(|query| {
+        require(!mark_joins(&mut query.clone()), &"USING")?;
+        require(!disguise_lookalikes(&mut query.clone()), &"ORDER BY")
+    })
+}
+
+/// Those of 0.4.0. `is_exact` tells of an expression that it is surely no double.
+pub fn since_meaning_1(
+    query: &Vec<Statement>,
+    is_exact: &dyn Fn(&Expr) -> bool,
+) -> ControlFlow<String> {
     query.visit(&mut Changes { is_exact })
 }
 
@@ -31,7 +61,7 @@ impl Visitor for Changes<'_> {
         let is_lateral =
             |it: &Join| matches!(it.relation, TableFactor::Derived { lateral: true, .. });
         let joins = || select.from.iter().flat_map(|it| &it.joins);
-        require(!joins().any(|it| is_lateral(it) && is_merging(it)), select)?;
+        require(!joins().any(|it| is_lateral(it) && merging(it).is_some()), select)?;
         let has_star = select.flavor == SelectFlavor::FromFirstNoSelect
             || select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_)));
         require(!has_star || !select.from.iter().any(merges_keys), select)?;
@@ -76,7 +106,7 @@ impl Visitor for Changes<'_> {
                     && !is_constant
                     && !(self.is_exact)(value)
             }
-            Expr::Value(it) if let Value::SingleQuotedString(text) = &it.value => {
+            Expr::Value(it) if let Some(text) = it.value.clone().into_string() => {
                 text.eq_ignore_ascii_case("0x0")
             }
             // Such a constant was compared with a decimal as a double.
@@ -92,7 +122,7 @@ impl Visitor for Changes<'_> {
 }
 
 fn name(call: &Function) -> String {
-    call.name.to_string().to_lowercase()
+    call.name.to_string().to_lowercase().replace(['"', '`'], "")
 }
 
 fn merges_keys(tables: &TableWithJoins) -> bool {
@@ -101,11 +131,8 @@ fn merges_keys(tables: &TableWithJoins) -> bool {
         _ => false,
     };
     is_nested_merge(&tables.relation)
-        || tables.joins.iter().any(|join| is_nested_merge(&join.relation) || is_merging(join))
-}
-
-fn is_merging(join: &Join) -> bool {
-    use JoinOperator::{Inner, Left, LeftOuter};
-    matches!(&join.join_operator, JoinOperator::Join(on) | Inner(on) | Left(on) | LeftOuter(on)
-        if matches!(on, JoinConstraint::Using(_) | JoinConstraint::Natural))
+        || tables
+            .joins
+            .iter()
+            .any(|join| is_nested_merge(&join.relation) || merging(join).is_some())
 }

@@ -1,5 +1,7 @@
 //! Mends or refuses single functions and operators that mistake some of their arguments.
 
+use std::sync::Arc;
+
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use datafusion::common::tree_node::Transformed;
@@ -7,12 +9,17 @@ use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::functions::math::expr_fn::{log2, log10};
-use datafusion::logical_expr::expr::{NullTreatment, WindowFunctionParams};
+use datafusion::logical_expr::WindowFunctionDefinition::AggregateUDF;
+use datafusion::logical_expr::expr::{
+    AggregateFunction, NullTreatment, WindowFunction, WindowFunctionParams,
+};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, cast, lit,
+    AggregateUDF as Aggregate, BinaryExpr, Expr, ExprSchemable, Operator, WindowFrameBound, cast,
+    lit,
 };
 
+use super::percentiles::ExactPercentile;
 use super::refuse;
 
 /// Runs before type coercion.
@@ -38,6 +45,19 @@ impl FunctionRewrite for OddCalls {
                 right: pattern,
                 ..
             }) => keep_backslashes(pattern),
+            Expr::AggregateFunction(AggregateFunction { func, params })
+                if is_median_of_decimals(func, &params.args, schema) =>
+            {
+                take_halfway(func, &mut params.args)
+            }
+            Expr::WindowFunction(call) => match &mut **call {
+                WindowFunction { fun: AggregateUDF(func), params }
+                    if is_median_of_decimals(func, &params.args, schema) =>
+                {
+                    take_halfway(func, &mut params.args)
+                }
+                _ => return Ok(Transformed::no(expr)),
+            },
             Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
                 ("regexp_like", [_, pattern, ..]) => keep_backslashes(pattern),
                 // It divides two logarithms, which gives less than 3 for 1000.
@@ -50,6 +70,17 @@ impl FunctionRewrite for OddCalls {
         }
         Ok(Transformed::yes(expr))
     }
+}
+
+/// DataFusion's rounds a negative one away from zero.
+fn is_median_of_decimals(function: &Aggregate, arguments: &[Expr], schema: &DFSchema) -> bool {
+    function.name() == "median"
+        && matches!(arguments, [value] if value.get_type(schema).is_ok_and(|it| it.is_decimal()))
+}
+
+fn take_halfway(function: &mut Arc<Aggregate>, arguments: &mut Vec<Expr>) {
+    *function = Arc::new(ExactPercentile::default().into());
+    arguments.push(lit(0.5));
 }
 
 /// A pattern of plain characters becomes a `LIKE`, in which a backslash escapes. A group prevents that.

@@ -63,10 +63,8 @@ pub fn spans_rows(expr: &Expr) -> bool {
 pub fn outline(call: &Expr, with_casts: bool) -> String {
     let mut call = call.clone();
     let _ = visit_expressions_mut(&mut call, |expr| {
+        drop_qualifiers(expr);
         match expr {
-            Expr::CompoundIdentifier(parts) => {
-                *expr = Expr::Identifier(parts.remove(parts.len() - 1))
-            }
             Expr::Nested(inner) => *expr = (**inner).clone(),
             Expr::Cast { expr: inner, .. } if !with_casts => *expr = (**inner).clone(),
             _ if is_subquery(expr) && !with_casts => *expr = Expr::value(Value::Null),
@@ -75,6 +73,12 @@ pub fn outline(call: &Expr, with_casts: bool) -> String {
         GO_ON
     });
     call.to_string().to_lowercase().replace('"', "")
+}
+
+pub fn drop_qualifiers(expr: &mut Expr) {
+    if let Expr::CompoundIdentifier(parts) = expr {
+        *expr = Expr::Identifier(parts.remove(parts.len() - 1));
+    }
 }
 
 fn name_part(expr: &mut Expr) -> ControlFlow<()> {

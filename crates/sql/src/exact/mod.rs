@@ -4,6 +4,7 @@
 //! or on its first [`plan`]. Each has a [`Patch`], and a test that DataFusion still needs it.
 
 mod arguments;
+mod bare_keys;
 mod calls;
 mod cast_names;
 mod casts;
@@ -20,6 +21,7 @@ mod float_digits;
 mod frames;
 mod grouping;
 mod implied_keys;
+mod inputs;
 mod integers;
 mod limits;
 mod lookups;
@@ -35,6 +37,7 @@ mod ranges;
 mod rule;
 mod shorthands;
 mod sort_inputs;
+mod sort_lookalikes;
 mod sort_names;
 mod subqueries;
 mod survey;
@@ -90,6 +93,8 @@ use self::overflow::{CheckedOperators, WideSums};
 use self::percentiles::ExactPercentile;
 use self::products::DecimalProducts;
 use self::ranges::WideRanges;
+pub use self::shorthands::widen_floats;
+pub use self::sort_lookalikes::disguise_lookalikes;
 use self::subqueries::{
     drop_unused_sorts, name_lists, refuse_lossy_recursion, refuse_second_draws,
 };
@@ -100,7 +105,7 @@ use self::trials::TryAccumulators;
 pub use self::trials::try_calls;
 use self::try_casts::KeepTryCasts;
 use self::unordered::UnorderedJoins;
-pub use self::using::mark_joins;
+pub use self::using::{mark_joins, merging};
 use crate::errors::{problem, unsupported};
 use crate::patch::{Patch, Patches};
 
@@ -133,6 +138,7 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
         cast_names::name_casts(query);
     }
     if patches.has(Patch::SortNames) {
+        disguise_lookalikes(query);
         sort_names::disguise_shadowed(query);
     }
     if patches.has(Patch::UnnestNames) {
@@ -206,9 +212,9 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     ]);
     analyzer.insert(coercion, Arc::new(ApplyFunctionRewrites::new(before)));
     let mut state = state.build();
+    state.register_expr_planner(Arc::new(inputs::Inputs))?;
     for planner in patches.keep::<Arc<dyn ExprPlanner>>([
         (Patch::AnyIntegers, Arc::new(AnyIntegers) as _),
-        (Patch::SortInputs, Arc::new(sort_inputs::SortInputs) as _),
         (Patch::WholeQuotients, Arc::new(WholeQuotients) as _),
         (Patch::WholeTimes, Arc::new(WholeTimes) as _),
     ]) {

@@ -121,7 +121,8 @@ impl Accumulator for Percentile {
     }
 }
 
-/// `weight` out of [`ONE`] of the way from the first to the second. A decimal keeps its places.
+/// `weight` out of [`ONE`] of the way from the first to the second. A decimal keeps its places,
+/// and is cut toward zero.
 fn between(pair: &dyn Array, weight: i128) -> Result<ScalarValue> {
     use DataType::{Decimal32, Decimal64, Decimal128, Decimal256};
     let (Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale)) =
@@ -138,6 +139,8 @@ fn between(pair: &dyn Array, weight: i128) -> Result<ScalarValue> {
     let pair = cast(pair, &Decimal256(DECIMAL256_MAX_PRECISION, scale))?;
     let [low, high] = [0, 1].map(|at| pair.as_primitive::<Decimal256Type>().value(at));
     let (gap, weight, one) = (high - low, i256::from_i128(weight), i256::from_i128(ONE));
-    let value = low + gap / one * weight + gap % one * weight / one;
+    let rest = gap % one * weight;
+    let below = low + gap / one * weight + rest / one;
+    let value = below + i256::from(i8::from(below.is_negative() && rest % one != i256::ZERO));
     Ok(ScalarValue::Decimal256(Some(value), DECIMAL256_MAX_PRECISION, scale))
 }

@@ -118,20 +118,24 @@ pub fn normal(name: &Ident) -> String {
 
 fn add_names(from: &TableWithJoins, names: &mut BTreeSet<Name>) {
     for table in from.joins.iter().map(|join| &join.relation).chain([&from.relation]) {
-        match table {
-            TableFactor::Table { alias: Some(alias), .. }
-            | TableFactor::Derived { alias: Some(alias), .. }
-            | TableFactor::Function { alias: Some(alias), .. }
-            | TableFactor::UNNEST { alias: Some(alias), .. }
-            | TableFactor::NestedJoin { alias: Some(alias), .. } => {
-                names.insert((None, normal(&alias.name)));
-            }
-            TableFactor::Table { name, .. } => {
-                let mut parts = name.0.iter().rev().filter_map(|part| part.as_ident()).map(normal);
-                names.extend(parts.next().map(|table| (parts.next(), table)));
-            }
-            TableFactor::NestedJoin { table_with_joins, .. } => add_names(table_with_joins, names),
-            _ => {}
+        add_name(table, names);
+    }
+}
+
+pub fn add_name(table: &TableFactor, names: &mut BTreeSet<Name>) {
+    match table {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. }
+        | TableFactor::Function { alias: Some(alias), .. }
+        | TableFactor::UNNEST { alias: Some(alias), .. }
+        | TableFactor::NestedJoin { alias: Some(alias), .. } => {
+            names.insert((None, normal(&alias.name)));
         }
+        TableFactor::Table { name, .. } => {
+            let mut parts = name.0.iter().rev().filter_map(|part| part.as_ident()).map(normal);
+            names.extend(parts.next().map(|table| (parts.next(), table)));
+        }
+        TableFactor::NestedJoin { table_with_joins, .. } => add_names(table_with_joins, names),
+        _ => {}
     }
 }

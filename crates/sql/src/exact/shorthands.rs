@@ -6,11 +6,11 @@ use std::ops::ControlFlow;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    CaseWhen, DataType, Distinct, ExactNumberInfo, ExcludeSelectItem, Expr, FunctionArg,
-    FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident, JoinOperator,
-    NullTreatment, ObjectNamePart, ReplaceSelectElement, Select, SelectFlavor, SelectItem,
-    SelectItemQualifiedWildcardKind, Statement, Value, VisitMut, VisitorMut,
-    WildcardAdditionalOptions,
+    ArrayElemTypeDef, CaseWhen, DataType, Distinct, ExactNumberInfo, ExcludeSelectItem, Expr,
+    FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident,
+    JoinOperator, NullTreatment, ObjectNamePart, ReplaceSelectElement, Select, SelectFlavor,
+    SelectItem, SelectItemQualifiedWildcardKind, Statement, TypedString, Value, VisitMut,
+    VisitorMut, WildcardAdditionalOptions,
 };
 use rebundle_model::Problem;
 
@@ -58,12 +58,7 @@ impl VisitorMut for Shorthands {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Problem> {
         null_tests(expr);
-        // It would have 24 bits, whatever it asks for.
-        if let Expr::Cast { data_type, .. } = expr
-            && let DataType::Float(ExactNumberInfo::Precision(25..)) = data_type
-        {
-            *data_type = DataType::DoublePrecision;
-        }
+        widen_floats(expr);
         // `any_value` would ignore its `ORDER BY`.
         if let Expr::Function(call) = expr
             && let [ObjectNamePart::Identifier(name)] = &mut call.name.0[..]
@@ -194,4 +189,31 @@ fn star(item: &mut SelectItem) {
 
 pub fn fold_case(name: &mut Ident) {
     name.value = IdentNormalizer::default().normalize(name.clone());
+}
+
+/// A `FLOAT(53)` would have 24 bits, whatever it asks for. Gives whether this names a type with one.
+pub fn widen_floats(expr: &mut Expr) -> bool {
+    match expr {
+        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+            widen(data_type)
+        }
+        _ => false,
+    }
+}
+
+fn widen(ty: &mut DataType) -> bool {
+    use ArrayElemTypeDef::{AngleBracket, Qualified, SquareBracket};
+    match ty {
+        DataType::Float(ExactNumberInfo::Precision(25..)) => {
+            *ty = DataType::DoublePrecision;
+            true
+        }
+        DataType::Array(AngleBracket(item) | SquareBracket(item, _) | Qualified(item, _)) => {
+            widen(item)
+        }
+        DataType::Struct(fields, _) => {
+            fields.iter_mut().fold(false, |any, field| widen(&mut field.field_type) | any)
+        }
+        _ => false,
+    }
 }

@@ -4,35 +4,28 @@
 //! `SELECT amount / scale AS amount ... ORDER BY abs(amount)` would sort by the quotient. It cannot
 //! keep both under one name, so unless the key is itself an output, it now asks for another name.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::common::DFSchema;
-use datafusion::error::Result;
-use datafusion::logical_expr::Expr as Planned;
-use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Distinct, Expr, GroupByExpr, Ident, ObjectNamePart, OrderBy, OrderByKind,
-    Query, Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor, Value, Visit, VisitMut,
-    VisitorMut, visit_expressions, visit_expressions_mut,
+    Distinct, Expr, GroupByExpr, Ident, ObjectNamePart, OrderBy, OrderByKind, Query, Select,
+    SelectItem, SetExpr, Statement, TableAlias, TableFactor, Value, Visit, VisitMut, VisitorMut,
+    visit_expressions, visit_expressions_mut,
 };
 use itertools::Itertools;
 
 use super::cast_names::{disguise, outline, spans_rows};
+use super::inputs::Marker;
 use super::shorthands::fold_case;
 use super::sort_names::column_name;
 
-/// An operator that no SQL text can spell. It shows its right operand to [`SortInputs`].
-const INPUT: &str = "input";
 const GO_ON: ControlFlow<Infallible> = ControlFlow::Continue(());
 
 pub fn mark_inputs(query: &mut Statement) {
     let ControlFlow::Continue(()) = VisitMut::visit(query, &mut SortInputs);
 }
 
-#[derive(Debug)]
-pub struct SortInputs;
+struct SortInputs;
 
 impl VisitorMut for SortInputs {
     type Break = Infallible;
@@ -45,7 +38,7 @@ impl VisitorMut for SortInputs {
         };
         let (outputs, hiding) = (outputs(select), hiding(select));
         let hidden = hiding.iter().map(|(name, _)| (name.clone(), is_usable(select, name)));
-        let mut marker = Marker { names: hidden.collect(), queries: 0, calls: 0, marked: 0 };
+        let mut marker = Marker::new(hidden.collect(), None);
         let over_keys = hiding.iter().filter(|(name, _)| is_grouped(select) && marker.names[name]);
         let over_keys = over_keys.map(|(_, expr)| outline(expr, true)).collect_vec();
         for key in keys.iter_mut().map(|key| &mut key.expr) {
@@ -141,7 +134,7 @@ pub fn hiding(select: &Select) -> Vec<(String, &Expr)> {
     named.filter(|(name, expr)| !is_input(name, expr)).collect()
 }
 
-fn is_grouped(select: &Select) -> bool {
+pub fn is_grouped(select: &Select) -> bool {
     !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty())
 }
 
@@ -199,63 +192,4 @@ pub fn spelling(expr: &Expr) -> Expr {
         GO_ON
     });
     expr
-}
-
-/// Marks `names`, except in a subquery, which has names of its own.
-struct Marker {
-    /// With whether each is marked outside an aggregate or a window too.
-    names: BTreeMap<String, bool>,
-    queries: usize,
-    calls: usize,
-    marked: usize,
-}
-
-impl VisitorMut for Marker {
-    type Break = Infallible;
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
-        self.queries += 1;
-        GO_ON
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
-        self.queries -= 1;
-        GO_ON
-    }
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-        self.calls += usize::from(spans_rows(expr));
-        GO_ON
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-        self.calls -= usize::from(spans_rows(expr));
-        if let Expr::Identifier(name) = expr
-            && let Some(&is_usable) = self.names.get(&name.value.to_lowercase())
-            && self.queries == 0
-            && (is_usable || self.calls > 0)
-        {
-            let (left, op) = (Expr::value(Value::Null), BinaryOperator::Custom(INPUT.into()));
-            *expr = Expr::BinaryOp { left: Box::new(left), op, right: Box::new(expr.clone()) };
-            self.marked += 1;
-        }
-        GO_ON
-    }
-}
-
-impl ExprPlanner for SortInputs {
-    /// `schema` has the outputs, and then the inputs.
-    fn plan_binary_op(
-        &self,
-        raw: RawBinaryExpr,
-        schema: &DFSchema,
-    ) -> Result<PlannerResult<RawBinaryExpr>> {
-        if !matches!(&raw.op, BinaryOperator::Custom(name) if name == INPUT) {
-            return Ok(PlannerResult::Original(raw));
-        }
-        let name = raw.right.try_as_col().map(|column| &column.name);
-        let input =
-            schema.iter().find(|(table, field)| table.is_some() && Some(field.name()) == name);
-        Ok(PlannerResult::Planned(input.map_or(raw.right, Planned::from)))
-    }
 }

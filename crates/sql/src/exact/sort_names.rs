@@ -7,11 +7,11 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Query, SelectItem, SetExpr, Statement, TableFactor, TableWithJoins,
-    VisitMut, VisitorMut,
+    Expr, Query, SelectItem, SetExpr, Statement, TableFactor, TableWithJoins, VisitMut, VisitorMut,
 };
 
 use super::cast_names::disguise;
+use super::sort_inputs::is_grouped;
 
 pub fn disguise_shadowed(query: &mut Statement) {
     let ControlFlow::Continue(()) = query.visit(&mut Sorted);
@@ -41,8 +41,7 @@ fn in_body(body: &mut SetExpr) {
         _ => None,
     };
     let aliases: Vec<_> = select.projection.iter().map(alias).collect();
-    let is_grouped =
-        !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    let is_grouped = is_grouped(select);
     let all_named = select.from.iter().all(are_named);
     for (item, own) in select.projection.iter_mut().zip(&aliases) {
         let expr = match item {

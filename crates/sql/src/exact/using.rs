@@ -25,18 +25,25 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use super::qualifiers::normal;
-use super::refuse;
+use super::{bare_keys, refuse};
 
 /// The alias of the brackets around such a join. Its columns are the query's [`Mentions`].
 const MARK: &str = "USING join";
 
-/// Puts each such join in brackets, for [`OneKey`] to plan.
-pub fn mark_joins(query: &mut Statement) {
-    let Continue(()) = VisitMut::visit(query, &mut Joins(Vec::new()));
+/// Puts each such join in brackets, for [`OneKey`] to plan. Gives whether a bare key might
+/// have been taken for an output.
+pub fn mark_joins(query: &mut Statement) -> bool {
+    let mut joins = Joins::default();
+    let Continue(()) = VisitMut::visit(query, &mut joins);
+    joins.bare_keys > 0
 }
 
-/// What each `ORDER BY` around the visit mentions. It is no part of its `SELECT`.
-struct Joins(Vec<Mentions>);
+#[derive(Default)]
+struct Joins {
+    /// What each `ORDER BY` around the visit mentions. It is no part of its `SELECT`.
+    sorts: Vec<Mentions>,
+    bare_keys: usize,
+}
 
 impl VisitorMut for Joins {
     type Break = Infallible;
@@ -44,21 +51,22 @@ impl VisitorMut for Joins {
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
         let mut mentions = Mentions::default();
         Visit::visit(&query.order_by, &mut mentions)?;
-        self.0.push(mentions);
+        self.sorts.push(mentions);
         Continue(())
     }
 
     fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
-        self.0.pop();
+        self.sorts.pop();
         Continue(())
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
-        let mut mentions = self.0.last().cloned().unwrap_or_default();
+        let mut mentions = self.sorts.last().cloned().unwrap_or_default();
         Visit::visit(&*select, &mut mentions)?;
         if select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_))) {
             mentions.0.insert("*".into());
         }
+        self.bare_keys += bare_keys::mark(select, &mentions)?;
         select.from.iter_mut().for_each(|tables| bracket(tables, &mentions));
         Continue(())
     }
@@ -66,7 +74,13 @@ impl VisitorMut for Joins {
 
 /// Such as `t.k` and `t.*`. They may be of another `t`, which only keeps a column.
 #[derive(Clone, Default)]
-struct Mentions(BTreeSet<String>);
+pub struct Mentions(BTreeSet<String>);
+
+impl Mentions {
+    pub fn has(&self, table: &str, column: &str) -> bool {
+        [column, "*"].iter().any(|name| self.0.contains(&format!("{table}.{name}")))
+    }
+}
 
 impl Visitor for Mentions {
     type Break = Infallible;
@@ -125,7 +139,7 @@ fn bracket(tables: &mut TableWithJoins, mentions: &Mentions) {
 }
 
 /// The constraint, if it is `USING` or `NATURAL` and the left side has a key in every row.
-fn merging(join: &Join) -> Option<&JoinConstraint> {
+pub fn merging(join: &Join) -> Option<&JoinConstraint> {
     use JoinOperator::{AsOf, Inner, Left, LeftOuter};
     match &join.join_operator {
         JoinOperator::Join(on) | Inner(on) | Left(on) | LeftOuter(on) => Some(on),
@@ -165,17 +179,12 @@ impl RelationPlanner for OneKey {
 fn without_right_keys(
     mut plan: LogicalPlan,
     on: &JoinConstraint,
-    Mentions(mentions): &Mentions,
+    mentions: &Mentions,
 ) -> Result<LogicalPlan> {
     // Keys that cannot be hashed are compared in a filter above the join.
     let join = if let LogicalPlan::Filter(filter) = &plan { &filter.input } else { &plan };
     let [left, right] = join.inputs()[..] else { return Ok(plan) };
-    let is_key = |column: &Column| match on {
-        JoinConstraint::Using(names) => {
-            names.iter().filter_map(|it| it.0[0].as_ident()).any(|it| normal(it) == column.name)
-        }
-        _ => true,
-    };
+    let is_key = |column: &Column| bare_keys::may_be_key(on, &column.name);
     let is_lateral = right.exists(|it| Ok(it.contains_outer_reference()))?;
     let mut columns = plan.schema().columns();
     for key in right.schema().columns().into_iter().filter(is_key) {
@@ -184,9 +193,9 @@ fn without_right_keys(
             continue;
         };
         let table = key.relation.as_ref().map_or("", |table| table.table());
-        if ![&key.name, "*"].iter().any(|name| mentions.contains(&format!("{table}.{name}"))) {
+        if !mentions.has(table, &key.name) {
             columns.retain(|column| *column != key);
-        } else if mentions.contains("*") && (key < kept || is_lateral) {
+        } else if mentions.0.contains("*") && (key < kept || is_lateral) {
             return refuse(
                 format!("`*` over USING or NATURAL in a query that also reads `{key}`"),
                 "name the columns, as in `SELECT logs.*, blocks.timestamp`",

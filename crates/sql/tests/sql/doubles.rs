@@ -98,6 +98,11 @@ async fn a_logarithm_of_a_power_of_its_base_is_whole_and_a_wide_float_is_a_doubl
         (&of("arrow_typeof(log(x)) AS a, arrow_typeof(log(x::FLOAT))"), "Float64|Float32"),
         (&of("arrow_typeof(log(2, x::FLOAT))"), "Float64"),
         (&of("(x + 16776217)::FLOAT(53) AS a, (x + 16776217)::FLOAT(24)"), "16777217.0|16777216.0"),
+        (
+            "SELECT [16777217]::FLOAT(53)[] AS l, FLOAT(53) '16777217' AS t, \
+             CAST({'a': 16777217} AS STRUCT<a FLOAT(53)>) AS s",
+            "[16777217.0]|16777217.0|{a: 16777217.0}",
+        ),
     ])
     .await;
 }

@@ -146,3 +146,24 @@ async fn calls_that_differ_only_in_a_cast_or_in_brackets_are_two() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn a_sort_key_is_not_taken_for_an_output_that_differs_in_a_cast_or_in_brackets() {
+    let from = "FROM (VALUES (9, 50), (100, 0), (25, 30)) t(n, m)";
+    let first = |select, rest| format!("SELECT {select} {from} {rest} LIMIT 1");
+    expect(&[
+        (&first("sum(n)::TEXT", "GROUP BY m ORDER BY sum(n) DESC"), "100"),
+        (&first("(max(t.n))::TEXT", "GROUP BY m ORDER BY -max(n)"), "100"),
+        (
+            &first("(sum(n) OVER (PARTITION BY m))::TEXT", "ORDER BY sum(n) OVER (PARTITION BY m)"),
+            "9",
+        ),
+        (&first("n::TEXT AS label", "GROUP BY label, n ORDER BY n DESC"), "100"),
+        (&first("n::TEXT AS label", "GROUP BY n::TEXT, n ORDER BY n::DOUBLE DESC"), "100"),
+        (&first("(n + m) * 2 AS x", "GROUP BY 1, n, m ORDER BY n + m * 2 DESC"), "118"),
+        (&first("n::TEXT AS n", "GROUP BY 1 ORDER BY n DESC"), "9"),
+        (&first("DISTINCT sum(n)::TEXT", "GROUP BY m ORDER BY sum(t.n)::TEXT DESC"), "9"),
+        (&first("n::TEXT AS x", "GROUP BY x HAVING n::TEXT <> '' ORDER BY max(n) DESC"), "100"),
+    ])
+    .await;
+}

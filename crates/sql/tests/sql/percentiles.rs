@@ -21,3 +21,17 @@ async fn a_percentile_keeps_every_digit_of_its_weight() {
     ])
     .await;
 }
+
+#[tokio::test]
+async fn a_decimal_between_two_is_cut_toward_zero() {
+    for (values, middle) in
+        [("(-1), (-2)", "-1"), ("(1), (2)", "1"), ("(-1), (0)", "0"), ("(-1), (-3)", "-2")]
+    {
+        let rows = format!("(SELECT x::DECIMAL(38, 0) AS x FROM (VALUES {values}, (NULL)) v(x))");
+        for call in
+            ["quantile_cont(x, 0.5)", "median(x)", "median(DISTINCT x)", "median(x) OVER ()"]
+        {
+            expect(&[(&format!("SELECT {call} FROM {rows} LIMIT 1"), middle)]).await;
+        }
+    }
+}

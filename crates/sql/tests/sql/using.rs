@@ -1,6 +1,6 @@
 //! A key of `USING` or `NATURAL` is one column.
 
-use crate::harness::{answer, expect};
+use crate::harness::expect;
 
 const A: &str = "(SELECT 2 AS x, 1 AS k)";
 const B: &str = "(SELECT 1 AS k, 3 AS y)";
@@ -72,9 +72,51 @@ async fn the_key_of_a_lateral_join_is_compared() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_bare_key_is_the_left_sides_though_the_right_sides_is_selected() {
-    let from = "FROM (VALUES (1), (2), (3)) a(k) LEFT JOIN (VALUES (1)) b(k) USING (k)";
-    let groups = answer(&format!("SELECT b.k, count(*) {from} GROUP BY k, b.k")).await;
-    assert_eq!(groups, "1|1 null|1 null|1", "known issue: `k` is taken for the output");
+async fn a_bare_key_is_the_left_sides_though_the_right_sides_is_selected() {
+    let (a, b) = ("(VALUES (1), (2), (3)) a(k)", "(VALUES (1)) b(k)");
+    for from in [
+        format!("FROM {a} LEFT JOIN {b} USING (k)"),
+        format!("FROM {a} NATURAL LEFT JOIN {b}"),
+        format!("FROM (VALUES (0)) c(x), ({a} LEFT JOIN {b} USING (k))"),
+        format!("FROM (VALUES (0)) c(x) JOIN {a} ON k > x LEFT JOIN {b} USING (k)"),
+    ] {
+        expect(&[
+            (&format!("SELECT b.k, count(*) {from} GROUP BY k, b.k"), "1|1 null|1 null|1"),
+            (&format!("SELECT b.k {from} GROUP BY b.k HAVING sum(k) = 5"), "null"),
+            (&format!("SELECT b.* {from} QUALIFY count(*) OVER (PARTITION BY k) = 2"), ""),
+            (&format!("SELECT b.k AS k {from} QUALIFY max(k) OVER () = k"), "null"),
+            (&format!("SELECT k, b.k AS r {from} WHERE k < 3 GROUP BY k, r"), "1|1 2|null"),
+        ])
+        .await;
+    }
+    let inner = format!("SELECT b.k, count(*) FROM {a} JOIN {b} USING (k) GROUP BY k");
+    expect(&[(&inner, "1|1")]).await;
+}
+
+#[tokio::test]
+async fn no_part_of_a_path_is_taken_for_a_bare_name() {
+    let from = "FROM (SELECT 1 AS k, [5] AS l) k LEFT JOIN (SELECT 1 AS k) b USING (k)";
+    let sorted = "FROM (VALUES ({'f': [1]}, 1), ({'f': [2]}, 2)) t(s, x) ORDER BY s.f[1] LIMIT 1";
+    expect(&[
+        (&format!("SELECT b.k {from} GROUP BY b.k, k.l[1]"), "1"),
+        (&format!("SELECT -x AS f {sorted}"), "-1"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_bare_key_is_clear_though_the_right_sides_is_named() {
+    let from = "FROM blocks b LEFT JOIN events e USING (block_number)";
+    let unmatched = format!("{from} WHERE e.block_number IS NULL");
+    expect(&[
+        (&format!("SELECT gas {unmatched} AND block_number > 7"), "300"),
+        (&format!("SELECT e.* {from} WHERE block_number = 8 AND pool = 12"), "8|0|3|12"),
+        (
+            &format!(
+                "SELECT gas FROM blocks WHERE block_number IN (SELECT block_number {unmatched})"
+            ),
+            "300",
+        ),
+    ])
+    .await;
 }

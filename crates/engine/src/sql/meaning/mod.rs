@@ -106,14 +106,15 @@ fn find_changed(
         statements.visit(&mut forms)?;
     }
     let exact = &named(|it| !it.is_floating() && !it.is_nested()) - &named(DataType::is_floating);
+    let is_integer = |expr: &Expr| !names.renames && forms.is_integer(expr);
     let is_exact = |expr: &Expr| {
         let is_stored = |name| exact.contains(&name) && !forms.computed.contains(&name);
-        forms.is_integer(expr) || forms.column(expr).is_some_and(is_stored)
+        is_integer(expr) || !names.renames && forms.column(expr).is_some_and(is_stored)
     };
     if meaning < 2 {
-        changes::find(&statements, &is_exact)?;
+        changes::since_meaning_1(&statements, &is_exact)?;
     }
-    Continue(())
+    changes::since_meaning_2(&statements, &is_integer)
 }
 
 fn has_map(ty: &DataType) -> bool {
@@ -144,12 +145,20 @@ fn decoded_arguments(text: &str) -> BTreeMap<String, Option<&'static str>> {
 struct Names {
     aliases: Vec<(String, Expr)>,
     tables: BTreeSet<String>,
+    /// Whether a column may also get its name in another way than by `AS`.
+    renames: bool,
 }
 
 impl Visitor for Names {
     type Break = ();
 
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        self.renames |= names_columns(query) || matches!(*query.body, SetExpr::SetOperation { .. });
+        Continue(())
+    }
+
     fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
+        self.renames |= !is_plain_table(table);
         let name = match table {
             TableFactor::Table { alias: Some(alias), .. }
             | TableFactor::Derived { alias: Some(alias), .. } => Some(&alias.name),
@@ -165,6 +174,7 @@ impl Visitor for Names {
             if let SelectItem::ExprWithAlias { expr, alias } = item {
                 self.aliases.push((lower(alias), expr.clone()));
             }
+            self.renames |= replaces(item);
         }
         Continue(())
     }
@@ -391,8 +401,6 @@ impl Visitor for Forms {
     type Break = String;
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<String> {
-        let renames =
-            query.with.iter().flat_map(|it| &it.cte_tables).any(|it| !it.alias.columns.is_empty());
         // Inside an expression, a name was once an output's before an input's.
         if let Some(OrderByKind::Expressions(keys)) = query.order_by.as_ref().map(|it| &it.kind) {
             for key in keys.iter().filter(|key| last_name(&key.expr).is_none()) {
@@ -403,7 +411,10 @@ impl Visitor for Forms {
         }
         let is_whole = query.limit_clause.is_none() && query.fetch.is_none();
         require(
-            is_whole && !renames && query.pipe_operators.is_empty() && self.is_plain(&query.body),
+            is_whole
+                && !names_columns(query)
+                && query.pipe_operators.is_empty()
+                && self.is_plain(&query.body),
             query,
         )
     }
@@ -411,12 +422,9 @@ impl Visitor for Forms {
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<String> {
         for item in &select.projection {
             let is_plain = match item {
-                SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) => {
-                    options.opt_replace.is_none()
-                }
                 // `1_000` was once 1, with the name `_000`.
                 SelectItem::ExprWithAlias { alias, .. } => !alias.value.starts_with('_'),
-                _ => true,
+                _ => !replaces(item),
             };
             require(is_plain, item)?;
         }
@@ -428,14 +436,7 @@ impl Visitor for Forms {
     }
 
     fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<String> {
-        let is_plain = match table {
-            TableFactor::Table { alias, args: None, .. }
-            | TableFactor::Derived { alias, lateral: false, .. } => {
-                alias.as_ref().is_none_or(|alias| alias.columns.is_empty())
-            }
-            _ => false,
-        };
-        require(is_plain, table)
+        require(is_plain_table(table), table)
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<String> {
@@ -445,6 +446,25 @@ impl Visitor for Forms {
 
 pub(super) fn require(is_listed: bool, form: &impl Display) -> ControlFlow<String> {
     if is_listed { Continue(()) } else { Break(form.to_string()) }
+}
+
+fn names_columns(query: &Query) -> bool {
+    query.with.iter().flat_map(|it| &it.cte_tables).any(|it| !it.alias.columns.is_empty())
+}
+
+fn is_plain_table(table: &TableFactor) -> bool {
+    match table {
+        TableFactor::Table { alias, args: None, .. }
+        | TableFactor::Derived { alias, lateral: false, .. } => {
+            alias.as_ref().is_none_or(|alias| alias.columns.is_empty())
+        }
+        _ => false,
+    }
+}
+
+fn replaces(item: &SelectItem) -> bool {
+    matches!(item, SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options)
+        if options.opt_replace.is_some())
 }
 
 fn last_name(expr: &Expr) -> Option<String> {
@@ -485,104 +505,4 @@ fn is_integer_type(ty: &ast::DataType) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
-    use datafusion::arrow::datatypes::{Field, Schema};
-
-    use super::*;
-
-    fn assert_verdict(meaning: u32, rest: &str, goes_on: bool) {
-        let bytes = ["topic1", "data", "tx_hash"].map(|name| (name, DataType::Binary));
-        let columns = [("b", DataType::Int64), ("text", DataType::Utf8)].into_iter().chain(bytes);
-        let fields: Vec<_> = columns.map(|(name, ty)| Field::new(name, ty, true)).collect();
-        let (language, text) = (plan::Language::Sql, format!("select {rest}"));
-        let function = plan::Function { language, text, abis: Default::default() };
-        let sources = [Schema::new(fields).into()];
-        assert_eq!(oldest(&function, &sources) <= meaning, goes_on, "{rest}");
-        let verdict = require_unchanged(&function, meaning, &sources);
-        assert_eq!(verdict.is_ok(), goes_on, "{rest}: {verdict:?}");
-    }
-
-    #[test]
-    fn a_run_of_the_last_release_stops_only_at_a_form_that_has_changed() {
-        for (rest, goes_on) in [
-            ("b, substr(text, -2), ifnull(b, 0) from t where text = 'x' limit 1", true),
-            ("b from t -- all\rwhere b > 1", true),
-            ("b, t.* from t join t u using (b)", true),
-            ("* from t join t u using (b)", false),
-            ("* from t v, (t natural join t u)", false),
-            ("unnest(l), unnest(m) from t", true),
-            ("unnest(l), unnest(l::double[]) from t", false),
-            ("to_timestamp(b) from t", true),
-            ("to_timestamp(text, '%F %H') from t", false),
-            ("percentile_cont(0.9) within group (order by b) from t", false),
-            ("text::decimal(38, 0), (b + 1)::numeric, 1.5::decimal from t", true),
-            ("(b / 1e6)::decimal(38, 18) from t", false),
-            ("text::decimal from (select 0.1 as text from t)", false),
-            ("b from t where text = '0x0'", false),
-            ("array_remove_all(l, text) from t", false),
-            ("try_cast(l as bigint[]) from t", false),
-            ("b from t join lateral (select t.b) u using (b)", false),
-            ("arrow_cast(b / 1e6, 'Decimal128(38, 18)') from t", false),
-            ("unnest([b in (select 1)]), unnest([b in (select 2)]) from t", false),
-            ("b from t where b < 1e18", true),
-            ("b from t where b < 1e38", false),
-        ] {
-            assert_verdict(1, rest, goes_on);
-        }
-        assert_verdict(0, "* from t join t u using (b)", false);
-    }
-
-    #[test]
-    fn only_listed_forms_go_on() {
-        let (word, address) = ("ab".repeat(32), "ab".repeat(20));
-        let decoding = |columns: &str| {
-            let call = "decode_call('f(int128 signedOne, uint256 plain)', topic1)";
-            format!("b, {columns} from (select *, {call} as e from t) where e is not null")
-        };
-        for (rest, goes_on) in [
-            ("b * 2 as b, 'fixed' as v from t where b % 2 = 0", true),
-            (
-                "b, sum(n) as n from (select b, b + 1 as n from t) group by 1 having count(*) > 1",
-                true,
-            ),
-            (&format!("b, hex(topic1) from t where topic1 = 0x{word}"), true),
-            (
-                "b, e['to'] from (select b, decode_call('f(address to)', topic1) as e from t) where e is not null",
-                true,
-            ),
-            ("b, case when b > 1 then b else 0 end from t join t u using (b)", true),
-            (&format!("b from t where topic1 = 0x{address}"), false),
-            ("b, to_address(topic1), uint256_to_decimal(topic1, 18) from t", true),
-            (&decoding("int256_to_double(e.signed_one), uint256_to_text(e.plain)"), true),
-            (&decoding("int256_to_text(e.plain)"), false),
-            (&decoding("uint256_to_text(e.signed_one)"), false),
-            ("b, uint256_to_text(text) from t", false),
-            ("b, substr(text, -2) from t", false),
-            ("b, ifnull(b, 0) from t", false),
-            ("b, 1_000 from t", false),
-            ("b from t where text = '0xAB'", false),
-            ("b, max(n) from (select b, topic1 as n from t) group by 1", false),
-            ("b from (select text as b from t) where b = 1", false),
-            ("b, (select max(b) from t) from t", false),
-            ("b, cast(text as bigint) from t", false),
-            ("distinct on (1) b from t", false),
-            ("b from t -- all\r\nwhere b > 1\r\n", true),
-            ("b from t -- all\rwhere b > 1", false),
-            ("l.b, l.tx.value from t l join t u using (tx_hash) order by l.b + 1", true),
-            ("l.b, l.tx.value from t l join t tx using (b)", false),
-            ("l.b, l.tx.value['x'] from t l join t tx using (b)", false),
-            ("b from t where tx.b = 1", false),
-            ("b % 7 as b from t order by b", true),
-            ("b % 7 as b from t order by b % 7", false),
-            ("distinct -b as b from t order by -b", false),
-            ("b, count(*) over () from t group by b order by b limit 2", false),
-            ("* from (select abs(b) as b from t group by b order by b limit 2)", false),
-            ("b, power(10, b) from t", false),
-            ("t.b from t join t u on t.data = u.data", false),
-            ("t.b from t join t u using (data)", false),
-            (&format!("b from t where tx_hash = 0x{address:0>64}"), false),
-        ] {
-            assert_verdict(0, rest, goes_on);
-        }
-    }
-}
+mod tests;
