@@ -27,6 +27,7 @@ completion can move the upload's folder in between.
 | No early copy, and give a stalled part up before it is sent again | Not enough. A request that its sender has given up can still arrive |
 | **Send a part or a completion once, and again only after the store itself has refused it** | Built |
 
-A broken connection, a timeout or a gateway's 5xx leaves a part's fate unknown. The upload is then aborted, never
+A broken connection, a timeout, a gateway's 5xx or [a failure inside the store](bugs/part-is-sent-again-after-a-failed-write.md)
+leaves a part's fate unknown. The upload is then aborted, never
 completed, and the task is leased again without using a try. So such a fault costs the work since the task's last
 result, and a stalled part is waited for 30 s and more, not 2 s.

@@ -112,12 +112,12 @@ fn usual_status(code: &str) -> u16 {
 }
 
 /// Whether an error says that the store itself is done with the request. A gateway's does not: the
-/// request may still be on its way behind it.
+/// request may still be on its way behind it. Nor does a failure in the middle of the work, such as
+/// MinIO's `SlowDownWrite` for a quorum that it missed: some of its machines may still be writing.
 pub(crate) fn is_definite(status: u16, body: &str) -> bool {
     let code = error_code(body).unwrap_or_default();
     matches!(status, 0..=407 | 409..=498 | 501 | 507)
-        || code.starts_with("SlowDown")
-        || matches!(code, "InternalError" | "XMinioServerNotInitialized")
+        || matches!(code, "SlowDown" | "XMinioServerNotInitialized")
 }
 
 /// The store's own words for an error, without the request's address: `403 AccessDenied`.

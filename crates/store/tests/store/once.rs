@@ -80,6 +80,9 @@ async fn a_part_or_a_completion_is_sent_again_only_after_a_definite_refusal() {
         (First::Answer(504, "GatewayTimeout"), 1, false),
         (First::Answer(503, ""), 1, false),
         (First::Answer(499, "ClientDisconnected"), 1, false),
+        (First::Answer(500, "InternalError"), 1, false),
+        (First::Answer(503, "SlowDownWrite"), 1, false),
+        (First::Answer(503, "SlowDownRead"), 1, false),
         (First::Answer(503, "SlowDown"), 2, true),
         (First::Answer(400, "BadDigest"), 2, true),
     ];
