@@ -129,6 +129,9 @@ impl Folder {
             ));
             saved.originals_ports.extend(std::mem::take(&mut saved.ports).into_values());
         }
+        if !saved.originals_ports.is_empty() {
+            self.remove_settings()?;
+        }
         // The folder may have been moved.
         saved.store.dir = store;
         // A folder of stored format 1 has one key for both buckets.
@@ -138,6 +141,21 @@ impl Folder {
         }
         self.current.lock()?;
         Ok(saved)
+    }
+
+    /// In a copy, those that are not written again would go on naming the original's store.
+    fn remove_settings(&self) -> anyhow::Result<()> {
+        for entry in fs::read_dir(self.path("nodes", "")?)? {
+            let file = entry?.path();
+            let name = file.file_name().unwrap_or_default().to_string_lossy();
+            let node = name.strip_suffix(".toml").and_then(|it| it.split_once('-'));
+            if let Some(("catalog" | "scheduler" | "worker", number)) = node
+                && number.parse::<u32>().is_ok()
+            {
+                fs::remove_file(&file)?;
+            }
+        }
+        Ok(())
     }
 
     /// The folder in which `saved` was last used, if that is another and still holds the cluster.

@@ -163,6 +163,18 @@ fn a_copy_of_the_folder_leaves_the_originals_ports_to_it_and_a_moved_one_keeps_t
 }
 
 #[test]
+fn a_copy_with_fewer_nodes_keeps_no_settings_that_name_the_originals_store() {
+    let mut cluster = Cluster::start("--workers 0 --catalogs 2");
+    cluster.kill();
+    rebundle_testkit::copy_folder(&cluster.path("cluster"), &cluster.path("copy"));
+    cluster.up("");
+    let copy = cluster.spawn("up --dir copy --catalogs 1");
+    copy.until_it_says("Ready in");
+    cluster.run("token new operator --config copy/nodes/catalog-2.toml").exits(2);
+    cluster.ok("token new operator --config copy/nodes/catalog-1.toml");
+}
+
+#[test]
 fn a_cluster_whose_folder_is_moved_stops_and_writes_nothing_under_the_old_name() {
     let shell = Shell::default();
     let up = shell.spawn("up --dir here --workers 0");
