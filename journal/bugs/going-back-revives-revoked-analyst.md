@@ -7,7 +7,9 @@
 **Cause:** Those releases read only the state, and no later one runs between the restore and their start.
 
 **Fix:** None is possible in this release. The manual says to revoke them again. The next upgrade ends them in any case.
+A node that halts on the backup could take them out of it, but nothing makes an operator start one, and a write that is
+cut off could destroy the only copy of the tokens.
 
-**Test:** None, since it needs the older binary.
+**Test:** `going_back::known_issue_format_2_finds_no_revoked_analyst_in_its_backup`.
 
 **Cost:** None.

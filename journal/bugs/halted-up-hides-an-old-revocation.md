@@ -1,14 +1,17 @@
-# A halted `up` can hide a later revocation by 0.2.0 (open)
+# A halted `up` could hide a later revocation by 0.2.0
 
 **Found by:** An independent test of the fixes to restores.
 
 **How it showed:** A token had been replaced since a backup of 0.2.0. `up` halted on that backup, and 0.2.0 then revoked an
-analyst there, whom the next upgrade revived. Going back to 0.3.0 with both buckets also revives those whom 0.4.0 revoked.
+analyst there, whom the next upgrade revived.
 
-**Cause:** `replace_if_unknown` writes `tokens/` before the state is accepted or upgraded. 0.3.0 does not read 0.4.0's notes.
+**Cause:** `up` wrote its new token to `tokens/` before the state was accepted or upgraded. From then on, later releases no
+longer read `tokens.json`, which 0.2.0 went on changing.
 
-**Fix:** None yet. `up` should replace a token only once a catalog has taken over.
+**Fix:** `up` starts the catalogs first, and replaces a token only once one of them is active. For a state on which an
+earlier `up` has halted, the catalog that upgrades it takes the tokens from `tokens.json` again.
 
-**Test:** None, as it needs the older binary.
+**Test:** `revocation::up_starts_on_a_backup_from_before_its_tokens_were_replaced`, and
+`going_back::a_register_that_was_begun_before_the_upgrade_hides_no_change_by_format_2`.
 
-**Cost:** None.
+**Cost:** A start that replaces a token takes about two seconds longer.

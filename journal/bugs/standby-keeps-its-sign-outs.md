@@ -1,14 +1,15 @@
-# A standby scheduler does not pass on its sign-outs (open)
+# A standby scheduler did not pass on its sign-outs
 
 **Found by:** An independent test of the fixes to restores.
 
 **How it showed:** After an accepted restore of both buckets, a signed-out link worked again while the former standby was
 active.
 
-**Cause:** `mirror.rs` loads the notes only at a takeover.
+**Cause:** `mirror.rs` loaded the notes only at a takeover.
 
-**Fix:** None yet. A starting scheduler should write its notes to the data bucket, as it does with revocations.
+**Fix:** A scheduler that starts writes its notes to the data bucket before it knocks, and the active one reads that folder
+again at each knock.
 
-**Test:** None yet.
+**Test:** `revocation::a_sign_out_that_only_a_standby_remembers_holds_once_it_has_started`.
 
-**Cost:** None.
+**Cost:** A request for each noted sign-out when a scheduler starts. The link works until that scheduler has started.

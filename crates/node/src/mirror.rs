@@ -3,38 +3,47 @@
 //! no rights.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::checks::Bucket;
-use crate::notes::{Notes, names_in};
+use crate::notes::names_in;
 use crate::{Halt, Node};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Mirror {
-    data: Arc<dyn ObjectStore>,
+    node: Node,
     folder: Path,
-    notes: Notes,
-    note: String,
+    note: &'static str,
     /// The names that the data bucket has.
     stored: Mutex<BTreeSet<String>>,
 }
 
 impl Mirror {
-    /// Also returns the names that either place has.
-    pub async fn load(node: &Node, set: &str) -> Result<(Self, BTreeSet<String>), Halt> {
-        let (data, notes) = (Arc::new(node.store().clone()), node.notes().clone());
-        let (folder, note) = (format!("anchor/{set}").into(), format!("{set}.json"));
-        let bucket = Bucket::new(&*data, &node.settings().store);
-        let stored = bucket.patiently(|| names_in(&*data, &folder)).await?;
-        let all = stored.iter().cloned().chain(notes.get(&note).await).collect();
-        Ok((Self { data, folder, notes, note, stored: stored.into() }, all))
+    pub fn of_sign_outs(node: &Node) -> Self {
+        let (folder, note) = ("anchor/signed-out".into(), "signed-out.json");
+        Self { node: node.clone(), folder, note, stored: Mutex::default() }
+    }
+
+    /// Shows the active node what only this one's notes may have. A knock must follow.
+    pub(crate) async fn share_notes(&self) -> Result<(), Halt> {
+        for name in self.node.notes().get::<String>(self.note).await {
+            self.bucket().patiently(|| self.create(&name)).await?;
+        }
+        Ok(())
+    }
+
+    /// The names that either place has.
+    pub async fn read(&self) -> Result<BTreeSet<String>, Halt> {
+        let mut all = self.bucket().patiently(|| names_in(self.node.store(), &self.folder)).await?;
+        self.stored.lock().await.clone_from(&all);
+        all.extend(self.node.notes().get(self.note).await);
+        Ok(all)
     }
 
     /// Makes both places have just the `names`. What the data bucket does not take now is left to
@@ -42,15 +51,14 @@ impl Mirror {
     pub async fn keep(&self, names: impl FnOnce() -> BTreeSet<String>) {
         let mut stored = self.stored.lock().await;
         let names = names();
-        self.notes.put(&self.note, &names).await;
-        let path = |name: &str| self.folder.clone().join(name);
+        self.node.notes().put(self.note, &names).await;
         let store = async {
             for new in &names - &*stored {
-                let _either = rebundle_s3::create(&*self.data, &path(&new), "".into()).await?;
+                self.create(&new).await?;
                 stored.insert(new);
             }
             for old in &*stored - &names {
-                self.data.delete(&path(&old)).await?;
+                self.node.store().delete(&self.path(&old)).await?;
                 stored.remove(&old);
             }
             object_store::Result::Ok(())
@@ -58,5 +66,17 @@ impl Mirror {
         if !matches!(timeout(PATIENCE, store).await, Ok(object_store::Result::<()>::Ok(()))) {
             tracing::warn!("`{}/` in the data bucket is not up to date yet", self.folder);
         }
+    }
+
+    async fn create(&self, name: &str) -> object_store::Result<()> {
+        rebundle_s3::create(self.node.store(), &self.path(name), "".into()).await.map(drop)
+    }
+
+    fn path(&self, name: &str) -> Path {
+        self.folder.clone().join(name)
+    }
+
+    fn bucket(&self) -> Bucket<'_> {
+        Bucket::new(self.node.store(), &self.node.settings().store)
     }
 }

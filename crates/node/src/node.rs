@@ -34,9 +34,10 @@ use crate::link::Dialer;
 use crate::notes::Notes;
 use crate::settings::KeyPair;
 use crate::state::{Anchor, Home};
+use crate::users::rotation::REGISTER_SINCE;
 use crate::users::{Directory, Gateway};
 use crate::witness::Witness;
-use crate::{ApiError, ApiResult, Caller, Ended, FairSemaphore, Halt, Settings, State};
+use crate::{ApiError, ApiResult, Caller, Ended, FairSemaphore, Halt, Mirror, Settings, State};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A standby keeps a node that dials it waiting this long for a takeover. Refused at once, 10,000
@@ -181,6 +182,7 @@ impl Node {
 
     async fn claim_the_role(&self) -> anyhow::Result<State> {
         let anchor = self.anchor();
+        Mirror::of_sign_outs(self).share_notes().await?;
         anchor.knock().await.map_err(Ended::into_error)?;
         let mut state = self.0.home.take_over(self.url()).await?;
         anchor.claim(&mut state).await.map_err(Ended::into_error)?;
@@ -190,6 +192,12 @@ impl Node {
         // And an older catalog would go on changing the tokens where this release no longer looks.
         if self.0.role == Role::Catalog {
             let state_bucket = Bucket::new(&self.0.state_store, settings.state_access());
+            if !state_bucket.has_reached_format(REGISTER_SINCE).await? {
+                while self.directory().catch_up_with_the_old_place().await.is_err() {
+                    let pause = state.term().during(sleep(RETRY_PAUSE).map(Ok::<_, Ended>));
+                    pause.await.map_err(Ended::into_error)?;
+                }
+            }
             state_bucket.raise_format(settings.cluster).await?;
         }
         self.watch_tokens(&state).await.map_err(Ended::into_error)?;
@@ -241,13 +249,18 @@ impl Node {
             ended = term.over() => return Err(ended),
         };
         let Some(revision) = whole else {
+            state.disown_term().await;
             term.end(lost.clone());
             return Err(lost);
         };
+        let state = state.clone();
         tokio::spawn(async move {
             tokio::select! {
                 _ = term.over() => {}
-                () = node.directory().until_a_loss(revision, knocks) => term.end(lost),
+                () = node.directory().until_a_loss(revision, knocks) => {
+                    state.disown_term().await;
+                    term.end(lost);
+                }
             }
         });
         Ok(())
@@ -404,6 +417,9 @@ async fn role_routes(
         let _still_standing_by = timeout(LINK_HELD, node.0.activated.cancelled()).await;
     }
     let routes = node.active_routes().or_else(|error| node.0.standby_routes.get().ok_or(error))?;
+    if let Some(state) = node.0.witness.state().filter(|_| !method.is_safe()) {
+        state.note_request();
+    }
     let credit = BodyCredit::default();
     request.extensions_mut().insert(credit.clone());
     let Ok(response) = routes.clone().oneshot(request).await;

@@ -14,7 +14,7 @@ use crate::checks::Bucket;
 use crate::notes::Notes;
 
 /// The first format whose nodes read the tokens where this release writes them.
-const REGISTER_SINCE: u32 = 3;
+pub(crate) const REGISTER_SINCE: u32 = 3;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Holder {
@@ -50,18 +50,9 @@ pub async fn revoke_old(settings: &Settings, holder: Holder) -> anyhow::Result<u
     }
 }
 
-/// A new token, if the state does not know `token`, as after a restore. No node may be running.
-pub async fn replace_if_unknown(
-    settings: &Settings,
-    holder: Holder,
-    token: &Secret,
-) -> anyhow::Result<Option<Secret>> {
-    // The state may yet be refused, and the newer one brought back.
-    let directory = connect(settings)?.without_marks();
-    if directory.account(token.expose()).await?.is_some() {
-        return Ok(None);
-    }
-    Ok(Some(directory.issue(&holder.into()).await?))
+/// False after a restore of a backup that is older than `token`.
+pub async fn is_known(settings: &Settings, token: &Secret) -> anyhow::Result<bool> {
+    Ok(connect(settings)?.account(token.expose()).await?.is_some())
 }
 
 async fn directory(settings: &Settings) -> anyhow::Result<Directory> {

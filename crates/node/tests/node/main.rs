@@ -6,6 +6,7 @@ mod cluster;
 mod cut_off;
 mod damage;
 mod faulty;
+mod going_back;
 mod http;
 mod links;
 mod migration;

@@ -19,7 +19,7 @@ use crate::cluster::{Fixture, activate, soon};
 use crate::users::{add, call};
 
 /// Those in `anchor/` have other names.
-pub const TOKENS_OF_THE_STATE: &str = "/tokens/000";
+const TOKENS_OF_THE_STATE: &str = "/tokens/000";
 pub const REVOKE: &str = "/api/v1/users/ada?revision=1";
 
 pub fn with_notes(fixture: &Fixture, settings: Settings) -> Settings {
@@ -150,32 +150,26 @@ async fn a_revocation_that_the_state_did_not_take_has_no_effect_later() {
     assert_eq!(call(&later, &ada.token, Method::GET, "/metrics").await.status(), 200);
 }
 
-#[tokio::test]
-async fn the_loss_of_the_newest_tokens_halts_a_node_until_it_is_accepted() {
-    let fixture = Fixture::new().await;
+/// Settings for a copy of the store that lacks the last change to the tokens.
+async fn without_the_newest_tokens(fixture: &Fixture) -> (Settings, impl Sized + use<>) {
     let (node, _state) = fixture.active(Role::Catalog).await;
-    add_ada(&fixture, &node).await;
+    add_ada(fixture, &node).await;
     let mut objects = back_up(&fixture.store.access()).await;
     node.stop();
-    let seal = objects.iter().rposition(|(key, _)| key.as_ref().contains(TOKENS_OF_THE_STATE));
-    objects.remove(seal.unwrap());
+    objects.remove(objects.iter().rposition(is_register).unwrap());
+    restored(fixture, &objects).await
+}
 
-    let (settings, _store) = restored(&fixture, &objects).await;
+#[tokio::test]
+async fn the_loss_of_the_newest_tokens_halts_a_node_until_it_is_accepted() {
+    let (settings, _store) = without_the_newest_tokens(&Fixture::new().await).await;
     assert!(refusal(take_over(&settings, 0).await).contains("/tokens/`. To accept the loss"));
     take_over(&settings, 1).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_change_that_takes_the_lost_ones_number_does_not_hide_that_loss() {
-    let fixture = Fixture::new().await;
-    let (node, _state) = fixture.active(Role::Catalog).await;
-    add_ada(&fixture, &node).await;
-    let mut objects = back_up(&fixture.store.access()).await;
-    node.stop();
-    let seal = objects.iter().rposition(|(key, _)| key.as_ref().contains(TOKENS_OF_THE_STATE));
-    objects.remove(seal.unwrap());
-
-    let (settings, _store) = restored(&fixture, &objects).await;
+    let (settings, _store) = without_the_newest_tokens(&Fixture::new().await).await;
     rotation::issue(&settings, Holder::Worker).await.unwrap();
     assert!(refusal(take_over(&settings, 0).await).contains("/tokens/`. To accept the loss"));
 }
@@ -210,6 +204,43 @@ async fn a_standby_whose_notes_show_a_loss_halts_the_active_node_and_each_succes
     refusal(soon(standing_by).await.unwrap());
     refusal(take_over(&settings, 0).await);
     take_over(&settings, 1).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_takeover_of_older_buckets_halts_the_latest_ones_only_if_it_was_asked_for_a_change() {
+    let trial = async |is_asked| {
+        let fixture = Fixture::new().await;
+        let backup = back_up(&fixture.store.access()).await;
+        let (node, _state) = active(with_notes(&fixture, fixture.settings(Role::Catalog))).await;
+        node.stop();
+
+        let (older, _store) = restored(&fixture, &backup).await;
+        let notes_dir = Some(fixture.dir.path().join("standby"));
+        let (standby, state) =
+            active(Settings { notes_dir: notes_dir.clone(), ..older.clone() }).await;
+        soon(state.commit(change("its own business"))).await.unwrap();
+        if is_asked {
+            call(&standby, &fixture.cluster.operator_token, Method::DELETE, REVOKE).await;
+        }
+        refusal(take_over(&with_notes(&fixture, older), 0).await);
+        soon(state.ended()).await;
+        standby.stop();
+
+        let latest = take_over(&Settings { notes_dir, ..fixture.settings(Role::Catalog) }, 0).await;
+        match is_asked {
+            true => assert!(refusal(latest).starts_with("check `state_store`")),
+            false => drop(latest.unwrap()),
+        }
+    };
+    tokio::join!(trial(false), trial(true));
+}
+
+#[tokio::test]
+async fn a_takeover_that_halts_on_older_tokens_does_not_halt_the_latest_buckets() {
+    let fixture = Fixture::new().await;
+    let (older, _store) = without_the_newest_tokens(&fixture).await;
+    refusal(take_over(&with_notes(&fixture, older), 0).await);
+    take_over(&with_notes(&fixture, fixture.settings(Role::Catalog)), 0).await.unwrap();
 }
 
 #[tokio::test]
@@ -254,73 +285,8 @@ async fn notes_that_the_state_has_halt_nobody_even_if_the_data_bucket_has_gone_b
     state.commit(change("unharmed")).await.unwrap();
 }
 
-fn is_register((key, _): &(Path, Bytes)) -> bool {
+pub fn is_register((key, _): &(Path, Bytes)) -> bool {
     key.as_ref().contains(TOKENS_OF_THE_STATE)
-}
-
-/// The `objects`, with the `tokens` of another backup where format 2 kept them.
-fn in_format_2(fixture: &Fixture, mut objects: Backup, tokens: &Backup) -> Backup {
-    let (_, tokens) = tokens.iter().rfind(|it| is_register(it) && !it.1.is_empty()).unwrap();
-    objects.retain(|it| !is_register(it));
-    objects.push((format!("state/{}/tokens.json", fixture.cluster.id).into(), tokens.clone()));
-    objects
-}
-
-#[tokio::test]
-async fn no_scheduler_or_standby_hides_the_tokens_that_an_older_catalog_goes_on_changing() {
-    let fixture = Fixture::new().await;
-    let (node, _state) = fixture.active(Role::Catalog).await;
-    let ada = add_ada(&fixture, &node).await;
-    let before = back_up(&fixture.store.access()).await;
-    let revoke = call(&node, &fixture.cluster.operator_token, Method::DELETE, REVOKE);
-    assert_eq!(soon(revoke).await.status(), 200);
-    node.stop();
-
-    // As after going back to format 2, with a revocation from the first upgrade in the data bucket.
-    let objects = in_format_2(&fixture, back_up(&fixture.store.access()).await, &before);
-    let (settings, _store) = restored(&fixture, &objects).await;
-    let settings = Settings { accept_older_state: 1, ..settings };
-
-    let scheduler = Node::start(Role::Scheduler, settings.clone()).await.unwrap();
-    let _state = soon(scheduler.take_over()).await.unwrap();
-    let catalog = Node::start(Role::Catalog, settings.clone()).await.unwrap();
-    for node in [&scheduler, &catalog] {
-        assert_eq!(call(node, &ada.token, Method::GET, "/metrics").await.status(), 401);
-    }
-    assert!(!back_up(&settings.store).await.iter().any(is_register));
-
-    let _state = activate(&catalog).await;
-    assert!(back_up(&settings.store).await.iter().any(is_register));
-    assert_eq!(call(&catalog, &ada.token, Method::GET, "/whoami").await.status(), 401);
-}
-
-#[tokio::test]
-async fn an_earlier_backup_of_format_2_loses_the_tokens_that_were_gone_by_the_upgrade() {
-    let fixture = Fixture::new().await;
-    let (operator, empty) =
-        (&fixture.cluster.operator_token, back_up(&fixture.store.access()).await);
-    let (node, _state) = fixture.active(Role::Catalog).await;
-    let with_serial = |tokens: &Backup, serial: u64| {
-        let mut objects = in_format_2(&fixture, empty.clone(), tokens);
-        let (_, bytes) = objects.last_mut().unwrap();
-        let mut tokens: serde_json::Value = serde_json::from_slice(bytes).unwrap();
-        tokens["serial"] = serial.into();
-        *bytes = tokens.to_string().into();
-        objects
-    };
-    let ada = add_ada(&fixture, &node).await;
-    let (upgraded, _store) = restored(&fixture, &with_serial(&empty, 9)).await;
-    active(upgraded.clone()).await.0.stop();
-    // As if the older release had added him to that backup, after going back to it.
-    let bob: Connection = add(&node, operator, "bob").await.json().await.unwrap();
-
-    let earlier = with_serial(&back_up(&fixture.store.access()).await, 2);
-    let (earlier, _store) = restored(&fixture, &earlier).await;
-    let settings = Settings { state_store: Some(earlier.store), accept_older_state: 1, ..upgraded };
-    let (node, _state) = active(settings).await;
-    for (token, status) in [(&ada.token, 401), (&bob.token, 200), (operator, 200)] {
-        assert_eq!(call(&node, token, Method::GET, "/whoami").await.status(), status);
-    }
 }
 
 #[tokio::test]

@@ -84,8 +84,7 @@ impl LocalCluster {
     async fn serve(&mut self, global: &Global) -> anyhow::Result<()> {
         let began = Instant::now();
         let mut cluster = self.start_store().await?;
-        self.replace_unknown_tokens(&mut cluster).await?;
-        let connection = self.start_nodes(&cluster)?;
+        let connection = self.start_nodes(&mut cluster).await?;
         self.wait_until_ready(&connection).await?;
         self.supervisor.started = true;
         // Only options that have worked are remembered.
@@ -159,12 +158,22 @@ impl LocalCluster {
     }
 
     /// A state that was restored lacks the tokens that were made after its backup.
-    async fn replace_unknown_tokens(&self, cluster: &mut Cluster) -> anyhow::Result<()> {
+    async fn replace_unknown_tokens(
+        &mut self,
+        cluster: &mut Cluster,
+        catalogs: &[String],
+    ) -> anyhow::Result<()> {
         let settings = cluster.settings(Role::Catalog, &[], &[]);
         for holder in [Holder::Operator, Holder::Scheduler, Holder::Worker] {
             let token = cluster.token_mut(holder);
             // If the tokens cannot be read, the nodes halt and say why.
-            if let Ok(Some(new)) = rotation::replace_if_unknown(&settings, holder, token).await {
+            if let Ok(false) = rotation::is_known(&settings, token).await {
+                // A state that halts is left as it is, for the release that made it.
+                tokio::select! {
+                    active = until_one_is_active(catalogs) => active?,
+                    error = self.supervisor.watch() => return Err(error),
+                }
+                let new = rotation::issue(&settings, holder).await?;
                 self.folder.remember_token(holder, &new)?;
                 note("The state did not know one of this folder's tokens, so that was replaced.");
                 *token = new;
@@ -173,7 +182,7 @@ impl LocalCluster {
         Ok(())
     }
 
-    fn start_nodes(&mut self, cluster: &Cluster) -> anyhow::Result<Connection> {
+    async fn start_nodes(&mut self, cluster: &mut Cluster) -> anyhow::Result<Connection> {
         let (mut schedulers, mut catalogs, mut nodes) = (Vec::new(), Vec::new(), Vec::new());
         for (role, count, mut urls) in [
             (Role::Catalog, self.options.catalogs(), Some(&mut catalogs)),
@@ -190,7 +199,11 @@ impl LocalCluster {
                 nodes.push((role, name, listen));
             }
         }
-        for (role, name, listen) in nodes {
+        for (index, (role, name, listen)) in nodes.into_iter().enumerate() {
+            // Only catalogs need no token.
+            if index == catalogs.len() {
+                self.replace_unknown_tokens(cluster, &catalogs).await?;
+            }
             let mut settings = cluster.settings(role, &schedulers, &catalogs);
             self.options.apply(&mut settings);
             settings.listen = listen.unwrap_or(settings.listen);
@@ -224,6 +237,18 @@ impl LocalCluster {
             }
         }
     }
+}
+
+async fn until_one_is_active(nodes: &[String]) -> anyhow::Result<()> {
+    let http = http_client(&nodes[0], None)?;
+    for url in nodes.iter().cycle() {
+        let answer = http.get(format!("{url}/ready")).send().await;
+        if answer.is_ok_and(|answer| answer.status().is_success()) {
+            break;
+        }
+        sleep(READY_CHECK).await;
+    }
+    Ok(())
 }
 
 fn is_ready(answering: &[NodeStatus], children: &[Option<u32>]) -> bool {

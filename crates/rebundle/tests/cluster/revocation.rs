@@ -8,7 +8,7 @@ use object_store::{Error, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::{Connection, StoreAccess};
 use rebundle_node::Settings;
-use rebundle_testkit::{Cluster, Shell, Signal, eventually, numbers, python};
+use rebundle_testkit::{Cluster, Deployment, Layout, Shell, Signal, eventually, numbers, python};
 use reqwest::Method;
 
 use crate::iceberg_readers::request;
@@ -224,6 +224,15 @@ fn up_starts_on_a_backup_from_before_its_tokens_were_replaced() {
     cluster.kill();
     fs::remove_dir_all(&state).unwrap();
     copy(&backup, &state);
+    // An earlier release that made the backup may go on with it, and not look at newer tokens.
+    let saved_token = || {
+        let saved = fs::read(cluster.path("cluster/up.json")).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&saved).unwrap()["cluster"]["operator_token"]
+            .take()
+    };
+    let before = saved_token();
+    cluster.run("up --dir cluster").exits(2).says("REBUNDLE_ACCEPT_OLDER_STATE=1");
+    assert!(saved_token() == before, "a token was replaced on a state that halts");
     let accepting = Shell::default().env("REBUNDLE_ACCEPT_OLDER_STATE", "1");
     let up = accepting.spawn(&format!("up --dir '{}'", cluster.path("cluster").display()));
     up.until_it_says("Ready in");
@@ -248,6 +257,13 @@ fn both_buckets_going_back_together_halts_and_revives_no_token() {
     assert!(!cluster.ok("user list").stdout.contains("ann"));
 }
 
+async fn with_session(scheduler: &str, link: &str, method: Method, path: &str) -> u16 {
+    let session = format!("Session {}", link.trim().split_once("session=").unwrap().1);
+    let url = format!("{scheduler}/api/v1/{path}");
+    let request = rebundle_client::http_client(&url, None).unwrap().request(method, &url);
+    request.header("authorization", session).send().await.unwrap().status().as_u16()
+}
+
 #[test]
 fn a_restore_revives_no_link_that_was_signed_out_and_ends_no_other() {
     // The data bucket tells of the first loss, and the notes of the second.
@@ -256,11 +272,7 @@ fn a_restore_revives_no_link_that_was_signed_out_and_ends_no_other() {
         let mut cluster = Cluster::start("");
         let [ended, other] = [(); 2].map(|()| cluster.ok("web").stdout);
         let ask = |cluster: &Cluster, link: &str, method, path: &str| {
-            let session = format!("Session {}", link.trim().split_once("session=").unwrap().1);
-            let url = format!("{}/api/v1/{path}", cluster.connection().schedulers[0]);
-            let request = rebundle_client::http_client(&url, None).unwrap().request(method, &url);
-            let request = request.header("authorization", session);
-            cluster.block_on(async { request.send().await }).unwrap().status()
+            cluster.block_on(with_session(&cluster.connection().schedulers[0], link, method, path))
         };
         cluster.kill();
         let (restored, backup) = (cluster.path(restored), cluster.path("backup"));
@@ -279,4 +291,38 @@ fn a_restore_revives_no_link_that_was_signed_out_and_ends_no_other() {
         assert_eq!(ask(&cluster, &ended, Method::GET, "runs"), 401);
         assert_eq!(ask(&cluster, &other, Method::GET, "runs"), 200);
     }
+}
+
+#[test]
+fn a_sign_out_that_only_a_standby_remembers_holds_once_it_has_started() {
+    let layout = Layout { catalogs: 1, workers: 0, ..Layout::default() };
+    let cluster = Deployment::set_up(Shell::default(), layout, |_| {});
+    let [store, catalog, first, second] =
+        ["store", "catalog-1", "scheduler-1", "scheduler-2"].map(|name| cluster.node(name));
+    let (buckets, backup) = (store.disk.clone(), cluster.path("backup"));
+    copy(&buckets, &backup);
+    let start = |scheduler: &rebundle_testkit::Node| {
+        catalog.start();
+        scheduler.start();
+        cluster.until_whole();
+    };
+    start(first);
+    let [ended, other] = [(); 2].map(|()| cluster.ok("web").stdout);
+    let ask = |node: &rebundle_testkit::Node, link, method, path| {
+        cluster.block_on(with_session(&node.url(), link, method, path))
+    };
+    assert_eq!(ask(first, &ended, Method::DELETE, "sessions"), 200);
+
+    [first, catalog, store].iter().for_each(|node| node.kill());
+    fs::remove_dir_all(&buckets).unwrap();
+    fs::rename(&backup, &buckets).unwrap();
+    cluster.accept_older_state();
+    store.start();
+    start(second);
+    first.start();
+    eventually("the link ends", || match ask(second, &ended, Method::GET, "runs") {
+        401 => Ok(()),
+        status => Err(status),
+    });
+    assert_eq!(ask(second, &other, Method::GET, "runs"), 200);
 }

@@ -35,16 +35,27 @@ impl KeptSignOuts {
                 .map_err(|error| state.undecodable(format!("{key}: {error}")))?;
             all.0.lock().entry(user).or_default().insert(end);
         }
-        let (mirror, names) = Mirror::load(node, "signed-out").await.map_err(Ended::Halted)?;
-        let mirrored = names.iter().filter_map(|name| parse(name));
-        let lost = mirrored.filter(|(user, end)| *end > now().wall && !all.cover(user, *end));
-        let changes: Vec<_> = lost.flat_map(|(user, end)| all.add(&user, end)).collect();
-        let kept = Arc::new(Self { all, state: state.clone(), mirror });
-        tokio::spawn({
-            let kept = kept.clone();
-            async move { kept.keep(changes).await }
+        let mut knocks = state.knocks();
+        let kept = Arc::new(Self { all, state: state.clone(), mirror: Mirror::of_sign_outs(node) });
+        let (changes, follower) = (kept.add_mirrored().await?, kept.clone());
+        tokio::spawn(async move {
+            follower.keep(changes).await?;
+            // A scheduler that starts may remember others.
+            while knocks.changed().await.is_ok() {
+                if let Ok(changes) = follower.add_mirrored().await {
+                    follower.keep(changes).await?;
+                }
+            }
+            Ok::<_, Ended>(())
         });
         Ok(kept)
+    }
+
+    async fn add_mirrored(&self) -> Result<Vec<Change>, Ended> {
+        let names = self.mirror.read().await.map_err(Ended::Halted)?;
+        let mirrored = names.iter().filter_map(|name| parse(name));
+        let lost = mirrored.filter(|(user, end)| *end > now().wall && !self.all.cover(user, *end));
+        Ok(lost.flat_map(|(user, end)| self.all.add(&user, end)).collect())
     }
 
     pub async fn add(&self, user: &UserName, end: UnixMillis) -> Result<(), Ended> {

@@ -152,7 +152,6 @@ fn keys_from(token_hash: &str) -> KeyPair {
 pub(crate) struct Directory {
     store: Arc<dyn ObjectStore>,
     traces: Traces,
-    marks_changes: bool,
     /// The cluster's part of the state.
     folder: Path,
     latest: watch::Sender<Option<Arc<Reading>>>,
@@ -171,16 +170,10 @@ impl Directory {
         Self {
             store,
             traces: Traces::new(data, notes),
-            marks_changes: true,
             folder,
             latest: watch::Sender::default(),
             turn: Default::default(),
         }
-    }
-
-    /// The loss of what this one changes goes unnoticed.
-    pub fn without_marks(self) -> Self {
-        Self { marks_changes: false, ..self }
     }
 
     fn register(&self) -> Register<'_> {
@@ -441,7 +434,7 @@ impl Directory {
                     // Only now, or a revocation that was cut off would take effect at some later
                     // start. And a data bucket that is full or down must not prevent one.
                     let mut traces = stored.revocations();
-                    traces.extend(self.marks_changes.then(|| trace(CHANGES, &stored.mark())));
+                    traces.insert(trace(CHANGES, &stored.mark()));
                     let _or_else_later = self.traces.add(traces).await;
                     if !stored.unrecorded.is_empty() {
                         self.revoke_in_the_old_place(&stored.accounts).await;

@@ -11,9 +11,9 @@ use object_store::{Error, GetOptions, PutMode, Result, UpdateVersion};
 use rebundle_model::{Problem, UnixMillis};
 use tokio::time::timeout;
 
-use super::{Accounts, Directory, STORE_TIMEOUT, Stored, id};
+use super::{Accounts, Directory, STORE_TIMEOUT, Stored, creations, id, unavailable};
 use crate::checks::json;
-use crate::users::traces::{CENSUS, trace};
+use crate::users::traces::{CENSUS, REVOKED, trace};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Census {
@@ -60,11 +60,39 @@ impl Directory {
         Ok(self.read().await?.seen.value.is_none())
     }
 
+    /// Call it before the format is raised past theirs. Until then the object counts, though `up`
+    /// of 0.3.0 or 0.4.0 may have begun the register for a token of its own.
+    pub async fn catch_up_with_the_old_place(&self) -> Result<(), Problem> {
+        if self.is_in_the_old_place().await? {
+            return Ok(());
+        }
+        let Some((old, _)) = self.old_tokens().await.map_err(unavailable)? else { return Ok(()) };
+        let mut left = old.clone();
+        self.hold_against_censuses(&mut left).await.map_err(|error| unavailable(error.into()))?;
+        self.update(|Stored { accounts, .. }| {
+            accounts.retain(|_, it| {
+                it.user().is_none()
+                    && creations(&old.accounts, &it.caller).all(|old| old < it.created)
+            });
+            accounts.extend(left.accounts.clone());
+            Ok(())
+        })
+        .await
+    }
+
     /// For a catalog that has taken over. One that fails leaves it to the next.
     pub async fn take_census(&self) {
         let take = async {
             let Some((old, _)) = self.old_tokens().await? else { return Ok(()) };
-            if self.censuses().await?.keys().all(|census| census.serial != old.serial) {
+            // After going back, the older release gives the same serial to other tokens.
+            let revoked = self.traces.names(REVOKED).await?;
+            let live =
+                &old.accounts.keys().map(|hash| id(hash).to_owned()).collect::<BTreeSet<_>>()
+                    - &revoked;
+            let is_the_same = |(census, ids): (&Census, &BTreeSet<String>)| {
+                census.serial == old.serial && ids - &revoked == live
+            };
+            if !self.censuses().await?.iter().any(is_the_same) {
                 let (taken, tokens) = (crate::now().wall.0, old.accounts.len());
                 let census = Census { serial: old.serial, taken, tokens };
                 let traces = old.accounts.keys().map(|hash| trace(CENSUS, &census.name(id(hash))));
@@ -89,11 +117,13 @@ impl Directory {
     /// Rids tokens from the old place of those that a later census lacks.
     pub(super) async fn hold_against_censuses(&self, old: &mut Stored) -> Result<()> {
         for (census, ids) in self.censuses().await? {
-            if old.serial < census.serial {
+            old.accounts.retain(|hash, account| {
+                let added_by = old.changed.get(&account.caller.name()).unwrap_or(&old.serial);
                 // The older release may have been started on this backup since, and have made more.
-                let is_newer = |created| created > UnixMillis(census.taken);
-                old.accounts.retain(|hash, it| ids.contains(id(hash)) || is_newer(it.created));
-            }
+                let is_newer =
+                    *added_by > census.serial || account.created > UnixMillis(census.taken);
+                is_newer || ids.contains(id(hash))
+            });
         }
         Ok(())
     }
