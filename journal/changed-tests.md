@@ -185,3 +185,4 @@ An independent reader found `a_run_needs_nothing_of_the_data_bucket_but_its_sour
 | What a purge leaves | The outline of the table's one run may stay, by its exact key | Yes for all else. Like the run's own record, it is meant to last |
 | A plain copy's redo; a fix that was resumed under format 1 | As plain tests, their commits carry digests and task numbers, as real ones do | Stricter. The first also requires the refusal where the rows differ, and the second names the blocks |
 | Two meanings; a purged table between; a join of format 3 | Expected failures became plain tests, for more formats and with sound cases | Stricter |
+| `up` on a backup from before its tokens were replaced | It first halts on that backup, and must then have replaced no token | Stricter. The other steps are the same |

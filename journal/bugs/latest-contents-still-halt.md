@@ -14,4 +14,5 @@ stopped before it learns of the newer state: to it, the return looks like any ot
 **Test:** `notes::a_takeover_of_older_buckets_halts_the_latest_ones_only_if_it_was_asked_for_a_change`, and
 `notes::a_takeover_that_halts_on_older_tokens_does_not_halt_the_latest_buckets`.
 
-**Cost:** None.
+**Cost:** None. For the node that is stopped first, `notes::known_issue_a_takeover_of_older_buckets_that_is_stopped_halts_nobody`
+is expected to fail.

@@ -236,6 +236,17 @@ async fn a_takeover_of_older_buckets_halts_the_latest_ones_only_if_it_was_asked_
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_takeover_of_older_buckets_that_is_stopped_halts_nobody() {
+    let fixture = Fixture::new().await;
+    let (older, _store) = restored(&fixture, &back_up(&fixture.store.access()).await).await;
+    fixture.active(Role::Catalog).await.0.stop();
+    active(with_notes(&fixture, older)).await.0.stop();
+    let latest = take_over(&with_notes(&fixture, fixture.settings(Role::Catalog)), 0).await;
+    assert!(latest.is_ok(), "known issue: they lack a term in which nothing happened");
+}
+
+#[tokio::test]
 async fn a_takeover_that_halts_on_older_tokens_does_not_halt_the_latest_buckets() {
     let fixture = Fixture::new().await;
     let (older, _store) = without_the_newest_tokens(&fixture).await;
