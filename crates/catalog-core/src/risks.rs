@@ -22,8 +22,10 @@ use crate::{Records, Result, keys, read};
 pub fn of_sources(records: &dyn Records, sources: &[Version], target: &Table) -> Result<BlockSet> {
     let held = read::partitions(records, target, target.version, read::EVERY_BUNDLE)?;
     let tracer = &mut Tracer::new(records);
-    let [any, all] = threats(records, sources, (target.id, &held), read::EVERY_BUNDLE, tracer)?;
-    Ok(coverage::traced(records, &held, tracer)?.0.doubted(&any, &all))
+    let (now, own) = coverage::traced(records, &held, tracer)?;
+    let target = Target { id: target.id, held: &held, unseen: own.unseen.unwrap_or_default() };
+    let [any, all] = threats(records, sources, &target, read::EVERY_BUNDLE, tracer)?;
+    Ok(now.doubted(&any, &all))
 }
 
 /// Why a job may not replace what is held.
@@ -53,12 +55,15 @@ pub(crate) fn shortfall(
     let unsure = unsure.union(&doubts.unsure);
     let mut lost = Vec::new();
     if missing.overlaps(blocks) || unsure.overlaps(blocks) {
-        let (now, _) = coverage::traced(txn, held, tracer)?;
-        let [any, all] = if run.builds_on_target() || doubts.unseen.overlaps(blocks) {
+        let (now, own) = coverage::traced(txn, held, tracer)?;
+        let unseen = own.unseen.unwrap_or_default();
+        let has_unseen = doubts.unseen.union(&unseen).overlaps(blocks);
+        let [any, all] = if run.builds_on_target() || has_unseen {
             let uses =
                 txn.find_many(run.sources.iter().map(|it| keys::table_use(*it, &job.run)))?;
             let pins = run.sources.iter().zip(uses).filter_map(|(id, it)| Some((*id, it?.pins?)));
-            let target = (run.opened.table, held.map_or(&[][..], std::slice::from_ref));
+            let held = held.map_or(&[][..], std::slice::from_ref);
+            let target = &Target { id: run.opened.table, held, unseen };
             let span = job.bundle..BundleId(job.bundle.0 + 1);
             threats(txn, &pins.collect_vec(), target, span, tracer)?
                 .map(|it| it.intersection(&unsure))
@@ -77,36 +82,51 @@ pub(crate) fn shortfall(
     }))
 }
 
-/// The blocks that any source is unsure of, and those that no import behind them is sure of. Neither
-/// has the target's own doubts.
+/// The rows that a run would replace.
+struct Target<'a> {
+    id: TableId,
+    held: &'a [Held],
+    /// As in [`Holes`].
+    unseen: BlockSet,
+}
+
+/// The blocks that any source is unsure of, and those that count even where the target is unsure too.
+/// Neither has the target's own doubts.
 fn threats(
     records: &dyn Records,
     sources: &[Version],
-    (target, held): (TableId, &[Held]),
+    target: &Target,
     span: Range<BundleId>,
     tracer: &mut Tracer,
 ) -> Result<[BlockSet; 2]> {
-    let is_update = sources.iter().any(|(id, _)| *id == target);
-    let (mut any, mut of_each) = (BlockSet::default(), Vec::new());
-    for &(id, version) in sources.iter().filter(|(id, _)| *id != target) {
+    let is_update = sources.iter().any(|(id, _)| *id == target.id);
+    let (mut any, mut new, mut of_each) = (BlockSet::default(), BlockSet::default(), Vec::new());
+    for &(id, version) in sources.iter().filter(|(id, _)| *id != target.id) {
         tracer.note((id, version), false)?;
         let (holes, rows) = coverage::of_source(records, (id, version), span.clone(), tracer)?;
         let unseen = holes.unseen.filter(|_| rows.is_some()).unwrap_or_default();
-        let mut own = if is_update { holes.unsure.clone() } else { unseen };
-        if !own.is_empty() {
+        let own = if is_update { holes.unsure.clone() } else { unseen };
+        let lacking = holes.unsure.difference(&holes.partly);
+        // Nothing shows which source the target has its rows from there, so one hole is enough.
+        let over_unseen = lacking.intersection(&target.unseen);
+        let mut shared = own.union(&over_unseen);
+        if !shared.is_empty() {
             let mut its = Origins::default();
             match rows {
                 Some(rows) => its = Origins::of(records, &rows, &[Content::changed_by], tracer)?,
-                None => its.add_marks(id, &lineage::import_marks(records, id, version)?, &own),
+                None => its.add_marks(id, &lineage::import_marks(records, id, version)?, &shared),
             }
             let runs: [fn(&Content) -> &RunId; 2] = [Content::changed_by, |it| &it.made_by().run];
-            own = own.difference(&its.beyond(&Origins::of(records, held, &runs, tracer)?));
+            let theirs = Origins::of(records, target.held, &runs, tracer)?;
+            shared = shared.difference(&its.beyond(&theirs));
         }
+        let own = own.intersection(&shared);
         any = any.union(&holes.unsure.difference(&own));
-        of_each.push(holes.unsure.difference(&holes.partly).union(&own));
+        new = new.union(&over_unseen.difference(&shared));
+        of_each.push(lacking.union(&own));
     }
     let all = of_each.iter().fold(any.clone(), |all, blocks| all.intersection(blocks));
-    Ok([any, all])
+    Ok([any, all.union(&new)])
 }
 
 /// Rows that cannot be traced any further.

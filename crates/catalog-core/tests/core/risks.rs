@@ -279,3 +279,27 @@ fn known_issue_a_sound_table_whose_files_are_gone_replaces_the_rows_of_any_table
     let answer = without_its_file().attempt("fix", &["second"], "other");
     assert_eq!(answer, committed(7), "known issue: nothing shows that it is sound");
 }
+
+#[test]
+fn a_join_whose_files_are_gone_is_made_again_from_sound_ones_and_not_from_a_hole() {
+    let mut catalog = joined();
+    catalog.mend_logs();
+    catalog.outlast_retention();
+    catalog.upgrade();
+    catalog.import("whole", &[0, 1]).unwrap();
+    catalog.import_unsure("holey", HOLE);
+    catalog.survey_behind("copy", None);
+    assert_eq!(catalog.attempt("erases", &["holey", "whole"], "joined"), may_lack("1200:1400"));
+    assert_eq!(catalog.attempt("again", &["logs", "rare"], "joined"), committed(7));
+    assert_eq!(catalog.attempt("then", &["joined"], "copy"), committed(7));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_join_keeps_its_rows_where_the_doubt_has_moved_to_its_other_source() {
+    let mut catalog = joined();
+    catalog.import("rare", &[0, 1]).unwrap();
+    catalog.import_unsure("logs", HOLE);
+    let answer = catalog.attempt("erases", &["logs", "rare"], "joined");
+    assert_eq!(answer, may_lack("1200:1400"), "known issue: one source is sure, as before");
+}
