@@ -1,6 +1,7 @@
 //! Shell scripts play the slot.
 
 use std::fs;
+use std::process::Stdio;
 use std::time::Duration;
 
 use rebundle_model::connection::StoreAccess;
@@ -8,10 +9,11 @@ use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{Ending, Failure};
 use rebundle_node::Settings;
 use tempfile::TempDir;
+use tokio::io::AsyncReadExt;
 use tokio::process::Command;
 
 use crate::supervise::excuse;
-use crate::watchdog::{Disk, lacks_inodes, scratch_headroom};
+use crate::watchdog::{Disk, file_bytes, lacks_inodes, scratch_headroom};
 use crate::{Exit, ExitCause, Launcher, Slot};
 
 const MEMORY: u64 = 64 << 20;
@@ -81,6 +83,22 @@ async fn nested_nameless_and_empty_files_count_towards_the_scratch_limit() {
         assert_eq!(exit.cause, ExitCause::OutOfScratch { limit: SCRATCH }, "{files}");
         assert!(exit.failure().unwrap().cause.contains("16.0 MiB of scratch space"));
     }
+}
+
+#[tokio::test]
+async fn a_file_that_only_a_mapping_holds_counts_for_no_more_than_its_disk_holds() {
+    let root = TempDir::new().unwrap();
+    let folder = fs::canonicalize(root.path()).unwrap();
+    // A program's file is mapped while it runs.
+    let script = "cp /bin/sh sh; exec ./sh -c 'rm sh; head -c 50000000 /dev/zero >/dev/null; echo; read end'";
+    let mut command = Command::new("sh");
+    command.args(["-c", script]).current_dir(&folder).kill_on_drop(true);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    child.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    let pid = child.id().unwrap().cast_signed();
+    let charged = |size, free| file_bytes(pid, &folder, Disk { size, free });
+    assert_eq!(charged(100 << 20, 99 << 20), 1 << 20);
+    assert!(charged(100 << 20, 0) >= 50_000_000 && charged(u64::MAX, u64::MAX) >= 50_000_000);
 }
 
 #[test]

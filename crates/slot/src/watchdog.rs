@@ -91,7 +91,8 @@ async fn measure(pid: i32, folder: &Path) -> Option<(u64, Disk)> {
     let folder = folder.to_owned();
     let measured = spawn_blocking(move || {
         let folder = fs::canonicalize(folder).ok()?;
-        Some((file_bytes(pid, &folder), Disk::of(&folder)))
+        let disk = Disk::of(&folder);
+        Some((file_bytes(pid, &folder, disk), disk))
     });
     // The task itself fails only while the runtime shuts down.
     measured.await.ok()?
@@ -124,6 +125,11 @@ impl Disk {
         })
     }
 
+    /// No slot's files take more than this.
+    fn taken(self) -> u64 {
+        if self.size == u64::MAX { u64::MAX } else { self.size.saturating_sub(self.free) }
+    }
+
     /// What a slot writes does not change this, so a function cannot pass its blame on.
     fn is_full_without(self, used: u64) -> bool {
         self.free.saturating_add(used) < (self.size / 20).clamp(FULL_BELOW.start, FULL_BELOW.end)
@@ -131,7 +137,7 @@ impl Disk {
 }
 
 /// What is under `folder`, and the files that have no name, as temporary ones often don't.
-fn file_bytes(pid: i32, folder: &Path) -> u64 {
+pub(crate) fn file_bytes(pid: i32, folder: &Path, disk: Disk) -> u64 {
     let (family, mut files) = (family(pid), Vec::new());
     for entry in WalkDir::new(folder).min_depth(1).into_iter().flatten() {
         match fs::symlink_metadata(entry.path()) {
@@ -148,7 +154,8 @@ fn file_bytes(pid: i32, folder: &Path) -> u64 {
     files.sort_by_key(|file| (file.dev(), file.ino()));
     files.dedup_by_key(|file| (file.dev(), file.ino()));
     let seen: u64 = files.iter().map(|file| (file.blocks() * 512).max(LEAST_FILE_BYTES)).sum();
-    family.iter().map(|process| mapped_bytes(process, folder, &files)).fold(seen, u64::max)
+    let guesses = family.iter().map(|process| mapped_bytes(process, folder, &files));
+    guesses.map(|guess| guess.min(disk.taken())).fold(seen, u64::max)
 }
 
 /// A file that only a mapping holds cannot be measured. So a process that has one is charged with
