@@ -36,6 +36,7 @@ facts = {
         "platform_system": kernel.sysname,
         "platform_version": kernel.version,
         "python_full_version": release,
+        "python_implementation": platform.python_implementation(),
         "python_version": sysconfig.get_python_version(),
         "sys_platform": sys.platform,
     },

@@ -153,6 +153,19 @@ def transform_bundle(triples, numbers):
 }
 
 #[test]
+fn a_marker_may_use_the_older_name_of_the_implementation() {
+    let cluster = with_python("", 1);
+    let code = |sign: &str| {
+        let wanted = format!("pyarrow<2; python_implementation {sign} 'CPython'");
+        format!(
+            "# /// script\n# dependencies = [{wanted:?}]\n# ///\ndef transform(batch): return batch"
+        )
+    };
+    run(&cluster, "f", &code("=="), "").exits(2).says("asks for pyarrow <2");
+    run(&cluster, "f", &code("!="), "").exits(0);
+}
+
+#[test]
 fn mistakes_are_refused_at_submit_and_leave_nothing() {
     let cluster = with_python("--workers 0", 2);
     let same = "\ndef transform(batch): return batch";
