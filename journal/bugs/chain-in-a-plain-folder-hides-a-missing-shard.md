@@ -1,14 +1,17 @@
-# A chain in a plain folder hides a missing shard (open)
+# A chain in a plain folder hid a missing shard
 
 **Found by:** An independent test of the fixes to imports.
 
 **How it showed:** Raw logs lay in `ethereum/` and `optimism/` with no chain column, and one lacked its last shard. The
 import passed, and a run erased rows.
 
-**Cause:** `chain_in` knows only folders such as `chain=base/`, so the other chain's logs fill the holes.
+**Cause:** `chain_in` knows only folders such as `chain=base/`, so the other chain's logs filled the holes.
 
-**Fix:** None yet. An index that is in two folders shows that they are two chains.
+**Fix:** A chain has each index once. Files are grouped into datasets by their folders and the start of their names, and a
+dataset fills another's holes only if it has none of its indexes. If indexes repeat within one dataset, as where each
+transaction counts its own logs, they tell no chains apart.
 
-**Test:** `known_issue_a_chain_in_a_plain_folder_does_not_hide_a_missing_shard`.
+**Test:** `a_chain_in_a_plain_folder_does_not_hide_a_missing_shard`, which was an expected failure before, and
+`indexes_that_repeat_within_a_chain_do_not_split_it`.
 
-**Cost:** None.
+**Cost:** None. Two chains still hide each other's losses if no column names them and their files are named alike in one folder.

@@ -11,9 +11,9 @@ Null was a chain of its own.
 **Fix:** Partitions by value are not counted. A file in a shard's folder is no lone first part. A chain column with nulls is
 not used.
 
-**What is left:** Loads of two chains in `batch=N/` whose numbers skip are refused, as `is_unsorted` takes each folder's
-whole span. So are raw logs of which `--only` leaves out a partition by name. A sorted export without a key that is cut
-between two equal rows is the same as two that overlap by one, and is refused too. These have no test.
+It left [loads of two chains](loads-of-two-chains-are-taken-for-shards.md),
+[contracts that are left out](left-out-contract-is-taken-for-a-shard.md) and
+[cuts between equal rows](cut-between-equal-rows-is-taken-for-a-copy.md).
 
 **Test:** `a_partition_without_rows_and_a_shard_that_is_left_out_are_not_missing` and
 `a_chain_column_with_nulls_neither_hides_a_shard_nor_makes_one_missing`.

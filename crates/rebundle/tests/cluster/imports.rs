@@ -8,6 +8,7 @@ mod lakes;
 mod listings;
 mod meanings;
 mod missing_shards;
+mod mixed_folders;
 mod source_versions;
 
 use std::fs;

@@ -318,3 +318,55 @@ fn known_issue_a_few_doubled_rows_inside_an_export_without_a_key_are_refused() {
     write_logs(&cluster, "in/b", &rows, &[N]);
     assert_eq!(cluster.run("import logs in").code, 2, "known issue: they may be equal by chance");
 }
+
+/// Every tenth block has two equal rows first.
+const REPEATING: Column =
+    ("n", |block, index| if block % 10 == 3 { index.max(1) } else { N.1(block, index) });
+
+#[test]
+fn a_sorted_export_may_be_cut_between_two_equal_rows() {
+    let cluster = Cluster::start("--workers 0");
+    let write = |folder: &str, files: Vec<&[(i64, i64)]>, column: Column| {
+        for (part, rows) in files.into_iter().enumerate() {
+            write_logs(&cluster, &format!("{folder}/part-{part}"), rows, &[column]);
+        }
+    };
+    let (twos, threes) = (logs(0..1500, 2), logs(0..1500, 3));
+    write("alone", twos[7..].chunks(1000).take(2).collect(), REPEATING);
+    write("beside", threes.chunks(1000).collect(), REPEATING);
+    write("uneven", twos.chunks(607).collect(), REPEATING);
+    for folder in ["alone", "beside", "uneven"] {
+        for location in both_ways(&cluster, folder) {
+            cluster.ok(&format!("import {folder} {location}"));
+        }
+    }
+
+    write("paged", vec![&twos[..1000], &twos[999..1999], &twos[1998..]], REPEATING);
+    write("restarted", vec![&twos[..901], &twos[900..]], REPEATING);
+    write("block", vec![&twos[..1000], &twos[998..]], REPEATING);
+    write("unique", vec![&twos[..1000], &twos[999..]], N);
+    for folder in ["paged", "restarted", "block", "unique"] {
+        refused(&cluster, folder, "two copies");
+    }
+}
+
+/// It is the same bytes as an export that began again with the last row that it had written.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_two_files_of_any_size_may_be_cut_between_two_equal_rows() {
+    let cluster = Cluster::start("--workers 0");
+    let all = logs(0..1000, 2);
+    write_logs(&cluster, "in/part-0", &all[..607], &[REPEATING]);
+    write_logs(&cluster, "in/part-1", &all[607..], &[REPEATING]);
+    assert_eq!(cluster.run("import logs in").code, 0, "known issue: they seem to overlap");
+}
+
+/// They are the same bytes as two pools' prices, of which one ends after the other has begun.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_doubled_rows_without_a_key_that_differ_in_a_column_are_refused() {
+    let cluster = Cluster::start("--workers 0");
+    write_logs(&cluster, "in/a", &logs(0..1000, 2), &[N, ("price", |_, _| 1)]);
+    write_logs(&cluster, "in/b", &logs(900..2000, 2), &[N, ("price", |_, _| 2)]);
+    assert_eq!(cluster.run("import logs in").code, 2, "known issue: they pass as other rows");
+}

@@ -17,7 +17,7 @@ fn spark(folder: &str, part: usize) -> String {
     format!("{folder}/part-{part:05}-1f2e3d4c-0a0b-4c0d-8e0f-123456789abc-c000.snappy")
 }
 
-fn refused(cluster: &Cluster, folder: &str, name: &str, cause: &str) {
+pub fn refused(cluster: &Cluster, folder: &str, name: &str, cause: &str) {
     for location in both_ways(cluster, folder) {
         let refused = cluster.run(&format!("import logs {location}")).exits(2);
         refused.says(name).says(cause).says("--allow-missing-shards");
@@ -282,12 +282,12 @@ fn raw_logs_that_count_from_one_or_lack_less_than_a_shard_are_whole() {
     }
 }
 
-fn raw_with(column: Column) -> [Column; 4] {
+pub fn raw_with(column: Column) -> [Column; 4] {
     [INDEX, ("topic0", N.1), ("data", N.1), column]
 }
 
 /// Raw logs in the first `parts` of four shards.
-fn write_raw(cluster: &Cluster, parts: usize, chain: Column, name: impl Fn(usize) -> String) {
+pub fn write_raw(cluster: &Cluster, parts: usize, chain: Column, name: impl Fn(usize) -> String) {
     let columns = raw_with(chain);
     for part in 0..parts {
         write_logs(cluster, &name(part), &shard(&logs(0..1000, 11), part, 4), &columns);
@@ -452,17 +452,4 @@ fn a_chain_column_with_nulls_neither_hides_a_shard_nor_makes_one_missing() {
     }
     cluster.ok("import sound whole");
     refused(&cluster, "short", "lacks a file", "incomplete");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_chain_in_a_plain_folder_does_not_hide_a_missing_shard() {
-    let cluster = Cluster::start("--workers 0");
-    write_raw(&cluster, 4, ("tx_hash", |_, _| 1), |part| format!("in/ethereum/part-{part}"));
-    write_raw(&cluster, 3, ("tx_hash", |_, _| 2), |part| format!("in/optimism/part-{part}"));
-    assert_eq!(
-        cluster.run("import logs in").code,
-        2,
-        "known issue: the other chain fills the holes"
-    );
 }
