@@ -54,7 +54,7 @@ impl Digest {
             for (at, row) in rows.iter_mut().enumerate() {
                 text.clear();
                 values.value(at).write(&mut text)?;
-                let cell = hash((field.name(), &text));
+                let cell = hash((field.name(), significant(&text, column.data_type())));
                 (sum, *row) = (sum.wrapping_add(cell), row.wrapping_add(cell));
             }
             self.note(aspect, sum);
@@ -105,6 +105,14 @@ fn as_stored(batch: &RecordBatch, column: usize, stored: &Schema) -> Option<Arra
     let field = stored.field_with_name(batch.schema_ref().field(column).name()).ok()?;
     let alone = Arc::new(Schema::new(vec![field.clone()]));
     Some(conform(&batch.project(&[column]).ok()?, &alone).ok()?.column(0).clone())
+}
+
+/// A decimal's scale may be inferred for each batch too, so its last zeros do not count.
+fn significant<'a>(text: &'a str, ty: &DataType) -> &'a str {
+    match ty.is_decimal() && text.contains('.') {
+        true => text.trim_end_matches('0').trim_end_matches('.'),
+        false => text,
+    }
 }
 
 /// Vectorised arithmetic rounds the last bit differently for batches of other lengths.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef, Schema, SchemaRef};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use rebundle_columnar::{conform, target_schema};
@@ -384,7 +384,7 @@ impl<'a> Trials<'a> {
             if is_pulse(&batch) {
                 continue;
             }
-            let seen = self.found.learn(&batch);
+            let seen = self.found.learn(&batch, self.known.is_none());
             let is_misfit = |known| batch.num_rows() > 0 && conform(&batch, known).is_err();
             self.found.has_misfit |= self.known.as_ref().is_some_and(is_misfit);
             let preview = &mut self.found.preview;
@@ -402,14 +402,16 @@ impl<'a> Trials<'a> {
 }
 
 impl Findings {
-    /// A column that has held only nulls takes its type from a later batch.
-    fn learn(&mut self, batch: &RecordBatch) -> SchemaRef {
+    /// A column that has held only nulls takes its type from a later batch. If it `may_widen`, so
+    /// does a decimal one.
+    fn learn(&mut self, batch: &RecordBatch, may_widen: bool) -> SchemaRef {
         let has_rows = batch.num_rows() > 0;
         let seen = match &self.seen {
             Some(seen) if self.rows_seen > 0 || !has_rows => {
                 let better = |field: &FieldRef| match batch.schema_ref().fields().find(field.name())
                 {
                     Some((_, other)) if has_rows && is_untyped(field) => Arc::clone(other),
+                    Some((_, other)) if has_rows && may_widen => widened(field, other.data_type()),
                     _ => Arc::clone(field),
                 };
                 Arc::new(Schema::new(seen.fields().iter().map(better).collect_vec()))
@@ -418,6 +420,17 @@ impl Findings {
         };
         self.rows_seen += batch.num_rows();
         Arc::clone(self.seen.insert(seen))
+    }
+}
+
+/// A decimal whose type changes has just the digits of each batch's values, and others may need more.
+fn widened(field: &FieldRef, other: &DataType) -> FieldRef {
+    match (field.data_type(), other) {
+        (ours @ DataType::Decimal128(_, a), DataType::Decimal128(_, b)) if ours != other => {
+            let widest = DataType::Decimal128(DECIMAL128_MAX_PRECISION, *a.max(b));
+            Arc::new(field.as_ref().clone().with_data_type(widest))
+        }
+        _ => Arc::clone(field),
     }
 }
 

@@ -153,6 +153,22 @@ def transform_bundle(triples, numbers):
 }
 
 #[test]
+fn decimals_that_are_inferred_for_each_batch_get_a_type_that_holds_them_all() {
+    let cluster = with_python("", 2);
+    let code = "from decimal import Decimal
+def transform(batch):
+    blocks = batch['block_number'].to_pylist()
+    eth = [Decimal(block * 1000 + (block % 1000 > 900) * block) / 1000 for block in blocks]
+    return pa.table({'block_number': blocks, 'eth': eth})";
+    for _ in 0..2 {
+        cluster.write("f.py", format!("{PRELUDE}{code}\n"));
+        cluster.ok("run f.py --from numbers --into t");
+    }
+    let amounts = cluster.rows("t", &["eth"]).concat();
+    assert!(["1000.000", "2000.999"].iter().all(|it| amounts.contains(&it.to_string())));
+}
+
+#[test]
 fn a_marker_may_use_the_older_name_of_the_implementation() {
     let cluster = with_python("", 1);
     let code = |sign: &str| {
