@@ -12,7 +12,7 @@ use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
 use crate::history::{Bases, History};
 use crate::lineage::Input;
 use crate::records::{Run, Table, TableKind};
-use crate::writers::{Recipe, Writer, is_one_function};
+use crate::writers::{Recipe, Writer, hashes, is_one_function};
 use crate::{Records, Result, mixtures, read, runs, undo};
 
 pub(crate) const ANOTHER_RUN: &str =
@@ -88,6 +88,7 @@ pub(crate) struct Newcomer<'a> {
     pub request: &'a Open,
     pub recipe: &'a Recipe,
     pub redo: Option<&'a Redo>,
+    pub other_digests: &'a [String],
 }
 
 impl Newcomer<'_> {
@@ -273,9 +274,10 @@ impl Newcomer<'_> {
             let (run, progress) = &loaded[id];
             let has_stopped = progress.settled < run.bundles.len();
             let is_redone = recipe.redo_of.is_some_and(|it| history.have_one_origin(it, *seq));
-            let is_repeated = !recipe.is_repair
-                && (parts.contains(seq)
-                    || (is_one_function(&run.digest, &recipe.digest) && recipe.redo_of.is_some()));
+            let is_same = is_one_function(&run.digest, &recipe.digest)
+                || hashes(&run.digest).any(|hash| self.other_digests.iter().any(|it| it == hash));
+            let is_repeated =
+                !recipe.is_repair && (parts.contains(seq) || (is_same && recipe.redo_of.is_some()));
             if is_redone || is_repeated {
                 let hint = match recipe.redo_of {
                     Some(_) => {

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
-use rebundle_model::catalog_link::Open;
+use rebundle_model::catalog_link::{Open, Redoing};
 use rebundle_model::schema::Columns;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, BundleSet, Problem, RunSeq, TableId, TableName, list_ranges};
@@ -19,12 +19,14 @@ use crate::{Records, Result, keys, read, stale};
 /// The table that a redo's function means by one of its `names`, pinned under that name.
 pub(crate) fn source(
     records: &dyn Records,
-    redo: &Redo,
+    Redoing { redo, bundles, other_digests }: &Redoing,
     name: &TableName,
     names: &[TableName],
 ) -> Result<TablePin> {
-    let source = Source::load(records, redo, name, names)?;
-    let table = source.then.as_ref().map(|then| source.table(then)).transpose()?.flatten();
+    let source = Source::load(records, redo, other_digests, name, names)?;
+    let made = &source.origin.bundles;
+    let bundles = &bundles.as_ref().unwrap_or(made).intersection(made);
+    let table = source.then.as_ref().map(|then| source.table(then, bundles)).transpose()?.flatten();
     let table = table.map_or_else(|| read::table(records, name), Ok)?;
     let mut pin = TablePin { name: name.clone(), ..table.pin() };
     // A `*` must stand for the same columns, which are not those that the run itself has added.
@@ -41,13 +43,13 @@ pub(crate) fn source(
 pub(crate) fn input(
     records: &dyn Records,
     redo: &Redo,
+    other_digests: &[String],
     pin: &TablePin,
     pins: &[TablePin],
     request: &Open,
 ) -> Result<Input> {
     let names = pins.iter().map(|it| it.name.clone()).collect_vec();
-    let source = Source::load(records, redo, &pin.name, &names)?;
-    let source = Source { digest: Some(&request.digest), ..source };
+    let source = Source::load(records, redo, other_digests, &pin.name, &names)?;
     let (origin, then) = (&source.origin, source.reread(pin.id));
     // That version was whole when it was first read, whatever has been undone since.
     let is_as_read = then.is_some_and(|it| it.version == pin.version);
@@ -85,14 +87,14 @@ struct Source<'a> {
     /// What the origin read under it. For a repair, it is what that one's origin read, if that is
     /// the same table.
     then: Option<Input>,
-    /// The redo's own, once it has been checked. It may have a hash that the origin's lacks.
-    digest: Option<&'a str>,
+    other_digests: &'a [String],
 }
 
 impl<'a> Source<'a> {
     fn load(
         records: &'a dyn Records,
         redo: &'a Redo,
+        other_digests: &'a [String],
         name: &'a TableName,
         names: &[TableName],
     ) -> Result<Self> {
@@ -105,7 +107,7 @@ impl<'a> Source<'a> {
             then = lineage::input_named(records, &writer, name, names)?.filter(is_same).or(then);
             next = writer.recipe().filter(|it| it.is_repair).and_then(|it| it.redo_of);
         }
-        Ok(Self { records, redo, origin, name, then, digest: None })
+        Ok(Self { records, redo, origin, name, then, other_digests })
     }
 
     /// What the origin read of `table`, if this is a repair that reads the same one.
@@ -113,12 +115,12 @@ impl<'a> Source<'a> {
         self.then.as_ref().filter(|it| it.id == table && self.redo.repair.is_some())
     }
 
-    /// At the version to read.
-    fn table(&self, then: &Input) -> Result<Option<Table>> {
+    /// At the version to read `bundles` in.
+    fn table(&self, then: &Input, bundles: &BundleSet) -> Result<Option<Table>> {
         let read = read::whole_table(self.records, then.id)?;
         if self.needs_original(then)? {
             let read = read.ok_or_else(|| self.twice())?;
-            let changed = self.changed(then, &self.present(&read)?, &self.origin.bundles)?;
+            let changed = self.changed(then, &self.present(&read)?, bundles)?;
             let goes_back = !changed.is_empty() && read.retains(then.version);
             return Ok(Some(if goes_back {
                 Table { version: then.version, ..read }
@@ -174,8 +176,9 @@ impl<'a> Source<'a> {
     }
 
     fn has_its_change(&self, now: &Input, bundles: &BundleSet) -> Result<bool> {
-        let Self { records, redo, ref origin, name, ref then, digest } = *self;
-        let hashes = hashes(&origin.digest).chain(digest.into_iter().flat_map(hashes)).collect();
+        let Self { records, redo, ref origin, name, ref then, other_digests } = *self;
+        let hashes =
+            hashes(&origin.digest).chain(other_digests.iter().map(String::as_str)).collect();
         Change { records, redo, origin, name, then: then.as_ref(), hashes }.is_in(now, bundles)
     }
 

@@ -4,8 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rebundle_model::api::runs::Redo;
-use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, RequestId};
+use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, Redoing, RequestId};
 use rebundle_model::schema::Column;
 use rebundle_model::state::{Change, Record};
 use rebundle_model::table::{TablePin, TableVersion};
@@ -58,7 +57,7 @@ fn describe(
     txn: &Txn,
     sources: &[TableName],
     target: &TableName,
-    redo: Option<&Redo>,
+    redo: Option<&Redoing>,
 ) -> Result<CallAnswer> {
     let sources = sources.iter().map(|name| match redo {
         Some(redo) => rereading::source(txn, redo, name, sources),
@@ -121,6 +120,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             block_column,
             evolve_schema,
             redo,
+            other_digests,
             meanings,
             new_table,
         } => {
@@ -129,7 +129,9 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             for source in sources {
                 check_pin(txn, source, is_repair)?;
                 inputs.push(match redo {
-                    Some(redo) => rereading::input(txn, redo, source, sources, request)?,
+                    Some(redo) => {
+                        rereading::input(txn, redo, other_digests, source, sources, request)?
+                    }
                     None => {
                         lineage::input(txn, source, &request.bundles, Some(&request.target), false)?
                     }
@@ -161,8 +163,15 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                         block_column,
                         *evolve_schema,
                     )?);
-                    Newcomer { records: txn, table: &table, request, recipe: &recipe, redo }
-                        .check()?;
+                    Newcomer {
+                        records: txn,
+                        table: &table,
+                        request,
+                        recipe: &recipe,
+                        redo,
+                        other_digests,
+                    }
+                    .check()?;
                     // A repair goes on to the updates that gave the rows their other columns.
                     if !is_repair {
                         let origin = redo.map(|it| &it.run);

@@ -3,8 +3,10 @@
 //! Memory is always asked first. A run leaves it only once its records are durable, so in this
 //! order none can be missed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_model::api::runs::{
     BundleDetail, BundleStatus, FunctionRun, ListQuery, MAX_LISTED_RUNS, RunLogs, RunStatus,
 };
@@ -20,6 +22,8 @@ use crate::driver::{Core, look_up, stopping};
 
 /// How often to read an ended run that is resumed or closed during each read.
 const READS_TO_TRY: usize = 5;
+/// How many runs' functions are read at a time.
+const SPECS_AT_ONCE: usize = 16;
 
 #[derive(Clone)]
 pub struct Runs {
@@ -116,9 +120,36 @@ impl Runs {
     }
 
     pub async fn lock(&self, run: &RunId, function: &Function) -> Result<Option<String>, Problem> {
-        let (run, function) = (self.status(run).await?.run, function.clone());
+        self.stored_lock(self.status(run).await?.run, function).await
+    }
+
+    async fn stored_lock(
+        &self,
+        run: RunId,
+        function: &Function,
+    ) -> Result<Option<String>, Problem> {
+        let function = function.clone();
         let records = look_up(&self.state, Lookup::Key(stored::spec_key(&run))).await?;
         decode(move || stored::lock(&run, &function, &records)).await
+    }
+
+    /// The digests of one hash that runs of a Python `function` have had.
+    pub async fn single_hashes(&self, function: &Function) -> Result<Vec<String>, Problem> {
+        // The oldest run with each. An undo has the digest of an older run.
+        let (mut oldest, mut query) = (BTreeMap::new(), ListQuery::default());
+        loop {
+            let page = self.list(query).await?;
+            let next = page.get(query.newest - 1).map(|last| last.seq);
+            let single = page.into_iter().filter(|it| !it.digest.contains('+'));
+            oldest.extend(single.map(|it| (it.digest, it.run)));
+            let Some(before) = next else { break };
+            query.before = before;
+        }
+        let each = stream::iter(oldest).map(|(digest, run)| async move {
+            Ok(self.stored_lock(run, function).await?.map(|_| digest))
+        });
+        let found: Result<Vec<_>, Problem> = each.buffered(SPECS_AT_ONCE).try_collect().await;
+        Ok(found?.into_iter().flatten().collect())
     }
 
     pub async fn columns(&self, run: &RunId) -> Result<Vec<Column>, Problem> {

@@ -92,6 +92,8 @@ pub struct Harness {
     pub hold_checks: bool,
     /// Of the functions that are submitted.
     pub oldest_meaning: u32,
+    /// Of the functions that are redone.
+    pub other_digests: Vec<String>,
     pub replies: Vec<ReplyBody>,
     answers: Vec<Result<Answer>>,
     writes: VecDeque<(Ticket, Vec<Change>)>,
@@ -115,6 +117,7 @@ impl Harness {
             hold_writes: false,
             hold_checks: false,
             oldest_meaning: 0,
+            other_digests: Vec::new(),
             replies: Vec::new(),
             answers: Vec::new(),
             writes: VecDeque::new(),
@@ -265,6 +268,7 @@ impl Harness {
                 evolve_schema: false,
                 left_null: Vec::new(),
                 redo: None,
+                other_digests: self.other_digests.clone(),
                 meanings: Meanings::since(self.oldest_meaning),
                 new_table,
             },

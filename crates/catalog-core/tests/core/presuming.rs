@@ -135,7 +135,7 @@ fn the_repair_of_an_update_of_format_1_finds_its_table_renamed_and_without_the_c
     catalog.publish("draft", "swaps").unwrap();
     catalog.as_in_format_1();
 
-    let (sources, redo) = (vec![id("draft")], Some(repair("add", "base")));
+    let (sources, redo) = (vec![id("draft")], Some(repair("add", "base").into()));
     let described = catalog.call(Call::Describe { sources, target: id("swaps"), redo }).unwrap();
     let CallAnswer::Described { sources, .. } = described else { panic!() };
     let Columns::Target(found) = &sources[0].columns else { panic!() };
@@ -181,27 +181,37 @@ fn a_copy_of_format_1_lacks_a_fix_that_was_resumed() {
 }
 
 /// Whether the redo of a run with the `first` digest sees the change of an update with the `second`.
-fn is_known_again(first: &str, second: &str) -> bool {
-    let mut catalog = decoded();
-    for (run, digest, into) in [("change", first, "stage"), ("update", second, "swaps")] {
-        let open = catalog.submit(run, into, 0..3, columns(), &["swaps"]);
-        catalog.try_open(&Open { digest: digest.into(), ..open }).unwrap();
-        (0..3).for_each(|bundle| assert_eq!(catalog.land(run, bundle), committed(7)));
-        catalog.close(run);
-    }
-    catalog.open_redo("again", of("change"), ["swaps", "stage"], 0..3).is_err()
+fn is_known_again([first, second]: [&str; 2], others: &[&str]) -> bool {
+    let refusals = ["stage", "swaps"].map(|into| {
+        let mut catalog = decoded();
+        for (run, digest, into) in [("change", first, into), ("update", second, "swaps")] {
+            let open = catalog.submit(run, into, 0..3, columns(), &["swaps"]);
+            catalog.try_open(&Open { digest: digest.into(), ..open }).unwrap();
+            (0..3).for_each(|bundle| assert_eq!(catalog.land(run, bundle), committed(7)));
+            catalog.close(run);
+            if (run, into) == ("change", "swaps") {
+                catalog.roll_back(run);
+            }
+        }
+        catalog.other_digests = others.iter().map(|it| it.to_string()).collect();
+        catalog.open_redo("again", of("change"), ["swaps", into], 0..3).is_err()
+    });
+    assert_eq!(refusals[0], refusals[1]);
+    refusals[0]
 }
 
 #[test]
 fn a_function_is_known_by_either_hash_of_its_digest() {
-    assert!(is_known_again("a+f", "b+f") && is_known_again("a", "a+f"));
-    assert!(!is_known_again("a+f", "b+g"));
+    assert!(is_known_again(["a+f", "b+f"], &[]) && is_known_again(["a", "a+f"], &[]));
+    assert!(!is_known_again(["a+f", "b+g"], &["f"]));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_python_run_of_format_3_is_known_again_under_another_lock() {
-    assert!(is_known_again("a", "b+f"), "known issue: it has no hash of its function alone");
+fn a_python_run_of_format_3_is_known_again_under_another_lock() {
+    assert!(is_known_again(["a", "b+f"], &["a", "f"]));
+    assert!(
+        is_known_again(["a+f", "b"], &["b", "f"]) && is_known_again(["a", "b"], &["a", "b", "f"])
+    );
 }
 
 #[test]

@@ -1,8 +1,9 @@
 use std::ops::Range;
 
 use rebundle_catalog_core::{Answer, Command, Result, fates, read, redo};
+use rebundle_model::BundleId;
 use rebundle_model::api::runs::Redo;
-use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
+use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Redoing};
 use rebundle_model::schema::ColumnType;
 
 use crate::harness::{Harness, RETENTION, column, columns, committed, id, superseded};
@@ -28,7 +29,12 @@ impl Harness {
         bundles: Range<u64>,
     ) -> Result<()> {
         let (sources, target) = (vec![id(from)], id(into));
-        let described = self.call(Call::Describe { sources, target, redo: Some(how.clone()) })?;
+        let redoing = Redoing {
+            redo: how.clone(),
+            bundles: Some(bundles.clone().map(BundleId).collect()),
+            other_digests: self.other_digests.clone(),
+        };
+        let described = self.call(Call::Describe { sources, target, redo: Some(redoing) })?;
         let CallAnswer::Described { sources: pins, .. } = described else { panic!() };
         let digest = read::run(&self.state, &how.run).unwrap().digest;
         let mut open = Open { digest, ..self.submit(run, into, bundles, columns(), &[]) };

@@ -253,8 +253,7 @@ fn a_rerun_of_one_bundle_is_not_redone_over_its_change_in_others() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_copy_is_repaired_from_its_repaired_original_though_that_changed_elsewhere() {
+fn a_copy_is_repaired_from_its_repaired_original_though_that_changed_elsewhere() {
     let mut catalog = decoded();
     catalog.derive("copy", "swaps", "next", 0..3);
     catalog.publish("swaps", "old").unwrap();
@@ -263,7 +262,9 @@ fn known_issue_a_copy_is_repaired_from_its_repaired_original_though_that_changed
     assert_eq!(catalog.land("first", 2), committed(7));
     catalog.derive("unrelated", "logs", "old", 0..1);
     catalog.redo("mend", repair("copy", "copy"), "swaps", 2..3).unwrap();
-    assert_ne!(catalog.read_by("mend"), catalog.read_by("copy"), "known issue: the lost file");
+    assert_ne!(catalog.read_by("mend"), catalog.read_by("copy"));
+    catalog.redo("mend-more", repair("copy", "copy"), "swaps", 0..1).unwrap();
+    assert_eq!(catalog.read_by("mend-more"), catalog.read_by("copy"));
 }
 
 #[test]

@@ -129,6 +129,7 @@ impl Cluster {
                 evolve_schema: false,
                 left_null: Vec::new(),
                 redo: None,
+                other_digests: Vec::new(),
                 meanings: Meanings::since(0),
                 new_table: TableId(Uuid::new_v4()),
             },

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
-use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{
-    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, RequestBody, RequestId, RowCount,
+    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, Redoing, RequestBody, RequestId,
+    RowCount,
 };
 use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick, size};
 
@@ -60,7 +60,7 @@ pub(crate) struct Control {
 struct Describe {
     sources: Vec<TableName>,
     target: TableName,
-    redo: Option<Redo>,
+    redo: Option<Redoing>,
     asked_at: Tick,
 }
 
@@ -79,7 +79,7 @@ impl Control {
         call: CallId,
         sources: Vec<TableName>,
         target: TableName,
-        redo: Option<Redo>,
+        redo: Option<Redoing>,
         now: Tick,
     ) {
         self.describes.insert(call, Describe { sources, target, redo, asked_at: now });

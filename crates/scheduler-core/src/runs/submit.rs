@@ -106,6 +106,7 @@ impl Scheduler {
         let CheckedRun {
             request,
             digest,
+            other_digests,
             checked,
             described,
             bundles,
@@ -135,6 +136,7 @@ impl Scheduler {
             meaning: MEANING,
             oldest_meaning: Some(checked.oldest_meaning),
             lock: checked.lock,
+            other_digests,
             splitting: checked.splitting,
             sources: described.sources,
             columns: checked.columns,
@@ -252,6 +254,7 @@ impl Scheduler {
                     columns: function.columns.clone(),
                     left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),
                     redo: function.redo.clone(),
+                    other_digests: function.other_digests.clone(),
                     meanings: Meanings {
                         oldest: function.oldest_meaning.unwrap_or(function.meaning),
                         own: function.meaning,

@@ -166,6 +166,9 @@ pub(crate) struct FunctionSpec {
     pub new_table: TableId,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redo: Option<Redo>,
+    /// For a redo, those that its function is also known by.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_digests: Vec<String>,
     #[schema(value_type = Object)]
     pub task_timeout: Duration,
 }

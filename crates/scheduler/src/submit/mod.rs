@@ -66,6 +66,7 @@ struct Examined {
     chosen: Chosen,
     block_column: String,
     checked: Checked,
+    other_digests: Vec<String>,
 }
 
 impl Submitter {
@@ -122,7 +123,7 @@ impl Submitter {
 
     pub async fn dry_run(&self, user: &UserName, request: &FunctionRun) -> Result<DryRun, Problem> {
         limits::check_request(request)?;
-        let Examined { described, listings, chosen, block_column, checked } =
+        let Examined { described, listings, chosen, block_column, checked, .. } =
             until_current(|| self.examine(user, request, now().wall, PREVIEW_ROWS)).await?;
         // What the catalog would refuse when the run opened.
         columns::check(&checked.columns, &block_column)?;
@@ -171,10 +172,11 @@ impl Submitter {
             Submit::Rollback(earlier) => Submitted::Rollback(earlier),
             Submit::Restore { table, to } => Submitted::Restore { table, to },
             Submit::Function(request) => {
-                let Examined { described, chosen, block_column, checked, .. } =
+                let Examined { described, chosen, block_column, checked, other_digests, .. } =
                     self.examine(user, &request, submitted_at, 0).await?;
                 Submitted::Function(Box::new(CheckedRun {
                     digest: digest(&request, &checked),
+                    other_digests,
                     request,
                     checked,
                     described,
@@ -206,7 +208,9 @@ impl Submitter {
             );
             Problem::new(ProblemKind::Overloaded, message).hint("try again in a minute")
         })?;
-        let described = self.core.describe(self.sources(user, request).await?, request).await?;
+        let (sources, other_digests) =
+            (self.sources(user, request).await?, self.other_digests(request).await?);
+        let described = self.core.describe(sources, request, &other_digests).await?;
         let target = described.target.as_ref();
         let mut target_columns = target.map(target_columns).transpose()?;
         // A Python function that gives no sample rows is taken to return just these.
@@ -255,7 +259,17 @@ impl Submitter {
         };
         tracing::info!(table = %request.into, "trying a function");
         let checked = self.checker.check(user, check, &listings).await?;
-        Ok(Examined { described, listings, chosen, block_column, checked })
+        Ok(Examined { described, listings, chosen, block_column, checked, other_digests })
+    }
+
+    /// Before 0.4.0, a Python run had no hash of its function alone.
+    async fn other_digests(&self, request: &FunctionRun) -> Result<Vec<String>, Problem> {
+        if request.redo.is_none() || request.function.language == Language::Sql {
+            return Ok(Vec::new());
+        }
+        let mut digests = self.runs.single_hashes(&request.function).await?;
+        digests.push(hash(request, None));
+        Ok(digests)
     }
 
     async fn sources(
@@ -304,14 +318,16 @@ fn target_columns(target: &TablePin) -> Result<Vec<Column>, Problem> {
 
 /// A Python function's lock changes with its source's columns, so it also has a hash without that.
 fn digest(request: &FunctionRun, checked: &Checked) -> String {
-    let hash = |lock: &Option<String>| {
-        let json = serde_json::to_vec(&(&request.function, lock)).expect("only strings");
-        const_hex::encode(Sha256::digest(json))
-    };
+    let locked = hash(request, checked.lock.as_deref());
     match request.function.language {
-        Language::Sql => hash(&checked.lock),
-        Language::Python => format!("{}+{}", hash(&checked.lock), hash(&None)),
+        Language::Sql => locked,
+        Language::Python => format!("{locked}+{}", hash(request, None)),
     }
+}
+
+fn hash(request: &FunctionRun, lock: Option<&str>) -> String {
+    let json = serde_json::to_vec(&(&request.function, lock)).expect("only strings");
+    const_hex::encode(Sha256::digest(json))
 }
 
 #[cfg(test)]

@@ -117,7 +117,7 @@ impl Server {
                     let FunctionRun { from: sources, into: target, redo, .. } = as_sent(request);
                     self.call(
                         env,
-                        Command::Describe { sources, target, redo },
+                        Command::Describe { sources, target, redo: redo.map(Into::into) },
                         Call::Describe(attempt),
                     );
                 }
@@ -167,6 +167,7 @@ impl Server {
         let wanted = request.bundles.clone().map(BundleId);
         let bundles: BundleSet = wanted.filter(|it| listing.covered.contains(*it)).collect();
         let checked = CheckedRun {
+            other_digests: Vec::new(),
             request: as_sent(request),
             digest: request.function.text(),
             skipped: 0,

@@ -211,6 +211,7 @@ impl World {
             preview: Vec::new(),
         };
         let checked = CheckedRun {
+            other_digests: Vec::new(),
             request,
             digest: "digest".into(),
             checked,
