@@ -12,8 +12,9 @@ use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
 use crate::history::{Bases, History};
 use crate::lineage::Input;
 use crate::records::{Run, Table, TableKind};
+use crate::store::Typed;
 use crate::writers::{Recipe, Writer, hashes, is_one_function};
-use crate::{Records, Result, mixtures, read, runs, undo};
+use crate::{Records, Result, keys, mixtures, read, runs, undo};
 
 pub(crate) const ANOTHER_RUN: &str =
     "give `rebundle run` a function that makes the rows which you want";
@@ -92,9 +93,10 @@ pub(crate) struct Newcomer<'a> {
 }
 
 impl Newcomer<'_> {
-    /// Reads nothing for a run that is neither an update nor a redo.
+    /// Reads no history for a run that is neither an update nor a redo, and has not been overtaken.
     pub fn check(&self) -> Result<()> {
         let Self { records, table, request, recipe, .. } = *self;
+        self.refuse_behind_a_redo()?;
         if !recipe.is_update && self.redo.is_none() {
             return Ok(());
         }
@@ -116,6 +118,30 @@ impl Newcomer<'_> {
             recipe.redo_of.map_or(Ok(()), |it| self.keep_one_meaning(history, it))?;
         }
         if recipe.is_update { self.check_update(history, bases) } else { Ok(()) }
+    }
+
+    /// A redo that was sent later may have been accepted while this run was being checked. It could
+    /// not spare this run then, and would supersede it with an older function's rows.
+    fn refuse_behind_a_redo(&self) -> Result<()> {
+        let Self { records, table, request, recipe, .. } = *self;
+        let Some(own) = request.seq.filter(|_| !recipe.is_repair) else { return Ok(()) };
+        for later in records.all(keys::writers_after(table.id, own))? {
+            let redo = later.recipe().filter(|it| !it.is_repair && !it.is_update);
+            let origin = redo.and_then(|it| it.redo_of).filter(|origin| *origin < own);
+            let shared = later.bundles.intersection(&request.bundles);
+            let Some(origin) = origin.filter(|_| !shared.is_empty()) else { continue };
+            let history = History::load(records, table.id)?;
+            if history.undoer(later.seq).is_none() && !self.is_alike(&history, later.seq) {
+                let (run, origin) = (&later.run, &history.get(origin).run);
+                let (name, blocks) = (&table.name, list_ranges(shared.ranges()));
+                return Err(Problem::conflict(format!(
+                    "run `{run}` has redone the older run `{origin}` since this one was sent, and \
+                     would take its place in blocks {blocks} of `{name}`"
+                ))
+                .hint("nothing was started; submit this run again to overwrite it"));
+            }
+        }
+        Ok(())
     }
 
     fn check_repair(

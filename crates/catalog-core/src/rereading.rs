@@ -13,7 +13,7 @@ use crate::records::{Run, Table, TableKind};
 use crate::redo::ANOTHER_RUN;
 use crate::store::Typed;
 use crate::twice::Change;
-use crate::writers::hashes;
+use crate::writers::{hashes, is_one_function};
 use crate::{Records, Result, keys, read, stale};
 
 /// The table that a redo's function means by one of its `names`, pinned under that name.
@@ -65,7 +65,7 @@ pub(crate) fn input(
     }
     if let Some(then) = then.filter(|_| !is_as_read) {
         let changed = source.changed(then, &now, &request.bundles)?;
-        if !changed.is_empty() && source.needs_original(then)? {
+        if !changed.is_empty() && source.needs_original(then, &request.bundles)? {
             let (name, id, blocks) = (&pin.name, &redo.run, list_ranges(changed.ranges()));
             return Err(Problem::conflict(format!(
                 "the earlier `{name}` has changed in blocks {blocks} since run `{id}` read it"
@@ -118,7 +118,7 @@ impl<'a> Source<'a> {
     /// At the version to read `bundles` in.
     fn table(&self, then: &Input, bundles: &BundleSet) -> Result<Option<Table>> {
         let read = read::whole_table(self.records, then.id)?;
-        if self.needs_original(then)? {
+        if self.needs_original(then, bundles)? {
             let read = read.ok_or_else(|| self.twice())?;
             let changed = self.changed(then, &self.present(&read)?, bundles)?;
             let goes_back = !changed.is_empty() && read.retains(then.version);
@@ -141,16 +141,30 @@ impl<'a> Source<'a> {
     }
 
     /// Whether only the rows that were read will do for a repair, since the run's own have taken
-    /// their place: as a copy that has its original's name, or by way of other tables.
-    fn needs_original(&self, then: &Input) -> Result<bool> {
+    /// their place: as a copy that has its original's name, or by way of other tables. Or since
+    /// the update has been run again on `bundles`, and that one's repair is to apply the present rows.
+    fn needs_original(&self, then: &Input, bundles: &BundleSet) -> Result<bool> {
         let own = self.origin.opened.table;
         if self.redo.repair.is_none() || then.id == own {
             return Ok(false);
-        } else if stale::is_heir(self.records, own, then)? {
+        } else if stale::is_heir(self.records, own, then)? || self.is_applied_again(bundles)? {
             return Ok(true);
         }
         let Some(now) = then.table_now(self.records)? else { return Ok(false) };
         Ok(now.id == own || self.has_its_change(&self.present(&now)?, &self.origin.bundles)?)
+    }
+
+    fn is_applied_again(&self, bundles: &BundleSet) -> Result<bool> {
+        let Run { opened, digest, .. } = &self.origin;
+        if !self.origin.builds_on_target() {
+            return Ok(false);
+        }
+        let history = History::load(self.records, opened.table)?;
+        let mut later =
+            history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(opened.seq));
+        Ok(later.any(|(it, recipe)| {
+            is_one_function(&recipe.digest, digest) && it.bundles.intersects(bundles)
+        }))
     }
 
     fn present(&self, table: &Table) -> Result<Input> {

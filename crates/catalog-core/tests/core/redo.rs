@@ -140,6 +140,24 @@ fn a_run_that_arrives_after_a_repair_of_older_rows_is_not_done_there() {
 }
 
 #[test]
+fn a_fix_that_arrives_after_a_redo_of_older_rows_is_not_superseded_by_it() {
+    let mut catalog = decoded();
+    let sent = ["fix", "beside", "alike"].map(|run| {
+        let reserve =
+            Command::Reserve { run: id(run), user: id("ada"), on_arrival: false, key: None };
+        let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
+        let bundles = if run == "beside" { 2..3 } else { 0..3 };
+        Open { seq: Some(seq), ..catalog.submit(run, "swaps", bundles, columns(), &["logs"]) }
+    });
+    catalog.open_redo("again", of("bug"), ["logs", "swaps"], 0..2).unwrap();
+    let [fix, beside, alike] = sent;
+    let problem = catalog.try_open(&fix).unwrap_err();
+    assert!(problem.message.contains("`again` has redone the older run `bug`"), "{problem}");
+    catalog.try_open(&beside).unwrap();
+    catalog.try_open(&Open { digest: "digest of bug".into(), ..alike }).unwrap();
+}
+
+#[test]
 fn a_run_is_not_rolled_back_from_under_its_redo() {
     let mut catalog = decoded();
     catalog.derive("bad", "logs", "swaps", 0..3);

@@ -1,6 +1,7 @@
 //! What redos and repairs read, and that it never has their change already.
 
 use rebundle_catalog_core::{Edit, read};
+use rebundle_model::catalog_link::{Call, CallAnswer};
 
 use crate::ancestry::staged;
 use crate::harness::{Harness, committed, id};
@@ -323,5 +324,21 @@ fn a_redo_does_not_read_a_change_that_a_rollback_brought_back_in_a_purged_table(
         catalog.purge();
         let redo = catalog.open_redo("again", of("change"), ["swaps", "stage"], 0..3);
         assert_eq!(redo.is_err(), is_back);
+    }
+}
+
+#[test]
+fn the_repair_of_an_update_does_not_read_what_a_later_run_of_it_has_applied() {
+    let mut catalog = decoded();
+    for day in ["monday", "tuesday"] {
+        catalog.derive(&format!("{day}-patch"), "logs", "patch", 0..3);
+        catalog.join([day, "apply"], &["swaps", "patch"], "swaps");
+    }
+    let present = catalog.table("patch").version;
+    for (run, is_last) in [("monday", false), ("tuesday", true)] {
+        let (sources, redo) = (vec![id("patch")], Some(repair(run, "bug").into()));
+        let described = catalog.call(Call::Describe { sources, target: id("swaps"), redo });
+        let Ok(CallAnswer::Described { sources, .. }) = described else { panic!() };
+        assert_eq!(sources[0].version == present, is_last);
     }
 }

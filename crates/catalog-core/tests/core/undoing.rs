@@ -169,3 +169,18 @@ fn a_rollback_that_only_yields_to_a_newer_run_still_counts() {
     catalog.close("undo");
     assert_eq!(catalog.roll_back("newer"), [committed(0)]);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_rollbacks_of_a_half_repaired_bundle_do_not_name_each_other() {
+    let mut catalog = crate::marks::decoded();
+    for update in ["first", "second"] {
+        catalog.derive(update, "swaps", "swaps", 0..3);
+    }
+    catalog.redo("mend", crate::redo::repair("bug", "second"), "logs", 1..2).unwrap();
+    let hint = catalog.open_rollback("undo", "second").err().and_then(|it| it.hint);
+    assert!(
+        !hint.unwrap_or_default().contains("`rebundle rollback first`"),
+        "known issue: a circle"
+    );
+}
