@@ -9,7 +9,7 @@ use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 use crate::ancestry::Runs;
 use crate::history::{Bases, History};
 use crate::records::Table;
-use crate::writers::hashes;
+use crate::writers::is_one_build;
 use crate::{Records, Result, read, runs};
 
 pub(crate) struct Leftover {
@@ -84,7 +84,7 @@ pub(crate) fn leftovers(
             let (older, _) = &loaded[&history.get(*older).run];
             is_one_meaning
                 && !run.builds_on_target()
-                && hashes(&older.digest).next() == hashes(&run.digest).next()
+                && is_one_build(&older.digest, &run.digest)
                 && older.sources == run.sources
         };
         let is_mixed = |basis: &[RunSeq]| {

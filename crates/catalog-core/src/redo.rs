@@ -13,7 +13,7 @@ use crate::history::{Bases, History};
 use crate::lineage::Input;
 use crate::records::{Run, Table, TableKind};
 use crate::store::Typed;
-use crate::writers::{Recipe, Writer, hashes, is_one_function};
+use crate::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
 use crate::{Records, Result, keys, mixtures, read, runs, undo};
 
 pub(crate) const ANOTHER_RUN: &str =
@@ -131,7 +131,9 @@ impl Newcomer<'_> {
             let shared = later.bundles.intersection(&request.bundles);
             let Some(origin) = origin.filter(|_| !shared.is_empty()) else { continue };
             let history = History::load(records, table.id)?;
-            if history.undoer(later.seq).is_none() && !self.is_alike(&history, later.seq) {
+            if history.undoer(later.seq).is_none()
+                && !self.is_alike(&history, later.seq, is_one_build)
+            {
                 let (run, origin) = (&later.run, &history.get(origin).run);
                 let (name, blocks) = (&table.name, list_ranges(shared.ranges()));
                 return Err(Problem::conflict(format!(
@@ -240,7 +242,9 @@ impl Newcomer<'_> {
             history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(origin));
         for (writer, recipe) in newer.filter(|(it, _)| it.seq < own) {
             // An update cannot go on until the rows that it reads are repaired.
-            if self.is_alike(history, writer.seq) || (recipe.is_update && self.recipe.is_repair) {
+            if self.is_alike(history, writer.seq, is_one_build)
+                || (recipe.is_update && self.recipe.is_repair)
+            {
                 continue;
             }
             let shared = writer.bundles.intersection(&self.request.bundles);
@@ -271,7 +275,7 @@ impl Newcomer<'_> {
         let is_newer = |run: &RunSeq| {
             history.age(*run) > history.age(origin)
                 && history.undoer(*run).is_none()
-                && !self.is_alike(history, *run)
+                && !self.is_alike(history, *run, is_one_build)
         };
         let Some(newest) = bases.by_run().into_keys().rfind(is_newer) else { return Ok(()) };
         let taken = bases.bundles(&self.request.bundles, |basis| basis.iter().any(is_newer));
@@ -358,11 +362,11 @@ impl Newcomer<'_> {
         Ok(found)
     }
 
-    fn is_alike(&self, history: &History, run: RunSeq) -> bool {
+    fn is_alike(&self, history: &History, run: RunSeq, is_same: fn(&str, &str) -> bool) -> bool {
         let (own, other) = (self.recipe, history.recipe(run));
         let names = |it: &Input| it.name.clone();
         own.redo_of.is_some_and(|origin| history.have_one_origin(origin, run))
-            || (is_one_function(&own.digest, &other.digest)
+            || (is_same(&own.digest, &other.digest)
                 && own.inputs.iter().map(names).eq(other.inputs.iter().map(names)))
     }
 
@@ -374,7 +378,7 @@ impl Newcomer<'_> {
         }
         let mut leftovers = mixtures::leftovers(records, history, bases, table.version)?;
         leftovers.retain(|it| {
-            let is_its_rest = self.is_alike(history, it.run)
+            let is_its_rest = self.is_alike(history, it.run, is_one_function)
                 && self.request.bundles.difference(&it.bundles).is_empty();
             it.is_of_an_update(history) && !is_its_rest
         });

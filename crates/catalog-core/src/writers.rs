@@ -99,6 +99,11 @@ pub(crate) fn is_one_function(digest: &str, other: &str) -> bool {
     hashes(digest).zip(hashes(other)).any(|(own, its)| own == its)
 }
 
+/// Whether they also got the same columns and packages, and so make the same rows.
+pub(crate) fn is_one_build(digest: &str, other: &str) -> bool {
+    hashes(digest).next() == hashes(other).next()
+}
+
 impl Writer {
     /// What follows from a run's own record. It outlasts its table, and is all that format 1 knew.
     pub(crate) fn outline(id: &RunId, run: &Run) -> Self {

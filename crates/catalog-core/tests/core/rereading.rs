@@ -1,6 +1,7 @@
 //! What redos and repairs read, and that it never has their change already.
 
 use rebundle_catalog_core::{Edit, read};
+use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Call, CallAnswer};
 
 use crate::ancestry::staged;
@@ -340,5 +341,16 @@ fn the_repair_of_an_update_does_not_read_what_a_later_run_of_it_has_applied() {
         let described = catalog.call(Call::Describe { sources, target: id("swaps"), redo });
         let Ok(CallAnswer::Described { sources, .. }) = described else { panic!() };
         assert_eq!(sources[0].version == present, is_last);
+    }
+}
+
+#[test]
+fn a_redo_spares_a_rerun_of_its_function_with_other_packages() {
+    for (rerun, is_spared) in [("new+f", true), ("old+f", false)] {
+        let mut catalog = decoded();
+        catalog.join(["first", "old+f"], &["logs"], "swaps");
+        catalog.join(["rerun", rerun], &["logs"], "swaps");
+        let sparing = Redo { spare_newer: true, ..of("first") };
+        assert_eq!(catalog.redo("again", sparing, "logs", 0..3).is_err(), is_spared);
     }
 }
