@@ -282,6 +282,7 @@ async fn drop_table(
 async fn uploads(
     State(shared): State<Shared>,
     caller: Caller,
+    bearer: Bearer,
     Json(UploadRequest { table, digests, checksums, revision }): Json<UploadRequest>,
 ) -> EncodedResult {
     caller.require_write(&table)?;
@@ -302,6 +303,7 @@ async fn uploads(
         uploads.push(shared.bucket.offer_upload(place.to_string(), checksum).await?);
         tokio::task::consume_budget().await;
     }
+    bearer.caller().await?;
     Ok(credit.encode(uploads))
 }
 

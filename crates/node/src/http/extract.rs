@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::ApiError;
 use super::body::{self, BadBody};
+use crate::Caller;
 
 /// A refusal can quote the input, which can be megabytes.
 const MAX_MESSAGE_CHARS: usize = 1000;
@@ -27,6 +28,8 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
     async fn from_request(request: Request, _: &S) -> Result<Self, BadBody> {
         let (mut head, body) = request.into_parts();
         let mut read = Request::new(body::read(&mut head, body).await?.into());
+        // The sender chooses how long a body takes, and may have been revoked meanwhile.
+        Caller::from_request_parts(&mut head, &()).await?;
         read.headers_mut().extend(head.headers.remove(CONTENT_TYPE).map(|it| (CONTENT_TYPE, it)));
         DefaultBodyLimit::disable().apply(&mut read);
         let parsed = axum::Json::from_request(read, &()).await;

@@ -8,7 +8,7 @@ use rebundle_model::api::users::{NewUser, NewUserFlags, User};
 use rebundle_model::connection::Connection;
 use rebundle_model::{Problem, UserName};
 
-use super::ReadAccess;
+use super::{Bearer, ReadAccess};
 use crate::http::{Json, Path, Query, Revision};
 use crate::isolation::Isolation;
 use crate::{ApiResult, Caller, Node};
@@ -50,6 +50,7 @@ async fn revision(caller: Caller, State(node): State<Node>) -> ApiResult<u64> {
     responses((status = OK, body = Connection), (status = "default", body = Problem)))]
 async fn add(
     caller: Caller,
+    bearer: Bearer,
     State(node): State<Node>,
     revision: Revision,
     Query(NewUserFlags { direct }): Query<NewUserFlags>,
@@ -72,6 +73,7 @@ async fn add(
 
     let name = user.name.clone();
     node.analysts_keys().ok_or_else(no_keys)?;
+    bearer.caller().await?;
     let (token, own_keys) = node.directory().add(user, direct, seen).await?;
     let store = ReadAccess::new(&node, &catalogs[0], own_keys).0.ok_or_else(no_keys)?;
     tracing::info!(user = %name, "added an analyst");

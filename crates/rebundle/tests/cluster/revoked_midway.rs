@@ -3,8 +3,9 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 
+use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::revisions::Collection;
-use rebundle_testkit::eventually;
+use rebundle_testkit::{Cluster, eventually};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -30,6 +31,13 @@ fn begin(url: &str, token: &str, request: &str, body: &Value) -> impl FnOnce() -
     }
 }
 
+fn until_refused(cluster: &Cluster, node: &str, token: &str) {
+    eventually("the node has heard", || {
+        let (status, body) = send(cluster, Method::GET, &format!("{node}/api/v1/node"), token, "");
+        (status == 401).then_some(()).ok_or(body)
+    });
+}
+
 #[test]
 fn a_request_that_was_let_in_does_nothing_once_its_sender_is_revoked() {
     let cluster = with_analysts("");
@@ -42,7 +50,9 @@ fn a_request_that_was_let_in_does_nothing_once_its_sender_is_revoked() {
         send(&cluster, Method::POST, &format!("{scheduler}/api/v1/reservations/r"), token, "");
     let function = json!({"language": "sql", "text": "select block_number, n from numbers"});
     let run = json!({"function": function, "into": "ann_t"});
+    let upload = json!({"table": "ann_logs", "digests": ["0".repeat(32)]});
     let begun = [
+        begin(catalog, token, "POST /api/v1/uploads", &upload),
         begin(
             scheduler,
             token,
@@ -55,13 +65,29 @@ fn a_request_that_was_let_in_does_nothing_once_its_sender_is_revoked() {
 
     cluster.ok("user revoke ann");
     for node in [scheduler, catalog] {
-        eventually("the node has heard", || {
-            let (status, body) =
-                send(&cluster, Method::GET, &format!("{node}/api/v1/node"), token, "");
-            (status == 401).then_some(()).ok_or(body)
-        });
+        until_refused(&cluster, node, token);
     }
-    assert_eq!(begun.map(|finish| finish()), ["HTTP/1.1 401 Unauthorized"; 3]);
+    assert_eq!(begun.map(|finish| finish()), ["HTTP/1.1 401 Unauthorized"; 4]);
     cluster.run("status r").exits(2);
     cluster.ok("table ann_draft");
+}
+
+#[test]
+fn an_operators_request_that_was_let_in_does_nothing_once_its_token_is_replaced() {
+    let cluster = with_analysts("");
+    let old = cluster.connection();
+    let (catalog, token) = (&old.catalogs[0], old.token.expose());
+    let revision = |of| cluster.block_on(cluster.client().revision(of)).unwrap();
+    let add = format!("POST /api/v1/users?revision={}", revision(Collection::Users));
+    let faults = format!("PUT /api/v1/faults?revision={}", revision(Collection::Faults));
+    let begun = [
+        begin(catalog, token, &add, &json!({"name": "eve", "writable": []})),
+        begin(catalog, token, &faults, &json!(Faults::NONE)),
+    ];
+
+    for step in ["new", "revoke-old"] {
+        cluster.ok(&format!("token {step} operator --config cluster/nodes/catalog-1.toml"));
+    }
+    until_refused(&cluster, catalog, token);
+    assert_eq!(begun.map(|finish| finish()), ["HTTP/1.1 401 Unauthorized"; 2]);
 }
