@@ -1,14 +1,18 @@
-# `resume` gives up in a takeover, and a refused one stops a rollback (open)
+# `resume` gave up in a takeover, and a refused one stopped a rollback
 
 **Found by:** An independent test of the fixes to requests.
 
 **How it showed:** While the catalog changed hands, `resume` exited 4 at once. One that was refused still made a rollback on
 its way fail.
 
-**Cause:** `give` in the scheduler asks the catalog for a fence once, and before it checks the order.
+**Cause:** The client sent a resume only once, a rule from before it had a revision and a key. And the scheduler had the
+catalog fence the run's undos before it looked whether it would obey.
 
-**Fix:** None yet.
+**Fix:** The client repeats a resume, as it does a cancel. The scheduler asks for the fence only if the resume would act now.
+An undo can still be recorded between that look and the order. The resume then waits for the catalog's answer to that undo,
+so that one of the two acts.
 
-**Test:** None yet.
+**Test:** Both tests in `resuming.rs`, and `of_a_rollback_and_a_resume_that_cross_exactly_one_acts`. They failed without the fix.
 
-**Cost:** None.
+**Cost:** With no catalog at all, `resume` tries for 45 s. If another run takes the queue's last place while the fence is
+written, the resume is still refused after it, and a rollback on its way must be repeated.

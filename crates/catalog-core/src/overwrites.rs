@@ -17,7 +17,7 @@ pub fn rows(txn: &Txn, table: &Table, bundles: &BundleSet, seq: RunSeq) -> Resul
     older.map_ok(|held| held.content.as_ref().map_or(0, Content::rows)).sum()
 }
 
-/// A run that holds any of these bundles, or may yet. A rollback of the run `undone` spares what
+/// A run that has written one of these bundles, or may yet. A rollback of the run `undone` spares what
 /// is held, so its rivals are only the later runs that may yet.
 pub fn rival(
     txn: &Txn,
@@ -36,7 +36,7 @@ pub fn rival(
     if writer.is_some() || undone.is_some() {
         return Ok(writer.map(|(id, _)| id));
     }
-    partitions(txn, table, bundles).map_ok(|held| held.job.run).next().transpose()
+    holders(txn, table, bundles).map_ok(|held| held.job.run).next().transpose()
 }
 
 /// Those of these bundles that are not absent.

@@ -5,7 +5,7 @@
 //! run, and is superseded wherever the newer one writes.
 //!
 //! A submit that names no number gets one on arrival, which says nothing of when it was sent. It is
-//! therefore kept off every other run's bundles.
+//! therefore kept off every other run's bundles, and undoes no command that may have come after it.
 
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::catalog_link::{Open, Undoing};
@@ -146,6 +146,14 @@ pub fn fence(txn: &mut Txn, name: &TableName) -> Result<()> {
 
 /// Keeps every undo that is already on its way off a run, which is about to be resumed.
 pub fn fence_undos(txn: &mut Txn, run: &RunId) -> Result<()> {
+    // Only a scheduler whose state has gone back takes such a run for resumable.
+    if let Some((opened, progress)) = runs::load_many(txn, [run].into_iter())?.remove(run)
+        && progress.closed
+        && progress.settled < opened.bundles.len()
+    {
+        return Err(Problem::conflict(format!("the catalog has closed run `{run}`"))
+            .hint("what it committed stays; submit it again, under a new ID"));
+    }
     note_last_seq(txn, keys::resume_seq(run))
 }
 
@@ -235,8 +243,30 @@ pub fn check(
             target.name
         ))
         .hint(reserve_first(run)));
+    } else if place.on_arrival
+        && let Some((id, undone)) = request.rolls_back().zip(undone)
+        && let Some(deed) = upholding(txn, target, id, undone)?
+    {
+        return Err(Problem::invalid(format!(
+            "the rollback names no `seq`, so it may have been sent before {deed}"
+        ))
+        .hint(reserve_first(run)));
     }
     Ok(place)
+}
+
+/// A command that may have decided whether `run` is to stand. Rollbacks of other runs have not: they
+/// give the same rows in any order.
+fn upholding(txn: &Txn, table: &Table, run: &RunId, seq: RunSeq) -> Result<Option<String>> {
+    if txn.find(&keys::resume_seq(run))?.is_some() {
+        return Ok(Some(format!("run `{run}` was resumed")));
+    }
+    let mut later = txn.all(keys::writers_after(table.id, seq))?.into_iter();
+    Ok(later.find_map(|Writer { run: undo, act, .. }| match act {
+        Act::Restore(_) => Some(format!("run `{undo}` restored `{}`", table.name)),
+        Act::Rollback(of) if of == seq => Some(format!("run `{undo}`, which undoes `{run}` too")),
+        Act::Function(_) | Act::Rollback(_) => None,
+    }))
 }
 
 /// A later command that this run, had it been there in time, would have come before.

@@ -206,19 +206,19 @@ impl Client {
     }
 
     pub async fn resume(&self, run: &RunId) -> Result<RunStatus> {
-        self.order(run, "resume", Effect::Once).await
+        self.order(run, "resume").await
     }
 
     /// Returns once the run no longer holds its target or its sources.
     pub async fn close(&self, run: &RunId) -> Result<RunStatus> {
-        self.order(run, "close", Effect::Idempotent).await
+        self.order(run, "close").await
     }
 
     /// Names the run's present revision, so that a copy that arrives late undoes no later order.
-    async fn order(&self, run: &RunId, order: &str, effect: Effect) -> Result<RunStatus> {
+    async fn order(&self, run: &RunId, order: &str) -> Result<RunStatus> {
         let revision = self.status(run, StatusQuery::default()).await?.revision;
         let path = format!("runs/{run}/{order}?revision={revision}");
-        self.scheduler(Request::new(Method::POST, path, effect)).await
+        self.scheduler(Request::new(Method::POST, path, Effect::Idempotent)).await
     }
 
     pub async fn workers(&self) -> Result<Vec<NodeStatus>> {

@@ -27,6 +27,11 @@ impl Harness {
         self.commit(&commit)
     }
 
+    /// An undo in `swaps` whose submit names no number.
+    fn unordered(&mut self, kind: OpenKind) -> Open {
+        Open { kind, target: id("swaps"), ..self.reserve("late", 0..0, true) }
+    }
+
     fn refusal(&mut self, open: &Open) -> ProblemKind {
         self.try_open(open).unwrap_err().kind
     }
@@ -112,6 +117,51 @@ fn a_rollback_is_never_older_than_the_run_that_it_undoes() {
     assert_eq!(catalog.refusal(&undo(early)), ProblemKind::Conflict);
     let unordered = catalog.reserve("undo", 0..1, true);
     catalog.try_open(&undo(unordered)).unwrap();
+}
+
+#[test]
+fn an_undo_without_a_number_undoes_no_command_that_may_have_come_after_it() {
+    let commands: [fn(&mut Harness); 3] = [
+        |catalog| drop(catalog.command(Command::Resume(id("fix"))).unwrap()),
+        |catalog| drop([catalog.roll_back("fix"), catalog.roll_back("undo-fix")]),
+        |catalog| {
+            catalog.write("trial", "swaps", 0..1, 3);
+            catalog.undo("back", OpenKind::Restore(id("fix"))).unwrap();
+        },
+    ];
+    for command in commands {
+        let mut catalog = Harness::new();
+        catalog.write("base", "swaps", 0..1, 1);
+        catalog.write("fix", "swaps", 0..1, 2);
+        command(&mut catalog);
+        for kind in [OpenKind::Rollback(id("fix")), OpenKind::Restore(id("base"))] {
+            let late = catalog.unordered(kind);
+            assert_eq!(catalog.refusal(&late), ProblemKind::Invalid);
+        }
+        let undo = Open { target: id("swaps"), ..catalog.reserve("undo", 0..0, false) };
+        catalog.try_open(&Open { kind: OpenKind::Rollback(id("fix")), ..undo }).unwrap();
+    }
+}
+
+#[test]
+fn rollbacks_of_different_runs_need_no_number() {
+    let mut catalog = Harness::new();
+    for run in ["base", "first", "second"] {
+        catalog.write(run, "swaps", 0..1, 1);
+    }
+    catalog.command(Command::Resume(id("second"))).unwrap();
+    catalog.roll_back("second");
+    let next = catalog.unordered(OpenKind::Rollback(id("first")));
+    catalog.try_open(&next).unwrap();
+}
+
+#[test]
+fn a_run_without_a_number_does_not_fill_blocks_that_a_rollback_has_emptied() {
+    let mut catalog = Harness::new();
+    catalog.write("repeat", "swaps", 0..1, 1);
+    catalog.roll_back("repeat");
+    let late = Open { target: id("swaps"), ..catalog.reserve("first-try", 0..1, true) };
+    assert_eq!(catalog.refusal(&late), ProblemKind::Invalid);
 }
 
 #[test]

@@ -37,6 +37,7 @@ mod reading;
 mod readme;
 mod real_data;
 mod refusals;
+mod resuming;
 mod revocation;
 mod revoked_midway;
 mod runs;

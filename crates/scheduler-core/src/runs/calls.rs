@@ -169,10 +169,18 @@ impl Scheduler {
         }
     }
 
-    /// Gives this order again at the next [`Self::release`]. Later commands wait behind it.
-    pub(super) fn postpone(&mut self, id: CallId, run: &RunId, order: Order, revision: u64) {
+    /// Gives this order again at the next [`Self::release`] of `until`, whose later commands wait
+    /// behind it.
+    pub(super) fn postpone(
+        &mut self,
+        until: &RunId,
+        id: CallId,
+        run: &RunId,
+        order: Order,
+        revision: u64,
+    ) {
         let call = Call { id, run: run.clone(), wish: Wish::Order { order, revision } };
-        self.calls.held.entry(run.clone()).or_default().push_back(call);
+        self.calls.held.entry(until.clone()).or_default().push_back(call);
     }
 
     /// Serves the commands that waited for this ID.

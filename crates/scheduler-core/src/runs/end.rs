@@ -156,20 +156,12 @@ impl Scheduler {
             return self.out.when_durable(Then::Answer(call, id.clone()));
         }
         let header = &self.ended[id];
-        let undoes = |run: &&Run| match &run.spec.purpose {
-            Purpose::Rollback(of) => of == id,
-            // Only the answer to its open says which runs it undoes.
-            Purpose::Restore(_) => run.header.target == header.target && run.table().is_none(),
-            Purpose::Function(_) => false,
-        };
-        let allowed = if header.closing {
-            header.resume_after_close()
-        } else if let Some(rollback) = self.runs.values().find(undoes) {
-            Err(Problem::conflict(format!("run `{}` is rolling `{id}` back", rollback.id())))
-        } else {
-            self.admits(&header.user)
-        };
-        match allowed {
+        // This resume's own fence may yet make the catalog refuse that undo. Then neither would act.
+        if let Some(undo) = self.undo_of(header).filter(|it| it.table().is_none()) {
+            let (undo, revision) = (undo.id().clone(), header.revision);
+            return self.postpone(&undo, call, id, Order::Resume, revision);
+        }
+        match self.may_reopen(header) {
             Err(problem) => self.out.answer(call, Err(problem)),
             Ok(()) if header.closing => self.answer_with_status(call, id),
             Ok(()) => {
@@ -178,6 +170,37 @@ impl Scheduler {
                 self.read(lookup, Reading::Resumed(call, id.clone()));
             }
         }
+    }
+
+    /// Whether a resume that names `revision` would take effect now, or else why it would be refused.
+    pub fn would_resume(&self, id: &RunId, revision: u64) -> Result<bool, Problem> {
+        let Some(header) = self.header(id).filter(|it| it.revision == revision && !it.closing)
+        else {
+            return Ok(false);
+        };
+        if self.ended.contains_key(id) {
+            self.may_reopen(header)?;
+        }
+        Ok(true)
+    }
+
+    fn may_reopen(&self, header: &Header) -> Result<(), Problem> {
+        if header.closing {
+            header.resume_after_close()
+        } else if let Some(undo) = self.undo_of(header).map(Run::id) {
+            Err(Problem::conflict(format!("run `{undo}` is rolling `{}` back", header.run)))
+        } else {
+            self.admits(&header.user)
+        }
+    }
+
+    fn undo_of(&self, header: &Header) -> Option<&Run> {
+        self.runs.values().find(|run| match &run.spec.purpose {
+            Purpose::Rollback(of) => *of == header.run,
+            // Only the answer to its open says which runs it undoes.
+            Purpose::Restore(_) => run.header.target == header.target && run.table().is_none(),
+            Purpose::Function(_) => false,
+        })
     }
 
     /// Brings an ended run back, with fresh retries for the bundles that failed.
@@ -228,7 +251,7 @@ impl Scheduler {
         }
         self.begin_closing(id);
         // Until the catalog has recorded the close, it would still refuse to drop the run's tables.
-        self.postpone(call, id, Order::Close, revision);
+        self.postpone(id, call, id, Order::Close, revision);
     }
 
     pub(crate) fn expire_ended_runs(&mut self) {

@@ -4,7 +4,7 @@ use rebundle_model::ProblemKind;
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::{BundleState, ListQuery, RunState};
 use rebundle_model::catalog_link::RequestBody;
-use rebundle_scheduler_core::{Config, Order, Rare, stored};
+use rebundle_scheduler_core::{Command, Config, Order, Rare, stored};
 
 use crate::harness::{Ask, World, failure, id};
 
@@ -151,4 +151,21 @@ fn a_repeated_resume_does_not_restart_a_run_that_has_failed_again() {
     let failed = world.wait("fix");
     assert_eq!(world.order("fix", Order::Resume, seen).unwrap(), failed);
     assert_eq!(world.count(Rare::Resumed), 1);
+}
+
+#[test]
+fn of_a_rollback_and_a_resume_that_cross_exactly_one_acts() {
+    // The catalog refuses to roll back a run that has committed nothing.
+    for has_committed in [false, true] {
+        let mut world = world();
+        world.submit(Ask::new("fix"));
+        world.until(|world| !has_committed || world.status("fix").counts.committed > 0);
+        world.cancel("fix").unwrap();
+        let revision = world.wait("fix").revision;
+        let undo = world.send_rollback("undo", "fix");
+        world.until(|world| !world.records(&stored::spec_key(&id("undo"))).is_empty());
+        let resume = world.call(Command::Order { run: id("fix"), order: Order::Resume, revision });
+        let acted = [undo, resume].map(|call| world.status_answer(call).is_ok());
+        assert_eq!(acted, [has_committed, !has_committed]);
+    }
 }

@@ -10,7 +10,7 @@ use rebundle_model::api::reservations::{CancelQuery, SubmitQuery};
 use rebundle_model::api::revisions::RevisionQuery;
 use rebundle_model::api::runs::{
     BundleDetail, BundleState, BundleStatus, Cancelled, DryRun, FunctionRun, ListQuery,
-    MAX_FUNCTION_BYTES, RunLogs, RunState, RunStatus, StatusQuery, Stretch, Submit,
+    MAX_FUNCTION_BYTES, RunLogs, RunStatus, StatusQuery, Stretch, Submit,
 };
 use rebundle_model::schema::Column;
 use rebundle_model::{BUNDLE_BLOCKS, BundleId, Problem, ProblemKind, RunId};
@@ -309,10 +309,11 @@ async fn give(
 ) -> ApiResult<RunStatus> {
     let revision = revision.require(&format!("GET /api/v1/runs/{run}"))?;
     if order == Order::Resume {
-        // A late copy, which will do nothing, must not get in the way of a newer undo.
-        let status = app.runs.status(&run).await?;
-        if status.revision == revision && status.state != RunState::Done {
-            app.catalogs.before_resume(&run, &app.token).await?;
+        // One that is refused, or a late copy, must not get in the way of an undo.
+        let id = run.clone();
+        if app.core.query(move |core, _| core.would_resume(&id, revision)).await?? {
+            let fenced = app.catalogs.before_resume(&run, &app.token).await;
+            fenced.inspect_err(|problem| tracing::info!(%run, %problem, "cannot resume a run"))?;
         }
     }
     tracing::info!(%run, user = %caller.name(), ?order, revision, "took an order");

@@ -245,7 +245,12 @@ impl World {
     }
 
     pub fn roll_back(&mut self, run: &str, undone: &str) -> Result<RunStatus, Problem> {
-        self.command(self.submission(run, "ada", Submitted::Rollback(id(undone))))
+        let call = self.send_rollback(run, undone);
+        self.status_answer(call)
+    }
+
+    pub fn send_rollback(&mut self, run: &str, undone: &str) -> CallId {
+        self.call(self.submission(run, "ada", Submitted::Rollback(id(undone))))
     }
 
     pub fn find(&self, run: &str) -> Option<RunStatus> {
