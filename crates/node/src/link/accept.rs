@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::pump::{self, CHUNK_BYTES, SOCKET_BUFFER_BYTES};
-use super::{Link, SEEN_HEADER};
+use super::{Link, SEEN_HEADER, hear, seen_header};
 use crate::http::release;
 use crate::witness::Witness;
 use crate::{ApiError, Caller, Node, users};
@@ -40,11 +40,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Upgrade {
             .await
             .map_err(|rejection| Problem::invalid(rejection.body_text()))?;
         let witness = Node::of(parts).witness().clone();
-        if let Some(header) = parts.headers.get(SEEN_HEADER) {
-            let seen = serde_json::from_slice(header.as_bytes())
-                .map_err(|error| Problem::invalid(format!("bad `{SEEN_HEADER}`: {error}")))?;
-            witness.hear(seen).await?;
-        }
+        hear(&witness, &parts.headers).await?;
         let revoked = Node::of(parts).directory().revoked(users::token(parts)?).boxed();
         Ok(Self { socket, witness, revoked })
     }
@@ -63,6 +59,7 @@ impl Upgrade {
         F: Future<Output = ()> + Send + 'static,
     {
         let Self { socket, witness, revoked } = self;
+        let seen = seen_header(&witness);
         let mut response = socket
             .read_buffer_size(SOCKET_BUFFER_BYTES)
             .write_buffer_size(SOCKET_BUFFER_BYTES)
@@ -77,6 +74,7 @@ impl Upgrade {
                 serve(pump::spawn(bytes, witness, || pending().boxed()))
             });
         response.headers_mut().insert(RELEASE_HEADER, HeaderValue::from_static(RELEASE));
+        response.headers_mut().insert(SEEN_HEADER, seen);
         response
     }
 }

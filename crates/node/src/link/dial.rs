@@ -23,8 +23,7 @@ use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
 use url::Url;
 
 use super::pump::{self, CHUNK_BYTES, SOCKET_BUFFER_BYTES};
-use super::{CATALOG_PATH, Link, SEEN_HEADER, WORKER_PATH};
-use crate::checks::json;
+use super::{CATALOG_PATH, Link, SEEN_HEADER, WORKER_PATH, hear, seen_header};
 use crate::http::release;
 use crate::settings::base_url;
 use crate::witness::Witness;
@@ -142,7 +141,11 @@ impl Dialer {
             let trouble = match timeout(HANDSHAKE_TIMEOUT, self.handshake(address)).await {
                 // In an upgrade either end may be the first, so this waits for the other.
                 Ok(Ok((socket, response))) => {
-                    match require_same("it", release::named(response.headers())) {
+                    let checked = async {
+                        require_same("it", release::named(response.headers()))?;
+                        hear(&self.witness, response.headers()).await
+                    };
+                    match checked.await {
                         Ok(()) => return Ok(socket),
                         Err(problem) => problem.message,
                     }
@@ -177,7 +180,7 @@ impl Dialer {
         let headers = request.headers_mut();
         headers.insert(AUTHORIZATION, self.authorization.clone());
         headers.insert(RELEASE_HEADER, HeaderValue::from_static(RELEASE));
-        headers.insert(SEEN_HEADER, HeaderValue::from_maybe_shared(json(&self.witness.seen()))?);
+        headers.insert(SEEN_HEADER, seen_header(&self.witness));
         let config = WebSocketConfig::default()
             .read_buffer_size(SOCKET_BUFFER_BYTES)
             .write_buffer_size(SOCKET_BUFFER_BYTES)

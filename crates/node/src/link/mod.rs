@@ -9,12 +9,16 @@ mod accept;
 mod dial;
 mod pump;
 
+use axum::http::{HeaderMap, HeaderValue};
+use rebundle_model::Problem;
 use tokio::sync::mpsc;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio_util::sync::CancellationToken;
 
 pub use self::accept::Upgrade;
 pub use self::dial::Dialer;
+use crate::checks::json;
+use crate::witness::Witness;
 
 /// Where the catalog accepts the scheduler.
 pub const CATALOG_PATH: &str = "/link/v1/catalog";
@@ -32,8 +36,20 @@ const MAX_MESSAGE_BYTES: usize = 1 << 30;
 /// A link closes when this many wait to be sent.
 const MAX_QUEUED_MESSAGES: usize = 1 << 20;
 
-/// Carries the dialling node's [`crate::witness::Seen`], so that it is checked before any message.
+/// Carries each end's [`crate::witness::Seen`] in the handshake, so that a node whose state has gone
+/// back halts before it sends any message.
 const SEEN_HEADER: &str = "rebundle-seen";
+
+fn seen_header(witness: &Witness) -> HeaderValue {
+    HeaderValue::from_maybe_shared(json(&witness.seen())).expect("its JSON is printable")
+}
+
+async fn hear(witness: &Witness, headers: &HeaderMap) -> Result<(), Problem> {
+    let Some(header) = headers.get(SEEN_HEADER) else { return Ok(()) };
+    let seen = serde_json::from_slice(header.as_bytes())
+        .map_err(|error| Problem::invalid(format!("bad `{SEEN_HEADER}`: {error}")))?;
+    Ok(witness.hear(seen).await?)
+}
 
 pub struct Link<Out, In> {
     pub tx: Sender<Out>,

@@ -50,10 +50,20 @@ fn forget(cluster: &Deployment, meanwhile: impl FnOnce()) {
 
 /// The state's objects that have `part` in their keys forget `meanwhile`. The worker is left dead.
 pub fn go_back(cluster: &Deployment, part: &str, meanwhile: impl FnOnce()) {
+    go_back_stopping(&NODES[..2], cluster, part, meanwhile);
+}
+
+/// Of the catalog and the scheduler, only `nodes` are restarted.
+pub fn go_back_stopping(
+    nodes: &[&str],
+    cluster: &Deployment,
+    part: &str,
+    meanwhile: impl FnOnce(),
+) {
     let settings = Settings::read(&cluster.node("catalog-1").config).unwrap();
     let store = rebundle_s3::connect(settings.state_access()).unwrap();
     let stop_and_list = || {
-        NODES.iter().for_each(|name| cluster.node(name).kill());
+        nodes.iter().chain(&NODES[2..]).for_each(|name| cluster.node(name).kill());
         let objects: Vec<_> = cluster.block_on(store.list(None).try_collect()).unwrap();
         let keys = objects.into_iter().map(|object| object.location);
         keys.filter(|key| key.as_ref().contains(part)).filter(|key| {
@@ -64,7 +74,7 @@ pub fn go_back(cluster: &Deployment, part: &str, meanwhile: impl FnOnce()) {
         cluster.block_on(async { (store.get(&key).await?.bytes().await).map(|it| (key, it)) })
     };
     let backup: Vec<_> = stop_and_list().map(|key| read(key).unwrap()).collect();
-    NODES[..2].iter().for_each(|name| cluster.node(name).start());
+    nodes.iter().for_each(|name| cluster.node(name).start());
     meanwhile();
 
     stop_and_list().for_each(|key| cluster.block_on(store.delete(&key)).unwrap());
@@ -72,7 +82,7 @@ pub fn go_back(cluster: &Deployment, part: &str, meanwhile: impl FnOnce()) {
         cluster.block_on(store.put(&key, bytes.into())).unwrap();
     }
     cluster.accept_older_state();
-    NODES[..2].iter().for_each(|name| cluster.node(name).start());
+    nodes.iter().for_each(|name| cluster.node(name).start());
 }
 
 #[test]

@@ -4,7 +4,7 @@ use rebundle_testkit::{Deployment, eventually};
 use serde_json::Value;
 
 use crate::http_api::drive_run;
-use crate::lost_files::{forgetful, go_back};
+use crate::lost_files::{forgetful, go_back, go_back_stopping};
 
 fn listed(cluster: &Deployment) -> Vec<String> {
     let row = |it: &Value| format!("{} {}", it["run"].as_str().unwrap(), it["undone"].is_object());
@@ -69,4 +69,26 @@ fn a_run_that_the_scheduler_has_lost_lets_go_of_its_tables() {
     go_back(&cluster, "/scheduler/", || drop(cluster.ok("run first.sql --into t --id r --detach")));
     eventually("it lets go", || (cluster.run("drop t").code == 0).then_some(()).ok_or("not yet"));
     cluster.run("cancel r").exits(2).says("has lost run `r`");
+}
+
+#[test]
+fn a_run_that_the_catalog_has_closed_is_not_resumed() {
+    let cluster = forgetful();
+    cluster.node("worker-1").kill();
+    cluster.ok("run first.sql --into t --id r --detach");
+    cluster.ok("cancel r");
+    cluster.run("wait r").exits(1);
+    go_back(&cluster, "/scheduler/", || drop(cluster.ok("close r")));
+    cluster.run("resume r").exits(2).says("has closed run `r`");
+}
+
+/// As when a backup is tried, and its `catalogs` still name the original's.
+#[test]
+fn an_older_scheduler_closes_no_run_of_a_catalog_that_has_seen_the_newer() {
+    let cluster = forgetful();
+    go_back_stopping(&["scheduler-1"], &cluster, "/scheduler/", || {
+        cluster.ok("run first.sql --into t --id r --detach");
+    });
+    cluster.node("scheduler-1").halts_saying("another node saw the scheduler's state");
+    cluster.run("drop t").exits(2).says("`r`");
 }
