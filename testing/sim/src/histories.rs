@@ -37,6 +37,39 @@ impl Scenario {
         }
     }
 
+    /// A rollback is cancelled in the queue, and resumed once an update has built on its run's rows.
+    /// Most rollbacks that would conflict are refused at their open, and a storm seldom keeps this order.
+    pub(crate) fn add_overtaken_rollback(&mut self, dice: &mut Dice) {
+        let config = &self.scheduler;
+        let can_wait = config.max_active <= 4 && config.max_queued > 0;
+        if !can_wait || config.resume_window.min(self.catalog.retention).as_secs() < 60 {
+            return;
+        }
+        let mut run = |from: &str, into: &str, flaw| {
+            let function = Behaviour::choose(dice, 1, 20);
+            let function =
+                Behaviour { flaw, columns: Shape::Usual, row_every: Some(1), ..function };
+            let (from, into) = (name(from), name(into));
+            Body::Function(Request { function, from, into, bundles: 0..1, priority: 0, redo: None })
+        };
+        let submit =
+            |run: &str, user: &str, body| Deed::Submit { run: name(run), user: name(user), body };
+        let hangs = Some(Flaw { every: 1, effect: Effect::Hangs });
+        let places = (0..config.max_active).map(|index| format!("place-{index}"));
+        let mut in_the_queue: Vec<_> =
+            places.map(|it| (0, submit(&it, &it, run(SOURCE, &it, hangs)))).collect();
+        in_the_queue.extend([
+            (1500, submit("undo-ground", "flo", Body::Rollback(name("ground")))),
+            (2500, Deed::Cancel(name("undo-ground"))),
+        ]);
+        self.sequels = vec![
+            vec![(0, submit("ground", "flo", run(SOURCE, "built-on", None)))],
+            in_the_queue,
+            vec![(0, submit("storey", "flo", run("built-on", "built-on", None)))],
+            vec![(0, Deed::Resume(name("undo-ground")))],
+        ];
+    }
+
     pub(crate) fn add_history(&mut self, dice: &mut Dice) {
         let (table, all) = (name::<TableName>("tangled"), self.bundles.min(4));
         let mut earlier: Vec<(RunId, Body)> = Vec::new();

@@ -27,7 +27,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rayon::prelude::*;
 
-pub use coverage::{Coverage, Path, Seen};
+pub use coverage::{Coverage, Path};
 pub use oracle::{Promise, Violation};
 pub use scenario::{Crowd, Scenario};
 

@@ -27,6 +27,7 @@ pub const FIRST_SUBMIT_MS: u64 = 200;
 const UNDOING_STREAM: u64 = 1 << 20;
 const RERUN_STREAM: u64 = UNDOING_STREAM + 1;
 const HISTORY_STREAM: u64 = UNDOING_STREAM + 8;
+const OVERTAKEN_STREAM: u64 = UNDOING_STREAM + 9;
 /// Enough for a run that counts as long. No other scenario has nearly as many.
 const CROWD_BUNDLES: u64 = 1200;
 
@@ -47,6 +48,8 @@ pub struct Scenario {
     pub(crate) resumes_all: bool,
     pub(crate) rates: Rates,
     pub(crate) deeds: Vec<(u64, Deed)>,
+    /// Groups of deeds for after the storm. Each begins when the one before has settled.
+    pub(crate) sequels: Vec<Vec<(u64, Deed)>>,
     pub(crate) faults: Vec<(u64, Fault)>,
 }
 
@@ -162,6 +165,7 @@ impl Scenario {
             resumes_all: dice.chance(0.5),
             rates: Rates { refuses_lookups: seed % 16 == 5, ..Rates::choose(dice) },
             deeds: vec![(0, Deed::Import { edition: 0 })],
+            sequels: Vec::new(),
             faults: choose_faults(dice, storm_ms),
         };
         scenario.scheduler.share_scans = dice.chance(0.85);
@@ -191,6 +195,7 @@ impl Scenario {
             } else if dice.chance(0.15) {
                 scenario.add_late_rollback(dice);
             }
+            scenario.add_overtaken_rollback(&mut Dice::new(seed, OVERTAKEN_STREAM));
         }
         scenario
     }

@@ -47,6 +47,10 @@ impl<'s> World<'s> {
         if self.env.scenario.resumes_all {
             self.resume_all()?;
         }
+        for deeds in &self.env.scenario.sequels {
+            deeds.iter().for_each(|(at, deed)| self.env.plan(*at, deed.clone()));
+            self.until("a sequel to end", Self::is_quiet)?;
+        }
 
         self.env.note(format_args!("everything expires"));
         self.env.skipped_ms += LONG_TIME_MS;

@@ -5,15 +5,12 @@ use std::ops::Range;
 use itertools::Itertools;
 use rebundle_catalog_core as catalog;
 use rebundle_scheduler_core as scheduler;
-use rebundle_sim::{Crowd, Path, Promise, Scenario, Seen, Survey, replay, simulate, survey};
+use rebundle_sim::{Crowd, Path, Promise, Scenario, Survey, replay, simulate, survey};
 
 const SHARE: Range<u64> = 0..600;
 
 /// A run is closed only once every commit that was ever sent has its outcome.
 const UNREACHABLE: [Path; 1] = [Path::Catalog(catalog::Rare::CommitAfterClose)];
-
-/// Most rollbacks that would conflict are refused at their open. About one seed in 1,500 has another.
-const RAREST: Path = Path::World(Seen::RollbackConflicted);
 
 #[track_caller]
 fn assert_every_promise_held(survey: &Survey) {
@@ -28,15 +25,9 @@ fn assert_every_promise_held(survey: &Survey) {
 
 #[test]
 fn every_promise_holds_and_every_rare_path_is_taken() {
-    let checked = |seeds| {
-        let survey = survey(seeds);
-        assert_every_promise_held(&survey);
-        survey.coverage
-    };
-    let coverage = checked(SHARE);
-    let mut never_taken = Path::all().filter(|path| coverage.count(*path) == 0).collect_vec();
-    let mut further = (1..20).map(|share| checked(share * SHARE.end..(share + 1) * SHARE.end));
-    never_taken.retain(|path| *path != RAREST || !further.any(|it| it.count(RAREST) > 0));
+    let survey = survey(SHARE);
+    assert_every_promise_held(&survey);
+    let never_taken = Path::all().filter(|path| survey.coverage.count(*path) == 0).collect_vec();
     assert_eq!(never_taken, UNREACHABLE);
 }
 
@@ -80,11 +71,12 @@ fn assert_breaks(promise: Promise, switch_on: impl Fn(&mut Scenario)) {
     let mut violations = SHARE.filter_map(|seed| {
         let mut scenario = Scenario::new(seed);
         switch_on(&mut scenario);
-        Some((seed, simulate(&scenario).violation?))
+        let violation = simulate(&scenario).violation?;
+        println!("seed {seed} broke {violation}");
+        Some(violation.promise)
     });
-    let (seed, violation) = violations.next().expect("no seed noticed the bug");
-    println!("seed {seed} broke {violation}");
-    assert_eq!(violation.promise, promise);
+    // One bug can break several promises, and a seed stops at the first.
+    assert!(violations.any(|broken| broken == promise), "no seed broke {promise}");
 }
 
 fn in_catalog(bug: catalog::Sabotage) -> impl Fn(&mut Scenario) {
