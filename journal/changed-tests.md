@@ -186,3 +186,11 @@ An independent reader found `a_run_needs_nothing_of_the_data_bucket_but_its_sour
 | A plain copy's redo; a fix that was resumed under format 1 | As plain tests, their commits carry digests and task numbers, as real ones do | Stricter. The first also requires the refusal where the rows differ, and the second names the blocks |
 | Two meanings; a purged table between; a join of format 3 | Expected failures became plain tests, for more formats and with sound cases | Stricter |
 | `up` on a backup from before its tokens were replaced | It first halts on that backup, and must then have replaced no token | Stricter. The other steps are the same |
+
+## Requests, in 0.5.0
+
+| Test | Change | As strict? |
+|---|---|---|
+| The simulator's rare paths | All must be in the 600 seeds again. After the storm, some seeds cancel a queued rollback, update its table and resume it. 29 rollbacks then conflict, where none did | Stricter. Every seed's storm has the deeds and faults that it had |
+| The simulator's `..._is_caught` tests | Some seed of the 600 must break the named promise. It had to be the first seed that broke any | The same check must fire within the same seeds, but another may fire in an earlier one. Without the check of run order, seed 2 now breaks rule 4 first, as its older run meets the guard against shrinking. Several later seeds do the like, so any change to timing could fail the old test |
+| A request whose sender is revoked | It has an upload too | Stricter |
