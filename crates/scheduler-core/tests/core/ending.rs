@@ -169,3 +169,20 @@ fn of_a_rollback_and_a_resume_that_cross_exactly_one_acts() {
         assert_eq!(acted, [has_committed, !has_committed]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_rollback_that_was_cancelled_in_the_queue_leaves_its_run_resumable() {
+    let config = Config { max_active: 1, ..Config::default() };
+    let mut world = World::new(config, 2, 2, vec![20_000; 40]);
+    world.submit(Ask::new("fix"));
+    world.until(|world| world.status("fix").counts.committed > 0);
+    world.cancel("fix").unwrap();
+    assert!(world.wait("fix").resumable);
+    world.submit(Ask::new("other"));
+    assert_eq!(world.roll_back("undo", "fix").unwrap().state, RunState::Queued);
+    world.cancel("undo").unwrap();
+    assert_eq!(world.wait("undo").counts.committed, 0);
+    world.close("undo").unwrap();
+    assert!(world.resume("fix").is_ok(), "known issue: the rollback's open has closed it");
+}
