@@ -187,6 +187,17 @@ An independent reader found `a_run_needs_nothing_of_the_data_bucket_but_its_sour
 | Two meanings; a purged table between; a join of format 3 | Expected failures became plain tests, for more formats and with sound cases | Stricter |
 | `up` on a backup from before its tokens were replaced | It first halts on that backup, and must then have replaced no token | Stricter. The other steps are the same |
 
+A reader who did not write them compared these with the tests before:
+
+- The purge, two meanings, the purged table between and the join of format 3 are as the table says. The tests that moved out of `ancestry.rs` kept their assertions.
+- The plain copy's test is not stricter, but narrower: the old one had no digests, and that case still fails. It is back as an expected failure.
+- The resumed fix's test is narrower too, and the rest has its own expected failure.
+- The test of a fix that arrives after a repair keeps its assertion, and adds the two commits in one request. It is stricter.
+- The Python lock's test now requires the same answer for an update and for a copy, which is stricter. But it hands the catalog the function's other
+  digests itself, and no test in the repository shows that the scheduler finds those of an earlier release. That change also stopped comparing a
+  redo's own digest, which SQL needs. It is compared again, and has a test.
+- The test of the half-repaired bundle's rollbacks was an expected failure. It now follows the hints until every update is rolled back.
+
 ## Requests, in 0.5.0
 
 | Test | Change | As strict? |

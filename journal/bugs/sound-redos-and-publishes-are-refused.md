@@ -15,3 +15,4 @@ is set against one that has ceased to. A former bearer's rows are excused where 
 `a_table_that_had_the_name_is_between_only_for_what_it_got_from_the_present_one`. All failed without the fix.
 
 **Cost:** None. Rows without a digest, as 0.1.0 and `comparing = "off"` write them, cannot show that they are a copy, so that redo is still refused.
+`known_issue_a_plain_copy_without_digests_is_redone_after_another_was_published` shows it. Only reading both tables could tell, which was not tried.

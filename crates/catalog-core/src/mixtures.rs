@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use rebundle_model::api::runs::Repair;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 
 use crate::ancestry::Runs;
 use crate::history::{Bases, History};
-use crate::records::Table;
+use crate::records::{Table, TableKind};
 use crate::writers::is_one_build;
-use crate::{Records, Result, read, runs};
+use crate::{Records, Result, read, runs, undo};
 
 pub(crate) struct Leftover {
     pub bundles: BundleSet,
@@ -94,6 +95,40 @@ pub(crate) fn leftovers(
     }
     found.retain(|it| !it.bundles.is_empty());
     Ok(found)
+}
+
+/// Names the next repair, if one has taken rows back to before an update among `leftovers`.
+pub(crate) fn refuse_while_half_repaired(
+    records: &dyn Records,
+    history: &History,
+    table: &Table,
+    bases: &Bases,
+    leftovers: &[Leftover],
+) -> Result<()> {
+    for leftover in leftovers.iter().rev().filter(|it| it.is_of_an_update(history)) {
+        let id = &history.get(history.age(leftover.run)).run;
+        let (run, progress) = runs::load(records, id)?;
+        let lost = leftover.bundles.intersection(&undo::reach(records, id, &run, &progress)?);
+        let Some(top) = lost.iter().next().map(|it| bases.of(it)[0]) else { continue };
+        let lost = bases.bundles(&lost, |basis| basis[0] == top);
+        if history.recipe(top).is_repair {
+            let (name, blocks) = (&table.name, list_ranges(lost.ranges()));
+            let TableKind::Target(target) = &table.kind else { panic!("a run wrote to a source") };
+            let repair = Repair {
+                run: id,
+                table: name,
+                bundles: &lost,
+                holder: &history.get(top).run,
+                is_of_updated_rows: true,
+            };
+            let command = repair.command(target.columns(), &run.opened.columns);
+            return Err(Problem::conflict(format!(
+                "blocks {blocks} of `{name}` are half repaired, and lack the change of run `{id}`"
+            ))
+            .hint(format!("first go on with `{command}`")));
+        }
+    }
+    Ok(())
 }
 
 /// The runs whose SQL a later release has also run in this table, though it may mean something else

@@ -27,9 +27,20 @@ pub(crate) fn input(records: &dyn Records, reader: &Writer, id: TableId) -> Resu
         // Its name went with it.
         None => (format!("purged_{}", id.0.simple()).parse()?, TableVersion::default()),
     };
-    let run = read::run(records, &reader.run)?;
-    let found = Found::by(records, &run, &history, &reader.bundles, &MarkMap::new())?;
-    Ok(Some(Input { name, id, version, marks: Marks::of(&found.marks), ancestry: None }))
+    let marks = Marks::of(&marks(records, &reader.run, &history, &reader.bundles)?);
+    Ok(Some(Input { name, id, version, marks, ancestry: None }))
+}
+
+/// The runs that had last changed `bundles` when `reader` was opened. One `history` serves any
+/// number of readers.
+pub(crate) fn marks(
+    records: &dyn Records,
+    reader: &RunId,
+    history: &History,
+    bundles: &BundleSet,
+) -> Result<MarkMap> {
+    let reader = read::run(records, reader)?;
+    Ok(Found::by(records, &reader, history, bundles, &MarkMap::new())?.marks)
 }
 
 /// The runs that had last made the rows with these `marks` when `reader` was opened. Another than

@@ -5,13 +5,13 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use rebundle_model::api::runs::{Redo, Repair};
+use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::Open;
 use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
 
 use crate::history::{Bases, History};
 use crate::lineage::Input;
-use crate::records::{Run, Table, TableKind};
+use crate::records::{Run, Table};
 use crate::store::Typed;
 use crate::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
 use crate::{Records, Result, keys, mixtures, read, runs, undo};
@@ -26,6 +26,20 @@ pub fn target(records: &dyn Records, id: &RunId) -> Result<TableName> {
         Problem::conflict(format!("the table that run `{id}` wrote has been dropped or replaced"))
             .hint("name the table to write with `--into`")
     })
+}
+
+/// Each hash that a redo's function is known by. Its own may not be its origin's, since a later
+/// release may give one text another lock.
+pub(crate) fn digests(
+    records: &dyn Records,
+    redo: Option<&Redo>,
+    request: &Open,
+    others: &[String],
+) -> Result<Vec<String>> {
+    let Some(redo) = redo else { return Ok(Vec::new()) };
+    let origin = read::run(records, &redo.run)?.digest;
+    let own = hashes(&origin).chain(hashes(&request.digest)).map(String::from);
+    Ok(own.chain(others.iter().cloned()).collect())
 }
 
 /// Refuses a redo that would write the wrong table. Otherwise it gives the run that is redone, if
@@ -126,15 +140,22 @@ impl Newcomer<'_> {
         let Self { records, table, request, recipe, .. } = *self;
         let Some(own) = request.seq.filter(|_| !recipe.is_repair) else { return Ok(()) };
         for later in records.all(keys::writers_after(table.id, own))? {
-            let redo = later.recipe().filter(|it| !it.is_repair && !it.is_update);
-            let origin = redo.and_then(|it| it.redo_of).filter(|origin| *origin < own);
+            let Some(redo) = later.recipe().filter(|it| !it.is_repair && !it.is_update) else {
+                continue;
+            };
             let shared = later.bundles.intersection(&request.bundles);
-            let Some(origin) = origin.filter(|_| !shared.is_empty()) else { continue };
+            let (origin, seq) = match (redo.redo_of, &redo.redo_from) {
+                _ if shared.is_empty() => continue,
+                (Some(seq), _) => (records.require(&keys::writer(table.id, seq))?.run, seq),
+                (None, Some(id)) => (id.clone(), read::run(records, id)?.opened.seq),
+                (None, None) => continue,
+            };
             let history = History::load(records, table.id)?;
-            if history.undoer(later.seq).is_none()
+            if history.age(seq) < own
+                && history.undoer(later.seq).is_none()
                 && !self.is_alike(&history, later.seq, is_one_build)
             {
-                let (run, origin) = (&later.run, &history.get(origin).run);
+                let run = &later.run;
                 let (name, blocks) = (&table.name, list_ranges(shared.ranges()));
                 return Err(Problem::conflict(format!(
                     "run `{run}` has redone the older run `{origin}` since this one was sent, and \
@@ -380,34 +401,9 @@ impl Newcomer<'_> {
         leftovers.retain(|it| {
             let is_its_rest = self.is_alike(history, it.run, is_one_function)
                 && self.request.bundles.difference(&it.bundles).is_empty();
-            it.is_of_an_update(history) && !is_its_rest
+            !is_its_rest
         });
-        for leftover in leftovers.iter().rev() {
-            let id = &history.get(history.age(leftover.run)).run;
-            let (run, progress) = runs::load(records, id)?;
-            let lost = leftover.bundles.intersection(&undo::reach(records, id, &run, &progress)?);
-            let Some(top) = lost.iter().next().map(|it| bases.of(it)[0]) else { continue };
-            let lost = bases.bundles(&lost, |basis| basis[0] == top);
-            if history.recipe(top).is_repair {
-                let (name, blocks) = (&table.name, list_ranges(lost.ranges()));
-                let TableKind::Target(target) = &table.kind else {
-                    panic!("a run wrote to a source")
-                };
-                let repair = Repair {
-                    run: id,
-                    table: name,
-                    bundles: &lost,
-                    holder: &history.get(top).run,
-                    is_of_updated_rows: true,
-                };
-                let command = repair.command(target.columns(), &run.opened.columns);
-                return Err(Problem::conflict(format!(
-                    "blocks {blocks} of `{name}` are half repaired, and lack the change of run `{id}`"
-                ))
-                .hint(format!("first go on with `{command}`")));
-            }
-        }
-        Ok(())
+        mixtures::refuse_while_half_repaired(records, history, table, bases, &leftovers)
     }
 
     /// A mended function has another digest, so nothing may build on a part of an update.

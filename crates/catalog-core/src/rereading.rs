@@ -5,7 +5,9 @@ use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{Open, Redoing};
 use rebundle_model::schema::Columns;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleId, BundleSet, Problem, RunSeq, TableId, TableName, list_ranges};
+use rebundle_model::{
+    BundleId, BundleSet, Problem, RunId, RunSeq, TableId, TableName, list_ranges,
+};
 
 use crate::history::History;
 use crate::lineage::{self, Input};
@@ -13,7 +15,7 @@ use crate::records::{Run, Table, TableKind};
 use crate::redo::ANOTHER_RUN;
 use crate::store::Typed;
 use crate::twice::Change;
-use crate::writers::{hashes, is_one_function};
+use crate::writers::{Recipe, hashes, is_one_function};
 use crate::{Records, Result, keys, read, stale};
 
 /// The table that a redo's function means by one of its `names`, pinned under that name.
@@ -70,7 +72,7 @@ pub(crate) fn input(
             return Err(Problem::conflict(format!(
                 "the earlier `{name}` has changed in blocks {blocks} since run `{id}` read it"
             ))
-            .hint(format!("{EXPIRED}; {ANOTHER_RUN}")));
+            .hint(source.way_on(&request.bundles)?));
         }
     }
     Ok(now)
@@ -118,11 +120,13 @@ impl<'a> Source<'a> {
     /// At the version to read `bundles` in.
     fn table(&self, then: &Input, bundles: &BundleSet) -> Result<Option<Table>> {
         let read = read::whole_table(self.records, then.id)?;
-        if self.needs_original(then, bundles)? {
-            let read = read.ok_or_else(|| self.twice())?;
+        let is_retained = read.as_ref().is_some_and(|it| it.retains(then.version));
+        if self.needs_original(then, bundles)?
+            || (is_retained && self.is_read_anew(then, bundles)?)
+        {
+            let Some(read) = read else { return Err(self.gone(bundles)?) };
             let changed = self.changed(then, &self.present(&read)?, bundles)?;
-            let goes_back = !changed.is_empty() && read.retains(then.version);
-            return Ok(Some(if goes_back {
+            return Ok(Some(if is_retained && !changed.is_empty() {
                 Table { version: then.version, ..read }
             } else {
                 read
@@ -147,24 +151,67 @@ impl<'a> Source<'a> {
         let own = self.origin.opened.table;
         if self.redo.repair.is_none() || then.id == own {
             return Ok(false);
-        } else if stale::is_heir(self.records, own, then)? || self.is_applied_again(bundles)? {
+        } else if stale::is_heir(self.records, own, then)? || self.rerun(bundles)?.is_some() {
             return Ok(true);
         }
         let Some(now) = then.table_now(self.records)? else { return Ok(false) };
         Ok(now.id == own || self.has_its_change(&self.present(&now)?, &self.origin.bundles)?)
     }
 
-    fn is_applied_again(&self, bundles: &BundleSet) -> Result<bool> {
-        let Run { opened, digest, .. } = &self.origin;
-        if !self.origin.builds_on_target() {
-            return Ok(false);
+    /// The newest standing run on `bundles` that `counts`, if it is later than the update to repair.
+    fn later(
+        &self,
+        bundles: &BundleSet,
+        counts: impl Fn(&Recipe, &BundleSet) -> bool,
+    ) -> Result<Option<RunId>> {
+        if self.redo.repair.is_none() || !self.origin.builds_on_target() {
+            return Ok(None);
         }
+        let Run { opened, .. } = &self.origin;
         let history = History::load(self.records, opened.table)?;
         let mut later =
             history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(opened.seq));
-        Ok(later.any(|(it, recipe)| {
-            is_one_function(&recipe.digest, digest) && it.bundles.intersects(bundles)
-        }))
+        let found = later.find(|(it, recipe)| {
+            let shared = it.bundles.intersection(bundles);
+            !shared.is_empty() && counts(recipe, &shared)
+        });
+        Ok(found.map(|(it, _)| history.get(history.age(it.seq)).run.clone()))
+    }
+
+    fn rerun(&self, bundles: &BundleSet) -> Result<Option<RunId>> {
+        self.later(bundles, |it, _| is_one_function(&it.digest, &self.origin.digest))
+    }
+
+    /// Whether a later update, with any function, has read other rows of that source. Its repair is
+    /// then to apply those.
+    fn is_read_anew(&self, then: &Input, bundles: &BundleSet) -> Result<bool> {
+        let reads_anew = |recipe: &Recipe, shared: &BundleSet| {
+            let mut same =
+                recipe.inputs.iter().filter(|it| it.id == then.id || it.name == then.name);
+            recipe.is_update && same.any(|it| it.shared_with(then, shared) != *shared)
+        };
+        Ok(then.id != self.origin.opened.table && self.later(bundles, reads_anew)?.is_some())
+    }
+
+    /// For a repair whose source has been purged.
+    fn gone(&self, bundles: &BundleSet) -> Result<Problem> {
+        if self.rerun(bundles)?.is_none() {
+            return Ok(self.twice());
+        }
+        let message = format!("the `{}` that run `{}` read is gone", self.name, self.redo.run);
+        Ok(Problem::conflict(message).hint(self.way_on(bundles)?))
+    }
+
+    /// For a repair whose original rows have expired.
+    fn way_on(&self, bundles: &BundleSet) -> Result<String> {
+        Ok(match self.rerun(bundles)? {
+            Some(rerun) => format!(
+                "{EXPIRED}; if run `{rerun}` overwrites that run's change, go on with \
+                 `rebundle redo {rerun} {}`, and otherwise {ANOTHER_RUN}",
+                bundles.as_options()
+            ),
+            None => format!("{EXPIRED}; {ANOTHER_RUN}"),
+        })
     }
 
     fn present(&self, table: &Table) -> Result<Input> {

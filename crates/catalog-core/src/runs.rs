@@ -126,6 +126,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
         } => {
             let (mut inputs, redo) = (Vec::new(), redo.as_ref());
             let is_repair = redo.is_some_and(|it| it.repair.is_some());
+            let other_digests = &redo::digests(txn, redo, request, other_digests)?;
             for source in sources {
                 check_pin(txn, source, is_repair)?;
                 inputs.push(match redo {
@@ -148,6 +149,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 is_update,
                 inputs,
                 redo_of,
+                redo_from: redo.filter(|_| redo_of.is_none()).map(|it| it.run.clone()),
                 tells_origin: true,
                 is_repair,
                 meanings: Some(*meanings),

@@ -22,7 +22,7 @@ use crate::records::{Content, Held, Jobs, Progress, Run, Table};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::writers::{Act, Writer};
-use crate::{Records, Result, keys, read, restore, runs, unchanged};
+use crate::{Records, Result, keys, mixtures, read, restore, runs, unchanged};
 
 /// Of a bundle's standing runs, the newest few are all that an undo mostly has to look at.
 const RUNS_READ_AHEAD: usize = 3;
@@ -123,10 +123,25 @@ impl Plan {
             *is_redoable &= !matches!(self.act, Act::Restore(_));
         }
         let bundles = BundleSet::from_iter(stuck);
+        if let Obstacle::Update(update) = &first {
+            self.refuse_above_a_repair(txn, update, &bundles)?;
+        }
         let (cause, way_on) = first.explain(&bundles.as_options());
         let (cannot, blocks) = (&self.cannot, list_ranges(bundles.ranges()));
         Err(Problem::conflict(format!("{cannot} in blocks {blocks}: {cause}"))
             .hint(format!("nothing was changed; first {way_on}")))
+    }
+
+    /// An `update` that is no newer than the subject read none of the rows to undo. It is in the way
+    /// because it has yet to be repaired, and its own rollback would ask for that of the later ones.
+    fn refuse_above_a_repair(&self, txn: &Txn, update: &RunId, stuck: &BundleSet) -> Result<()> {
+        let (table, history) = (&self.table, &History::load(txn, self.table.id)?);
+        if history.age(read::run(txn, update)?.opened.seq) > history.age(self.subject.1) {
+            return Ok(());
+        }
+        let bases = &history.bases_at(txn, table, table.version, stuck)?;
+        let leftovers = mixtures::leftovers(txn, history, bases, table.version)?;
+        mixtures::refuse_while_half_repaired(txn, history, table, bases, &leftovers)
     }
 }
 
@@ -194,8 +209,10 @@ pub(crate) fn plan_restore(
     let later = runs::load_many(records, later.iter().map(|writer| &writer.run))?;
     for (id, (run, progress)) in &later {
         let is_moot = history.undoer(run.opened.seq).is_some() || progress.settled == 0;
-        if run.user != *user && user.as_str() != UserName::OPERATOR && !(is_moot && progress.closed)
-        {
+        // A repair is undone only with its origin, whose owner decides.
+        let is_repair = history.age(run.opened.seq) < run.opened.seq;
+        let may_undo = run.user == *user || user.as_str() == UserName::OPERATOR || is_repair;
+        if !(may_undo || (is_moot && progress.closed)) {
             let message = format!("{cannot}: the later run `{id}` belongs to `{}`", run.user);
             return Err(Problem::new(ProblemKind::Forbidden, message)
                 .hint("only its owner or the operator can undo it"));

@@ -43,6 +43,9 @@ pub struct Recipe {
     /// The run of this table whose function it applies again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redo_of: Option<RunSeq>,
+    /// The run that it redoes, if that wrote another table. None before format 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub redo_from: Option<RunId>,
     /// False under formats 1 and 2, which did not tell a redo from another run of its function.
     #[serde(default)]
     pub tells_origin: bool,

@@ -141,3 +141,12 @@ fn rows_that_no_redo_can_make_again_are_repaired_and_the_others_marked() {
     catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
     assert!(marked(&catalog, "copy"));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_sql_that_has_another_digest_now_marks_the_blocks_with_its_old_meaning() {
+    let mut catalog = upgraded(decoded(), MEANING);
+    assert!(catalog.open_like("part", "bug with a check of hashes", "logs", 0..1));
+    assert_eq!(catalog.land("part", 0), committed(7));
+    assert_ne!(catalog.stale("swaps"), NONE, "known issue: only digests are compared");
+}

@@ -226,3 +226,15 @@ fn known_issue_a_copy_of_format_1_lacks_a_resumed_fix_that_wrote_no_file() {
     catalog.as_in_format_1();
     assert!(catalog.publish("next", "swaps").is_err(), "known issue: the fix counts as read");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_copy_that_format_1_made_of_an_earlier_table_is_not_published() {
+    let mut catalog = decoded();
+    catalog.derive("copy", "swaps", "next", 0..3);
+    catalog.discard("swaps");
+    catalog.derive("fix", "logs", "swaps", 0..3);
+    catalog.state.records.retain(|key, _| !key.starts_with("edit/"));
+    catalog.as_in_format_1();
+    assert!(catalog.publish("next", "swaps").is_err(), "known issue: no name was recorded");
+}

@@ -20,14 +20,25 @@ pub fn repair(run: &str, holder: &str) -> Redo {
 }
 
 impl Harness {
-    /// The column `fee` may be missing from its output.
     pub fn open_redo(
+        &mut self,
+        run: &str,
+        how: Redo,
+        tables: [&str; 2],
+        bundles: Range<u64>,
+    ) -> Result<()> {
+        let open = self.submit_redo(run, how, tables, bundles)?;
+        self.try_open(&open).map(drop)
+    }
+
+    /// The column `fee` may be missing from its output.
+    pub fn submit_redo(
         &mut self,
         run: &str,
         how: Redo,
         [from, into]: [&str; 2],
         bundles: Range<u64>,
-    ) -> Result<()> {
+    ) -> Result<Open> {
         let (sources, target) = (vec![id(from)], id(into));
         let redoing = Redoing {
             redo: how.clone(),
@@ -40,7 +51,7 @@ impl Harness {
         let mut open = Open { digest, ..self.submit(run, into, bundles, columns(), &[]) };
         let OpenKind::Function { sources, redo, left_null, .. } = &mut open.kind else { panic!() };
         (*sources, *redo, *left_null) = (pins, Some(how), vec!["fee".into()]);
-        self.try_open(&open).map(drop)
+        Ok(open)
     }
 
     /// Carries a redo into `swaps` through.
@@ -49,6 +60,14 @@ impl Harness {
         bundles.for_each(|bundle| assert_eq!(self.land(run, bundle), committed(7)));
         self.close(run);
         Ok(())
+    }
+
+    /// A run from `logs` that has its place in the order, and has yet to be opened.
+    fn send_slowly(&mut self, run: &str, into: &str, bundles: Range<u64>) -> Open {
+        let reserve =
+            Command::Reserve { run: id(run), user: id("ada"), on_arrival: false, key: None };
+        let Ok(Answer::Reserved(seq)) = self.command(reserve) else { panic!() };
+        Open { seq: Some(seq), ..self.submit(run, into, bundles, columns(), &["logs"]) }
     }
 
     #[track_caller]
@@ -143,11 +162,8 @@ fn a_run_that_arrives_after_a_repair_of_older_rows_is_not_done_there() {
 fn a_fix_that_arrives_after_a_redo_of_older_rows_is_not_superseded_by_it() {
     let mut catalog = decoded();
     let sent = ["fix", "beside", "alike"].map(|run| {
-        let reserve =
-            Command::Reserve { run: id(run), user: id("ada"), on_arrival: false, key: None };
-        let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
         let bundles = if run == "beside" { 2..3 } else { 0..3 };
-        Open { seq: Some(seq), ..catalog.submit(run, "swaps", bundles, columns(), &["logs"]) }
+        catalog.send_slowly(run, "swaps", bundles)
     });
     catalog.open_redo("again", of("bug"), ["logs", "swaps"], 0..2).unwrap();
     let [fix, beside, alike] = sent;
@@ -155,6 +171,31 @@ fn a_fix_that_arrives_after_a_redo_of_older_rows_is_not_superseded_by_it() {
     assert!(problem.message.contains("`again` has redone the older run `bug`"), "{problem}");
     catalog.try_open(&beside).unwrap();
     catalog.try_open(&Open { digest: "digest of bug".into(), ..alike }).unwrap();
+}
+
+#[test]
+fn a_fix_that_arrives_after_a_redo_into_another_table_is_not_superseded_by_it() {
+    for is_new in [true, false] {
+        let mut catalog = decoded();
+        if !is_new {
+            catalog.derive("old", "logs", "next", 0..3);
+        }
+        let [fix, beside, alike] = ["fix", "beside", "alike"].map(|run| {
+            let bundles = if run == "beside" { 2..3 } else { 0..3 };
+            catalog.send_slowly(run, "next", bundles)
+        });
+        catalog.open_redo("again", of("bug"), ["logs", "next"], 0..2).unwrap();
+        let problem = catalog.try_open(&fix).unwrap_err();
+        assert!(problem.message.contains("`again` has redone the older run `bug`"), "{problem}");
+        catalog.try_open(&beside).unwrap();
+        catalog.try_open(&Open { digest: "digest of bug".into(), ..alike }).unwrap();
+    }
+
+    let mut catalog = decoded();
+    let older = catalog.send_slowly("older", "next", 0..3);
+    catalog.derive("newer", "logs", "swaps", 0..3);
+    catalog.open_redo("again", of("newer"), ["logs", "next"], 0..3).unwrap();
+    catalog.try_open(&older).unwrap();
 }
 
 #[test]

@@ -2,10 +2,10 @@
 
 use rebundle_catalog_core::{Edit, read};
 use rebundle_model::api::runs::Redo;
-use rebundle_model::catalog_link::{Call, CallAnswer};
+use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
 
 use crate::ancestry::staged;
-use crate::harness::{Harness, committed, id};
+use crate::harness::{Harness, RETENTION, columns, committed, id};
 use crate::marks::decoded;
 use crate::redo::{of, repair};
 
@@ -235,6 +235,17 @@ fn a_plain_copy_is_redone_after_another_was_published() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_plain_copy_without_digests_is_redone_after_another_was_published() {
+    let mut catalog = decoded();
+    catalog.derive("export", "swaps", "stage", 0..3);
+    catalog.join(["copy", "export"], &["swaps"], "next");
+    catalog.publish("next", "swaps").unwrap();
+    let redo = catalog.open_redo("again", of("export"), ["swaps", "stage"], 0..3);
+    assert!(redo.is_ok(), "known issue: a copy counts as a change");
+}
+
+#[test]
 fn the_second_step_of_one_function_is_redone_after_a_rerun_of_the_first() {
     let mut catalog = decoded();
     catalog.derive("first", "logs", "stage", 0..3);
@@ -330,11 +341,7 @@ fn a_redo_does_not_read_a_change_that_a_rollback_brought_back_in_a_purged_table(
 
 #[test]
 fn the_repair_of_an_update_does_not_read_what_a_later_run_of_it_has_applied() {
-    let mut catalog = decoded();
-    for day in ["monday", "tuesday"] {
-        catalog.derive(&format!("{day}-patch"), "logs", "patch", 0..3);
-        catalog.join([day, "apply"], &["swaps", "patch"], "swaps");
-    }
+    let mut catalog = patched(["apply", "apply"]);
     let present = catalog.table("patch").version;
     for (run, is_last) in [("monday", false), ("tuesday", true)] {
         let (sources, redo) = (vec![id("patch")], Some(repair(run, "bug").into()));
@@ -352,5 +359,75 @@ fn a_redo_spares_a_rerun_of_its_function_with_other_packages() {
         catalog.join(["rerun", rerun], &["logs"], "swaps");
         let sparing = Redo { spare_newer: true, ..of("first") };
         assert_eq!(catalog.redo("again", sparing, "logs", 0..3).is_err(), is_spared);
+    }
+}
+
+/// `swaps` was updated from two versions of `patch`, by functions with these names.
+fn patched(functions: [&str; 2]) -> Harness {
+    let mut catalog = decoded();
+    for (day, function) in ["monday", "tuesday"].into_iter().zip(functions) {
+        catalog.derive(&format!("{day}-patch"), "logs", "patch", 0..3);
+        catalog.join([day, function], &["swaps", "patch"], "swaps");
+    }
+    catalog
+}
+
+#[test]
+fn the_repair_of_an_update_reads_its_own_patch_whatever_applied_the_next() {
+    let mut catalog = patched(["apply", "other"]);
+    let present = catalog.table("patch").version;
+    for is_expired in [false, true] {
+        let open = catalog.submit_redo("mend", repair("monday", "bug"), ["patch", "swaps"], 0..1);
+        let OpenKind::Function { sources, .. } = open.unwrap().kind else { panic!() };
+        assert_eq!(sources[0].version == present, is_expired);
+        catalog.wait(RETENTION);
+        catalog.collect();
+    }
+}
+
+#[test]
+fn a_repair_whose_patch_has_expired_names_the_redo_that_goes_on() {
+    for is_dropped in [false, true] {
+        let mut catalog = patched(["apply", "apply"]);
+        if is_dropped {
+            catalog.discard("patch");
+            catalog.derive("anew", "logs", "patch", 0..3);
+        }
+        catalog.wait(RETENTION);
+        catalog.collect();
+        catalog.redo("first", repair("bug", "tuesday"), "logs", 1..2).unwrap();
+        let refusal = catalog.redo("no", repair("monday", "first"), "patch", 1..2).unwrap_err();
+        assert!(!refusal.message.contains("twice"), "{refusal}");
+        let hint = refusal.hint.unwrap();
+        assert!(hint.contains("`rebundle redo tuesday --blocks 1000:2000`"), "{hint}");
+        let mut last = catalog.submit("last", "swaps", 1..2, columns(), &["swaps", "patch"]);
+        let OpenKind::Function { redo, .. } = &mut last.kind else { panic!() };
+        *redo = Some(of("tuesday"));
+        catalog.try_open(&Open { digest: "digest of apply".into(), ..last }).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_no_repair_begins_that_an_expired_patch_will_stop() {
+    let mut catalog = patched(["apply", "apply"]);
+    catalog.wait(RETENTION);
+    catalog.collect();
+    let first = catalog.redo("first", repair("bug", "tuesday"), "logs", 1..2);
+    assert!(first.is_err(), "known issue: each repair is judged alone");
+}
+
+#[test]
+fn a_redo_knows_its_function_by_its_own_digest_and_by_its_origins() {
+    for (into, like) in [("stage", "old"), ("stage", "new"), ("swaps", "old"), ("swaps", "new")] {
+        let mut catalog = decoded();
+        catalog.join(["change", "old"], &["swaps"], into);
+        if into == "swaps" {
+            catalog.roll_back("change");
+        }
+        catalog.join(["update", like], &["swaps"], "swaps");
+        let redo = catalog.submit_redo("again", of("change"), ["swaps", into], 0..3).unwrap();
+        let refusal = catalog.try_open(&Open { digest: "digest of new".into(), ..redo });
+        assert!(refusal.is_err_and(|it| it.message.contains("twice")), "{into} {like}");
     }
 }

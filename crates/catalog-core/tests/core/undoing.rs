@@ -1,12 +1,14 @@
 //! Which undos count, who may ask for them, and what their refusals say.
 
 use rebundle_catalog_core::{Answer, Command, Edit, restore};
-use rebundle_model::ProblemKind;
 use rebundle_model::catalog_link::{Commit, Open, OpenKind};
 use rebundle_model::job::Manifest;
+use rebundle_model::{ProblemKind, UserName};
 
 use crate::harness::{DATA_BUCKET, Harness, columns, committed, id, superseded};
 use crate::lineage::NONE;
+use crate::marks::decoded;
+use crate::redo::repair;
 use crate::rollback::assert_conflict;
 
 /// Each run's rows are its place in `runs`, from 1.
@@ -171,16 +173,49 @@ fn a_rollback_that_only_yields_to_a_newer_run_still_counts() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_rollbacks_of_a_half_repaired_bundle_do_not_name_each_other() {
-    let mut catalog = crate::marks::decoded();
-    for update in ["first", "second"] {
+fn the_undos_of_a_half_repaired_bundle_lead_to_its_next_repair() {
+    let mut catalog = decoded();
+    for update in ["first", "second", "third"] {
         catalog.derive(update, "swaps", "swaps", 0..3);
     }
-    catalog.redo("mend", crate::redo::repair("bug", "second"), "logs", 1..2).unwrap();
-    let hint = catalog.open_rollback("undo", "second").err().and_then(|it| it.hint);
-    assert!(
-        !hint.unwrap_or_default().contains("`rebundle rollback first`"),
-        "known issue: a circle"
-    );
+    catalog.redo("mend", repair("bug", "third"), "logs", 1..2).unwrap();
+    let mut tries = 0;
+    for (next, holder) in [("first", "mend"), ("second", "mend-first")] {
+        let mut hint = |kind| {
+            tries += 1;
+            catalog.undo(&format!("no-{tries}"), kind).unwrap_err().hint.unwrap()
+        };
+        for run in ["first", "second"] {
+            assert!(hint(OpenKind::Rollback(id(run))).contains("undo that run too"));
+        }
+        let command = format!("redo {next} --into swaps --blocks 1000:2000 --repair {holder} ");
+        for kind in [OpenKind::Rollback(id("third")), OpenKind::Restore(id("second"))] {
+            let hint = hint(kind);
+            assert!(hint.contains(&command), "{hint}");
+        }
+        catalog.redo(&format!("mend-{next}"), repair(next, holder), "swaps", 1..2).unwrap();
+    }
+    for run in ["third", "second", "first"] {
+        catalog.roll_back(run);
+        assert_eq!(catalog.stale("swaps"), NONE);
+    }
+}
+
+#[test]
+fn a_restore_undoes_the_repairs_that_others_made_of_its_senders_runs() {
+    for (owner, is_allowed) in [("ada", true), ("bob", false)] {
+        let mut catalog = decoded();
+        let bad = catalog.submit("bad", "swaps", 0..1, columns(), &["logs"]);
+        catalog.try_open(&Open { user: id(owner), ..bad }).unwrap();
+        assert_eq!(catalog.land("bad", 0), committed(7));
+        catalog.close("bad");
+        let mend = catalog.submit_redo("mend", repair("bad", "bad"), ["logs", "swaps"], 0..1);
+        catalog.try_open(&Open { user: id(UserName::OPERATOR), ..mend.unwrap() }).unwrap();
+        assert_eq!(catalog.land("mend", 0), committed(7));
+        catalog.close("mend");
+        match catalog.undo("back", OpenKind::Restore(id("bug"))) {
+            Ok(answers) => assert!(is_allowed && answers == [committed(7)]),
+            Err(no) => assert!(!is_allowed && no.message.contains("`bad` belongs to"), "{no}"),
+        }
+    }
 }

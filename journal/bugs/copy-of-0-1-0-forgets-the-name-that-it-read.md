@@ -1,0 +1,13 @@
+# A copy of 0.1.0 does not know the name that it read (open)
+
+**Found by:** An independent test of the fixes to tables' history.
+
+**How it showed:** 0.1.0 copied `t`, and a fixed table then took that name. After the upgrade the copy was published as `t`, and the fix was gone.
+
+**Cause:** The catalog of 0.1.0 recorded only the IDs of a run's sources, and no changes of names. `presuming::input` gives a source its present name.
+
+**Fix:** None was tried. The scheduler's record of the run has the names.
+
+**Test:** `known_issue_a_copy_that_format_1_made_of_an_earlier_table_is_not_published`.
+
+**Cost:** None.
