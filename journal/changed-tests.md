@@ -205,3 +205,4 @@ A reader who did not write them compared these with the tests before:
 | The simulator's rare paths | All must be in the 600 seeds again. After the storm, some seeds cancel a queued rollback, update its table and resume it. 29 rollbacks then conflict, where none did | Stricter. Every seed's storm has the deeds and faults that it had |
 | The simulator's `..._is_caught` tests | Some seed of the 600 must break the named promise. It had to be the first seed that broke any | The same check must fire within the same seeds, but another may fire in an earlier one. Without the check of run order, seed 2 now breaks rule 4 first, as its older run meets the guard against shrinking. Several later seeds do the like, so any change to timing could fail the old test |
 | A request whose sender is revoked | It has an upload too | Stricter |
+| A takeover of older buckets; one that halts on older tokens | Their fix hid a loss, and was undone. Where the latest buckets had to go on, they are expected failures. The halt is now required after any acknowledged change, with or without an HTTP request | Looser for the needless halt, which is a known issue again, and stricter for the loss |

@@ -9,7 +9,8 @@ failed. No rows were lost.
 was old with the catalog's first reply, and by then the catalog had obeyed its `CloseOthers`.
 
 **Fix:** The handshake's answer tells it too, so that scheduler halts before it sends any message. This needs the catalog to
-have heard from the original's scheduler since it started. Otherwise nothing tells the trial from a restore.
+have heard from the original's scheduler since it started. Otherwise nothing tells the trial from a restore. It also holds
+only for [the trial's first start or two](trial-started-again-closes-runs.md).
 
 **Test:** `an_older_scheduler_closes_no_run_of_a_catalog_that_has_seen_the_newer`. It failed without the fix.
 

@@ -249,18 +249,13 @@ impl Node {
             ended = term.over() => return Err(ended),
         };
         let Some(revision) = whole else {
-            state.disown_term().await;
             term.end(lost.clone());
             return Err(lost);
         };
-        let state = state.clone();
         tokio::spawn(async move {
             tokio::select! {
                 _ = term.over() => {}
-                () = node.directory().until_a_loss(revision, knocks) => {
-                    state.disown_term().await;
-                    term.end(lost);
-                }
+                () = node.directory().until_a_loss(revision, knocks) => term.end(lost),
             }
         });
         Ok(())
@@ -417,9 +412,6 @@ async fn role_routes(
         let _still_standing_by = timeout(LINK_HELD, node.0.activated.cancelled()).await;
     }
     let routes = node.active_routes().or_else(|error| node.0.standby_routes.get().ok_or(error))?;
-    if let Some(state) = node.0.witness.state().filter(|_| !method.is_safe()) {
-        state.note_request();
-    }
     let credit = BodyCredit::default();
     request.extensions_mut().insert(credit.clone());
     let Ok(response) = routes.clone().oneshot(request).await;

@@ -75,7 +75,6 @@ impl Witness {
         let Some((role, state)) = self.own.get() else { return Ok(()) };
         let Some(lost) = told.of(*role).filter(|it| state.lacks(*it)) else { return Ok(()) };
         state.confirm().await?;
-        state.disown_term().await;
         state.term().end(Ended::Halted(Halt::gone_back(format_args!(
             "another node saw the {role}'s state at version {}, but the store held version {}",
             lost.version.0,

@@ -32,7 +32,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
-use super::remembered::{self, Reached, Remembered};
+use super::remembered::{Reached, Remembered};
 use super::writer::Batch;
 use super::{Ended, State, Term};
 use crate::checks::{Bucket, json};
@@ -91,8 +91,7 @@ impl Anchor<'_> {
         let restores = claimed.inspect_err(|ended| term.end(ended.clone()))?;
         state.restores = restores;
         state.epoch = state.epoch.after_restores(restores);
-        let noted_before = self.remembered().own().await;
-        let marks = Arc::new(Marks { restores, noted_before, ..self.marks_of(term.id) });
+        let marks = Arc::new(Marks { restores, ..self.marks_of(term.id) });
         marks.note().await;
         assert!(state.progress.marks.set(marks.clone()).is_ok(), "a term claims the bucket once");
         // A handle on the state would keep the term from ending with its owner.
@@ -116,9 +115,7 @@ impl Anchor<'_> {
                 continue;
             };
             if lacks_one_of(state, state.restores, &shown).await? {
-                let refusal = self.refusal(BY_NOTES, state, &shown).await?;
-                state.disown_term().await;
-                return Err(refusal);
+                return Err(self.refusal(BY_NOTES, state, &shown).await?);
             }
             remembered.put_away(shown).await;
             knocks.changed().await.expect("the state has the sender");
@@ -230,15 +227,7 @@ impl Anchor<'_> {
     fn marks_of(&self, term: Uuid) -> Marks {
         let folder = format!("anchor/{}/marks/{term}", self.role).into();
         let (store, notes) = (self.store.clone(), self.notes.clone());
-        Marks {
-            store,
-            notes,
-            folder,
-            term,
-            restores: 0,
-            noted_before: Vec::new(),
-            tally: Arc::default(),
-        }
+        Marks { store, notes, folder, term, restores: 0, tally: Arc::default() }
     }
 }
 
@@ -269,8 +258,6 @@ pub(super) struct Marks {
     folder: Path,
     term: Uuid,
     restores: u16,
-    /// What the node had noted of earlier terms.
-    noted_before: Vec<Reached>,
     tally: Arc<Tally>,
 }
 
@@ -282,8 +269,6 @@ struct Tally {
     noted: Mutex<Option<u64>>,
     /// While set, no change waits for its mark.
     is_refused: AtomicBool,
-    was_asked: AtomicBool,
-    is_disowned: AtomicBool,
 }
 
 impl Marks {
@@ -309,23 +294,8 @@ impl Marks {
     async fn note(&self) {
         let mut noted = self.tally.noted.lock().await;
         let counted = self.tally.counted.load(Ordering::Relaxed);
-        if noted.replace(counted) != Some(counted)
-            && !self.tally.is_disowned.load(Ordering::Relaxed)
-        {
-            let reached = Reached { term: self.term, restores: self.restores, counted };
-            remembered::note(&self.notes, &[reached]).await;
-        }
-    }
-
-    pub fn note_request(&self) {
-        self.tally.was_asked.store(true, Ordering::Relaxed);
-    }
-
-    pub async fn take_back_note(&self) {
-        let _turn = self.tally.noted.lock().await;
-        if !self.tally.was_asked.load(Ordering::Relaxed) {
-            self.tally.is_disowned.store(true, Ordering::Relaxed);
-            remembered::note(&self.notes, &self.noted_before).await;
+        if noted.replace(counted) != Some(counted) {
+            Reached { term: self.term, restores: self.restores, counted }.note(&self.notes).await;
         }
     }
 

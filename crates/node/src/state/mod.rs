@@ -183,21 +183,6 @@ impl State {
         &self.term
     }
 
-    /// Call it before serving a request that may change something.
-    pub(crate) fn note_request(&self) {
-        if let Some(marks) = self.progress.marks.get() {
-            marks.note_request();
-        }
-    }
-
-    /// Call it before halting because a newer state exists. If nobody has asked this term for a
-    /// change, the newer state loses nothing by lacking it, and so is not held to it.
-    pub(crate) async fn disown_term(&self) {
-        if let Some(marks) = self.progress.marks.get() {
-            marks.take_back_note().await;
-        }
-    }
-
     /// Changes when a node of this role has started, and has shown its notes.
     pub fn knocks(&self) -> watch::Receiver<()> {
         self.progress.knocks.subscribe()

@@ -22,12 +22,12 @@ pub(super) struct Reached {
     pub counted: u64,
 }
 
-/// Replaces all that the node noted before, which its term has been held against.
-pub(super) async fn note(notes: &Notes, reached: &[Reached]) {
-    notes.put(NOTE, reached).await;
-}
-
 impl Reached {
+    /// It stands for all that the node noted before, which its term has been held against.
+    pub async fn note(self, notes: &Notes) {
+        notes.put(NOTE, [self]).await;
+    }
+
     fn name(self) -> String {
         format!("{}_{}_{}", self.term, self.restores, self.counted)
     }

@@ -83,12 +83,32 @@ fn a_run_that_the_catalog_has_closed_is_not_resumed() {
 }
 
 /// As when a backup is tried, and its `catalogs` still name the original's.
-#[test]
-fn an_older_scheduler_closes_no_run_of_a_catalog_that_has_seen_the_newer() {
+fn with_a_halted_older_scheduler() -> Deployment {
     let cluster = forgetful();
     go_back_stopping(&["scheduler-1"], &cluster, "/scheduler/", || {
         cluster.ok("run first.sql --into t --id r --detach");
     });
     cluster.node("scheduler-1").halts_saying("another node saw the scheduler's state");
-    cluster.run("drop t").exits(2).says("`r`");
+    cluster
+}
+
+#[test]
+fn an_older_scheduler_closes_no_run_of_a_catalog_that_has_seen_the_newer() {
+    with_a_halted_older_scheduler().run("drop t").exits(2).says("`r`");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_older_scheduler_closes_no_run_however_often_it_is_started() {
+    let cluster = with_a_halted_older_scheduler();
+    let scheduler = cluster.node("scheduler-1");
+    for _ in 0..50 {
+        let exits = scheduler.exits().len();
+        scheduler.start();
+        eventually("it halts again", || {
+            let is_closed = cluster.run("drop t").code == 0;
+            assert!(!is_closed, "known issue: its own writes have passed the newer version");
+            (scheduler.exits().len() > exits).then_some(()).ok_or("not yet")
+        });
+    }
 }
