@@ -197,6 +197,17 @@ A reader who did not write them compared these with the tests before:
   digests itself, and no test in the repository shows that the scheduler finds those of an earlier release. That change also stopped comparing a
   redo's own digest, which SQL needs. It is compared again, and has a test.
 - The test of the half-repaired bundle's rollbacks was an expected failure. It now follows the hints until every update is rolled back.
+## Risks and revocations, in 0.5.0
+
+A reader who had not written them checked all but the last.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `forget_surveys` | It also removes the fields of format 5 from runs' records | Yes. It still removes every survey and `unseen`, and its records are those of 0.3.0 |
+| `choose_among` | It works out the risks itself, which `choose` now gets from the catalog | The cases and their answers are the same. But they now check only what `choose` does with risks, and not the rule or `needs_risks`. The catalog's tests of risks check the rule, and those of erasures check both on real processes |
+| Two tests of going back to format 2; two of the loss of the newest tokens; a restore of signed-out links | They moved to another file, or share a helper | Yes. The steps and assertions are the same |
+| `up` on a backup from before its tokens were replaced | It halts once before the loss is accepted | Every earlier assertion stays, with two more. It no longer covers accepting the loss at the very first start |
+| An update of a sparse join | With only the sparse source beside it, it must be refused, as in 0.4.0. With both sources it must run | That case is reversed, since it could erase a patch. The others are the same, and the submit's answer is checked too |
 
 ## Requests, in 0.5.0
 

@@ -10,8 +10,8 @@ had been deleted, and an unfinished update failed at the upgrade.
 could settle them. And a table's doubts counted against its own updates, and against the tables that had been made from it.
 
 **Fix:** Blocks that the source no longer has are not doubted, as for a source that was dropped. An update is held only to the
-doubts of its other sources, where it was not made from those already. Lost files do not count against a target that was made from
-the same ones, through whatever tables. A run into [any other table](lost-files-keep-a-table-unsure.md) is still refused, and the
+doubts of its other sources, where it was not made from those alone. Lost files do not count against a target that was made from
+just the same ones, through whatever tables. A run into [any other table](lost-files-keep-a-table-unsure.md) is still refused, and the
 refusal names the way on.
 
 **Test:** `a_table_whose_source_no_longer_has_its_blocks_can_be_updated` and

@@ -29,6 +29,9 @@ pub struct Holes {
     /// Those of `unsure` that another import behind a run was sure of, and may have had rows in.
     #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
     pub partly: BlockSet,
+    /// Each source's part of `unsure`, if a run had several. Empty before stored format 5.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub of_each: BTreeMap<TableId, BlockSet>,
     /// Under stored format 2, a run recorded what was unsure only in its first and last bundles.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_of_every_bundle: bool,
@@ -39,6 +42,18 @@ pub struct Holes {
     /// False before stored format 5, whose runs are [traced back](crate::tracing_back) for the rest.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_complete: bool,
+}
+
+impl Holes {
+    /// Those of `unsure` that one of a run's own sources was sure of. Before stored format 5, that is
+    /// what `partly` meant.
+    pub(crate) fn with_a_sure_source(&self) -> BlockSet {
+        if !self.is_complete {
+            return self.partly.clone();
+        }
+        let each = self.of_each.values().map(|its| self.unsure.difference(its));
+        each.fold(BlockSet::default(), |all, blocks| all.union(&blocks))
+    }
 }
 
 pub(crate) fn ends(bundles: &BundleSet) -> BundleSet {
@@ -199,9 +214,14 @@ pub(crate) fn of_run(txn: &Txn, sources: &[TablePin], bundles: &BundleSet) -> Re
         let span = BundleId::of_block(all.start)..BundleId::of_block(all.end);
         let (source, _) = of_source(txn, (pin.id, pin.version), span, &mut Tracer::new(txn))?;
         holes.missing = holes.missing.union(&source.missing.intersection(&ends));
-        holes.unsure = holes.unsure.union(&source.unsure.intersection(&blocks));
+        let unsure = source.unsure.intersection(&blocks);
+        holes.unsure = holes.unsure.union(&unsure);
+        holes.of_each.insert(pin.id, unsure);
         of_all = of_all.intersection(&source.unsure.difference(&source.partly));
         unseen = unseen.union(&source.unseen.unwrap_or_default().intersection(&source.unsure));
+    }
+    if sources.len() == 1 || holes.unsure.is_empty() {
+        holes.of_each.clear();
     }
     let unseen = Some(unseen.intersection(&blocks));
     Ok(Holes { partly: holes.unsure.difference(&of_all), unseen, ..holes })

@@ -22,6 +22,7 @@ pub mod lineage;
 mod machine;
 mod messages;
 mod mixtures;
+mod origins;
 mod overwrites;
 mod presuming;
 mod probes;

@@ -3,29 +3,49 @@
 //! A table loses nothing to the doubts that it has itself. So an update is not held to those of its
 //! own rows, nor a rerun to those about lost files that its target was made from too.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use itertools::Itertools;
-use rebundle_model::{BlockRange, BlockSet, BundleId, JobId, RunId, RunSeq, TableId, list_ranges};
+use rebundle_model::{BlockSet, BundleId, Coverage, JobId, RunId, TableId, list_ranges};
 
 use crate::coverage::{self, Holes};
 use crate::doubts::Version;
-use crate::lineage::{self, MarkMap};
+use crate::origins::Origins;
 use crate::records::{Content, Held, Run, Table};
 use crate::store::Typed;
 use crate::tracing_back::Tracer;
 use crate::txn::Txn;
-use crate::{Records, Result, keys, read};
+use crate::{Records, Result, keys, lineage, read};
 
 /// For the check at a submit.
 pub fn of_sources(records: &dyn Records, sources: &[Version], target: &Table) -> Result<BlockSet> {
-    let held = read::partitions(records, target, target.version, read::EVERY_BUNDLE)?;
-    let tracer = &mut Tracer::new(records);
-    let (now, own) = coverage::traced(records, &held, tracer)?;
-    let target = Target { id: target.id, held: &held, unseen: own.unseen.unwrap_or_default() };
-    let [any, all] = threats(records, sources, &target, read::EVERY_BUNDLE, tracer)?;
+    let (now, _, [any, all]) = of_table(records, sources, target, &BlockSet::default())?;
     Ok(now.doubted(&any, &all))
+}
+
+/// Where a table that is to be published may lack rows that the `old` one has from a sure import.
+pub(crate) fn of_publishing(records: &dyn Records, new: &Table, old: &Table) -> Result<BlockSet> {
+    let rows = read::partitions(records, new, new.version, read::EVERY_BUNDLE)?;
+    let backed = with_a_sure_source(records, &rows)?;
+    let (now, partly, [_, all]) = of_table(records, &[(new.id, new.version)], old, &backed)?;
+    Ok(now.doubted(&BlockSet::default(), &all.intersection(&partly)))
+}
+
+/// What a whole table has, where it is unsure only in part, and its [`threats`].
+fn of_table(
+    records: &dyn Records,
+    sources: &[Version],
+    table: &Table,
+    backed: &BlockSet,
+) -> Result<(Coverage, BlockSet, [BlockSet; 2])> {
+    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
+    let tracer = &mut Tracer::new(records);
+    let (now, Holes { unseen, partly, .. }) = coverage::traced(records, &held, tracer)?;
+    let backed = with_a_sure_source(records, &held)?.difference(backed);
+    let target =
+        Target { id: table.id, held: &held, unseen: unseen.unwrap_or_default(), partly, backed };
+    let threats = threats(records, sources, &target, read::EVERY_BUNDLE, tracer)?;
+    Ok((now, target.partly, threats))
 }
 
 /// Why a job may not replace what is held.
@@ -58,12 +78,14 @@ pub(crate) fn shortfall(
         let (now, own) = coverage::traced(txn, held, tracer)?;
         let unseen = own.unseen.unwrap_or_default();
         let has_unseen = doubts.unseen.union(&unseen).overlaps(blocks);
-        let [any, all] = if run.builds_on_target() || has_unseen {
+        let partly = own.partly.intersection(&unsure).intersection(&now.spanned);
+        let [any, all] = if run.builds_on_target() || has_unseen || !partly.is_empty() {
             let uses =
                 txn.find_many(run.sources.iter().map(|it| keys::table_use(*it, &job.run)))?;
             let pins = run.sources.iter().zip(uses).filter_map(|(id, it)| Some((*id, it?.pins?)));
             let held = held.map_or(&[][..], std::slice::from_ref);
-            let target = &Target { id: run.opened.table, held, unseen };
+            let backed = with_a_sure_source(txn, held)?;
+            let target = &Target { id: run.opened.table, held, unseen, partly, backed };
             let span = job.bundle..BundleId(job.bundle.0 + 1);
             threats(txn, &pins.collect_vec(), target, span, tracer)?
                 .map(|it| it.intersection(&unsure))
@@ -86,8 +108,34 @@ pub(crate) fn shortfall(
 struct Target<'a> {
     id: TableId,
     held: &'a [Held],
-    /// As in [`Holes`].
+    /// As in [`Holes`], like the next.
     unseen: BlockSet,
+    partly: BlockSet,
+    /// Blocks that lose their sure source if no source is sure of them now.
+    backed: BlockSet,
+}
+
+/// The rows that a run would read of another table.
+struct Source {
+    version: Version,
+    unsure: BlockSet,
+    /// None for an import.
+    rows: Option<Vec<Held>>,
+}
+
+impl Source {
+    fn origins(&self, records: &dyn Records, tracer: &mut Tracer) -> Result<Origins> {
+        let (id, version) = self.version;
+        let Some(rows) = &self.rows else {
+            let marks = lineage::import_marks(records, id, version)?;
+            return Ok(Origins::of_import(
+                id,
+                &marks,
+                &BlockSet::from(&lineage::bundles_of(&marks)),
+            ));
+        };
+        Origins::of(records, rows, &[Content::changed_by], tracer)
+    }
 }
 
 /// The blocks that any source is unsure of, and those that count even where the target is unsure too.
@@ -101,105 +149,82 @@ fn threats(
 ) -> Result<[BlockSet; 2]> {
     let is_update = sources.iter().any(|(id, _)| *id == target.id);
     let (mut any, mut new, mut of_each) = (BlockSet::default(), BlockSet::default(), Vec::new());
+    let mut others = Vec::new();
     for &(id, version) in sources.iter().filter(|(id, _)| *id != target.id) {
         tracer.note((id, version), false)?;
         let (holes, rows) = coverage::of_source(records, (id, version), span.clone(), tracer)?;
         let unseen = holes.unseen.filter(|_| rows.is_some()).unwrap_or_default();
-        let own = if is_update { holes.unsure.clone() } else { unseen };
+        // Where some import was sure, the target may have rows that these doubts have no part in.
+        let own = if is_update { &holes.unsure } else { &unseen }.difference(&target.partly);
         let lacking = holes.unsure.difference(&holes.partly);
         // Nothing shows which source the target has its rows from there, so one hole is enough.
         let over_unseen = lacking.intersection(&target.unseen);
         let mut shared = own.union(&over_unseen);
+        let source = Source { version: (id, version), unsure: holes.unsure, rows };
         if !shared.is_empty() {
-            let mut its = Origins::default();
-            match rows {
-                Some(rows) => its = Origins::of(records, &rows, &[Content::changed_by], tracer)?,
-                None => its.add_marks(id, &lineage::import_marks(records, id, version)?, &shared),
-            }
+            let its = source.origins(records, tracer)?;
             let runs: [fn(&Content) -> &RunId; 2] = [Content::changed_by, |it| &it.made_by().run];
             let theirs = Origins::of(records, target.held, &runs, tracer)?;
             shared = shared.difference(&its.beyond(&theirs));
         }
         let own = own.intersection(&shared);
-        any = any.union(&holes.unsure.difference(&own));
+        any = any.union(&source.unsure.difference(&own));
         new = new.union(&over_unseen.difference(&shared));
         of_each.push(lacking.union(&own));
+        others.push(source);
     }
     let all = of_each.iter().fold(any.clone(), |all, blocks| all.intersection(blocks));
+    let of_every = others.iter().map(|it| it.unsure.clone()).reduce(|a, b| a.intersection(&b));
+    let of_every = of_every.unwrap_or_default();
+    let cases = [(&any, &target.partly), (&of_every, &target.backed), (&of_every, &target.unseen)];
+    let cases = cases.map(|(unsure, blocks)| unsure.intersection(blocks).difference(&all));
+    if cases.iter().any(|it| !it.is_empty()) {
+        let Changes { doubts, origins, left_out } = changes(records, &others, target, tracer)?;
+        for (blocks, changed) in cases.iter().zip([doubts, origins, left_out]) {
+            new = new.union(&blocks.intersection(&changed));
+        }
+    }
     Ok([any, all.union(&new)])
 }
 
-/// Rows that cannot be traced any further.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Origin {
-    /// Those that have this mark in an import.
-    Marked(TableId, u64),
-    /// Whatever this run read there.
-    ReadBy(TableId, RunSeq),
+/// The blocks of `held` whose run had both a source that was sure of them and one that was not.
+fn with_a_sure_source(records: &dyn Records, held: &[Held]) -> Result<BlockSet> {
+    let jobs = held.iter().filter_map(|it| Some(it.content.as_ref()?.made_by()));
+    let mut found = BlockSet::default();
+    for (run, blocks) in jobs.map(|it| (&it.run, it.bundle.blocks())).into_group_map() {
+        let holes = records.find(&keys::run_holes(run))?.unwrap_or_default();
+        found = found.union(&holes.with_a_sure_source().intersection(&blocks.into()));
+    }
+    Ok(found)
 }
 
-/// All that some bundles were made from, through any tables between.
-#[derive(Default)]
-struct Origins(BTreeMap<Origin, BlockSet>);
+/// Where the sources differ from what the target was made from.
+struct Changes {
+    /// An import is unsure, has other files than before, and cannot have been unsure then. So a sparse
+    /// source may grow, or be exported anew.
+    doubts: BlockSet,
+    /// Some source was not made from just the same files as the target.
+    origins: BlockSet,
+    /// No source reads one of the target's imports.
+    left_out: BlockSet,
+}
 
-impl Origins {
-    /// By way of these `runs` of each bundle.
-    fn of(
-        records: &dyn Records,
-        held: &[Held],
-        runs: &[fn(&Content) -> &RunId],
-        tracer: &mut Tracer,
-    ) -> Result<Self> {
-        let contents = held.iter().filter_map(|it| it.content.as_ref()).cartesian_product(runs);
-        let tops = contents.map(|(it, run)| (run(it).clone(), it.staged_by.bundle.blocks()));
-        let tops = tops.into_group_map().into_iter().map(|(run, blocks)| (run, blocks.into()));
-        let mut pending: Vec<(RunId, BlockSet)> = tops.collect();
-        let (mut origins, mut seen) = (Self::default(), BTreeMap::<RunId, BlockSet>::new());
-        while let Some((id, blocks)) = pending.pop() {
-            let seen = seen.entry(id.clone()).or_default();
-            let blocks = blocks.difference(seen);
-            if blocks.is_empty() {
-                continue;
-            }
-            *seen = seen.union(&blocks);
-            let run = read::run(records, &id)?;
-            let writer = tracer.writer(&id, &run)?;
-            for source in run.sources {
-                let mut left = blocks.clone();
-                let mut inputs = writer.recipe().into_iter().flat_map(|it| &it.inputs);
-                if tracer.is_target(source)? {
-                    for (maker, its) in tracer.found(source, &writer)? {
-                        pending.push((maker.run, its.intersection(&blocks)));
-                        left = left.difference(&its);
-                    }
-                } else if let Some(input) = inputs.find(|it| it.id == source) {
-                    origins.add_marks(source, &input.marks.map(), &blocks);
-                    continue;
-                }
-                origins.add(Origin::ReadBy(source, run.opened.seq), &left);
-            }
-        }
-        Ok(origins)
+fn changes(
+    records: &dyn Records,
+    sources: &[Source],
+    target: &Target,
+    tracer: &mut Tracer,
+) -> Result<Changes> {
+    let theirs = Origins::of(records, target.held, &[|it| &it.made_by().run], tracer)?;
+    let excused = theirs.read().without(&theirs.sure(records)?);
+    let (mut doubts, mut origins, mut left_out) =
+        (BlockSet::default(), BlockSet::default(), theirs.read());
+    for source in sources {
+        let its = source.origins(records, tracer)?;
+        let new = its.new_files(&theirs).without(&its.sure(records)?).without(&excused);
+        doubts = doubts.union(&new.all().union(&its.untraced()).intersection(&source.unsure));
+        origins = origins.union(&its.beyond(&theirs)).union(&theirs.beyond(&its));
+        left_out = left_out.without(&its.read());
     }
-
-    fn add(&mut self, origin: Origin, blocks: &BlockSet) {
-        let known = self.0.entry(origin).or_default();
-        *known = known.union(blocks);
-    }
-
-    fn add_marks(&mut self, table: TableId, marks: &MarkMap, within: &BlockSet) {
-        for (&Range { start, end }, &mark) in marks.iter() {
-            let blocks = BlockSet::from(BlockRange { start, end }).intersection(within);
-            self.add(Origin::Marked(table, mark), &blocks);
-        }
-    }
-
-    /// The blocks that have an origin which they lack in `other`.
-    fn beyond(&self, other: &Self) -> BlockSet {
-        let each = self.0.iter().map(|(origin, blocks)| match other.0.get(origin) {
-            Some(shared) => blocks.difference(shared),
-            None => blocks.clone(),
-        });
-        each.fold(BlockSet::default(), |all, blocks| all.union(&blocks))
-    }
+    Ok(Changes { doubts: doubts.difference(&theirs.untraced()), origins, left_out: left_out.all() })
 }

@@ -16,7 +16,9 @@ use crate::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::store::Typed;
 use crate::txn::Txn;
 use crate::uploads::{self, Listed};
-use crate::{Result, keys, mixtures, publishing, read, reservations, revisions, runs, stale};
+use crate::{
+    Result, keys, mixtures, publishing, read, reservations, revisions, risks, runs, stale,
+};
 
 const FILES_PER_RECORD: usize = 500;
 /// In a refusal to drop or publish.
@@ -162,6 +164,7 @@ pub fn publish(
 fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
     let (before, after) = (coverage::of(txn, old)?, coverage::of(txn, new)?);
     let doubted = before.doubted(&after.unsure(), &after.unsure().intersection(&after.quiet));
+    let doubted = doubted.union(&risks::of_publishing(txn, new, old)?);
     let lacking = before.held().difference(&after.blocks).union(&doubted);
     let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
     let message = if !lacking.is_empty() {

@@ -382,7 +382,7 @@ fn is_imported_anew(records: &dyn Records, input: &Input) -> Result<bool> {
 }
 
 /// The blocks that have the same mark in both.
-fn alike(a: &MarkMap, b: &MarkMap) -> BlockSet {
+pub(crate) fn alike(a: &MarkMap, b: &MarkMap) -> BlockSet {
     let same = a.iter().flat_map(|(blocks, mark)| {
         b.overlapping(blocks).filter(move |(_, other)| *other == mark).map(|(it, _)| BlockRange {
             start: it.start.max(blocks.start),

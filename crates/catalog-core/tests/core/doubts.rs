@@ -31,7 +31,7 @@ impl Harness {
     /// As 0.3.0 did, it keeps only their verdicts.
     pub fn forget_surveys(&mut self) {
         self.state.records.retain(|key, _| !key.starts_with("survey/"));
-        self.forget_in_holes("", &["unseen", "is_complete"]);
+        self.forget_in_holes("", &["unseen", "is_complete", "of_each"]);
     }
 
     /// Of the runs whose IDs begin with `run`.

@@ -1,12 +1,12 @@
 //! Which doubts count against a run, and which are only its target's own.
 
-use rebundle_catalog_core::Edit;
+use rebundle_catalog_core::{Edit, risks};
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::{Commit, JobAnswer};
 use rebundle_model::digest::RowDigest;
 use rebundle_model::job::Manifest;
 use rebundle_model::layout::Digest;
-use rebundle_model::{BlockRange, BlockSet};
+use rebundle_model::{BlockRange, BlockSet, list_ranges};
 
 use crate::doubts::{HOLE, SECOND_FILE, may_lack, staged};
 use crate::harness::{DATA_BUCKET, Harness, columns, committed, id};
@@ -37,6 +37,22 @@ impl Harness {
         let answer = self.land(run, 1);
         self.close(run);
         answer
+    }
+
+    /// What a submit is told.
+    fn risks(&self, sources: &[&str], into: &str) -> String {
+        let sources: Vec<_> =
+            sources.iter().map(|it| self.table(it)).map(|it| (it.id, it.version)).collect();
+        list_ranges(risks::of_sources(&self.state, &sources, &self.table(into)).unwrap().ranges())
+    }
+
+    /// Both the submit and the commit are stopped by these `blocks`. The table stays as it is.
+    #[track_caller]
+    fn stops_at(&mut self, run: &str, sources: &[&str], into: &str, blocks: &str) {
+        assert_eq!(self.risks(sources, into), blocks, "{run}");
+        self.open_join(run, sources, into);
+        assert_eq!(self.land(run, 1), may_lack(blocks), "{run}");
+        self.close(run);
     }
 
     /// Rows with one `sum` are the same.
@@ -158,19 +174,7 @@ fn joined() -> Harness {
 #[test]
 fn a_join_with_a_sparse_source_and_its_copies_keep_their_rows_whichever_release_made_them() {
     for format in 2..=5 {
-        let mut catalog = joined();
-        if format < 5 {
-            catalog.forget_in_holes("", &["is_complete"]);
-            catalog.forget_in_holes("copy", &["partly"]);
-        }
-        if format < 4 {
-            catalog.forget_in_holes("", &["unseen"]);
-        }
-        if format < 3 {
-            catalog.upgrade();
-            catalog.forget_in_holes("", &["partly", "is_of_every_bundle"]);
-        }
-        catalog.survey_behind("copy", None);
+        let mut catalog = joined_in_format(format);
         for table in ["joined", "copy"] {
             assert_eq!(catalog.doubts(table), ["1100:1900", "none"], "{table} in format {format}");
         }
@@ -200,7 +204,10 @@ fn an_older_join_of_two_holes_can_be_run_again() {
 fn a_join_with_a_sparse_source_can_be_updated_and_stays_protected() {
     let mut catalog = joined();
     assert_eq!(catalog.attempt("alone", &["joined"], "joined"), committed(7));
-    assert_eq!(catalog.attempt("with-its-own", &["joined", "rare"], "joined"), committed(7));
+    // These are the same steps as where `rare` has a hole that `logs` has filled.
+    catalog.stops_at("with-its-hole", &["joined", "rare"], "joined", "1100:1900");
+    let answer = catalog.attempt("with-its-own", &["joined", "logs", "rare"], "joined");
+    assert_eq!(answer, committed(7));
     catalog.import_unsure("holey", HOLE);
     assert_eq!(
         catalog.attempt("with-another", &["joined", "holey"], "joined"),
@@ -294,12 +301,175 @@ fn a_join_whose_files_are_gone_is_made_again_from_sound_ones_and_not_from_a_hole
     assert_eq!(catalog.attempt("then", &["joined"], "copy"), committed(7));
 }
 
+/// As [`joined`], by the release with this format, and surveyed.
+fn joined_in_format(format: u8) -> Harness {
+    let mut catalog = joined();
+    if format < 5 {
+        catalog.forget_in_holes("", &["is_complete", "of_each"]);
+        catalog.forget_in_holes("copy", &["partly"]);
+    }
+    if format < 4 {
+        catalog.forget_in_holes("", &["unseen"]);
+    }
+    if format < 3 {
+        catalog.upgrade();
+        catalog.forget_in_holes("", &["partly", "is_of_every_bundle"]);
+    }
+    catalog.survey_behind("copy", None);
+    catalog
+}
+
+#[test]
+fn a_join_keeps_its_rows_where_the_doubt_has_moved_to_its_other_source() {
+    for (format, has_expired) in
+        [(2, false), (2, true), (3, false), (4, false), (5, false), (5, true)]
+    {
+        let mut catalog = joined_in_format(format);
+        catalog.import("rare", &[0, 1]).unwrap();
+        catalog.import_unsure("logs", HOLE);
+        catalog.import_unsure("renamed", HOLE);
+        if has_expired {
+            catalog.outlast_retention();
+        }
+        catalog.derive("between", "logs", "between", 0..2);
+        assert_eq!(catalog.attempt("anew", &["logs", "rare"], "anew"), committed(7));
+        let ways = [&["logs", "rare"][..], &["renamed", "rare"], &["between", "rare"], &["anew"]];
+        for (sources, table) in ways.into_iter().flat_map(|it| [(it, "joined"), (it, "copy")]) {
+            let run = format!("erases-{table}-{format}-from-{}", sources[0]);
+            catalog.stops_at(&run, sources, table, "1200:1400");
+        }
+        catalog.stops_at("update", &["joined", "logs", "rare"], "joined", "1200:1400");
+    }
+}
+
+#[test]
+fn a_join_of_three_keeps_its_rows_where_a_second_source_has_become_unsure() {
+    let (mut catalog, sources) = (joined(), ["logs", "rare", "whole"]);
+    catalog.import("whole", &[0, 1]).unwrap();
+    assert_eq!(catalog.attempt("three", &sources, "joined"), committed(7));
+    catalog.import_unsure("logs", HOLE);
+    assert_eq!(catalog.attempt("erases", &sources, "joined"), may_lack("1200:1400"));
+}
+
+#[test]
+fn a_hole_that_came_through_a_join_erases_no_rows_of_a_sparse_join() {
+    for (format, has_expired) in (3..=5).flat_map(|it| [(it, false), (it, true)]) {
+        let mut catalog = joined_in_format(format);
+        catalog.import("whole", &[0, 1]).unwrap();
+        catalog.import_unsure("logs", HOLE);
+        if has_expired {
+            catalog.outlast_retention();
+        }
+        assert_eq!(catalog.attempt("stage", &["logs", "whole"], "staging"), committed(7));
+        assert_eq!(
+            catalog.attempt("join-it", &["staging", "rare"], "joined"),
+            may_lack("1200:1400")
+        );
+        assert_eq!(catalog.attempt("copy-it", &["staging"], "joined"), may_lack("1200:1400"));
+    }
+}
+
+#[test]
+fn a_sparse_join_is_replaced_by_its_copy_or_by_the_same_join_and_not_by_a_hole() {
+    for format in 2..=5 {
+        let mut catalog = joined_in_format(format);
+        catalog.import("whole", &[0, 1]).unwrap();
+        catalog.import_unsure("holey", HOLE);
+        assert_eq!(catalog.attempt("stage", &["holey", "whole"], "staging"), committed(7));
+        assert_eq!(catalog.attempt("join-it", &["staging", "rare"], "new"), committed(7));
+        for from in ["staging", "new"] {
+            let refusal = catalog.publish(from, "joined").unwrap_err();
+            assert!(refusal.message.contains("lacks blocks 1200:1400"), "{refusal}");
+        }
+        assert_eq!(catalog.risks(&["copy"], "joined"), "none");
+        catalog.publish("copy", "joined").unwrap();
+        catalog.mend_logs();
+        catalog.import_unsure("rare", BlockRange { start: 1100, end: 1800 });
+        for table in ["anew", "once_more"] {
+            assert_eq!(catalog.attempt(&table[..4], &["logs", "rare"], table), committed(7));
+            catalog.publish(table, "joined").unwrap();
+            catalog.mend_logs();
+        }
+    }
+}
+
+#[test]
+fn no_run_erases_the_rows_that_an_update_has_patched_into_a_hole() {
+    for first in [&["logs"][..], &["logs", "whole"]] {
+        let mut catalog = Harness::new();
+        catalog.import_unsure("logs", HOLE);
+        catalog.import("whole", &[0, 1]).unwrap();
+        catalog.import("patch", &[0, 1]).unwrap();
+        assert_eq!(catalog.attempt("first", first, "t"), committed(7));
+        catalog.derive("before", "t", "before", 0..2);
+        assert_eq!(catalog.attempt("fill", &["t", "patch"], "t"), committed(7));
+        for (step, sources) in
+            [&["t", "logs"][..], &["t", "before"], &["before"]].iter().enumerate()
+        {
+            catalog.stops_at(&format!("erases-{step}"), sources, "t", "1200:1400");
+        }
+        assert_eq!(catalog.attempt("alone", &["t"], "t"), committed(7));
+        assert_eq!(catalog.attempt("later", &["t", "logs"], "t"), may_lack("1200:1400"));
+    }
+}
+
+#[test]
+fn lost_files_do_not_replace_the_rows_that_a_table_has_from_others_too() {
+    for is_patch_lost in [false, true] {
+        let (mut catalog, read) = staged();
+        catalog.import("patch", &[0, 1]).unwrap();
+        catalog.derive("copy", "staging", "patched", 0..2);
+        assert_eq!(catalog.attempt("fill", &["patched", "patch"], "patched"), committed(7));
+        assert_eq!(catalog.attempt("unite", &["staging", "patch"], "united"), committed(7));
+        catalog.upgrade();
+        catalog.survey(read, SECOND_FILE, &[1]);
+        let patch = (catalog.table("patch").id, catalog.table("patch").version);
+        match is_patch_lost {
+            true => catalog.survey(patch, SECOND_FILE, &[1]),
+            false => catalog.survey(patch, BlockSet::default(), &[]),
+        }
+        for table in ["patched", "united"] {
+            catalog.stops_at(&format!("erases-{table}"), &["staging"], table, "1000:2000");
+        }
+        if !is_patch_lost {
+            assert_eq!(catalog.attempt("again", &["staging", "patch"], "united"), committed(7));
+        }
+    }
+}
+
+#[test]
+fn a_join_runs_again_while_its_doubts_stay_with_its_sparse_source() {
+    for (format, has_expired) in (2..=5).flat_map(|it| [(it, false), (it, true)]) {
+        let mut catalog = joined_in_format(format);
+        // Both are exported anew, or appended to within the bundle.
+        catalog.mend_logs();
+        catalog.import_unsure("rare", BlockRange { start: 1100, end: 1800 });
+        if has_expired {
+            catalog.outlast_retention();
+        }
+        catalog.import("logs2", &[0, 1]).unwrap();
+        catalog.derive("between", "rare", "between", 0..2);
+        let reruns = [
+            (&["logs", "rare"][..], "joined"),
+            (&["joined"], "copy"),
+            (&["logs", "between"], "joined"),
+            (&["logs2", "rare"], "joined"),
+            (&["joined", "rare", "logs"], "joined"),
+        ];
+        for (step, (sources, table)) in reruns.into_iter().enumerate() {
+            assert_eq!(catalog.risks(sources, table), "none", "{sources:?} in format {format}");
+            assert_eq!(catalog.attempt(&format!("again-{step}"), sources, table), committed(7));
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_a_join_keeps_its_rows_where_the_doubt_has_moved_to_its_other_source() {
-    let mut catalog = joined();
+fn known_issue_an_older_join_keeps_its_rows_from_a_moved_doubt_once_its_imports_have_expired() {
+    let mut catalog = joined_in_format(4);
     catalog.import("rare", &[0, 1]).unwrap();
     catalog.import_unsure("logs", HOLE);
+    catalog.outlast_retention();
     let answer = catalog.attempt("erases", &["logs", "rare"], "joined");
-    assert_eq!(answer, may_lack("1200:1400"), "known issue: one source is sure, as before");
+    assert_eq!(answer, may_lack("1200:1400"), "known issue: nothing says which source was sure");
 }

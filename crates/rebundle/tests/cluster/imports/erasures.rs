@@ -117,6 +117,24 @@ fn a_join_with_a_sparse_source_is_updated_and_copied_and_its_rows_stay_protected
 }
 
 #[test]
+fn a_join_follows_its_sparse_source_and_keeps_its_rows_when_the_doubt_moves_to_the_other() {
+    let cluster = cluster();
+    write(&cluster, "rare/part", [5, 5995]);
+    write(&cluster, "more/part", [5, 2900, 5995]);
+    write(&cluster, "hole/part", (0..2200).chain(2300..6000));
+    let join = "select block_number, whole.n from whole left join rare using (block_number)";
+    cluster.write("join.sql", join);
+    for files in ["rare", "more"] {
+        cluster.ok(&format!("import rare {files} --replace"));
+        cluster.ok("run join.sql --into joined");
+    }
+    cluster.ok("import rare more --replace --blocks 0:6000");
+    cluster.ok("import whole hole --replace");
+    cluster.run("run join.sql --into joined").exits(2).says("2200:2300");
+    assert!(cluster.numbers("joined") == rows(0..6000, 1), "rows were erased");
+}
+
+#[test]
 fn a_run_that_was_checked_before_the_target_had_rows_does_not_erase_them() {
     let cluster = cluster();
     write(&cluster, "logs/part", (0..2200).chain(2300..6000));
