@@ -218,8 +218,7 @@ impl<'a> Tracer<'a> {
             let read = history.read_by(reader.seq, &bundles);
             return Ok(read.iter().flat_map(|(run, its)| lineage::marked(its, *run)).collect());
         }
-        let input = presuming::input(self.records, &Writer { bundles, ..reader.clone() }, target)?;
-        Ok(input.map(|it| it.marks.map()).unwrap_or_default())
+        presuming::marks(self.records, &reader.run, history, &bundles)
     }
 
     /// Of the rows that a `reader` found there. It adds the runs that have yet to be traced to `pending`.
