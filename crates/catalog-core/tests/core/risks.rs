@@ -473,3 +473,11 @@ fn known_issue_an_older_join_keeps_its_rows_from_a_moved_doubt_once_its_imports_
     let answer = catalog.attempt("erases", &["logs", "rare"], "joined");
     assert_eq!(answer, may_lack("1200:1400"), "known issue: nothing says which source was sure");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_another_function_over_the_same_imports_keeps_the_rows_in_their_hole() {
+    // Each run has its own function here, so this may be an inner join in the place of an outer one.
+    let answer = joined().attempt("inner", &["logs", "rare"], "joined");
+    assert_eq!(answer, may_lack("1100:1900"), "known issue: its sources are as before");
+}
