@@ -1,18 +1,16 @@
-# An export that was cut between two equal rows was taken for copies
+# An export that is cut between two equal rows is taken for copies (open)
 
-**Found by:** An independent test of the fixes to imports.
+**Found by:** An independent test of imports.
 
 **How it showed:** A sorted export without a key had two equal rows in a block, and a file ended between them. It was refused.
 
-**Cause:** Half of a file's rows in the blocks that it shared were in the other file too.
+**Cause:** It is the same bytes as an export that began again with the last row that it had written.
 
-**Fix:** One equal row at a seam is accepted if the first file is full, the table has equal rows elsewhere too, and most other
-seams have none. A file is full if its number of rows is round, or that of another in its folder. An export that overlaps
-its pages does so at every seam, and one that began again has no full file there.
+**Fix:** None is possible from the files. One was tried and undone: it accepted one equal row at a seam if the first file
+had a round number of rows, the table had equal rows elsewhere, and most other seams had none. That imported the
+doubled row of a two-page export with no error, which is worse than asking for `--allow-duplicates`.
 
-**What is left:** After a file of any other size, it is the same bytes as an export that began again with its last row. That
-is still refused: `known_issue_two_files_of_any_size_may_be_cut_between_two_equal_rows`.
+**Test:** `known_issue_a_sorted_export_may_be_cut_between_two_equal_rows`, expected to fail.
+`one_row_that_is_on_both_sides_of_a_seam_is_refused` holds the other side.
 
-**Test:** `a_sorted_export_may_be_cut_between_two_equal_rows`. It fails without the fix.
-
-**Cost:** Two files are read once more. One row that really is doubled at such a seam passes, as it does inside an unsorted export.
+**Cost:** None.

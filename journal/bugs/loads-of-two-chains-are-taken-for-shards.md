@@ -14,4 +14,5 @@ hide the other's gap.
 **Test:** `loads_of_two_chains_may_skip_a_number_but_not_blocks`. It fails without the fix.
 
 **Cost:** The block and chain columns are read once more before such a refusal. Chains that overlap are still refused if one
-sets in after a skipped number, or stops before it. A lost load would look the same.
+sets in after a skipped number, or stops before it. A lost load would look the same:
+`known_issue_a_chain_may_begin_after_a_number_that_its_loads_skip`.

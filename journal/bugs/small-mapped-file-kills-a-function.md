@@ -9,6 +9,7 @@ went on working. It failed for using over 512 MiB of scratch space.
 
 **Fix:** That guess never counts for more than the whole disk holds.
 
-**Test:** `a_file_that_only_a_mapping_holds_counts_for_no_more_than_its_disk_holds`. It fails without the fix.
+**Test:** `a_file_that_only_a_mapping_holds_counts_for_no_more_than_its_disk_holds`. The real case fails on 0.4.0.
 
-**Cost:** None. The guess can still be too high on a disk that is half full, or holds more than `worker.slot_scratch`.
+**Cost:** None. The guess can still be too high on a disk that is half full, or holds more than `worker.slot_scratch`:
+`known_issue_a_small_file_that_only_a_mapping_holds_counts_as_small_on_a_busy_disk`.

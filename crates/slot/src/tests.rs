@@ -85,8 +85,8 @@ async fn nested_nameless_and_empty_files_count_towards_the_scratch_limit() {
     }
 }
 
-#[tokio::test]
-async fn a_file_that_only_a_mapping_holds_counts_for_no_more_than_its_disk_holds() {
+/// What a process is charged on each disk, if it has written 50 MB elsewhere and maps a small deleted file.
+async fn charged_for_a_mapping<const N: usize>(disks: [Disk; N]) -> [u64; N] {
     let root = TempDir::new().unwrap();
     let folder = fs::canonicalize(root.path()).unwrap();
     // A program's file is mapped while it runs.
@@ -96,9 +96,23 @@ async fn a_file_that_only_a_mapping_holds_counts_for_no_more_than_its_disk_holds
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     child.stdout.as_mut().unwrap().read_u8().await.unwrap();
     let pid = child.id().unwrap().cast_signed();
-    let charged = |size, free| file_bytes(pid, &folder, Disk { size, free });
-    assert_eq!(charged(100 << 20, 99 << 20), 1 << 20);
-    assert!(charged(100 << 20, 0) >= 50_000_000 && charged(u64::MAX, u64::MAX) >= 50_000_000);
+    disks.map(|disk| file_bytes(pid, &folder, disk))
+}
+
+#[tokio::test]
+async fn a_file_that_only_a_mapping_holds_counts_for_no_more_than_its_disk_holds() {
+    let disks = [(100 << 20, 99 << 20), (100 << 20, 0), (u64::MAX, u64::MAX)];
+    let [empty, full, unknown] =
+        charged_for_a_mapping(disks.map(|(size, free)| Disk { size, free })).await;
+    assert_eq!(empty, 1 << 20);
+    assert!(full >= 50_000_000 && unknown >= 50_000_000);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_small_file_that_only_a_mapping_holds_counts_as_small_on_a_busy_disk() {
+    let [charged] = charged_for_a_mapping([Disk { size: 200 << 20, free: 100 << 20 }]).await;
+    assert!(charged < 10 << 20, "known issue: all that it has written counts");
 }
 
 #[test]

@@ -127,7 +127,7 @@ impl Version<'_> {
             losses::refuse(previous, self, progress).await?;
         }
         if !flags.allow_missing_shards {
-            shards::refuse(self).await?;
+            shards::refuse(self, flags.allow_duplicates).await?;
         }
         Ok(())
     }

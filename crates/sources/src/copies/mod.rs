@@ -3,7 +3,6 @@
 //! Every row counts, in every block that two files span. Two rows can be the same only if their block
 //! and index are, so those two columns are read first, and the others only where they repeat.
 
-mod cuts;
 mod names;
 mod stretch;
 mod tallies;
@@ -252,16 +251,12 @@ impl<'a> Comparison<'a> {
     /// key have some equal rows by chance.
     async fn refuse_rows(&self, blocks: &BlockSet) -> anyhow::Result<()> {
         let mut tallies = vec![(0_u64, 0_u64, None); self.files.len()];
-        let (mut stretch, mut cuts) = (Stretch::default(), Vec::new());
+        let mut stretch = Stretch::default();
         let as_copies = |(a, b, block)| self.refusal(a, b, "rows", block);
         let count = |block, rows: &[(Row, u32)]| {
             // A file that has all of its rows twice is a copy all the same.
             let counts = rows.iter().map(|(row, count)| (row.file, *count)).into_group_map();
             if counts.len() == 1 {
-                return stretch.end().map_err(as_copies);
-            }
-            if let Some(cut) = self.cut(block, rows) {
-                cuts.push(cut);
                 return stretch.end().map_err(as_copies);
             }
             let least = counts.into_iter().map(|(file, counts)| match counts[..] {
@@ -304,7 +299,7 @@ impl<'a> Comparison<'a> {
         self.each_key(blocks, (&[], &self.content()), count).await?;
         stretch.end().map_err(as_copies)?;
         let mut copies = tallies.into_iter().filter(|(twins, rows, _)| 2 * twins >= *rows);
-        match copies.find_map(|(.., example)| example).or(self.unlikely(&cuts).await?) {
+        match copies.find_map(|(.., example)| example) {
             Some(example) => Err(as_copies(example).into()),
             None => Ok(()),
         }

@@ -3,7 +3,7 @@
 //! A column or a folder such as `chain=base/` may name the chain. Whether or not one does, a chain has
 //! each index once, so two datasets that both have one are of two chains.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -47,8 +47,8 @@ impl Count {
 #[derive(Default)]
 pub struct Chain {
     pub counts: BTreeMap<i64, Count>,
-    /// The rows that each file has of it, by the file's place.
-    pub files: BTreeMap<usize, u64>,
+    /// The places of the files that have any of it.
+    pub files: BTreeSet<usize>,
     /// How often an index was there already.
     repeated: u64,
 }
@@ -80,16 +80,16 @@ impl Chain {
     }
 }
 
-/// The `columns` are the block's, the index and perhaps the chain's. The files from place `imported`
-/// on are not in the source. None if the chain's column has nulls, and so cannot tell chains apart.
+/// The `columns` are the block's, the index and perhaps the chain's. None if the chain's column has
+/// nulls, and so cannot tell chains apart.
 pub async fn count(
     files: &[&File],
-    imported: usize,
+    by_dataset: bool,
     columns: &[SourceColumn],
     probed: BlockRange,
 ) -> anyhow::Result<Option<Vec<Chain>>> {
     let datasets = (0..files.len())
-        .into_group_map_by(|place| (*place >= imported, dataset(&files[*place].name)));
+        .into_group_map_by(|place| by_dataset.then(|| dataset(&files[*place].name)));
     let datasets = datasets.into_iter().sorted().map(|(_, places)| places).collect_vec();
     let has_null_chain = Arc::new(AtomicBool::new(false));
     let mut named = BTreeMap::<u64, Vec<Chain>>::new();
@@ -114,7 +114,7 @@ pub async fn count(
                         let name = if names.len() > 2 { in_row } else { in_path };
                         let chain = found.entry((dataset, name)).or_default();
                         chain.add(block, Count::of(index));
-                        *chain.files.entry(place).or_default() += 1;
+                        chain.files.insert(place);
                     }
                     Ok(())
                 };
@@ -125,11 +125,8 @@ pub async fn count(
         let places = places.flat_map(|(dataset, all)| all.iter().map(move |it| (dataset, *it)));
         scanning(places.collect(), || (), read).await?;
         let found = std::mem::take(&mut *found.lock().expect("no holder panics"));
-        for ((dataset, name), logs) in found {
-            let is_left_out = datasets[dataset][0] >= imported;
-            if !(is_left_out && logs.repeats()) {
-                sort_into(named.entry(name).or_default(), logs);
-            }
+        for ((_, name), logs) in found {
+            sort_into(named.entry(name).or_default(), logs);
         }
     }
     let chains = named.into_values().flatten().collect();
@@ -151,7 +148,7 @@ fn sort_into(chains: &mut Vec<Chain>, logs: Chain) {
 }
 
 /// What the paths of one export's files have in common.
-fn dataset(path: &str) -> Vec<&str> {
+pub fn dataset(path: &str) -> Vec<&str> {
     let (folders, name) = folder::split(path);
     let is_shard = |name: &&str| Part::all(name).iter().any(Part::is_called_a_shard);
     folders.split('/').filter(|name| !is_shard(name)).chain([parts::stem(name)]).collect()

@@ -1,25 +1,15 @@
 //! What lies beside a source's files, on this machine or in the store.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use rebundle_model::{Problem, ProblemKind};
+use object_store::{ObjectStore, ObjectStoreExt};
+use rebundle_model::Problem;
 use rebundle_s3::ErrorKind;
-use regex::Regex;
 
-use super::parts::extension;
-use crate::File;
-use crate::names::is_hidden;
-use crate::steps::concurrently;
 use crate::stores::store_problem;
-
-static BY_CONTRACT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?i)(contract|address|token|pool|event|topic[0-3]?)(_?(id|name))?=[^/]*/")
-        .expect("it is valid")
-});
 
 pub struct Folder {
     /// As the user knows it: empty, or with a slash at its end.
@@ -46,31 +36,6 @@ pub fn name(folder: &str) -> &str {
 /// As `date=2024-01-15/`.
 pub fn is_partition(folder: &str) -> bool {
     name(folder).contains('=')
-}
-
-/// A folder, and those above it up to the first that is no partition.
-pub fn with_those_above(folder: &str) -> impl Iterator<Item = &str> {
-    std::iter::successors(Some(folder), |it| is_partition(it).then(|| parent(it)))
-}
-
-/// The partition that a file is in by what logs are filtered on, such as `contract=usdc/`.
-pub fn contract(path: &str) -> Option<&str> {
-    BY_CONTRACT.find(path).map(|found| found.as_str())
-}
-
-/// None if there is no such file, or the caller may not read it.
-pub async fn head(path: &str, store: &Arc<dyn ObjectStore>) -> anyhow::Result<Option<ObjectMeta>> {
-    let on_disk =
-        || Path::from_filesystem_path(path).ok().filter(|_| std::path::Path::new(path).is_file());
-    let Some(key) = key(path)?.or_else(on_disk) else {
-        return Ok(None);
-    };
-    match store.head(&key).await.map_err(store_problem) {
-        Err(problem) if problem.kind == ProblemKind::Unavailable && path.starts_with("s3://") => {
-            Err(problem.into())
-        }
-        found => Ok(found.ok()),
-    }
 }
 
 /// None for a local path. The catalog names every file by its address, so it never has one.
@@ -112,32 +77,6 @@ impl Folder {
             }
         }
         Ok(Self { path, files, folders, store })
-    }
-
-    /// These folders, and all below them that are not hidden and whose paths it `enters`.
-    pub async fn walk(
-        mut paths: Vec<String>,
-        store: &Arc<dyn ObjectStore>,
-        enters: impl Fn(&str) -> bool,
-    ) -> anyhow::Result<Vec<Self>> {
-        let mut all = Vec::new();
-        while !paths.is_empty() {
-            let list = |path| Self::list(path, store.clone());
-            for folder in concurrently(std::mem::take(&mut paths), || (), list).await? {
-                let below = folder.folders.iter().filter(|name| !is_hidden(name));
-                paths.extend(
-                    below.map(|it| format!("{}{it}/", folder.path)).filter(|it| enters(it)),
-                );
-                all.push(folder);
-            }
-        }
-        Ok(all)
-    }
-
-    /// The names and sizes of those that may be of the same export as `file`.
-    pub fn files_like(&self, file: &File) -> impl Iterator<Item = (&String, &u64)> {
-        let wanted = extension(split(&file.name).1);
-        self.files.iter().filter(move |(name, _)| !is_hidden(name) && extension(name) == wanted)
     }
 
     /// None if it has more bytes than `limit`.

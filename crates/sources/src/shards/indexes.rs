@@ -6,7 +6,6 @@ use itertools::Itertools;
 use rebundle_model::BlockRange;
 
 use super::chains::{self, Chain, Count};
-use super::folder;
 use crate::columns::{CHAIN, LOG_INDEX, first_of};
 use crate::{File, Version, blocks};
 
@@ -23,16 +22,13 @@ pub struct Lack<'a> {
     /// One file has them all, and in each block as nearly half as dealing them out would leave.
     /// What a filter keeps varies far more from block to block.
     pub is_one_of_two: bool,
-    /// They are in a contract's partition, and one more of them could not fill the holes. Those come
-    /// in runs, as another contract's logs do.
-    pub is_filtered: bool,
 }
 
 /// Where logs may be.
 pub struct Logs<'a> {
     pub version: &'a Version<'a>,
-    /// Files that lie among the version's, and were not chosen. What they hold is not missing.
-    pub left_out: &'a [File],
+    /// Whether datasets that share an index count as different chains.
+    pub by_dataset: bool,
 }
 
 impl<'a> Logs<'a> {
@@ -62,20 +58,20 @@ impl<'a> Logs<'a> {
         let end = files.iter().map(|file| file.input.file.blocks.end).fold(start, u64::max);
         let probed = BlockRange { start, end: end.min(start + PROBED_BLOCKS) };
         let is_probed = |file: &&File| file.input.file.blocks.overlaps(probed);
-        let mut read = self.version.files.iter().filter(is_probed).collect_vec();
-        let imported = read.len();
-        read.extend(self.left_out.iter().filter(is_probed));
+        let read = self.version.files.iter().filter(is_probed).collect_vec();
 
         let mut key = [blocks::column(columns, block_column), vec![index]].concat();
         key.extend(first_of(columns, &CHAIN));
-        let chains = match chains::count(&read, imported, &key, probed).await? {
+        let chains = match chains::count(&read, self.by_dataset, &key, probed).await? {
             Some(chains) => chains,
-            None => chains::count(&read, imported, &key[..2], probed).await?.unwrap_or_default(),
+            None => {
+                chains::count(&read, self.by_dataset, &key[..2], probed).await?.unwrap_or_default()
+            }
         };
         let names: HashSet<_> = files.iter().map(|file| &file.name).collect();
         let lack = |chain: Chain| {
-            let held = chain.files.iter().map(|(place, rows)| (read[*place], *rows));
-            let held = held.filter(|(file, _)| file.schema.is_some() && names.contains(&file.name));
+            let held = chain.files.iter().map(|place| read[*place]);
+            let held = held.filter(|file| file.schema.is_some() && names.contains(&file.name));
             Lack::of(&chain, held.collect(), probed)
         };
         Ok(chains.into_iter().filter_map(lack).collect())
@@ -83,33 +79,22 @@ impl<'a> Logs<'a> {
 }
 
 impl<'a> Lack<'a> {
-    /// `held` are the files in question, with the rows that each has of the chain.
-    fn of(chain: &Chain, held: Vec<(&'a File, u64)>, probed: BlockRange) -> Option<Self> {
-        let largest = held.iter().map(|(_, rows)| *rows).max()? as f64;
-        let files = held.into_iter().map(|(file, _)| file).collect_vec();
+    fn of(chain: &Chain, files: Vec<&'a File>, probed: BlockRange) -> Option<Self> {
         let counts = chain.counts.values();
         let first = u64::from(!counts.clone().any(Count::has_zero));
         // Logs that are lost from the end of a block leave no hole, so only those before its last count.
         let busy =
             counts.map(|it| ((it.highest - first) as f64, (it.rows - 1) as f64)).collect_vec();
-        let sum = |of: &dyn Fn(f64, f64) -> f64| busy.iter().map(|it| of(it.0, it.1)).sum::<f64>();
-        let (blocks, implied) = (busy.len() as f64, sum(&|implied, _| implied).max(1.0));
-        let share = sum(&|implied, rows| (implied - rows).max(0.0)) / implied;
-        // It is 1 if chance alone picks that share of the logs, and over 5 for filters of mainnet's.
-        let spread = |share: f64| {
-            let squares = sum(&|implied, rows| (implied * (1.0 - share) - rows).powi(2));
-            squares / (implied * share * (1.0 - share))
-        };
-        let is_filtered = files.iter().all(|file| folder::contract(&file.name).is_some())
-            && share > 1.5 * largest / implied
-            && spread(share) > 3.0;
+        let sum = |of: fn(f64, f64) -> f64| busy.iter().map(|it| of(it.0, it.1)).sum::<f64>();
+        let (blocks, implied) = (busy.len() as f64, sum(|implied, _| implied).max(1.0));
+        let share = sum(|implied, rows| (implied - rows).max(0.0)) / implied;
+        // It is 1 if each log is there by the toss of a coin, and over 5 for filters of mainnet's.
+        let spread = sum(|implied, rows| (implied - 2.0 * rows).powi(2)) / implied;
         let is_telling = blocks >= 32.0 && implied >= 4.0 * blocks;
-        let is_one_of_two = chain.files.len() == 1
-            && is_telling
-            && (0.45..0.55).contains(&share)
-            && spread(0.5) < 1.5;
+        let is_one_of_two =
+            chain.files.len() == 1 && is_telling && (0.45..0.55).contains(&share) && spread < 1.5;
         let quiet = (busy.iter().all(|(implied, rows)| rows <= implied))
             .then(|| 1.0 - blocks / (probed.end - probed.start) as f64);
-        Some(Self { files, share, quiet, is_one_of_two, is_filtered })
+        (!files.is_empty()).then_some(Self { files, share, quiet, is_one_of_two })
     }
 }

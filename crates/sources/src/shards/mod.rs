@@ -6,8 +6,6 @@
 mod chains;
 mod folder;
 mod indexes;
-mod left_out;
-mod loads;
 mod manifests;
 mod nested;
 mod parts;
@@ -17,14 +15,13 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use rebundle_model::layout::UploadKey;
-use rebundle_model::{BlockRange, BlockSet, Problem};
+use rebundle_model::{BlockRange, Problem};
 
 use self::folder::Folder;
-pub(crate) use self::folder::split;
 use self::indexes::{Lack, Logs};
 use self::nested::Nest;
 use self::parts::{Part, Writer};
-use crate::columns::{CHAIN, LOG_INDEX, are_raw_logs, first_of};
+use crate::columns::{CHAIN, are_raw_logs, first_of};
 use crate::steps::concurrently;
 use crate::{File, Version, names};
 
@@ -34,7 +31,8 @@ const EVEN_ROWS: u64 = 30;
 const MOST_LACKED: f64 = 0.37;
 const PROBES_AT_ONCE: usize = 16;
 
-pub(crate) async fn refuse(version: &Version<'_>) -> anyhow::Result<()> {
+/// If files `may_repeat` each other's rows, repeated indexes tell no chains apart.
+pub(crate) async fn refuse(version: &Version<'_>, may_repeat: bool) -> anyhow::Result<()> {
     let (mut placed, mut uploaded) = (Beside::new(), Beside::new());
     for file in version.files.iter().filter(|file| file.schema.is_some()) {
         let (path, name) = folder::split(&file.name);
@@ -45,7 +43,9 @@ pub(crate) async fn refuse(version: &Version<'_>) -> anyhow::Result<()> {
     // A partitioned export has its manifest above the partitions.
     let mut paths = BTreeMap::new();
     for (&path, files) in &placed {
-        let above = folder::with_those_above(path);
+        let above = std::iter::successors(Some(path), |&it| {
+            folder::is_partition(it).then(|| folder::parent(it))
+        });
         paths.extend(above.filter_map(|path| Some((path.to_owned(), store(files)?))));
     }
     let list = |(path, store)| Folder::list(path, store);
@@ -69,47 +69,41 @@ pub(crate) async fn refuse(version: &Version<'_>) -> anyhow::Result<()> {
     groups.extend(of_uploads);
 
     let nests = nested::find(&groups).await?;
-    let mut cause = find_missing(&Logs { version, left_out: &[] }, &groups, &nests).await?;
-    // Other files are read only if something seems to be missing.
-    if cause.is_some() && first_of(version.columns, &LOG_INDEX).is_some() {
-        let left_out = &left_out::find(version).await?;
-        if !left_out.is_empty() {
-            cause = find_missing(&Logs { version, left_out }, &groups, &nests).await?;
-        }
+    refuse_lacks(&Logs { version, by_dataset: false }, &groups, &nests).await?;
+    // This can only find more, so no wrong guess at the chains lets a loss through.
+    if !may_repeat && !version.files.iter().map(|it| chains::dataset(&it.name)).all_equal() {
+        refuse_lacks(&Logs { version, by_dataset: true }, &groups, &nests).await?;
     }
-    cause.map_or(Ok(()), |cause| Err(refusal(cause)))
+    Ok(())
 }
 
-/// Says what is missing, if names or rows show that anything is.
-async fn find_missing<'a>(
+async fn refuse_lacks<'a>(
     logs: &Logs<'a>,
     groups: &[Group<'a>],
     nests: &[Nest<'a>],
-) -> anyhow::Result<Option<String>> {
+) -> anyhow::Result<()> {
     let has_chains = first_of(logs.version.columns, &CHAIN).is_some();
     for Group { path, names, files } in groups {
         let parts = names.iter().flat_map(|(name, _)| Part::all(name));
         let parts = parts.filter(|part| !(has_chains && part.is_of_a_chain()));
         let series = parts.into_group_map_by(|part| (part.series, parts::extension(part.name)));
         for parts in series.into_values().sorted_by_key(|parts| (parts[0].name, parts[0].series)) {
-            let shard = |name: &str| Some(vec![*files.get(name)?]);
-            // A task writes nothing to a partition that it has no rows of.
-            let dealt = !folder::is_partition(path);
-            if let Some(cause) = find_hole(logs, path, &parts, shard, dealt).await? {
-                return Ok(Some(cause));
+            let shards = parts.iter().filter_map(|part| Some(vec![*files.get(part.name)?]));
+            let shards = shards.collect_vec();
+            if !shards.is_empty() {
+                // A task writes nothing to a partition that it has no rows of.
+                refuse_holes(logs, path, &parts, &shards, !folder::is_partition(path)).await?;
             }
         }
     }
     for nest in nests.iter().filter(|nest| !nest.is_by_value()) {
-        let (shard, dealt) = (|name: &str| nest.imported.get(name).cloned(), nest.is_of_shards());
-        if let Some(cause) = find_hole(logs, nest.parent, &nest.parts(), shard, dealt).await? {
-            return Ok(Some(cause));
-        }
+        let shards = nest.imported.values().cloned().collect_vec();
+        refuse_holes(logs, nest.parent, &nest.parts(), &shards, nest.is_of_shards()).await?;
     }
-    if !are_raw_logs(logs.version.columns) {
-        return Ok(None);
+    if are_raw_logs(logs.version.columns) {
+        refuse_uncounted(logs, groups, nests).await?;
     }
-    find_uncounted(logs, groups, nests).await
+    Ok(())
 }
 
 fn is_upload(file: &File) -> bool {
@@ -135,26 +129,21 @@ fn refusal(cause: String) -> anyhow::Error {
     Problem::invalid(format!("the export is incomplete: {cause}")).hint(hint).into()
 }
 
-/// `parts` are one series as the folder has it, and `shard` gives those of them that are imported.
+/// `parts` are one series as the folder has it, and `shards` those of them that are imported.
 /// If rows were `dealt` to them, none is empty where the others are even in size.
-async fn find_hole<'a>(
+async fn refuse_holes<'a>(
     logs: &Logs<'a>,
     path: &str,
     parts: &[Part<'_>],
-    shard: impl Fn(&str) -> Option<Shard<'a>>,
+    shards: &[Shard<'a>],
     dealt: bool,
-) -> anyhow::Result<Option<String>> {
-    let numbered = parts.iter().filter_map(|it| Some((it.number, shard(it.name)?))).collect_vec();
-    let shards = &numbered.iter().map(|(_, shard)| shard.clone()).collect_vec();
-    if shards.is_empty() {
-        return Ok(None);
-    }
-    let (version, files) = (logs.version, &shards.concat());
+) -> anyhow::Result<()> {
+    let files = &shards.concat();
     let numbers = parts.iter().map(|part| part.number).sorted().dedup().collect_vec();
     let (part, present) = (&parts[0], numbers.len() as u64);
     let (lowest, highest) = (numbers[0], numbers[numbers.len() - 1]);
     // The parts before an append's may have been imported and cleared away.
-    let kept = version.files.iter().filter(|file| file.schema.is_none());
+    let kept = logs.version.files.iter().filter(|file| file.schema.is_none());
     let kept = kept.flat_map(|file| Part::all(folder::split(&file.name).1));
     let before = kept.filter(|it| it.series == part.series).map(|it| it.number).max();
     let is_first = before.is_none_or(|before| before >= lowest);
@@ -165,8 +154,8 @@ async fn find_hole<'a>(
         Writer::BigQuery | Writer::Spark | Writer::DuckDb | Writer::Unknown => lowest..highest + 1,
     };
     let missing = (expected.end - expected.start).saturating_sub(present);
-    let skipped = expected.filter(|number| numbers.binary_search(number).is_err());
-    let Some(first) = skipped.clone().next().filter(|_| missing > 0) else {
+    let first = expected.into_iter().find(|number| numbers.binary_search(number).is_err());
+    let Some(first) = first.filter(|_| missing > 0) else {
         // Some writers count from 1, so only the rows can show that the first parts are missing.
         let is_late = is_first && (1..=present).contains(&lowest) && shards.len() == parts.len();
         if is_late && is_unsorted(shards) {
@@ -174,10 +163,10 @@ async fn find_hole<'a>(
             if let Some(lack) = lacks.iter().find(|lack| fits(lack.share, lowest, present, &sizes))
             {
                 let (name, evidence) = (part.sibling(0), lacking(lack.share));
-                return Ok(Some(format!("{path}{name} is missing, and {evidence}")));
+                return Err(refusal(format!("{path}{name} is missing, and {evidence}")));
             }
         }
-        return Ok(None);
+        return Ok(());
     };
 
     let is_unsorted = is_unsorted(shards);
@@ -191,7 +180,7 @@ async fn find_hole<'a>(
             "the others' names claim its blocks".into()
         }
         // Among other sorted files, coverage shows what is missing.
-        _ if !is_few || !is_unsorted => return Ok(None),
+        _ if !is_few || !is_unsorted => return Ok(()),
         _ => {
             let holes = missing as f64 / (missing + present) as f64;
             // The rows cannot tell if the missing parts may have held all the logs of the quiet blocks.
@@ -202,38 +191,31 @@ async fn find_hole<'a>(
             let sizes = sizes(shards);
             let is_even = sizes.iter().min().copied()
                 >= sizes.iter().max().map(|most| EVEN_ROWS.max(most / 2));
-            let evidence = match lacked {
-                Some(0.0) => return Ok(None),
+            match lacked {
+                Some(0.0) => return Ok(()),
                 // A filtered export lacks logs too, but seldom just as many as would fit its holes.
                 Some(share) if share <= (2.0 * holes).min(0.25) => lacking(share),
                 Some(share) if (share - holes).abs() <= holes / 4.0 => lacking(share),
                 _ if is_even && dealt => {
                     "the others are too even in size for it to have been empty".into()
                 }
-                _ => return Ok(None),
-            };
-            // Those among the loads of earlier imports were accepted then.
-            let least = numbered.iter().map(|(number, _)| *number).min().unwrap_or(lowest);
-            let skipped = skipped.filter(|number| !(lowest..least).contains(number)).collect_vec();
-            if loads::follow_on(version, &numbered, &skipped).await? {
-                return Ok(None);
+                _ => return Ok(()),
             }
-            evidence
         }
     };
     let name = format!("{path}{}", part.sibling(first));
-    Ok(Some(match missing - 1 {
+    Err(refusal(match missing - 1 {
         0 => format!("{name} is missing, and {evidence}"),
         more => format!("{name} and {more} more are missing, and {evidence}"),
     }))
 }
 
 /// Raw logs are seldom filtered, so they show a missing shard whatever the files' names are.
-async fn find_uncounted<'a>(
+async fn refuse_uncounted<'a>(
     logs: &Logs<'a>,
     groups: &[Group<'a>],
     nests: &[Nest<'a>],
-) -> anyhow::Result<Option<String>> {
+) -> anyhow::Result<()> {
     let kept = logs.version.files.iter().filter(|file| file.schema.is_none());
     let kept = kept.into_group_map_by(|file| folder::split(&file.name).1);
     // For each folder below a nest: the outermost one's place, and the shard that it belongs to.
@@ -288,30 +270,22 @@ async fn find_uncounted<'a>(
     for exports in suspects.chunks(PROBES_AT_ONCE) {
         let probes = exports.iter().map(|export| logs.lacks(export)).collect_vec();
         for Lack { files, share, is_one_of_two, .. } in
-            try_join_all(probes).await?.into_iter().flatten().filter(|it| !it.is_filtered)
+            try_join_all(probes).await?.into_iter().flatten()
         {
             let shard = |file: &&File| nested.get(folder::split(&file.name).0).map(|it| it.1);
             let folders =
                 files.iter().copied().into_group_map_by(shard).into_values().collect_vec();
             let lacks_one = |shards: &[Shard]| {
-                is_unsorted(shards)
-                    && !are_contracts(shards)
-                    && fits(share, 1, shards.len() as u64, &sizes(shards))
+                is_unsorted(shards) && fits(share, 1, shards.len() as u64, &sizes(shards))
             };
             let is_lone = is_one_of_two && is_a_first_part(files[0]);
             if is_lone || lacks_one(&one_each(&files)) || lacks_one(&folders) {
                 let (one, evidence) = (&files[0].name, lacking(share));
-                return Ok(Some(format!("it lacks a file beside {one}, since {evidence}")));
+                return Err(refusal(format!("it lacks a file beside {one}, since {evidence}")));
             }
         }
     }
-    Ok(None)
-}
-
-/// Whether each is all of a partition such as `contract=7/`, of which a filter may keep any.
-fn are_contracts(shards: &[Shard]) -> bool {
-    let partitions = shards.iter().map(|shard| folder::contract(&shard[0].name));
-    partitions.clone().all(|it| it.is_some()) && partitions.into_iter().all_unique()
+    Ok(())
 }
 
 fn is_a_first_part(file: &File) -> bool {
@@ -343,16 +317,11 @@ fn fits(share: f64, missing: u64, present: u64, sizes: &[u64]) -> bool {
     let holes = missing as f64 / (missing + present) as f64;
     let smallest = sizes.iter().min().copied().unwrap_or_default();
     // A writer that fills each file up to a limit leaves a last one of any size.
-    let are_full = sizes.iter().all_equal() && is_round(smallest);
+    let are_full = sizes.iter().all_equal() && [1000, 1024].iter().any(|it| smallest % it == 0);
     // Otherwise, a shard that is missing is not much smaller than the smallest that is there.
     let smallest = smallest as f64 * sizes.len() as f64 / sizes.iter().sum::<u64>() as f64;
     let least = if are_full { f64::MIN_POSITIVE } else { holes * (smallest / 1.5).max(0.25) };
     (least..=(1.5 * holes).min(MOST_LACKED)).contains(&share)
-}
-
-/// As a limit on a file's rows is.
-pub(crate) fn is_round(rows: u64) -> bool {
-    rows.is_multiple_of(1000) || rows.is_multiple_of(1024)
 }
 
 fn one_each<'a>(files: &[&'a File]) -> Vec<Shard<'a>> {
@@ -374,18 +343,12 @@ fn share_a_range(files: &[&File]) -> bool {
 
 /// Whether most shards start well inside another, and not only at a seam.
 fn is_unsorted(shards: &[Shard]) -> bool {
-    let hull = |a: BlockRange, _: &_, b: BlockRange| BlockRange {
+    let hull = |a: BlockRange, b: BlockRange| BlockRange {
         start: a.start.min(b.start),
         end: a.end.max(b.end),
     };
-    // A folder may hold two chains, which are far apart.
-    let blocks = |shard: &Shard| -> BlockSet {
-        let files = shard.iter().map(|file| (parts::form(&file.name), file.input.file.blocks));
-        files.into_grouping_map().reduce(hull).into_values().collect()
-    };
-    let blocks = shards.iter().map(blocks).sorted_by_key(BlockSet::hull).collect_vec();
-    let overlap = |(a, b): &(&BlockSet, &BlockSet)| {
-        a.ranges().iter().merge(b.ranges()).tuple_windows().any(|(a, b)| b.start + 1 < a.end)
-    };
-    2 * blocks.iter().tuple_windows().filter(overlap).count() >= shards.len().max(1)
+    let bounds =
+        shards.iter().filter_map(|it| it.iter().map(|it| it.input.file.blocks).reduce(hull));
+    let inside = bounds.sorted().tuple_windows().filter(|(a, b)| b.start + 1 < a.end).count();
+    2 * inside >= shards.len().max(1)
 }

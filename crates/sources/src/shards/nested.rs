@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::folder::{self, Folder};
-use super::parts::Part;
+use super::parts::{self, Part};
 use super::{Group, Shard, is_unsorted};
+use crate::names::is_hidden;
+use crate::steps::concurrently;
 
 /// By the name of each shard's folder: the folder, name and size of each file below it.
 type Others = BTreeMap<String, Vec<(String, String, u64)>>;
@@ -82,22 +84,26 @@ async fn others(nest: &Nest<'_>) -> anyhow::Result<Others> {
     else {
         return Ok(BTreeMap::new());
     };
-    let store = &file.input.store;
-    let mut names = Folder::list(nest.parent.into(), store.clone()).await?.folders;
+    let list = |path: String| Folder::list(path, file.input.store.clone());
+    let mut names = list(nest.parent.into()).await?.folders;
     names.retain(|name| {
         !nest.imported.contains_key(&**name)
             && Part::all(name).iter().any(|part| part.series == nest.series)
     });
-    let paths = names.iter().map(|name| format!("{}{name}/", nest.parent)).collect();
+    let extension = parts::extension(folder::split(&file.name).1);
     let mut others = BTreeMap::<_, Vec<_>>::new();
-    for folder in Folder::walk(paths, store, |_| true).await? {
-        let shard = folder.path[nest.parent.len()..].split('/').next().unwrap_or_default();
-        for (name, bytes) in folder.files_like(file) {
-            others.entry(shard.into()).or_default().push((
-                folder.path.clone(),
-                name.clone(),
-                *bytes,
-            ));
+    let mut next = names.into_iter().map(|it| (format!("{}{it}/", nest.parent), it)).collect_vec();
+    while !next.is_empty() {
+        let (paths, names): (Vec<_>, Vec<_>) = std::mem::take(&mut next).into_iter().unzip();
+        let listed = concurrently(paths, || (), list).await?;
+        for (Folder { path, files, folders, .. }, name) in listed.into_iter().zip(names) {
+            let below = folders.iter().filter(|it| !is_hidden(it));
+            next.extend(below.map(|it| (format!("{path}{it}/"), name.clone())));
+            for (file, bytes) in files {
+                if !is_hidden(&file) && parts::extension(&file) == extension {
+                    others.entry(name.clone()).or_default().push((path.clone(), file, bytes));
+                }
+            }
         }
     }
     Ok(others)

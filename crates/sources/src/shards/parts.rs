@@ -112,12 +112,6 @@ pub fn stem(name: &str) -> &str {
     name.split(|it: char| it.is_ascii_digit()).next().unwrap_or_default()
 }
 
-/// A path without its numbers. A load's files of one chain share it with those of the next load.
-pub fn form(path: &str) -> String {
-    let (folders, name) = super::folder::split(path);
-    folders.replace(|it: char| it.is_ascii_digit(), "") + stem(name)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

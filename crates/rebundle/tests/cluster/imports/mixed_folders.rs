@@ -184,3 +184,29 @@ fn known_issue_raw_logs_whose_filter_leaves_out_just_a_shards_share_are_whole() 
     }
     assert_eq!(cluster.run("import logs in").code, 0, "known issue: they seem to lack a shard");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_chain_whose_files_are_named_alike_does_not_hide_a_missing_shard() {
+    let cluster = Cluster::start("--workers 0");
+    write_raw(&cluster, 4, HASHES[0], |part| format!("in/part-{part}"));
+    write_raw(&cluster, 3, HASHES[1], |part| format!("in/part-{}", part + 4));
+    assert_eq!(cluster.run("import logs in").code, 2, "known issue: the other fills the holes");
+}
+
+/// They are the same bytes as loads that have lost the first of one chain.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_chain_may_begin_after_a_number_that_its_loads_skip() {
+    let cluster = Cluster::start("--workers 0");
+    for (batch, start) in [(0, 0), (1, 1000), (3, 2000), (4, 3000)] {
+        let file = |chain| format!("in/batch={batch}/{chain}");
+        write_logs(&cluster, &file("ethereum"), &logs(start..start + 1000, 3), &[N]);
+        if batch > 2 {
+            let mut theirs = logs(start - 2000..start - 1000, 3);
+            theirs.iter_mut().for_each(|row| row.1 += 100);
+            write_logs(&cluster, &file("optimism"), &theirs, &[N]);
+        }
+    }
+    assert_eq!(cluster.run("import logs in").code, 0, "known issue: a load seems to be missing");
+}
