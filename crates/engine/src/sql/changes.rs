@@ -16,10 +16,10 @@ const CHANGED_CALLS: &str = "\
     cast_to_type list_except list_remove_all list_remove_n list_replace_all list_replace_n log
     percentile_cont quantile_cont try_cast_to_type";
 
-/// Those of 0.5.0.
+/// Those of 0.5.0. `is_no_decimal` tells that of a column.
 pub fn since_meaning_2(
     query: &Vec<Statement>,
-    is_integer: &dyn Fn(&Expr) -> bool,
+    is_no_decimal: &dyn Fn(&Expr) -> bool,
 ) -> ControlFlow<String> {
     visit_expressions(query, |expr| {
         let is_changed = match expr {
@@ -28,7 +28,10 @@ pub fn since_meaning_2(
             Expr::Function(call) => match &*name(call) {
                 "median" | "quantile_cont" | "percentile_cont" => {
                     let sorted = call.within_group.first().map(|key| &key.expr);
-                    !sorted.or(arguments(call).next()).is_some_and(is_integer)
+                    match sorted.or(arguments(call).next()) {
+                        Some(Expr::Cast { data_type, .. }) => names_decimal(data_type),
+                        value => !value.is_some_and(is_no_decimal),
+                    }
                 }
                 name => name.ends_with("_remove_n") || name.ends_with("_replace_n"),
             },
@@ -100,11 +103,8 @@ impl Visitor for Changes<'_> {
                 ..
             } => true,
             Expr::Cast { expr: value, data_type, .. } => {
-                let ty = data_type.to_string();
                 let is_constant = matches!(**value, Expr::Value(_));
-                (ty.contains("DEC") || ty.contains("NUMERIC"))
-                    && !is_constant
-                    && !(self.is_exact)(value)
+                names_decimal(data_type) && !is_constant && !(self.is_exact)(value)
             }
             Expr::Value(it) if let Some(text) = it.value.clone().into_string() => {
                 text.eq_ignore_ascii_case("0x0")
@@ -119,6 +119,10 @@ impl Visitor for Changes<'_> {
         };
         require(!is_changed, expr)
     }
+}
+
+fn names_decimal(ty: &DataType) -> bool {
+    ["DEC", "NUMERIC"].iter().any(|name| ty.to_string().contains(name))
 }
 
 fn name(call: &Function) -> String {

@@ -110,12 +110,13 @@ impl ExprPlanner for Inputs {
             return Ok(PlannerResult::Planned(raw.right));
         };
         let tables = raw.left.as_literal().and_then(|it| it.try_as_str()).flatten();
-        let is_searched = |table: &str| tables.is_none_or(|it| it.lines().any(|it| it == table));
-        // An output that was given a name has no table.
-        let is_input = |it: &Column| {
-            it.name == named.name && it.relation.as_ref().is_some_and(|it| is_searched(it.table()))
+        let place = |column: &Column| {
+            // An output that was given a name has no table.
+            let table = column.relation.as_ref().filter(|_| column.name == named.name)?.table();
+            tables.map_or(Some(0), |it| it.lines().position(|it| it == table))
         };
-        let input = schema.iter().map(Column::from).find(is_input);
+        let inputs = schema.iter().map(Column::from).filter(|it| place(it).is_some());
+        let input = inputs.min_by_key(place);
         Ok(PlannerResult::Planned(input.map_or(raw.right, Planned::Column)))
     }
 }

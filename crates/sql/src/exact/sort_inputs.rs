@@ -85,14 +85,22 @@ pub fn sole_select(body: &mut SetExpr) -> Option<&mut Select> {
 }
 
 /// An input is told from an output by its table's name.
-fn name_tables(select: &mut Select) {
-    let tables = select.from.iter_mut().flat_map(|from| {
-        from.joins.iter_mut().map(|join| &mut join.relation).chain([&mut from.relation])
-    });
-    for (at, table) in tables.enumerate() {
-        if let TableFactor::Derived { alias: alias @ None, .. } = table {
-            let name = Ident::new(format!("__sorted_{at}"));
-            *alias = Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+pub fn name_tables(select: &mut Select) {
+    let (mut pending, mut count) = (select.from.iter_mut().collect_vec(), 0);
+    while let Some(from) = pending.pop() {
+        for table in
+            from.joins.iter_mut().map(|join| &mut join.relation).chain([&mut from.relation])
+        {
+            match table {
+                TableFactor::Derived { alias: alias @ None, .. } => {
+                    let name = Ident::new(format!("__unnamed_{count}"));
+                    *alias =
+                        Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+                    count += 1;
+                }
+                TableFactor::NestedJoin { table_with_joins, .. } => pending.push(table_with_joins),
+                _ => {}
+            }
         }
     }
 }

@@ -9,18 +9,21 @@ use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, SelectItem, Statement, Value, VisitMut,
-    VisitorMut, visit_expressions, visit_expressions_mut,
+    CastKind, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Query, Select,
+    SelectItem, Statement, Visit, VisitMut, Visitor, VisitorMut, visit_expressions,
+    visit_expressions_mut,
 };
+use itertools::Itertools;
 
 use super::cast_names::{disguise, drop_qualifiers, outline, spans_rows};
 use super::sort_inputs::{is_grouped, outputs, sole_select, spelling};
+use super::sort_names::column_name;
 use super::unnest_names::is_subquery;
 
 /// Gives whether there was one.
 pub fn disguise_lookalikes(query: &mut Statement) -> bool {
     let mut sorts = Sorts { disguised: false };
-    let Continue(()) = query.visit(&mut sorts);
+    let Continue(()) = VisitMut::visit(query, &mut sorts);
     sorts.disguised
 }
 
@@ -39,21 +42,17 @@ impl VisitorMut for Sorts {
         };
         let names = outputs(select).into_iter().map(|(name, _)| Expr::Identifier(name.clone()));
         let names: Vec<_> = names.map(|name| spelling(&name)).collect();
-        let mut parts = Parts {
-            outputs: select
-                .projection
-                .iter_mut()
-                .filter_map(expression)
-                .map(|it| form(it))
-                .collect(),
-            group_keys: match &select.group_by {
-                GroupByExpr::Expressions(keys, _) => keys.iter().map(form).collect(),
-                GroupByExpr::All(_) => Vec::new(),
-            },
-            outlines: BTreeSet::new(),
+        let shared = shared_names(select, keys);
+        let form = |expr: &Expr| form(expr, &shared);
+        let group_keys = match &select.group_by {
+            GroupByExpr::Expressions(keys, _) => keys.iter().flat_map(members).map(form).collect(),
+            GroupByExpr::All(_) => Vec::new(),
         };
+        let outputs =
+            select.projection.iter_mut().filter_map(expression).map(|it| form(it)).collect();
+        let mut parts = Parts { outputs, group_keys, outlines: BTreeSet::new() };
         for key in keys.iter().filter(|key| !names.contains(&spelling(&key.expr))) {
-            form(&key.expr).visit(&mut parts)?;
+            parts.gather(&form(&key.expr));
         }
         let is_grouped = is_grouped(select);
         for item in &mut select.projection {
@@ -83,11 +82,38 @@ fn expression(item: &mut SelectItem) -> Option<&mut Expr> {
     }
 }
 
+fn members(key: &Expr) -> Vec<&Expr> {
+    match key {
+        Expr::GroupingSets(sets) | Expr::Cube(sets) | Expr::Rollup(sets) => {
+            sets.iter().flatten().collect()
+        }
+        _ => vec![key],
+    }
+}
+
+/// Those that are written with more than one qualifier.
+fn shared_names(select: &Select, keys: &Vec<OrderByExpr>) -> BTreeSet<String> {
+    let mut paths = BTreeSet::new();
+    let mut note = |expr: &Expr| {
+        if let Expr::CompoundIdentifier(parts) = expr {
+            paths.insert(parts.iter().rev().map(|it| it.value.to_lowercase()).collect_vec());
+        }
+        Continue::<Infallible>(())
+    };
+    let Continue(()) = visit_expressions(&select.projection, &mut note);
+    let Continue(()) = visit_expressions(keys, &mut note);
+    paths.into_iter().map(|mut path| path.swap_remove(0)).duplicates().collect()
+}
+
 /// Equal for two spellings of one expression.
-fn form(expr: &Expr) -> Expr {
+fn form(expr: &Expr, shared: &BTreeSet<String>) -> Expr {
     let mut expr = expr.clone();
     let Continue(()) = visit_expressions_mut(&mut expr, |part| {
-        drop_qualifiers(part);
+        match part {
+            Expr::Cast { kind: kind @ CastKind::DoubleColon, .. } => *kind = CastKind::Cast,
+            _ if column_name(part).is_some_and(|it| shared.contains(&it)) => {}
+            _ => drop_qualifiers(part),
+        }
         Continue::<Infallible>(())
     });
     spelling(&expr)
@@ -100,18 +126,48 @@ struct Parts {
     outlines: BTreeSet<String>,
 }
 
-impl VisitorMut for Parts {
-    type Break = Infallible;
-
-    fn pre_visit_expr(&mut self, part: &mut Expr) -> ControlFlow<Infallible> {
-        let is_output = self.outputs.contains(part);
-        if !is_output && !matches!(part, Expr::Cast { .. } | Expr::Value(_)) {
+impl Parts {
+    /// Gives whether it can be computed from the groups. If not, it must be a group key that is
+    /// spelt in another way.
+    fn gather(&mut self, part: &Expr) -> bool {
+        if self.outputs.contains(part) || is_subquery(part) {
+            return true;
+        }
+        let is_computed = self.group_keys.contains(part)
+            || spans_rows(part)
+            || !matches!(part, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+                && operands(part).iter().filter(|it| !self.gather(it)).count() == 0;
+        if is_computed && !matches!(part, Expr::Cast { .. } | Expr::Value(_)) {
             self.outlines.insert(outline(part, false));
         }
-        // Each of these is one column by then.
-        if is_output || self.group_keys.contains(part) || spans_rows(part) || is_subquery(part) {
-            *part = Expr::value(Value::Null);
-        }
+        is_computed
+    }
+}
+
+/// The expressions right below this one.
+fn operands(expr: &Expr) -> Vec<Expr> {
+    let mut operands = Operands::default();
+    let Continue(()) = Visit::visit(expr, &mut operands);
+    operands.found
+}
+
+#[derive(Default)]
+struct Operands {
+    found: Vec<Expr>,
+    depth: usize,
+}
+
+impl Visitor for Operands {
+    type Break = Infallible;
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Infallible> {
+        self.found.extend((self.depth == 1).then(|| expr.clone()));
+        self.depth += 1;
+        Continue(())
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<Infallible> {
+        self.depth -= 1;
         Continue(())
     }
 }

@@ -19,13 +19,14 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, Ident, Join, JoinConstraint, JoinOperator, Query, Select, SelectItem,
-    SelectItemQualifiedWildcardKind, Statement, TableAlias, TableAliasColumnDef, TableFactor,
-    TableWithJoins, Visit, VisitMut, Visitor, VisitorMut,
+    SelectItemQualifiedWildcardKind, SetExpr, Statement, TableAlias, TableAliasColumnDef,
+    TableFactor, TableWithJoins, Visit, VisitMut, Visitor, VisitorMut,
 };
 use itertools::Itertools;
 
+use super::bare_keys::{Keys, may_be_key};
 use super::qualifiers::normal;
-use super::{bare_keys, refuse};
+use super::refuse;
 
 /// The alias of the brackets around such a join. Its columns are the query's [`Mentions`].
 const MARK: &str = "USING join";
@@ -35,14 +36,14 @@ const MARK: &str = "USING join";
 pub fn mark_joins(query: &mut Statement) -> bool {
     let mut joins = Joins::default();
     let Continue(()) = VisitMut::visit(query, &mut joins);
-    joins.bare_keys > 0
+    joins.was_unclear
 }
 
 #[derive(Default)]
 struct Joins {
-    /// What each `ORDER BY` around the visit mentions. It is no part of its `SELECT`.
-    sorts: Vec<Mentions>,
-    bare_keys: usize,
+    /// For each query around the visit, what its `ORDER BY` mentions, and the keys of its `SELECT`.
+    sorts: Vec<(Mentions, Vec<Keys>)>,
+    was_unclear: bool,
 }
 
 impl VisitorMut for Joins {
@@ -51,34 +52,46 @@ impl VisitorMut for Joins {
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
         let mut mentions = Mentions::default();
         Visit::visit(&query.order_by, &mut mentions)?;
-        self.sorts.push(mentions);
+        self.sorts.push((mentions, Vec::new()));
         Continue(())
     }
 
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
-        self.sorts.pop();
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        let (_, joins) = self.sorts.pop().expect("it was pushed before");
+        if let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) {
+            for keys in joins {
+                self.was_unclear |= keys.mark_sort(select, order)?;
+            }
+        }
         Continue(())
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
-        let mut mentions = self.sorts.last().cloned().unwrap_or_default();
+        let (sorted, joins) = self.sorts.last_mut().expect("a SELECT is in a query");
+        let mut mentions = sorted.clone();
         Visit::visit(&*select, &mut mentions)?;
         if select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_))) {
-            mentions.0.insert("*".into());
+            mentions.paths.insert("*".into());
         }
-        self.bare_keys += bare_keys::mark(select, &mentions)?;
+        *joins = Keys::of(select, &mentions);
+        for keys in joins {
+            self.was_unclear |= keys.mark(select)?;
+        }
         select.from.iter_mut().for_each(|tables| bracket(tables, &mentions));
         Continue(())
     }
 }
 
-/// Such as `t.k` and `t.*`. They may be of another `t`, which only keeps a column.
 #[derive(Clone, Default)]
-pub struct Mentions(BTreeSet<String>);
+pub struct Mentions {
+    /// Such as `t.k` and `t.*`. They may be of another `t`, which only keeps a column.
+    paths: BTreeSet<String>,
+    pub bare: BTreeSet<String>,
+}
 
 impl Mentions {
     pub fn has(&self, table: &str, column: &str) -> bool {
-        [column, "*"].iter().any(|name| self.0.contains(&format!("{table}.{name}")))
+        [column, "*"].iter().any(|name| self.paths.contains(&format!("{table}.{name}")))
     }
 }
 
@@ -90,15 +103,18 @@ impl Visitor for Mentions {
         for item in &select.projection {
             if let SelectItem::QualifiedWildcard(ObjectName(name), _) = item {
                 let table = name.0.last().and_then(|it| it.as_ident());
-                self.0.extend(table.map(|table| format!("{}.*", normal(table))));
+                self.paths.extend(table.map(|table| format!("{}.*", normal(table))));
             }
         }
         Continue(())
     }
 
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Infallible> {
+        if let ast::Expr::Identifier(name) = expr {
+            self.bare.insert(normal(name));
+        }
         let pairs = path(expr).into_iter().map(normal).tuple_windows();
-        self.0.extend(pairs.map(|(table, column)| format!("{table}.{column}")));
+        self.paths.extend(pairs.map(|(table, column)| format!("{table}.{column}")));
         Continue(())
     }
 }
@@ -129,7 +145,7 @@ fn bracket(tables: &mut TableWithJoins, mentions: &Mentions) {
         let is_merging = merging(&join).is_some();
         tables.joins.push(join);
         if is_merging {
-            let columns = mentions.0.iter().map(TableAliasColumnDef::from_name).collect();
+            let columns = mentions.paths.iter().map(TableAliasColumnDef::from_name).collect();
             let alias = TableAlias { explicit: true, name: MARK.into(), columns, at: None };
             let table_with_joins = Box::new(tables.clone());
             let relation = TableFactor::NestedJoin { table_with_joins, alias: Some(alias) };
@@ -165,8 +181,8 @@ impl RelationPlanner for OneKey {
                 let on = table_with_joins.joins.last().and_then(merging).cloned();
                 let join =
                     context.plan(TableFactor::NestedJoin { table_with_joins, alias: None })?;
-                let mentions =
-                    Mentions(alias.columns.into_iter().map(|it| it.name.value).collect());
+                let paths = alias.columns.into_iter().map(|it| it.name.value).collect();
+                let mentions = Mentions { paths, ..Mentions::default() };
                 let plan =
                     without_right_keys(join, &on.expect("only these are marked"), &mentions)?;
                 Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
@@ -184,7 +200,7 @@ fn without_right_keys(
     // Keys that cannot be hashed are compared in a filter above the join.
     let join = if let LogicalPlan::Filter(filter) = &plan { &filter.input } else { &plan };
     let [left, right] = join.inputs()[..] else { return Ok(plan) };
-    let is_key = |column: &Column| bare_keys::may_be_key(on, &column.name);
+    let is_key = |column: &Column| may_be_key(on, &column.name);
     let is_lateral = right.exists(|it| Ok(it.contains_outer_reference()))?;
     let mut columns = plan.schema().columns();
     for key in right.schema().columns().into_iter().filter(is_key) {
@@ -195,7 +211,7 @@ fn without_right_keys(
         let table = key.relation.as_ref().map_or("", |table| table.table());
         if !mentions.has(table, &key.name) {
             columns.retain(|column| *column != key);
-        } else if mentions.0.contains("*") && (key < kept || is_lateral) {
+        } else if mentions.paths.contains("*") && (key < kept || is_lateral) {
             return refuse(
                 format!("`*` over USING or NATURAL in a query that also reads `{key}`"),
                 "name the columns, as in `SELECT logs.*, blocks.timestamp`",

@@ -161,6 +161,15 @@ async fn a_sort_key_is_not_taken_for_an_output_that_differs_in_a_cast_or_in_brac
         (&first("n::TEXT AS label", "GROUP BY label, n ORDER BY n DESC"), "100"),
         (&first("n::TEXT AS label", "GROUP BY n::TEXT, n ORDER BY n::DOUBLE DESC"), "100"),
         (&first("(n + m) * 2 AS x", "GROUP BY 1, n, m ORDER BY n + m * 2 DESC"), "118"),
+        (&first("n::TEXT AS x", "GROUP BY 1 ORDER BY CAST(n AS VARCHAR) DESC"), "9"),
+        (&first("n::TEXT AS x", "GROUP BY ROLLUP (n::TEXT, n) ORDER BY n DESC NULLS LAST"), "100"),
+        (
+            &first(
+                "t.n::TEXT AS x, u.n",
+                ", (SELECT 1 AS n) u GROUP BY x, t.n, u.n ORDER BY t.n DESC",
+            ),
+            "100|1",
+        ),
         (&first("n::TEXT AS n", "GROUP BY 1 ORDER BY n DESC"), "9"),
         (&first("DISTINCT sum(n)::TEXT", "GROUP BY m ORDER BY sum(t.n)::TEXT DESC"), "9"),
         (&first("n::TEXT AS x", "GROUP BY x HAVING n::TEXT <> '' ORDER BY max(n) DESC"), "100"),

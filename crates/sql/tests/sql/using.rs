@@ -77,6 +77,8 @@ async fn a_bare_key_is_the_left_sides_though_the_right_sides_is_selected() {
     for from in [
         format!("FROM {a} LEFT JOIN {b} USING (k)"),
         format!("FROM {a} NATURAL LEFT JOIN {b}"),
+        format!("FROM (SELECT k FROM {a}) LEFT JOIN {b} USING (k)"),
+        format!("FROM ((SELECT k + 0 AS k FROM {a}) NATURAL LEFT JOIN {b})"),
         format!("FROM (VALUES (0)) c(x), ({a} LEFT JOIN {b} USING (k))"),
         format!("FROM (VALUES (0)) c(x) JOIN {a} ON k > x LEFT JOIN {b} USING (k)"),
     ] {
@@ -86,11 +88,20 @@ async fn a_bare_key_is_the_left_sides_though_the_right_sides_is_selected() {
             (&format!("SELECT b.* {from} QUALIFY count(*) OVER (PARTITION BY k) = 2"), ""),
             (&format!("SELECT b.k AS k {from} QUALIFY max(k) OVER () = k"), "null"),
             (&format!("SELECT k, b.k AS r {from} WHERE k < 3 GROUP BY k, r"), "1|1 2|null"),
+            (&format!("SELECT b.k {from} ORDER BY -k LIMIT 1"), "null"),
+            (&format!("SELECT b.k {from} GROUP BY b.k ORDER BY -min(k) LIMIT 1"), "null"),
+            (&format!("SELECT b.k {from} ORDER BY k DESC NULLS LAST LIMIT 1"), "1"),
         ])
         .await;
     }
     let inner = format!("SELECT b.k, count(*) FROM {a} JOIN {b} USING (k) GROUP BY k");
-    expect(&[(&inner, "1|1")]).await;
+    let nested = format!("FROM {a} LEFT JOIN ({b} JOIN (VALUES (1)) c(k) USING (k)) USING (k)");
+    expect(&[
+        (&inner, "1|1"),
+        (&format!("SELECT k {nested} WHERE c.k IS NULL"), "2 3"),
+        (&format!("SELECT k, count(c.k) {nested} GROUP BY k"), "1|1 2|0 3|0"),
+    ])
+    .await;
 }
 
 #[tokio::test]

@@ -106,15 +106,17 @@ fn find_changed(
         statements.visit(&mut forms)?;
     }
     let exact = &named(|it| !it.is_floating() && !it.is_nested()) - &named(DataType::is_floating);
-    let is_integer = |expr: &Expr| !names.renames && forms.is_integer(expr);
-    let is_exact = |expr: &Expr| {
-        let is_stored = |name| exact.contains(&name) && !forms.computed.contains(&name);
-        is_integer(expr) || !names.renames && forms.column(expr).is_some_and(is_stored)
+    let is_stored = |expr: &Expr, among: &BTreeSet<String>| {
+        let is_among = |name| among.contains(&name) && !forms.computed.contains(&name);
+        !names.renames && forms.column(expr).is_some_and(is_among)
     };
+    let is_exact =
+        |expr: &Expr| !names.renames && forms.is_integer(expr) || is_stored(expr, &exact);
     if meaning < 2 {
         changes::since_meaning_1(&statements, &is_exact)?;
     }
-    changes::since_meaning_2(&statements, &is_integer)
+    let plain = &named(DataType::is_numeric) - &named(DataType::is_decimal);
+    changes::since_meaning_2(&statements, &|expr| is_stored(expr, &plain))
 }
 
 fn has_map(ty: &DataType) -> bool {

@@ -30,7 +30,10 @@ fn a_run_of_0_4_0_stops_only_at_a_form_that_has_changed() {
         ("b, u.text from t left join t u using (b) where u.b is null and b > 1", true),
         ("b::text as b, sum(b) from t group by 1 order by b, sum(b), 2", true),
         ("sum(b)::text from t group by text order by sum(b)", false),
-        ("median(b) from t", true),
+        ("b, count(u.b) from t left join t u using (b) group by b order by -b", true),
+        ("u.b from t left join t u using (b) order by -b", false),
+        ("median(b), median(text::double) from t", true),
+        ("median(b - 50000) from t", false),
         ("median(text::decimal) from t", false),
         ("array_remove_n(l, text, 1) from t", false),
     ] {
