@@ -214,6 +214,8 @@ A reader who had not written them checked all but the last.
 | Test | Change | As strict? |
 |---|---|---|
 | The simulator's rare paths | All must be in the 600 seeds again. After the storm, some seeds cancel a queued rollback, update its table and resume it. 29 rollbacks then conflict, where none did | Stricter. Every seed's storm has the deeds and faults that it had |
-| The simulator's `..._is_caught` tests | Some seed of the 600 must break the named promise. It had to be the first seed that broke any | The same check must fire within the same seeds, but another may fire in an earlier one. Without the check of run order, seed 2 now breaks rule 4 first, as its older run meets the guard against shrinking. Several later seeds do the like, so any change to timing could fail the old test |
+| `no_run_order_check_is_caught` | It passes over seeds that break rule 4 first. The first other violation must still be of P3 | The same check must fire within the same seeds. Without the check of run order, an older run can meet the guard against shrinking, so the old test held only by its first seed's timing. An independent reader found that a wider change, to every `..._is_caught` test, was less strict, and asked for this one in its place |
 | A request whose sender is revoked | It has an upload too | Stricter |
 | A takeover of older buckets; one that halts on older tokens | Their fix hid a loss, and was undone. Where the latest buckets had to go on, they are expected failures. The halt is now required after any acknowledged change, with or without an HTTP request | Looser for the needless halt, which is a known issue again, and stricter for the loss |
+
+An independent reader found the other two at least as strict as before.

@@ -65,18 +65,21 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// Some seed of the share breaks this promise once the bug is switched on.
+/// The first seed of the share that notices the bug breaks this promise.
 #[track_caller]
 fn assert_breaks(promise: Promise, switch_on: impl Fn(&mut Scenario)) {
-    let mut violations = SHARE.filter_map(|seed| {
+    assert_eq!(broken(switch_on).next(), Some(promise));
+}
+
+/// The first promise that each seed of the share breaks, if any, once the bug is switched on.
+fn broken(switch_on: impl Fn(&mut Scenario)) -> impl Iterator<Item = Promise> {
+    SHARE.filter_map(move |seed| {
         let mut scenario = Scenario::new(seed);
         switch_on(&mut scenario);
         let violation = simulate(&scenario).violation?;
         println!("seed {seed} broke {violation}");
         Some(violation.promise)
-    });
-    // One bug can break several promises, and a seed stops at the first.
-    assert!(violations.any(|broken| broken == promise), "no seed broke {promise}");
+    })
 }
 
 fn in_catalog(bug: catalog::Sabotage) -> impl Fn(&mut Scenario) {
@@ -89,7 +92,9 @@ fn in_scheduler(bug: scheduler::Sabotage) -> impl Fn(&mut Scenario) {
 
 #[test]
 fn no_run_order_check_is_caught() {
-    assert_breaks(Promise::P3, in_catalog(catalog::Sabotage::NoRunOrder));
+    // An older run that gets this far can meet the guard against shrinking first, which breaks rule 4.
+    let mut broken = broken(in_catalog(catalog::Sabotage::NoRunOrder));
+    assert_eq!(broken.find(|promise| *promise != Promise::Rule4), Some(Promise::P3));
 }
 
 #[test]
