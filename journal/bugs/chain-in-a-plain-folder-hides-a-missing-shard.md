@@ -9,10 +9,10 @@ import passed, and a run erased rows.
 
 **Fix:** A chain has each index once. Files are grouped into datasets by their folders and the start of their names, and a
 dataset fills another's holes only if it has none of its indexes. If indexes repeat within one dataset, as where each
-transaction counts its own logs, they tell no chains apart.
+transaction counts its own logs, they tell no chains apart. This is a second pass, which `--allow-duplicates` leaves out.
 
 **Test:** `a_chain_in_a_plain_folder_does_not_hide_a_missing_shard`, which was an expected failure before, and
 `indexes_that_repeat_within_a_chain_do_not_split_it`.
 
-**Cost:** None. Two chains still hide each other's losses if no column names them and their files are named alike in one folder:
+**Cost:** The indexes of an export in several folders are probed twice. Two chains still hide each other's losses if no column names them and their files are named alike in one folder:
 `known_issue_a_chain_whose_files_are_named_alike_does_not_hide_a_missing_shard`.

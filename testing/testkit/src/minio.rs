@@ -68,7 +68,10 @@ impl Minio {
     pub fn temporary_access(&self, node: usize) -> StoreAccess {
         let access = self.access(node);
         let form = "Action=AssumeRole&Version=2011-06-15";
-        let xml = signed_request(&access, "sts", Method::POST, "", form);
+        // It can store objects before it can hand out keys.
+        let xml = eventually("MinIO hands out keys", || {
+            signed_request(&access, "sts", Method::POST, "", form)
+        });
         let field = |name: &str| {
             let (_, rest) = xml.split_once(&format!("<{name}>")).expect(name);
             rest.split('<').next().unwrap().to_owned()

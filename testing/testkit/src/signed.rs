@@ -12,7 +12,7 @@ pub fn signed_request(
     method: Method,
     path: &str,
     form: &str,
-) -> String {
+) -> reqwest::Result<String> {
     let keys = AwsCredential {
         key_id: access.access_key.clone(),
         secret_key: access.secret_key.expose().into(),
@@ -28,5 +28,5 @@ pub fn signed_request(
     let http = rebundle_client::http_client(&url, None).unwrap();
     let request = http.request(method, url).headers(signed.headers().clone()).body(form.to_owned());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async { request.send().await?.error_for_status()?.text().await }).unwrap()
+    runtime.block_on(async { request.send().await?.error_for_status()?.text().await })
 }

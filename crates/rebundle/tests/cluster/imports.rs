@@ -257,7 +257,8 @@ fn a_key_that_cannot_be_listed_is_named_and_is_no_outage() {
     write_parquet(&cluster.path("logs/2024/a.parquet"), &blocks([Some(0)]));
     upload_folder(&cluster, "logs");
     let store = cluster.connection().store;
-    rebundle_testkit::signed_request(&store, "s3", reqwest::Method::PUT, "rebundle/logs/a//b", "");
+    rebundle_testkit::signed_request(&store, "s3", reqwest::Method::PUT, "rebundle/logs/a//b", "")
+        .unwrap();
     cluster.run("import logs s3://rebundle/logs").exits(2).says("logs/a//b");
     cluster.ok("import logs s3://rebundle/logs/2024");
 }
