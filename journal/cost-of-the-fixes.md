@@ -1,7 +1,24 @@
-# What the fixes of 0.3.0 cost
+# What the fixes since 0.2.0 cost
 
 SQL on binary columns costs what it did. Python, SQL on hex text, and SQL that is keyed by a hash alone are slower.
-The fixes stay, and nothing was tuned. [Performance](../docs/performance.md#every-run) has the commands and every run.
+The fixes stay, and nothing was tuned. [Performance](../docs/performance.md#every-run) has the commands and the latest runs of each work.
+
+## 0.5.0
+
+| Work | 0.2.0, s | 0.5.0, s | Times as long | CPU s, before and after | MB read, before and after |
+|---|--:|--:|--:|---|---|
+| The dozen | 4.88 | 4.99 | 1.02 | 37.9, 36.3 | 3,457, 3,589 |
+| C, in Python | 5.03 | 19.22 | 3.82 | 37.2, 144.0 | 2,510, 3,706 |
+| One small bundle | 0.049 | 0.068 | 1.38 | | |
+
+These are medians of three, and nothing else was timed again. The dozen's ranges overlap.
+
+C's median is 11% above 0.3.0's, with 9% more CPU time and bytes read, while 0.2.0's did not move. But the two did not
+take turns, and their ranges overlap: 17.67 to 19.69 s against 17.30 to 18.91 s. So a further cost is possible, and not shown.
+
+One small run of 0.5.0 took 0.576 s, with no more CPU time than the others. The cause is not known.
+
+## 0.3.0
 
 | Work | 0.2.0, s | 0.3.0, s | Times as long | CPU s, before and after | MB read, before and after |
 |---|--:|--:|--:|---|---|
@@ -21,7 +38,7 @@ In every other row, each run of 0.3.0 was slower than each of 0.2.0.
 
 ## Causes
 
-No fix was timed by itself, and nothing was profiled. So these are readings of the figures.
+No fix was timed by itself, and nothing was profiled. So these are readings of 0.3.0's figures.
 
 - **Python** takes 0.8 to 0.9 s more CPU time for each of 120 bundles. That fits [a new process for every task](python-cuts.md#state),
   with pandas imported in each. It should weigh less on larger bundles, and without pandas.
@@ -33,9 +50,10 @@ No fix was timed by itself, and nothing was profiled. So these are readings of t
 
 ## Method
 
-Release builds of 4119fee (0.2.0) and of c47a66f took turns on one machine, three times each. Each turn started new clusters,
+Release builds of 4119fee (0.2.0) and of c47a66f (0.3.0) took turns on one machine, three times each.
+Later 4119fee and 2794b16 (0.5.0) did the same on a machine of the same kind. Each turn started new clusters,
 and did each work once untimed and once timed, from submit to done. Every timed run's rows were checked, except those of the
 group by hash on the distant store. Each release ran its own `bench/` and examples.
 
-Fixes after c47a66f are not in these figures. Nor are MinIO, many machines, the dozen on a distant store, imports, reruns
+Fixes after those commits are not in their figures. Nor are MinIO, many machines, the dozen on a distant store, imports, reruns
 that keep files, takeovers or memory. [Older figures](older-figures.md#release-020) has what the manual said of 0.2.0.
