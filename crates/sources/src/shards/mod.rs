@@ -186,13 +186,16 @@ async fn refuse_holes<'a>(
             // The rows cannot tell if the missing parts may have held all the logs of the quiet blocks.
             let tells =
                 |lack: &Lack| lack.share > 0.0 || lack.quiet.is_some_and(|it| it < holes / 2.0);
-            let lacks = logs.lacks(files).await?.into_iter().filter(tells);
-            let lacked = lacks.map(|lack| lack.share).reduce(f64::max);
+            let lacks = logs.lacks(files).await?;
+            let is_one_chain = lacks.len() == 1;
+            let lacked = lacks.into_iter().filter(tells).map(|lack| lack.share).reduce(f64::max);
             let sizes = sizes(shards);
             let is_even = sizes.iter().min().copied()
                 >= sizes.iter().max().map(|most| EVEN_ROWS.max(most / 2));
             match lacked {
-                Some(0.0) => return Ok(()),
+                // Loads of several chains overlap too, and a lost one leaves no holes in the others.
+                Some(0.0) if is_one_chain || !is_even || !dealt => return Ok(()),
+                Some(0.0) => "another chain would hide its blocks".into(),
                 // A filtered export lacks logs too, but seldom just as many as would fit its holes.
                 Some(share) if share <= (2.0 * holes).min(0.25) => lacking(share),
                 Some(share) if (share - holes).abs() <= holes / 4.0 => lacking(share),

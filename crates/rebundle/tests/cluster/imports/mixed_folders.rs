@@ -88,10 +88,25 @@ fn known_issue_loads_of_two_chains_may_skip_a_number() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_lost_load_of_two_chains_at_near_heights_is_refused() {
+fn a_lost_load_of_two_chains_at_near_heights_is_refused() {
     let cluster = Cluster::start("--workers 0");
-    let loads = [(0, 0..1000), (2, 1010..2000), (3, 2000..3000), (4, 3000..4000)];
+    let chain: Column = ("chain_id", |_, index| index / 100);
+    let index: Column = ("log_index", |_, index| index % 100);
+    let columns = [index, ("topic0", N.1), ("data", N.1), chain];
+    for load in [0, 1, 2, 3, 4, 6, 7, 8, 9] {
+        let mut theirs = logs(load * 10 + 30..load * 10 + 40, 8);
+        theirs.iter_mut().for_each(|row| row.1 += 100);
+        let rows = [logs(load * 10..load * 10 + 10, 8), theirs].concat();
+        write_logs(&cluster, &format!("in/load_{load}"), &rows, &columns);
+    }
+    refused(&cluster, "in", "load_5", "another chain");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_lost_load_among_uneven_ones_of_two_chains_is_refused() {
+    let cluster = Cluster::start("--workers 0");
+    let loads = [(0, 0..1000), (2, 1010..2000), (3, 2000..3000), (4, 3000..6000)];
     write_loads(&cluster, &loads, 500, &[INDEX, ("topic0", N.1), ("data", N.1)]);
     assert_eq!(cluster.run("import logs in").code, 2, "known issue: the other chain hides it");
 }
