@@ -11,6 +11,7 @@ and another is sure, as in any rerun of a join with a sparse source.
 **Fix:** None. Refusing another function would stop every edit to such a join. A fix needs a commit to say in which unsure blocks it
 has rows, and the same of the rows that it replaces.
 
-**Test:** `known_issue_another_function_over_the_same_imports_keeps_the_rows_in_their_hole`, expected to fail.
+**Test:** `known_issue_another_function_over_the_same_imports_keeps_the_rows_in_their_hole` and
+`known_issue_a_join_that_is_run_again_keeps_the_rows_that_were_patched_into_its_hole`, expected to fail.
 
 **Cost:** None.

@@ -7,11 +7,11 @@ erased 100 of 4,000 rows. So did publishing such a table. 0.4.0 refused both.
 
 **Cause:** Tables had begun to pass on that some import behind them was sure. A source with that mark never counted as lacking rows.
 
-**Fix:** As in 0.4.0, blocks count if the target's run had a source that was sure of them, and no source is now, unless the
-sources were made from just the same files. `publish` asks the same rule. A
+**Fix:** As in 0.4.0, blocks count if the target's run had a source that was sure of them, and no source is now.
+`publish` asks the same rule. A
 [new doubt](doubt-moves-to-a-joins-other-source.md) counts through any tables between.
 
 **Test:** `a_hole_that_came_through_a_join_erases_no_rows_of_a_sparse_join` and
-`a_sparse_join_is_replaced_by_its_copy_or_by_the_same_join_and_not_by_a_hole`.
+`a_sparse_join_is_replaced_by_the_same_join_and_not_by_a_hole`.
 
-**Cost:** As in 0.4.0, a copy of one sparse join does not replace the rows that another join wrote itself.
+**Cost:** As in 0.4.0, the copy of a sparse join does not replace rows that such a join wrote itself.

@@ -176,11 +176,13 @@ fn threats(
     let all = of_each.iter().fold(any.clone(), |all, blocks| all.intersection(blocks));
     let of_every = others.iter().map(|it| it.unsure.clone()).reduce(|a, b| a.intersection(&b));
     let of_every = of_every.unwrap_or_default();
-    let cases = [(&any, &target.partly), (&of_every, &target.backed), (&of_every, &target.unseen)];
+    // Even the same imports may be combined in another way than the target's rows were.
+    new = new.union(&of_every.intersection(&target.backed));
+    let cases = [(&any, &target.partly), (&of_every, &target.unseen)];
     let cases = cases.map(|(unsure, blocks)| unsure.intersection(blocks).difference(&all));
     if cases.iter().any(|it| !it.is_empty()) {
-        let Changes { doubts, origins, left_out } = changes(records, &others, target, tracer)?;
-        for (blocks, changed) in cases.iter().zip([doubts, origins, left_out]) {
+        let Changes { doubts, origins } = changes(records, &others, target, tracer)?;
+        for (blocks, changed) in cases.iter().zip([doubts, origins]) {
             new = new.union(&blocks.intersection(&changed));
         }
     }
@@ -205,8 +207,6 @@ struct Changes {
     doubts: BlockSet,
     /// Some source was not made from just the same files as the target.
     origins: BlockSet,
-    /// No source reads one of the target's imports.
-    left_out: BlockSet,
 }
 
 fn changes(
@@ -217,14 +217,12 @@ fn changes(
 ) -> Result<Changes> {
     let theirs = Origins::of(records, target.held, &[|it| &it.made_by().run], tracer)?;
     let excused = theirs.read().without(&theirs.sure(records)?);
-    let (mut doubts, mut origins, mut left_out) =
-        (BlockSet::default(), BlockSet::default(), theirs.read());
+    let (mut doubts, mut origins) = (BlockSet::default(), BlockSet::default());
     for source in sources {
         let its = source.origins(records, tracer)?;
         let new = its.new_files(&theirs).without(&its.sure(records)?).without(&excused);
         doubts = doubts.union(&new.all().union(&its.untraced()).intersection(&source.unsure));
         origins = origins.union(&its.beyond(&theirs)).union(&theirs.beyond(&its));
-        left_out = left_out.without(&its.read());
     }
-    Ok(Changes { doubts: doubts.difference(&theirs.untraced()), origins, left_out: left_out.all() })
+    Ok(Changes { doubts: doubts.difference(&theirs.untraced()), origins })
 }

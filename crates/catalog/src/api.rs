@@ -24,7 +24,7 @@ use rebundle_node::{ApiResult, Caller};
 use uuid::Uuid;
 
 use crate::collector::{Collector, Reach};
-use crate::{Shared, listings, reservations};
+use crate::{Shared, listings, reservations, surveys};
 
 /// About half a million files.
 const MAX_IMPORT_BYTES: usize = 128 << 20;
@@ -254,6 +254,11 @@ async fn publish(
 ) -> ApiResult<TableSummary> {
     caller.require_write(&table)?;
     caller.require_write(&name)?;
+    for name in [&table, &name] {
+        if let Some(id) = surveys::wait_for_name(&shared, name).await? {
+            surveys::wait_for_those_behind(&shared, id).await?;
+        }
+    }
     // A run that changes the table after this look also makes the revision too old.
     let credit = listings::credit(&shared, &caller.name(), &table).await?;
     crate::publish::refuse_if_damaged(&shared, &table, &name).await?;

@@ -96,7 +96,7 @@ async fn add_checksums(
     Ok(())
 }
 
-/// For a table that a run is about to read or write.
+/// For a table that a run or a `publish` is about to read or write.
 pub async fn wait_for_those_behind(shared: &Shared, table: TableId) -> Result<()> {
     let behind = stored::read(&shared.state, move |records| doubts::behind(records, [table]));
     let waits = behind.await?.into_iter().map(|version| async move {

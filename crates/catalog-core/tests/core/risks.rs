@@ -298,7 +298,11 @@ fn a_join_whose_files_are_gone_is_made_again_from_sound_ones_and_not_from_a_hole
     catalog.survey_behind("copy", None);
     assert_eq!(catalog.attempt("erases", &["holey", "whole"], "joined"), may_lack("1200:1400"));
     assert_eq!(catalog.attempt("again", &["logs", "rare"], "joined"), committed(7));
-    assert_eq!(catalog.attempt("then", &["joined"], "copy"), committed(7));
+    assert_eq!(catalog.attempt("stage", &["holey", "whole"], "staging"), committed(7));
+    catalog.stops_at("through", &["staging"], "copy", "1200:1400");
+    catalog.import_unsure("logs", HOLE);
+    assert_eq!(catalog.attempt("restage", &["logs", "rare"], "anew"), committed(7));
+    catalog.stops_at("same-imports", &["anew"], "copy", "1100:1900");
 }
 
 /// As [`joined`], by the release with this format, and surveyed.
@@ -370,7 +374,7 @@ fn a_hole_that_came_through_a_join_erases_no_rows_of_a_sparse_join() {
 }
 
 #[test]
-fn a_sparse_join_is_replaced_by_its_copy_or_by_the_same_join_and_not_by_a_hole() {
+fn a_sparse_join_is_replaced_by_the_same_join_and_not_by_a_hole() {
     for format in 2..=5 {
         let mut catalog = joined_in_format(format);
         catalog.import("whole", &[0, 1]).unwrap();
@@ -381,8 +385,6 @@ fn a_sparse_join_is_replaced_by_its_copy_or_by_the_same_join_and_not_by_a_hole()
             let refusal = catalog.publish(from, "joined").unwrap_err();
             assert!(refusal.message.contains("lacks blocks 1200:1400"), "{refusal}");
         }
-        assert_eq!(catalog.risks(&["copy"], "joined"), "none");
-        catalog.publish("copy", "joined").unwrap();
         catalog.mend_logs();
         catalog.import_unsure("rare", BlockRange { start: 1100, end: 1800 });
         for table in ["anew", "once_more"] {
@@ -391,6 +393,17 @@ fn a_sparse_join_is_replaced_by_its_copy_or_by_the_same_join_and_not_by_a_hole()
             catalog.mend_logs();
         }
     }
+}
+
+#[test]
+fn a_copy_that_is_made_again_does_not_erase_the_rows_that_were_filled_into_its_hole() {
+    let mut catalog = Harness::new();
+    catalog.import_unsure("logs", HOLE);
+    catalog.import("whole", &[0, 1]).unwrap();
+    assert_eq!(catalog.attempt("stage", &["logs", "whole"], "staging"), committed(7));
+    assert_eq!(catalog.attempt("copy", &["staging"], "t"), committed(7));
+    assert_eq!(catalog.attempt("fill", &["t", "whole"], "t"), committed(7));
+    catalog.stops_at("again", &["staging"], "t", "1200:1400");
 }
 
 #[test]
@@ -480,4 +493,24 @@ fn known_issue_another_function_over_the_same_imports_keeps_the_rows_in_their_ho
     // Each run has its own function here, so this may be an inner join in the place of an outer one.
     let answer = joined().attempt("inner", &["logs", "rare"], "joined");
     assert_eq!(answer, may_lack("1100:1900"), "known issue: its sources are as before");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_join_that_is_run_again_keeps_the_rows_that_were_patched_into_its_hole() {
+    let mut catalog = Harness::new();
+    catalog.import_unsure("logs", HOLE);
+    catalog.import("whole", &[0, 1]).unwrap();
+    catalog.import("patch", &[0, 1]).unwrap();
+    assert_eq!(catalog.attempt("first", &["logs", "whole"], "t"), committed(7));
+    assert_eq!(catalog.attempt("fill", &["t", "patch"], "t"), committed(7));
+    let answer = catalog.attempt("again", &["logs", "whole"], "t");
+    assert_eq!(answer, may_lack("1200:1400"), "known issue: a source is sure, as before");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_sparse_join_is_updated_with_its_sparse_source_alone() {
+    let answer = joined().attempt("update", &["joined", "rare"], "joined");
+    assert_eq!(answer, committed(7), "known issue: it may be a hole that `logs` has filled");
 }
