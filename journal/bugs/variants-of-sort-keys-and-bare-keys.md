@@ -14,6 +14,14 @@ qualifiers, and with the spelling of their casts. Arithmetic on integers was tak
 two, and a part of a sort key counts only if the groups can give it. A median is unchanged only for a stored column that is
 no decimal, or a cast to another type.
 
+A further test found that this took `l.n` for a lookalike of `k.n`, and refused a plain `GROUP BY` of both. The qualifier now
+stays in the text that is compared.
+
+**What is left:** The bare key in a sort expression still means the right side's output if the `SELECT` is in brackets, or the
+output is `b.k AS k` of a nested join: `known_issue_a_bare_key_in_a_sort_key_outside_brackets_is_the_left_sides`. After `DISTINCT`,
+a cast aggregate is refused as a sort key if its type is spelt in another way, which 0.4.0 answered:
+`known_issue_a_distinct_output_is_sorted_by_another_spelling_of_its_type`. No fix was tried for either.
+
 **Test:** New cases in the tests of [those](bare-key-is-taken-for-the-right-sides.md)
 [fixes](sort-key-is-taken-for-a-cast-output.md), and in `a_run_of_0_4_0_stops_only_at_a_form_that_has_changed`.
 

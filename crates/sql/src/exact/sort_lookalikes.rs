@@ -17,7 +17,6 @@ use itertools::Itertools;
 
 use super::cast_names::{disguise, drop_qualifiers, outline, spans_rows};
 use super::sort_inputs::{is_grouped, outputs, sole_select, spelling};
-use super::sort_names::column_name;
 use super::unnest_names::is_subquery;
 
 /// Gives whether there was one.
@@ -58,7 +57,7 @@ impl VisitorMut for Sorts {
         for item in &mut select.projection {
             let Some(expr) = expression(item) else { continue };
             let find_call = |it: &Expr| if spans_rows(it) { Break(()) } else { Continue(()) };
-            if !parts.outlines.contains(&outline(expr, false))
+            if !parts.outlines.contains(&outline(&form(expr), false))
                 || !is_grouped && visit_expressions(&*expr, find_call).is_continue()
             {
                 continue;
@@ -111,7 +110,12 @@ fn form(expr: &Expr, shared: &BTreeSet<String>) -> Expr {
     let Continue(()) = visit_expressions_mut(&mut expr, |part| {
         match part {
             Expr::Cast { kind: kind @ CastKind::DoubleColon, .. } => *kind = CastKind::Cast,
-            _ if column_name(part).is_some_and(|it| shared.contains(&it)) => {}
+            // As one name, its qualifier is also part of its outline.
+            Expr::CompoundIdentifier(path)
+                if path.last().is_some_and(|it| shared.contains(&it.value.to_lowercase())) =>
+            {
+                *part = Expr::Identifier(Ident::new(path.iter().map(|it| &it.value).join(".")))
+            }
             _ => drop_qualifiers(part),
         }
         Continue::<Infallible>(())
@@ -135,7 +139,7 @@ impl Parts {
         }
         let is_computed = self.group_keys.contains(part)
             || spans_rows(part)
-            || !matches!(part, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+            || !matches!(part, Expr::Identifier(_))
                 && operands(part).iter().filter(|it| !self.gather(it)).count() == 0;
         if is_computed && !matches!(part, Expr::Cast { .. } | Expr::Value(_)) {
             self.outlines.insert(outline(part, false));

@@ -170,9 +170,17 @@ async fn a_sort_key_is_not_taken_for_an_output_that_differs_in_a_cast_or_in_brac
             ),
             "100|1",
         ),
+        (&first("t.n", ", (SELECT 1 AS n) u GROUP BY t.n, u.n ORDER BY u.n, t.n DESC"), "100"),
         (&first("n::TEXT AS n", "GROUP BY 1 ORDER BY n DESC"), "9"),
         (&first("DISTINCT sum(n)::TEXT", "GROUP BY m ORDER BY sum(t.n)::TEXT DESC"), "9"),
         (&first("n::TEXT AS x", "GROUP BY x HAVING n::TEXT <> '' ORDER BY max(n) DESC"), "100"),
     ])
     .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_distinct_output_is_sorted_by_another_spelling_of_its_type() {
+    let sql = "SELECT DISTINCT sum(gas)::INT FROM blocks ORDER BY sum(gas)::INTEGER";
+    assert_eq!(answer(sql).await, "600", "known issue: they are taken for two expressions");
 }

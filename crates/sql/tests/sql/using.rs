@@ -1,6 +1,6 @@
 //! A key of `USING` or `NATURAL` is one column.
 
-use crate::harness::expect;
+use crate::harness::{answer, expect};
 
 const A: &str = "(SELECT 2 AS x, 1 AS k)";
 const B: &str = "(SELECT 1 AS k, 3 AS y)";
@@ -130,4 +130,12 @@ async fn a_bare_key_is_clear_though_the_right_sides_is_named() {
         ),
     ])
     .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_bare_key_in_a_sort_key_outside_brackets_is_the_left_sides() {
+    let from = "FROM (VALUES (1), (2)) a(k) LEFT JOIN (VALUES (1)) b(k) USING (k)";
+    let first = answer(&format!("(SELECT b.k {from}) ORDER BY -k LIMIT 1")).await;
+    assert_eq!(first, "null", "known issue: `k` is taken for the output");
 }
