@@ -219,3 +219,11 @@ A reader who had not written them checked all but the last.
 | A takeover of older buckets; one that halts on older tokens | Their fix hid a loss, and was undone. Where the latest buckets had to go on, they are expected failures. The halt is now required after any acknowledged change, with or without an HTTP request | Looser for the needless halt, which is a known issue again, and stricter for the loss |
 
 An independent reader found the other two at least as strict as before.
+
+An independent reader checked the last changes of 0.5.0 to the tests of half-repaired bundles, of takeovers of older buckets, of sparse joins and of
+the simulator, and found each as strict as its promise needs. Nobody else has read these two, which followed fixes that were undone:
+
+| Test | Change | As strict? |
+|---|---|---|
+| Two tests of sparse joins in `risks.rs`, both new in 0.5.0 | They no longer require that a copy is accepted over such a join | The same steps could erase rows, and 0.4.0 refused them. More refusals are required |
+| The repair of an update after another function read its source | It is an expected failure | The fix gave wrong rows elsewhere |

@@ -397,13 +397,18 @@ impl Newcomer<'_> {
         if recipe.is_repair {
             return Ok(());
         }
+        let refuse = |leftovers: &[_]| {
+            mixtures::refuse_while_half_repaired(records, history, table, bases, leftovers)
+        };
         let mut leftovers = mixtures::leftovers(records, history, bases, table.version)?;
+        // The hint must name the first repair that is due, which may be of this very function.
+        let first_due = refuse(&leftovers);
         leftovers.retain(|it| {
             let is_its_rest = self.is_alike(history, it.run, is_one_function)
                 && self.request.bundles.difference(&it.bundles).is_empty();
             !is_its_rest
         });
-        mixtures::refuse_while_half_repaired(records, history, table, bases, &leftovers)
+        refuse(&leftovers).or_else(|refusal| first_due.and(Err(refusal)))
     }
 
     /// A mended function has another digest, so nothing may build on a part of an update.

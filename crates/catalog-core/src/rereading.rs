@@ -15,7 +15,7 @@ use crate::records::{Run, Table, TableKind};
 use crate::redo::ANOTHER_RUN;
 use crate::store::Typed;
 use crate::twice::Change;
-use crate::writers::{Recipe, hashes, is_one_function};
+use crate::writers::{hashes, is_one_function};
 use crate::{Records, Result, keys, read, stale};
 
 /// The table that a redo's function means by one of its `names`, pinned under that name.
@@ -121,9 +121,7 @@ impl<'a> Source<'a> {
     fn table(&self, then: &Input, bundles: &BundleSet) -> Result<Option<Table>> {
         let read = read::whole_table(self.records, then.id)?;
         let is_retained = read.as_ref().is_some_and(|it| it.retains(then.version));
-        if self.needs_original(then, bundles)?
-            || (is_retained && self.is_read_anew(then, bundles)?)
-        {
+        if self.needs_original(then, bundles)? {
             let Some(read) = read else { return Err(self.gone(bundles)?) };
             let changed = self.changed(then, &self.present(&read)?, bundles)?;
             return Ok(Some(if is_retained && !changed.is_empty() {
@@ -158,12 +156,8 @@ impl<'a> Source<'a> {
         Ok(now.id == own || self.has_its_change(&self.present(&now)?, &self.origin.bundles)?)
     }
 
-    /// The newest standing run on `bundles` that `counts`, if it is later than the update to repair.
-    fn later(
-        &self,
-        bundles: &BundleSet,
-        counts: impl Fn(&Recipe, &BundleSet) -> bool,
-    ) -> Result<Option<RunId>> {
+    /// The newest standing run of the same function on `bundles`, if it is later than the update to repair.
+    fn rerun(&self, bundles: &BundleSet) -> Result<Option<RunId>> {
         if self.redo.repair.is_none() || !self.origin.builds_on_target() {
             return Ok(None);
         }
@@ -172,25 +166,9 @@ impl<'a> Source<'a> {
         let mut later =
             history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(opened.seq));
         let found = later.find(|(it, recipe)| {
-            let shared = it.bundles.intersection(bundles);
-            !shared.is_empty() && counts(recipe, &shared)
+            is_one_function(&recipe.digest, &self.origin.digest) && it.bundles.intersects(bundles)
         });
         Ok(found.map(|(it, _)| history.get(history.age(it.seq)).run.clone()))
-    }
-
-    fn rerun(&self, bundles: &BundleSet) -> Result<Option<RunId>> {
-        self.later(bundles, |it, _| is_one_function(&it.digest, &self.origin.digest))
-    }
-
-    /// Whether a later update, with any function, has read other rows of that source. Its repair is
-    /// then to apply those.
-    fn is_read_anew(&self, then: &Input, bundles: &BundleSet) -> Result<bool> {
-        let reads_anew = |recipe: &Recipe, shared: &BundleSet| {
-            let mut same =
-                recipe.inputs.iter().filter(|it| it.id == then.id || it.name == then.name);
-            recipe.is_update && same.any(|it| it.shared_with(then, shared) != *shared)
-        };
-        Ok(then.id != self.origin.opened.table && self.later(bundles, reads_anew)?.is_some())
     }
 
     /// For a repair whose source has been purged.
