@@ -6,61 +6,30 @@
 //!
 //! [`read`] answers users' questions and [`collect`] judges files, each from one snapshot.
 
-mod ancestry;
-pub mod collect;
-pub mod columns;
-mod commit;
-pub mod coverage;
-pub mod doubts;
-mod evolution;
-mod expire;
-pub mod fates;
-pub mod faults;
-mod history;
-mod keys;
-pub mod lineage;
+mod commands;
+mod guards;
+mod lineage;
 mod machine;
 mod messages;
-mod mixtures;
-mod origins;
-mod overwrites;
-mod presuming;
-mod probes;
-mod publishing;
-pub mod read;
-pub mod records;
-pub mod redo;
-mod rereading;
-mod reservations;
-pub mod restore;
-pub mod restored;
-mod revisions;
-pub mod risks;
-mod runs;
-mod shrink;
-mod staged;
-mod stale;
-mod store;
-mod tables;
-mod tracing_back;
-mod twice;
-mod txn;
-mod unchanged;
-mod undo;
-mod uploads;
-pub mod writers;
+mod state;
+mod views;
 
 use rebundle_model::{Problem, ProblemKind};
 
-pub use commit::read_ahead;
+pub use commands::commit::read_ahead;
+pub use commands::reservations::newest as newest_seq;
+pub use commands::{collect, faults, restore, restored};
+pub use guards::staged::{Lookup, Sighting};
+pub use guards::{columns, redo, risks};
+pub use lineage::{coverage, doubts, inputs, writers};
 pub use machine::{Catalog, Config};
 pub use messages::{Action, Answer, CheckId, Command, Edit, Event, Note, Peer};
 #[cfg(feature = "sabotage")]
-pub use probes::Sabotage;
-pub use probes::{Rare, Sabotaged};
-pub use reservations::newest as newest_seq;
-pub use staged::{Lookup, Sighting};
-pub use store::Records;
+pub use state::probes::Sabotage;
+pub use state::probes::{Rare, Sabotaged};
+pub use state::records;
+pub use state::store::Records;
+pub use views::{fates, read};
 
 /// A refusal, or with [`ProblemKind::Unavailable`] a failure to read the records.
 pub type Result<T> = std::result::Result<T, Problem>;

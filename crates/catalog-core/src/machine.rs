@@ -18,14 +18,16 @@ use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
 use rebundle_model::{JobId, Problem, Tick, size};
 
-use crate::commit::CommitTxn;
-use crate::faults::{self, Fate, FaultPlayer};
-use crate::probes::Sabotage;
-use crate::staged::{Checked, Lookup, Suspects, ToCheck};
-use crate::txn::{Batch, Txn};
+use crate::commands::commit::CommitTxn;
+use crate::commands::faults::{self, Fate, FaultPlayer};
+use crate::commands::{collect, expire, reservations, restore, runs, tables, uploads};
+use crate::guards::staged::{Checked, Lookup, Suspects, ToCheck};
+use crate::state::probes::Sabotage;
+use crate::state::txn::{Batch, Txn};
+use crate::views::read;
 use crate::{
     Action, Answer, CheckId, Command, Edit, Event, Note, Peer, Rare, Records, Result, Sabotaged,
-    Sighting, collect, expire, read, reservations, restore, runs, tables, uploads,
+    Sighting,
 };
 
 /// With this many requests delayed, being checked or not yet durable, more are refused.
@@ -304,10 +306,11 @@ impl Catalog {
                     uploads::withdraw(txn, &offers).map(|()| Answer::Done)
                 }
                 Command::Doubt(version, found) => {
-                    crate::doubts::record(txn, version, found).map(|()| Answer::Done)
+                    crate::lineage::doubts::record(txn, version, found).map(|()| Answer::Done)
                 }
                 Command::AddChecksums(table, version, files) => {
-                    crate::doubts::add_checksums(txn, table, version, &files).map(|()| Answer::Done)
+                    crate::lineage::doubts::add_checksums(txn, table, version, &files)
+                        .map(|()| Answer::Done)
                 }
                 Command::Swept(sweeps) => collect::swept(txn, sweeps).map(|()| Answer::Done),
             };

@@ -11,7 +11,7 @@ use rebundle_model::state::{Change, Ticket};
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
 
-use crate::records::{Offer, Sweep};
+use crate::state::records::{Offer, Sweep};
 use crate::{Lookup, Rare, Result, Sighting};
 
 /// Where a reply or an answer goes. The driver chooses the numbers.
@@ -45,14 +45,14 @@ pub enum Command {
     Withdraw { run: RunId, owner: Option<UserName>, up_to: Option<RunSeq> },
     /// The run is about to be resumed, so an undo of it that was sent earlier must be refused.
     Resume(RunId),
-    /// Refused if its subject has changed since this [`crate::read::revision`].
+    /// Refused if its subject has changed since this [`crate::views::read::revision`].
     Edit(Edit, u64),
     /// Gives up some of what the table need no longer retain. Files may be deleted only afterwards.
     Expire(TableId),
     /// Gives up on the imports that these were made for.
     WithdrawOffers(Vec<Offer>),
-    /// What a survey of this version has found, for [`crate::doubts`].
-    Doubt(crate::doubts::Version, crate::doubts::Findings),
+    /// What a survey of this version has found, for [`crate::lineage::doubts`].
+    Doubt(crate::lineage::doubts::Version, crate::lineage::doubts::Findings),
     /// Files of this version, with the checksums that an earlier release did not record.
     AddChecksums(TableId, TableVersion, Vec<SourceFile>),
     /// The collector has been through these areas.
@@ -79,7 +79,7 @@ pub enum Edit {
     /// Undoes the name's last drop, publish or import.
     Restore {
         name: TableName,
-        /// Its [`crate::restore::other_name`], which the caller may write too.
+        /// Its [`crate::commands::restore::other_name`], which the caller may write too.
         other: Option<TableName>,
         data_bucket: String,
     },

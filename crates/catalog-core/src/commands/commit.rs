@@ -1,0 +1,437 @@
+//! Commits and asks.
+//!
+//! A job gets one outcome, for good. The recorded outcome is looked at first, then the run order,
+//! then the files to swap in, and the swap is in the same transaction as all three.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rebundle_model::catalog_link::{Commit, JobAnswer};
+use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{JobId, RunId, TableId, UnixMillis};
+
+use crate::commands::evolution::Makers;
+use crate::commands::{runs, unchanged, undo};
+use crate::guards::risks::{self, Shortfall};
+use crate::guards::staged::{self, Checked, ToCheck, Verdict};
+use crate::lineage::history::History;
+use crate::state::keys;
+use crate::state::probes::Sabotage;
+use crate::state::records::{
+    Content, Guard, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
+};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::{Note, Rare, Records, Result, Sabotaged};
+
+/// What a commit comes to, before its files are looked at.
+#[expect(clippy::large_enum_variant, reason = "most are swaps")]
+enum Ruling {
+    /// Nothing is written.
+    Answer(JobAnswer),
+    /// This is recorded, without a swap.
+    Refuse(Outcome),
+    /// This content takes the place of what is held, if its files are sound.
+    Swap { held: Option<Held>, content: Option<Content> },
+}
+
+/// The runs and tables of one request, each decoded and stored once however many jobs it has.
+pub struct CommitTxn<'t, 'a> {
+    txn: &'t mut Txn<'a>,
+    sabotaged: Sabotaged,
+    runs: BTreeMap<RunId, (Run, Progress)>,
+    /// Lacks purged tables, whose runs are all closed.
+    tables: BTreeMap<TableId, Table>,
+    /// Only for tables where one of the commits needs more than the order of two runs.
+    histories: BTreeMap<TableId, History>,
+    /// For each run that reads its own target, the version that it reads.
+    updates: BTreeMap<RunId, TableVersion>,
+    makers: Makers,
+}
+
+impl<'t, 'a> CommitTxn<'t, 'a> {
+    pub fn load(
+        txn: &'t mut Txn<'a>,
+        sabotaged: Sabotaged,
+        commits: &[Commit],
+        asks: &[JobId],
+    ) -> Result<Self> {
+        let jobs = || commits.iter().map(|commit| &commit.job).chain(asks);
+        let runs = runs::load_many(txn, jobs().map(|job| &job.run))?;
+        let tables = txn.find_many(runs.values().map(|(run, _)| keys::table(run.opened.table)))?;
+        let tables = tables.into_iter().flatten().map(|table| (table.id, table)).collect();
+        let partitions = commits.iter().filter_map(|Commit { job, .. }| {
+            Some(keys::partition(runs.get(&job.run)?.0.opened.table, job.bundle).into())
+        });
+        let outcomes = jobs().map(|job| String::from(keys::jobs(&job.run, job.bundle)));
+        txn.preload(outcomes.chain(partitions))?;
+        let (histories, updates, makers) = Default::default();
+        let mut loaded = Self { txn, sabotaged, runs, tables, histories, updates, makers };
+        loaded.load_histories(commits)?;
+        loaded.load_origins(commits)?;
+        Ok(loaded)
+    }
+
+    /// Reads nothing more for a request of ordinary runs that nothing newer has overtaken.
+    fn load_histories(&mut self, commits: &[Commit]) -> Result<()> {
+        let (mut entangled, mut newer) = (BTreeSet::new(), BTreeSet::new());
+        // A repair may take a bundle in this very request, ahead of a run that was sent before it.
+        let repairs = self.runs.values().filter(|(_, progress)| progress.repairs.is_some());
+        entangled.extend(repairs.map(|(run, _)| run.opened.table));
+        for (id, (run, _)) in self.runs.iter().filter(|(_, (run, _))| run.builds_on_target()) {
+            entangled.insert(run.opened.table);
+            let read =
+                self.txn.find(&keys::table_use(run.opened.table, id))?.and_then(|it| it.pins);
+            self.updates
+                .extend(read.filter(|_| run.rolls_back.is_none()).map(|it| (id.clone(), it)));
+        }
+        let opened =
+            || commits.iter().filter_map(|it| Some((&it.job, &self.runs.get(&it.job.run)?.0)));
+        let is_newest = |job: &JobId, run: &Run| {
+            let kind = self.tables.get(&run.opened.table).map(|table| &table.kind);
+            matches!(kind, Some(TableKind::Target(target)) if target.newest_run == job.run)
+        };
+        for (job, run) in opened().filter(|(job, run)| !is_newest(job, run)) {
+            let held = self.txn.find(&keys::partition(run.opened.table, job.bundle))?;
+            newer.extend(held.filter(|held| held.seq > run.opened.seq).map(|held| held.job.run));
+        }
+        for (run, _) in runs::load_many(self.txn, newer.iter())?.values() {
+            let writer = self.txn.find(&keys::writer(run.opened.table, run.opened.seq))?;
+            let is_repair = writer.is_some_and(|it| it.recipe().is_some_and(|it| it.is_repair));
+            entangled.extend((run.builds_on_target() || is_repair).then_some(run.opened.table));
+        }
+        for table in entangled {
+            self.histories.insert(table, History::load(self.txn, table)?);
+        }
+        let undoing = opened().filter(|(_, run)| run.rolls_back.is_some());
+        let due = undoing.map(|(job, run)| (&self.histories[&run.opened.table], job.bundle));
+        undo::preload(self.txn, due)
+    }
+
+    /// The jobs that staged the files which these commits would keep.
+    fn load_origins(&mut self, commits: &[Commit]) -> Result<()> {
+        let keeping = commits.iter().filter(|it| matches!(it.manifest, Manifest::Unchanged(_)));
+        let partitions = keeping.filter_map(|Commit { job, .. }| {
+            Some(keys::partition(self.runs.get(&job.run)?.0.opened.table, job.bundle))
+        });
+        let held = self.txn.find_many(partitions)?.into_iter().flatten();
+        let origins = held.filter_map(|held| Some(held.content?.staged_by));
+        self.txn.preload(origins.map(|job| keys::jobs(&job.run, job.bundle)))
+    }
+
+    /// The files that this commit would swap in, if only they stand between it and a swap.
+    pub fn would_swap(&self, commit: &Commit) -> Result<Option<ToCheck>> {
+        Ok(match self.rule(commit)? {
+            Ruling::Swap { held, content } => {
+                let files = files_of(content.as_ref()).to_vec();
+                let is_read = match commit.manifest {
+                    Manifest::Unchanged(_) => true,
+                    // Files that the bundle has either way cannot make it worse.
+                    Manifest::Restore => files != files_of(held.and_then(|it| it.content).as_ref()),
+                    Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Yield => false,
+                };
+                Some(ToCheck { files, is_read })
+            }
+            Ruling::Answer(_) | Ruling::Refuse(_) => None,
+        })
+    }
+
+    pub fn commit(&mut self, commit: &Commit, checked: Option<&Checked>) -> Result<JobAnswer> {
+        let (job, ruling) = (&commit.job, self.rule(commit)?);
+        // What a rollback would put back may have changed while the store was being asked.
+        let verdict = match (&ruling, checked) {
+            (Ruling::Swap { content, .. }, Some(Checked { files, verdict }))
+                if files == files_of(content.as_ref()) =>
+            {
+                verdict
+            }
+            _ => &Verdict::Unchecked,
+        };
+        let (outcome, content) = match (ruling, verdict) {
+            (Ruling::Answer(answer), _) => {
+                match &answer {
+                    JobAnswer::Rejected(why) => {
+                        self.txn.note(Note::Rejected(job.clone(), why.clone()));
+                    }
+                    JobAnswer::Recorded(Outcome::Abandoned) => {
+                        self.txn.rare(Rare::CommitAfterClose);
+                    }
+                    JobAnswer::Recorded(_)
+                    | JobAnswer::Open
+                    | JobAnswer::Deferred
+                    | JobAnswer::Doubted => self.txn.rare(Rare::CommitRepeated),
+                }
+                return Ok(answer);
+            }
+            (Ruling::Refuse(outcome), _) => (outcome, None),
+            (Ruling::Swap { .. }, Verdict::Bad(why)) => {
+                (Outcome::Failed { reason: why.clone() }, None)
+            }
+            (Ruling::Swap { .. }, Verdict::Hidden(why)) => {
+                (Outcome::Unverified { reason: why.clone() }, None)
+            }
+            (Ruling::Swap { .. }, Verdict::Suspect) => {
+                self.txn.rare(Rare::FileSuspected);
+                return Ok(JobAnswer::Doubted);
+            }
+            (Ruling::Swap { .. }, Verdict::Unchecked) => {
+                self.txn.rare(Rare::FileUnchecked);
+                return Ok(JobAnswer::Open);
+            }
+            (Ruling::Swap { held, mut content }, Verdict::Sound) => {
+                self.swap(job, held, &mut content)?;
+                (Outcome::Committed { rows: content.as_ref().map_or(0, Content::rows) }, content)
+            }
+        };
+        self.record(commit, outcome.clone(), content)?;
+        Ok(JobAnswer::Recorded(outcome))
+    }
+
+    pub fn ask(&mut self, job: &JobId) -> Result<JobAnswer> {
+        let Some((run, progress)) = self.runs.get(&job.run) else { return Ok(unknown_run(job)) };
+        let jobs = self.txn.find(&keys::jobs(&job.run, job.bundle))?;
+        Ok(match run.standing(progress, jobs.as_ref(), job) {
+            Standing::Recorded(recorded) => JobAnswer::Recorded(recorded.outcome.clone()),
+            Standing::Abandoned => JobAnswer::Recorded(Outcome::Abandoned),
+            Standing::Unknown(why) => JobAnswer::Rejected(why),
+            Standing::Open => {
+                self.txn.rare(Rare::AskedWhileOpen);
+                JobAnswer::Open
+            }
+        })
+    }
+
+    /// Writes back what the commits changed.
+    pub fn store(self) {
+        for (id, (_, progress)) in &self.runs {
+            self.txn.put(keys::progress(id), progress);
+        }
+        for table in self.tables.values() {
+            self.txn.put(keys::table(table.id), table);
+        }
+    }
+
+    fn rule(&self, commit: &Commit) -> Result<Ruling> {
+        let ruling = self.rule_on_rows(commit)?;
+        let Ruling::Swap { content: Some(content), .. } = &ruling else { return Ok(ruling) };
+        let table = &self.tables[&self.runs[&commit.job.run].0.opened.table];
+        let clash = self.makers.clash(self.txn, table, content)?;
+        Ok(clash.map_or(ruling, |reason| Ruling::Refuse(Outcome::Conflicted { reason })))
+    }
+
+    fn rule_on_rows(&self, Commit { job, manifest }: &Commit) -> Result<Ruling> {
+        let Some((run, progress)) = self.runs.get(&job.run) else {
+            return Ok(Ruling::Answer(unknown_run(job)));
+        };
+        let reject = |why| Ok(Ruling::Answer(JobAnswer::Rejected(why)));
+        let recorded = |outcome| Ok(Ruling::Answer(JobAnswer::Recorded(outcome)));
+        let held = self.txn.find(&keys::partition(run.opened.table, job.bundle))?;
+        let newer = held.as_ref().filter(|it| it.seq > run.opened.seq).map(|it| it.job.run.clone());
+        let jobs = self.txn.find(&keys::jobs(&job.run, job.bundle))?;
+        match run.standing(progress, jobs.as_ref(), job) {
+            Standing::Recorded(earlier) if earlier.manifest != *manifest => {
+                return reject(format!("job {job} was recorded with another manifest"));
+            }
+            Standing::Recorded(earlier) => {
+                return match newer {
+                    Some(by) if self.sabotaged.by(Sabotage::RunOrderBeforeOutcome) => {
+                        recorded(Outcome::Superseded { by })
+                    }
+                    _ => recorded(earlier.outcome.clone()),
+                };
+            }
+            Standing::Abandoned => return recorded(Outcome::Abandoned),
+            Standing::Unknown(why) => return reject(why),
+            Standing::Open => {}
+        }
+        if let Some(by) = newer
+            && (*manifest == Manifest::Yield || !self.sabotaged.by(Sabotage::NoRunOrder))
+        {
+            return self.overtaken(run, held.as_ref(), by).map(Ruling::Refuse);
+        }
+        // A run that was sent before a repair may be accepted after it, and its rows are still newer.
+        if let Some(held) =
+            held.as_ref().filter(|it| progress.repairs.is_some_and(|seen| it.version > seen))
+        {
+            let reason = format!(
+                "run `{}` has written these rows since this repair was accepted; close it, and verify \
+                 the table again",
+                held.job.run
+            );
+            return Ok(Ruling::Refuse(Outcome::Conflicted { reason }));
+        }
+        if let Some((read, held)) = self.updates.get(&job.run).zip(held.as_ref())
+            && held.version > *read
+            && !self.sabotaged.by(Sabotage::UpdateOverChangedRows)
+        {
+            let reason = format!(
+                "run `{}` changed these rows after this run had read them; run the function again \
+                 on these `--blocks`",
+                held.job.run
+            );
+            let history = &self.histories[&run.opened.table];
+            let twin = undo::outcome_under_twin(history, run.opened.seq, held);
+            return Ok(Ruling::Refuse(twin.unwrap_or(Outcome::Conflicted { reason })));
+        }
+        match (manifest, &run.rolls_back) {
+            (Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Unchanged(_), None) => {
+                if let Some(reason) = staged::flaw(run.opened.table, job, manifest) {
+                    return Ok(Ruling::Refuse(Outcome::Failed { reason }));
+                }
+                match risks::shortfall(self.txn, run, job, held.as_ref())? {
+                    Some(Shortfall::Unsurveyed) => return Ok(Ruling::Answer(JobAnswer::Doubted)),
+                    Some(Shortfall::Lost(reason)) => {
+                        return Ok(Ruling::Refuse(Outcome::Failed { reason }));
+                    }
+                    None => {}
+                }
+                let now = held.as_ref().and_then(|held| held.content.as_ref());
+                let content = unchanged::content(self.txn, self.sabotaged, job, manifest, now)?;
+                if content.is_none() {
+                    return Ok(Ruling::Refuse(Outcome::Failed { reason: unchanged::GONE.into() }));
+                }
+                let guard = progress.guard.map(|it| it.after_swap(held.as_ref(), content.as_ref()));
+                Ok(match guard.and_then(Guard::objection) {
+                    Some(reason) => Ruling::Refuse(Outcome::Conflicted { reason }),
+                    None => Ruling::Swap { held, content },
+                })
+            }
+            (Manifest::Restore, Some((subject, _))) => {
+                let now = held.as_ref().and_then(|held| held.content.as_ref());
+                let history = self.histories[&run.opened.table].seen_by(run.opened.seq);
+                Ok(match undo::due(self.txn, &history, job.bundle)? {
+                    Err(obstacle) => Ruling::Refuse(obstacle.outcome()),
+                    Ok(content) if content.as_ref() == now => {
+                        let by = held.map_or(subject.clone(), |held| held.job.run);
+                        Ruling::Refuse(Outcome::Superseded { by })
+                    }
+                    Ok(content) => Ruling::Swap { held, content },
+                })
+            }
+            (Manifest::Yield, _) => reject(format!("job {job} yields, but to no newer run")),
+            (Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Unchanged(_), Some(_)) => {
+                reject(format!("job {job} can only restore"))
+            }
+            (Manifest::Restore, None) => reject(format!("job {job} is not part of a rollback")),
+        }
+    }
+
+    /// What a job comes to whose bundle the newer run `by` has taken.
+    fn overtaken(&self, run: &Run, held: Option<&Held>, by: RunId) -> Result<Outcome> {
+        let held = held.filter(|held| held.job.run == by);
+        let Some((held, history)) = held.zip(self.histories.get(&run.opened.table)) else {
+            return Ok(Outcome::Superseded { by });
+        };
+        match run.rolls_back {
+            None => undo::outcome_under(self.txn, history, run.opened.seq, held),
+            Some(_) => {
+                undo::outcome_of_late_rollback(self.txn, &history.seen_by(run.opened.seq), held)
+            }
+        }
+    }
+
+    fn swap(
+        &mut self,
+        job: &JobId,
+        replaced: Option<Held>,
+        content: &mut Option<Content>,
+    ) -> Result<()> {
+        let old = replaced.as_ref().and_then(|held| held.content.as_ref());
+        if let Some((old, new)) = old.zip(content.as_mut().filter(|it| it.made_by() == job))
+            && new.same_since.is_some()
+            && self.makers.differ_in_type(self.txn, [old, new])?
+        {
+            new.same_since = None;
+        }
+        let content = content.clone();
+        let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
+        let table = self.tables.get_mut(&run.opened.table).expect("an open job has a table");
+        progress.guard =
+            progress.guard.map(|it| it.after_swap(replaced.as_ref(), content.as_ref()));
+        let totals = &mut table.totals;
+        if let Some(old) = replaced.as_ref().and_then(|held| held.content.as_ref()) {
+            totals.bundles -= 1;
+            totals.files -= old.files.len() as u64;
+            totals.rows -= old.rows();
+            totals.bytes -= old.bytes();
+        }
+        if let Some(new) = &content {
+            totals.bundles += 1;
+            totals.files += new.files.len() as u64;
+            totals.rows += new.rows();
+            totals.bytes += new.bytes();
+        }
+        // The replaced content's reference moves from the partition to this step.
+        self.txn.advance(table, StepKind::Swap { bundle: job.bundle, replaced });
+        progress.first_swap.get_or_insert(table.version);
+        content.iter().try_for_each(|content| self.makers.admit(self.txn, table, content))?;
+        let held = Held { job: job.clone(), seq: run.opened.seq, version: table.version, content };
+        self.txn.put(keys::partition(table.id, job.bundle), &held);
+        Ok(())
+    }
+
+    /// `content` is what the job has just put in its bundle.
+    fn record(
+        &mut self,
+        Commit { job, manifest }: &Commit,
+        outcome: Outcome,
+        content: Option<Content>,
+    ) -> Result<()> {
+        let key = keys::jobs(&job.run, job.bundle);
+        let none = Jobs { bundle: job.bundle, generations: Vec::new(), references: 0 };
+        let mut jobs = self.txn.find(&key)?.unwrap_or(none);
+        let mut restored = Vec::new();
+        let own = content.as_ref().filter(|content| content.made_by() == job);
+        let same_since = own.and_then(|content| content.same_since.clone());
+        let kept_from = own.map(|content| content.staged_by.clone()).filter(|it| it != job);
+        match content {
+            Some(content) if content.staged_by == *job => jobs.references = 1,
+            Some(Content { staged_by, files, .. }) => {
+                let key = keys::jobs(&staged_by.run, staged_by.bundle);
+                let mut origin = self.txn.require(&key)?;
+                assert!(origin.references > 0, "{job} restores collected files of {staged_by}");
+                origin.references += 1;
+                self.txn.put(key, &origin);
+                restored = files;
+            }
+            None => {}
+        }
+        jobs.generations.push(Job {
+            manifest: manifest.clone(),
+            outcome: outcome.clone(),
+            restored,
+            kept_from,
+            same_since,
+        });
+        self.txn.put(key, &jobs);
+
+        if !outcome.allows_successor() && !matches!(outcome, Outcome::Conflicted { .. }) {
+            let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
+            progress.settled += 1;
+            if let Some(history) = self.histories.get_mut(&run.opened.table) {
+                history.take_effect(run.opened.seq);
+            }
+            if progress.settled == run.bundles.len() {
+                let table =
+                    self.tables.get_mut(&run.opened.table).expect("an open job has a table");
+                runs::finish(self.txn, &job.run, run, progress, table)?;
+            }
+        }
+        if job.generation > 0 {
+            self.txn.rare(Rare::LaterGeneration);
+        }
+        self.txn.note(Note::Recorded(job.clone(), outcome));
+        Ok(())
+    }
+}
+
+/// Reads the records that deciding these jobs will read, so that a store's cache has them by then.
+pub fn read_ahead(records: &dyn Records, commits: &[Commit], asks: &[JobId]) -> Result<()> {
+    let in_flight = VecDeque::new();
+    let mut txn = Txn::new(UnixMillis::default(), records, &in_flight);
+    CommitTxn::load(&mut txn, Sabotaged::default(), commits, asks).map(drop)
+}
+
+fn unknown_run(job: &JobId) -> JobAnswer {
+    JobAnswer::Rejected(format!("run `{}` was never opened", job.run))
+}

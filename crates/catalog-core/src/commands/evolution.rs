@@ -1,0 +1,230 @@
+//! How runs change their target's columns.
+//!
+//! An open only reserves field IDs. Columns appear, and 256-bit types go, in the transaction that
+//! swaps in the rows which call for it. So a run that commits nothing changes nothing. An undo
+//! takes back the columns that no rows have any more, and gives the types back.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use rebundle_model::schema::{Column, ColumnType, Number};
+use rebundle_model::{BundleSet, Problem, RunId, list_ranges};
+
+use crate::commands::runs;
+use crate::guards::columns;
+use crate::state::keys;
+use crate::state::records::{Content, Run, Schema, StepKind, Table, TableKind, Target};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::views::read;
+use crate::{Records, Result};
+
+/// The columns that a run writes, in the target's order and then any new ones, with its own 256-bit
+/// types. It may lack those of the target that are `left_null`.
+pub(crate) fn fit(
+    records: &dyn Records,
+    table: &mut Table,
+    output: &[Column],
+    left_null: &[String],
+    block_column: &str,
+    evolve_schema: bool,
+) -> Result<Vec<Column>> {
+    let name = &table.name;
+    let TableKind::Target(target) = &mut table.kind else {
+        return Err(Problem::invalid(format!("`{name}` is an imported source, not a target"))
+            .hint("runs never write to imported files; give `--into` another name"));
+    };
+    columns::same_block_column(name, &table.block_column, block_column)?;
+    let mut written = target.columns().to_vec();
+    written.retain(|it| !left_null.contains(&it.name));
+    let mut added = columns::added(name, &written, output, evolve_schema)?;
+    if !added.is_empty() {
+        columns::check(&[target.columns(), &added].concat(), block_column)?;
+        // Runs that add the same column share it, at once or after an undo has taken it back.
+        let uses = records.all(keys::uses(table.id))?;
+        let unclosed = runs::load_many(records, uses.iter().map(|it| &it.run))?;
+        let writers =
+            unclosed.values().map(|(run, _)| &run.opened).filter(|it| it.table == table.id);
+        let earlier = target.schemas.iter().flat_map(|it| &it.columns);
+        let reserved: Vec<_> = earlier.chain(writers.flat_map(|it| &it.columns)).collect();
+        added.retain(|new| {
+            let same = (reserved.iter())
+                .find(|it| it.name == new.name && columns::same_type(&it.ty, &new.ty));
+            written.extend(same.copied().cloned());
+            same.is_none()
+        });
+        columns::assign_ids(&mut added, &mut target.last_field_id);
+        written.extend(added);
+    }
+    for column in &mut written {
+        let own = columns::named(output, &column.name).expect("the output has every column");
+        let mut numbers = Vec::new();
+        visit(&mut own.clone(), &mut |field| numbers.push(field.number));
+        let mut numbers = numbers.into_iter();
+        visit(column, &mut |field| field.number = numbers.next().flatten());
+    }
+    Ok(written)
+}
+
+/// A column may be left null only in bundles whose rows lack it too, as those of `origin` do.
+pub(crate) fn refuse_to_erase(
+    records: &dyn Records,
+    table: &Table,
+    bundles: &BundleSet,
+    left_null: &[String],
+    origin: Option<&RunId>,
+) -> Result<()> {
+    if left_null.is_empty() {
+        return Ok(());
+    }
+    let held = read::partitions_in(records, table, table.version, bundles)?;
+    let made =
+        held.iter().filter_map(|it| Some((it.job.bundle, maker_of_rows(it.content.as_ref())?)));
+    let made = made.filter(|(_, maker)| Some(*maker) != origin);
+    let makers = runs::load_many(records, made.clone().map(|(_, maker)| maker))?;
+    for column in left_null {
+        let has_it = |maker| columns::named(&makers[maker].0.opened.columns, column).is_some();
+        let erased: BundleSet = made.clone().filter(|it| has_it(it.1)).map(|it| it.0).collect();
+        if !erased.is_empty() {
+            let (name, blocks) = (&table.name, list_ranges(erased.ranges()));
+            return Err(Problem::conflict(format!(
+                "blocks {blocks} of `{name}` have the column `{column}`, which this run would erase"
+            ))
+            .hint("leave those `--blocks` out, or run a function that returns the column"));
+        }
+    }
+    Ok(())
+}
+
+/// The columns that runs have written, each read once however many bundles it made.
+#[derive(Default)]
+pub(crate) struct Makers(RefCell<BTreeMap<RunId, Rc<[Column]>>>);
+
+impl Makers {
+    fn columns(&self, records: &dyn Records, content: &Content) -> Result<Rc<[Column]>> {
+        let (maker, mut known) = (&content.made_by().run, self.0.borrow_mut());
+        if !known.contains_key(maker) {
+            known.insert(maker.clone(), records.require(&keys::run(maker))?.opened.columns.into());
+        }
+        Ok(known[maker].clone())
+    }
+
+    /// Why the columns of `content` cannot stand beside those that the table has gained meanwhile.
+    pub fn clash(
+        &self,
+        records: &dyn Records,
+        table: &Table,
+        content: &Content,
+    ) -> Result<Option<String>> {
+        let widened = widened(table, &self.columns(records, content)?);
+        let problem = widened.and_then(|it| columns::check(&it, &table.block_column).err());
+        Ok(problem.map(|Problem { message, .. }| {
+            format!(
+                "another run has added columns to `{}`, and with those {message}; match the \
+                 table's columns and run the function again",
+                table.name
+            )
+        }))
+    }
+
+    /// Whether the same bytes are other numbers in these two.
+    pub fn differ_in_type(&self, records: &dyn Records, both: [&Content; 2]) -> Result<bool> {
+        let [a, b] = both.map(|it| self.columns(records, it).map(|columns| numbers(&columns)));
+        let (a, b) = (a?, b?);
+        let differ = a.iter().any(|(id, number)| b.get(id).is_some_and(|other| other != number));
+        Ok(differ && both[0].rows() > 0)
+    }
+
+    /// Makes the table fit for `content`, whose swap has just raised its version.
+    pub fn admit(&self, records: &dyn Records, table: &mut Table, content: &Content) -> Result<()> {
+        let columns = self.columns(records, content)?;
+        if let Some(columns) = widened(table, &columns) {
+            let since = table.version;
+            target_of(table).schemas.push(Schema { since, columns });
+        }
+        if content.rows() > 0 {
+            // A column that the run lacks is null in its rows.
+            let theirs = numbers(&columns);
+            retype(table, |id, now| now.filter(|_| theirs.get(&id).is_none_or(|it| *it == now)));
+        }
+        Ok(())
+    }
+}
+
+/// The table's columns with those of `columns` that it lacks, if it lacks any.
+fn widened(table: &Table, columns: &[Column]) -> Option<Vec<Column>> {
+    let TableKind::Target(target) = &table.kind else { return None };
+    let is_new = |column: &&Column| target.columns().iter().all(|it| it.id != column.id);
+    let added: Vec<_> = columns.iter().filter(is_new).cloned().collect();
+    (!added.is_empty()).then(|| [target.columns(), &added].concat())
+}
+
+/// Now that `run` has finished, gives each column the 256-bit type that all its rows have. After an
+/// undo it also takes back each added column that no bundle has.
+pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> {
+    let now = numbers(target_of(table).columns());
+    let is_lost = |(id, number): (&i32, &Option<_>)| number.is_some() && now.get(id) == Some(&None);
+    let is_undo = run.rolls_back.is_some();
+    if !is_undo && !numbers(&run.opened.columns).iter().any(is_lost) {
+        return Ok(());
+    }
+    let held = read::partitions(txn, table, table.version, read::EVERY_BUNDLE)?;
+    let makers = runs::load_many(txn, held.iter().map(|it| it.maker()))?;
+    let target = target_of(table);
+    let used = makers.values().flat_map(|(maker, _)| &maker.opened.columns);
+    let used: Vec<_> = used.chain(&target.schemas[0].columns).map(|it| it.id).collect();
+    let mut columns = target.columns().to_vec();
+    columns.retain(|it| used.contains(&it.id));
+    if is_undo && columns.len() < target.columns().len() {
+        txn.advance(table, StepKind::Columns);
+        let since = table.version;
+        target_of(table).schemas.push(Schema { since, columns });
+    }
+
+    let with_rows = held.iter().filter_map(|held| maker_of_rows(held.content.as_ref()));
+    let mut shared = BTreeMap::new();
+    for maker in with_rows.collect::<BTreeSet<_>>() {
+        for (id, number) in numbers(&makers[maker].0.opened.columns) {
+            let so_far = shared.entry(id).or_insert(number);
+            *so_far = so_far.filter(|_| *so_far == number);
+        }
+    }
+    retype(table, |id, now| shared.get(&id).copied().unwrap_or(now));
+    Ok(())
+}
+
+/// An empty bundle has no values to lose, and no say in a column's type.
+fn maker_of_rows(content: Option<&Content>) -> Option<&RunId> {
+    content.filter(|it| it.rows() > 0).map(|it| &it.made_by().run)
+}
+
+fn target_of(table: &mut Table) -> &mut Target {
+    let TableKind::Target(target) = &mut table.kind else { panic!("a run wrote to a source") };
+    target
+}
+
+/// By field ID, at every depth.
+fn numbers(columns: &[Column]) -> BTreeMap<i32, Option<Number>> {
+    let mut numbers = BTreeMap::new();
+    for mut column in columns.iter().cloned() {
+        visit(&mut column, &mut |field| _ = numbers.insert(field.id, field.number));
+    }
+    numbers
+}
+
+fn retype(table: &mut Table, number: impl Fn(i32, Option<Number>) -> Option<Number>) {
+    for column in &mut target_of(table).schemas.last_mut().expect("a target has a schema").columns {
+        visit(column, &mut |field| field.number = number(field.id, field.number));
+    }
+}
+
+fn visit(column: &mut Column, each: &mut dyn FnMut(&mut Column)) {
+    each(column);
+    match &mut column.ty {
+        ColumnType::List(element) => visit(element, each),
+        ColumnType::Map { key, value } => [key, value].into_iter().for_each(|it| visit(it, each)),
+        ColumnType::Struct(fields) => fields.iter_mut().for_each(|it| visit(it, each)),
+        _ => {}
+    }
+}

@@ -1,0 +1,15 @@
+//! The changes to the state. Each is checked in full before it writes.
+
+pub mod collect;
+pub mod commit;
+pub mod evolution;
+pub mod expire;
+pub mod faults;
+pub mod reservations;
+pub mod restore;
+pub mod restored;
+pub mod runs;
+pub mod tables;
+pub mod unchanged;
+pub mod undo;
+pub mod uploads;

@@ -1,0 +1,275 @@
+//! Undoes a name's drops, publishes and imports, newest first.
+//!
+//! Each leaves an entry in the name's log. Nothing is copied: what they replace is retained anyway.
+
+use std::collections::BTreeSet;
+
+use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::tables::Import;
+use rebundle_model::api::undo::{Restored, TableEdit};
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::state::{Change, Record};
+use rebundle_model::table::{SourceFile, TableVersion};
+use rebundle_model::{Problem, TableId, TableName, UnixMillis};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::commands::{reservations, tables};
+use crate::guards::revisions;
+use crate::lineage::inputs;
+use crate::state::keys;
+use crate::state::records::{Retired, Table, TableKind};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::views::read;
+use crate::{Records, Result};
+
+/// How many of a name's edits can be undone in a row.
+const EDITS_KEPT: usize = 100;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LoggedEdit {
+    /// Zero for those of format 1, which only their time orders.
+    pub revision: u64,
+    pub at: UnixMillis,
+    pub table: TableId,
+    pub kind: EditKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EditKind {
+    Dropped,
+    Published { from: TableName, replaced: Option<TableId> },
+    FirstImport,
+    Imported { before: TableVersion, columns: Vec<SourceColumn>, block_column: String },
+}
+
+/// Carries out `edit`, which may change what `name` stands for, and logs how to undo that.
+/// `from` is the name of a table that it publishes.
+pub(crate) fn logging(
+    txn: &mut Txn,
+    name: &TableName,
+    from: Option<&TableName>,
+    edit: impl FnOnce(&mut Txn) -> Result<Table>,
+) -> Result<Table> {
+    let old = read::find_table(txn, name)?;
+    let table = edit(txn)?;
+    let kind = match (old, from) {
+        (old, Some(from)) => {
+            EditKind::Published { from: from.clone(), replaced: old.map(|it| it.id) }
+        }
+        _ if table.retired.is_some() => EditKind::Dropped,
+        (None, None) => EditKind::FirstImport,
+        (Some(old), None) if old.version == table.version => return Ok(table),
+        (Some(old), None) => {
+            inputs::mark_import(txn, &old, &table)?;
+            let TableKind::Imported(columns) = old.kind else { panic!("a target was imported") };
+            EditKind::Imported { before: old.version, columns, block_column: old.block_column }
+        }
+    };
+    let edit = LoggedEdit { revision: read::revision(txn)?, at: txn.now, table: table.id, kind };
+    txn.put(keys::edit(name, &edit), &edit);
+    let excess = txn.all(keys::edits(name))?.len().saturating_sub(EDITS_KEPT);
+    if excess > 0 {
+        txn.delete_first(keys::edits(name), excess)?;
+    }
+    Ok(table)
+}
+
+/// The edits that a restore of the name would come to, oldest first, and then those that it would
+/// pass over. Nothing is left to undo of a publish that replaced nothing, once its table has moved on.
+fn log(records: &dyn Records, name: &TableName) -> Result<(Vec<LoggedEdit>, Vec<LoggedEdit>)> {
+    let mut log = records.all(keys::edits(name))?;
+    let is_free = records.find(&keys::name(name))?.is_none();
+    let is_moot =
+        |it: &&LoggedEdit| is_free && matches!(it.kind, EditKind::Published { replaced: None, .. });
+    let moot = log.split_off(log.len() - log.iter().rev().take_while(is_moot).count());
+    Ok((log, moot))
+}
+
+/// The revision at which a table last took or lost `name`, if a log shows that it had it. A move
+/// aside is logged under the name that it took, which may be one of `others`.
+pub(crate) fn last_borne(
+    records: &dyn Records,
+    table: TableId,
+    name: &TableName,
+    others: &BTreeSet<TableName>,
+) -> Result<Option<u64>> {
+    let present = read::table_with_id(records, table)?.map(|it| it.name);
+    let mut names: BTreeSet<_> = others.iter().chain(&present).chain([name]).cloned().collect();
+    let (mut revisions, mut pending) = (Vec::new(), Vec::from_iter(names.clone()));
+    while let Some(ref logged) = pending.pop() {
+        let shows_it = |edit: &LoggedEdit| match &edit.kind {
+            EditKind::Published { from, .. } if edit.table == table => {
+                from == name || logged == name
+            }
+            EditKind::Published { replaced, .. } => *replaced == Some(table) && logged == name,
+            _ => edit.table == table && logged == name,
+        };
+        let edits = records.all(keys::edits(logged))?;
+        for edit in edits.iter().filter(|it| it.table == table) {
+            if let EditKind::Published { from, .. } = &edit.kind
+                && names.insert(from.clone())
+            {
+                pending.push(from.clone());
+            }
+        }
+        revisions.extend(edits.into_iter().filter(shows_it).map(|it| it.revision));
+    }
+    Ok(revisions.into_iter().max())
+}
+
+/// The name whose restore would now give `table` the name `wanted` back.
+pub(crate) fn way_back(
+    records: &dyn Records,
+    table: TableId,
+    wanted: &TableName,
+) -> Result<Option<TableName>> {
+    let Some(Table { name, .. }) = read::table_with_id(records, table)? else { return Ok(None) };
+    let undoes_it = log(records, &name)?.0.pop().is_some_and(|last| match last.kind {
+        EditKind::Dropped => last.table == table && name == *wanted,
+        EditKind::Published { from, .. } if last.table == table => from == *wanted,
+        EditKind::Published { replaced, .. } => replaced == Some(table) && name == *wanted,
+        EditKind::FirstImport | EditKind::Imported { .. } => false,
+    });
+    Ok(undoes_it.then_some(name))
+}
+
+/// The other name that a restore of this one would write.
+pub fn other_name(records: &dyn Records, name: &TableName) -> Result<Option<TableName>> {
+    Ok(log(records, name)?.0.pop().and_then(|last| match last.kind {
+        EditKind::Published { from, .. } => Some(from),
+        EditKind::Dropped | EditKind::FirstImport | EditKind::Imported { .. } => None,
+    }))
+}
+
+/// `other` is the [`other_name`] that the caller was found to have the right to write.
+pub(crate) fn restore(
+    txn: &mut Txn,
+    name: &TableName,
+    other: Option<&TableName>,
+    data_bucket: &str,
+    seen: u64,
+) -> Result<Restored> {
+    let names: Vec<_> = [name].into_iter().chain(other).map(keys::name_revision).collect();
+    if other_name(txn, name)?.as_ref() != other || !revisions::claim(txn, &names, seen)? {
+        return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));
+    }
+    let nothing = || {
+        Problem::not_found(format!("`{name}` has no drop, publish or import to undo"))
+            .hint(format!("to undo runs, use `rebundle restore {name} --to RUN`"))
+    };
+    let (mut log, moot) = log(txn, name)?;
+    let last = log.pop().ok_or_else(nothing)?;
+    let current = read::find_table(txn, name)?;
+    let is_same = current.as_ref().is_some_and(|table| table.id == last.table);
+    if current.is_some() && !is_same {
+        return Err(Problem::conflict(format!("another table has the name `{name}` now")).hint(
+            format!("move it aside with `rebundle publish {name} --as OTHER`, and restore again"),
+        ));
+    }
+    let (undid, unpublished, table) = match (last.kind.clone(), current) {
+        (EditKind::Dropped, _) => {
+            let table = retained(txn, last.table, name)?;
+            (TableEdit::Drop, None, give_name(txn, table, name))
+        }
+        (EditKind::Published { from, replaced }, published) => {
+            let replaced = replaced.map(|id| retained(txn, id, name)).transpose()?;
+            let moved = published.map(|table| unpublish(txn, table, &from)).transpose()?;
+            replaced.iter().for_each(|old| txn.delete(keys::inherited(last.table, old.id)));
+            let unpublished = moved.is_some().then_some(from);
+            let table = replaced.map(|table| give_name(txn, table, name)).or(moved);
+            (TableEdit::Publish, unpublished, table.ok_or_else(nothing)?)
+        }
+        (EditKind::FirstImport, Some(mut imported)) => {
+            let Some(drop) = log.pop().filter(|edit| edit.kind == EditKind::Dropped) else {
+                return Err(Problem::conflict(format!("`{name}` has had no earlier import"))
+                    .hint(format!("`rebundle drop {name}` removes it")));
+            };
+            let table = retained(txn, drop.table, name)?;
+            tables::refuse_if_needed(txn, &imported)?;
+            imported.retired = Some(Retired { at: txn.now, successor: None });
+            txn.put(keys::table(imported.id), &imported);
+            txn.delete(keys::edit(name, &drop));
+            (TableEdit::Import, None, give_name(txn, table, name))
+        }
+        (EditKind::Imported { before, columns, block_column }, Some(table)) => {
+            if !table.retains(before) {
+                return Err(expired(name));
+            }
+            let listing = read::imported(txn, table.id, before)?;
+            let (import, seen) = (Import { columns, block_column, listing }, read::revision(txn)?);
+            let table = tables::import(txn, name.clone(), import, table.id, data_bucket, seen)?;
+            inputs::mark_as(txn, &table, before)?;
+            crate::lineage::doubts::inherit(txn, &table, before)?;
+            (TableEdit::Import, None, table)
+        }
+        (EditKind::FirstImport | EditKind::Imported { .. }, None) => return Err(nothing()),
+    };
+    [name].into_iter().chain(other).try_for_each(|name| reservations::fence(txn, name))?;
+    moot.iter().chain([&last]).for_each(|edit| txn.delete(keys::edit(name, edit)));
+    Ok(Restored { undid, unpublished, table: read::summary(&table) })
+}
+
+/// The files that would take the place of a source's current ones, if its last import were undone.
+pub fn earlier_files(records: &dyn Records, name: &TableName) -> Result<Vec<SourceFile>> {
+    let (id, version) = match &records.all(keys::edits(name))?[..] {
+        [.., LoggedEdit { table, kind: EditKind::Imported { before, .. }, .. }] => {
+            (*table, Some(*before))
+        }
+        [.., dropped, LoggedEdit { kind: EditKind::FirstImport, .. }] => (dropped.table, None),
+        _ => return Ok(Vec::new()),
+    };
+    let files = |table: Option<Table>, version: Option<TableVersion>| match table {
+        Some(table @ Table { kind: TableKind::Imported(_), .. })
+            if table.retains(version.unwrap_or(table.version)) =>
+        {
+            Result::Ok(read::imported(records, table.id, version.unwrap_or(table.version))?.files)
+        }
+        Some(_) | None => Ok(Vec::new()),
+    };
+    let now = files(read::find_table(records, name)?, None)?;
+    let now: BTreeSet<_> = now.iter().map(|file| (&file.bucket, &file.key, &file.etag)).collect();
+    let mut earlier = files(read::table_with_id(records, id)?, version)?;
+    earlier.retain(|file| !now.contains(&(&file.bucket, &file.key, &file.etag)));
+    Ok(earlier)
+}
+
+/// A table that has lost its name, and none of its files yet.
+fn retained(txn: &Txn, id: TableId, name: &TableName) -> Result<Table> {
+    read::whole_table(txn, id)?.ok_or_else(|| expired(name))
+}
+
+fn expired(name: &TableName) -> Problem {
+    Problem::conflict(format!("the earlier `{name}` has expired"))
+        .hint("it was kept for `catalog.retention`; import it or run its function again")
+}
+
+fn unpublish(txn: &mut Txn, table: Table, from: &TableName) -> Result<Table> {
+    if read::find_table(txn, from)?.is_some() {
+        let message = format!("`{}` cannot get its name `{from}` back: it is taken", table.name);
+        return Err(Problem::conflict(message)
+            .hint(format!("drop `{from}` or publish it under another name, and restore again")));
+    }
+    tables::refuse_if_written(txn, &table)?;
+    txn.delete(keys::name(&table.name));
+    Ok(give_name(txn, table, from))
+}
+
+fn give_name(txn: &mut Txn, table: Table, name: &TableName) -> Table {
+    let table = Table { name: name.clone(), retired: None, ..table };
+    txn.put(keys::name(name), &table.id);
+    txn.put(keys::table(table.id), &table);
+    table
+}
+
+/// Format 1 logged no edits. A table that it retired comes back as a dropped one does.
+pub fn from_format_1((_, value): &Record) -> std::result::Result<Vec<Change>, String> {
+    let table: Table = serde_json::from_slice(value).map_err(|error| error.to_string())?;
+    let edit = table.retired.map(|Retired { at, .. }| {
+        let edit = LoggedEdit { revision: 0, at, table: table.id, kind: EditKind::Dropped };
+        Change::put(keys::edit(&table.name, &edit).into(), &edit)
+    });
+    Ok(edit.into_iter().collect())
+}

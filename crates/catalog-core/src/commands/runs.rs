@@ -1,0 +1,346 @@
+//! Describing, opening and closing runs.
+//!
+//! An open is checked in full before it writes anything, so a refused run leaves only its refusal.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, Redoing, RequestId};
+use rebundle_model::schema::Column;
+use rebundle_model::state::{Change, Record};
+use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
+
+use crate::commands::undo::Plan;
+use crate::commands::{collect, evolution, reservations, unchanged, undo};
+use crate::guards::redo::{self, Newcomer};
+use crate::guards::{columns, overwrites, rereading, revisions, shrink};
+use crate::lineage::writers::{Act, Application, Recipe, Writer};
+use crate::lineage::{coverage, inputs};
+use crate::state::keys;
+use crate::state::records::{
+    Area, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
+};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::views::read;
+use crate::{Config, Note, Rare, Records, Result};
+
+/// The outer error is a failed read, which answers nothing.
+pub fn call(txn: &mut Txn, call: &Call, config: Config) -> Result<Result<CallAnswer>> {
+    crate::unless_unreadable(match call {
+        Call::Describe { sources, target, redo } => describe(txn, sources, target, redo.as_ref()),
+        Call::Open(request) => open(txn, request, config).map(CallAnswer::Opened),
+        Call::Release { run, made } => shrink::release(txn, run, made).map(CallAnswer::Counted),
+        Call::Digests { run, from } => unchanged::page(txn, run, *from).map(CallAnswer::Digests),
+        Call::Close(run) => close(txn, run).map(|()| CallAnswer::Closed),
+        Call::CloseOthers { before, kept } => {
+            close_others(txn, *before, kept).map(|()| CallAnswer::Closed)
+        }
+    })
+}
+
+/// Leaves out the runs that were never opened.
+pub fn load_many<'r>(
+    records: &dyn Records,
+    ids: impl Iterator<Item = &'r RunId>,
+) -> Result<BTreeMap<RunId, (Run, Progress)>> {
+    let ids: BTreeSet<&RunId> = ids.collect();
+    let runs = records.find_many(ids.iter().map(|id| keys::run(id)))?;
+    let progress = records.find_many(ids.iter().map(|id| keys::progress(id)))?;
+    let loaded = itertools::izip!(ids, runs, progress);
+    Ok(loaded.filter_map(|(id, run, progress)| Some((id.clone(), (run?, progress?)))).collect())
+}
+
+pub fn load(records: &dyn Records, id: &RunId) -> Result<(Run, Progress)> {
+    load_many(records, [id].into_iter())?.remove(id).ok_or_else(|| Problem::unknown_run(id))
+}
+
+fn describe(
+    txn: &Txn,
+    sources: &[TableName],
+    target: &TableName,
+    redo: Option<&Redoing>,
+) -> Result<CallAnswer> {
+    let sources = sources.iter().map(|name| match redo {
+        Some(redo) => rereading::source(txn, redo, name, sources),
+        None => Ok(read::table(txn, name)?.pin()),
+    });
+    let sources: Vec<_> = sources.collect::<Result<_>>()?;
+    size::check_columns("the sources'", &sources, size::MAX_SOURCE_COLUMN_BYTES)?;
+    Ok(CallAnswer::Described {
+        sources,
+        target: read::find_table(txn, target)?.map(|table| table.pin()),
+    })
+}
+
+fn open(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
+    let refusal = keys::refusal(&request.run, request.submit);
+    if let Some(refusal) = txn.find(&refusal)? {
+        txn.rare(Rare::RefusalRepeated);
+        return Err(refusal.into());
+    }
+    if let Some(run) = txn.find(&keys::run(&request.run))? {
+        if run.submit != request.submit {
+            return Err(Problem::conflict(format!("the run ID `{}` is taken", request.run))
+                .hint("choose another ID"));
+        }
+        txn.rare(Rare::OpenRepeated);
+        return Ok(run.opened);
+    }
+    let opened = open_new(txn, request, config);
+    if let Err(problem) = &opened {
+        // After a failed read the whole transaction is dropped, and this record with it.
+        txn.put(refusal, &problem.clone().into());
+        txn.note(Note::Refused(request.run.clone(), problem.clone()));
+    }
+    opened
+}
+
+fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
+    // Without a number of its own, a run is the newest.
+    let own = request.seq.unwrap_or(RunSeq(u64::MAX));
+    let plan = match &request.kind {
+        OpenKind::Function { .. } => None,
+        OpenKind::Rollback(run) => Some(undo::plan_rollback(txn, run, &request.target)?),
+        OpenKind::Restore(to) => Some(undo::plan_restore(txn, to, request, own)?),
+    };
+    let bundles = plan.as_ref().map_or(&request.bundles, |plan| &plan.undoing.bundles).clone();
+    let request = &Open { bundles, ..request.clone() };
+    if request.bundles.is_empty() {
+        return Err(Problem::invalid("the run has no bundles").hint("widen `--blocks`"));
+    }
+    let existing = read::find_table(txn, &request.target)?;
+    let undoing = plan.as_ref().map(|plan| &plan.undoing);
+    let place = reservations::check(txn, request, existing.as_ref(), undoing, config.sabotaged)?;
+    // The oldest version of each table that the run needs.
+    let (mut pins, mut written) = (BTreeMap::new(), None);
+    let (mut table, act, rolls_back, undoing) = match &request.kind {
+        OpenKind::Function {
+            sources,
+            columns,
+            left_null,
+            block_column,
+            evolve_schema,
+            redo,
+            other_digests,
+            meanings,
+            new_table,
+        } => {
+            let (mut inputs, redo) = (Vec::new(), redo.as_ref());
+            let is_repair = redo.is_some_and(|it| it.repair.is_some());
+            let other_digests = &redo::digests(txn, redo, request, other_digests)?;
+            for source in sources {
+                check_pin(txn, source, is_repair)?;
+                inputs.push(match redo {
+                    Some(redo) => {
+                        rereading::input(txn, redo, other_digests, source, sources, request)?
+                    }
+                    None => {
+                        inputs::input(txn, source, &request.bundles, Some(&request.target), false)?
+                    }
+                });
+                pins.insert(source.id, source.version);
+            }
+            columns::check(columns, block_column)?;
+            let is_update = existing.as_ref().is_some_and(|it| pins.contains_key(&it.id));
+            let origin =
+                redo.map(|it| redo::origin(txn, it, request, existing.as_ref(), is_update));
+            let redo_of = origin.transpose()?.flatten();
+            let recipe = Recipe {
+                digest: request.digest.clone(),
+                is_update,
+                inputs,
+                redo_of,
+                redo_from: redo.filter(|_| redo_of.is_none()).map(|it| it.run.clone()),
+                tells_origin: true,
+                is_repair,
+                meanings: Some(*meanings),
+                is_traced: true,
+            };
+            let table = match existing {
+                Some(mut table) => {
+                    written = Some(evolution::fit(
+                        txn,
+                        &mut table,
+                        columns,
+                        left_null,
+                        block_column,
+                        *evolve_schema,
+                    )?);
+                    Newcomer {
+                        records: txn,
+                        table: &table,
+                        request,
+                        recipe: &recipe,
+                        redo,
+                        other_digests,
+                    }
+                    .check()?;
+                    // A repair goes on to the updates that gave the rows their other columns.
+                    if !is_repair {
+                        let origin = redo.map(|it| &it.run);
+                        evolution::refuse_to_erase(
+                            txn,
+                            &table,
+                            &request.bundles,
+                            left_null,
+                            origin,
+                        )?;
+                    }
+                    table
+                }
+                None => create_target(txn, request, *new_table, columns, block_column),
+            };
+            let holes = coverage::of_run(txn, sources, &request.bundles)?;
+            txn.put(keys::run_holes(&request.run), &holes);
+            (table, Act::Function(recipe), None, None)
+        }
+        OpenKind::Rollback(_) | OpenKind::Restore(_) => {
+            let plan = plan.expect("it was made above");
+            plan.check(txn, &request.run, own)?;
+            let Plan { table, subject, act, undoing, .. } = plan;
+            // The rows that are due may be those of any earlier run.
+            pins.insert(table.id, table.oldest);
+            (table, act, Some(subject), Some(undoing))
+        }
+    };
+    let seq = reservations::take(txn, request, table.id, place)?;
+    let rows_before = Some(overwrites::rows(txn, &table, &request.bundles, seq)?);
+    let TableKind::Target(target) = &mut table.kind else { panic!("a run wrote to a source") };
+    if txn.find(&keys::run(&target.newest_run))?.is_some_and(|newest| newest.opened.seq > seq) {
+        txn.rare(Rare::OpenedBehindNewerRun);
+    } else {
+        target.newest_run = request.run.clone();
+    }
+    let columns = written.unwrap_or_else(|| target.columns().to_vec());
+    let digest_key = unchanged::key(txn, config.fresh_key)?;
+    let opened = Opened { seq, table: table.id, rows_before, columns, digest_key, undoing };
+    let writer = Writer { run: request.run.clone(), seq, bundles: request.bundles.clone(), act };
+    txn.put(keys::writer(table.id, seq), &writer);
+    let repairs = writer.recipe().filter(|it| it.is_repair).map(|_| table.version);
+    let run = Run {
+        submit: request.submit,
+        opened: opened.clone(),
+        user: request.user.clone(),
+        digest: request.digest.clone(),
+        bundles: request.bundles.clone(),
+        sources: pins.keys().copied().collect(),
+        rolls_back,
+    };
+    let id = &request.run;
+    for used in run.sources.iter().chain([&table.id]) {
+        txn.put(
+            keys::table_use(*used, id),
+            &Use { run: id.clone(), pins: pins.get(used).copied() },
+        );
+    }
+    revisions::raise(txn, keys::name_revision(&table.name))?;
+    txn.put(keys::table(table.id), &table);
+    txn.put(keys::run(id), &run);
+    txn.put(keys::outline(table.id, seq), &Writer::outline(id, &run));
+    for (key, application) in Application::of(&run) {
+        txn.put(key, &application);
+    }
+    txn.put(keys::open_run(id), id);
+    let guard = request.guarded.then(Guard::default);
+    txn.put(keys::progress(id), &Progress { guard, repairs, ..Progress::default() });
+    collect::schedule(txn, Area::Run(table.id, id.clone()));
+    txn.note(Note::Opened(id.clone(), seq));
+    Ok(opened)
+}
+
+/// A repair may read the table that its own has replaced.
+fn check_pin(txn: &Txn, pin: &TablePin, is_repair: bool) -> Result<()> {
+    let table = txn.find(&keys::table(pin.id))?;
+    if table.is_some_and(|it| (it.retired.is_none() || is_repair) && it.retains(pin.version)) {
+        return Ok(());
+    }
+    Err(Problem::outdated(&pin.name))
+}
+
+fn create_target(
+    txn: &mut Txn,
+    request: &Open,
+    id: TableId,
+    columns: &[Column],
+    block_column: &str,
+) -> Table {
+    let (mut columns, mut last_field_id) = (columns.to_vec(), 0);
+    columns::assign_ids(&mut columns, &mut last_field_id);
+    let version = TableVersion::default();
+    txn.put(keys::name(&request.target), &id);
+    Table {
+        id,
+        name: request.target.clone(),
+        kind: TableKind::Target(Target {
+            schemas: vec![Schema { since: version, columns }],
+            last_field_id,
+            newest_run: request.run.clone(),
+        }),
+        block_column: block_column.into(),
+        version,
+        changed_at: txn.now,
+        oldest: version,
+        totals: Totals::default(),
+        retired: None,
+    }
+}
+
+fn close(txn: &mut Txn, id: &RunId) -> Result<()> {
+    let (run, mut progress) = load(txn, id)?;
+    if progress.closed {
+        return Ok(());
+    }
+    let mut table = txn.require(&keys::table(run.opened.table))?;
+    if progress.settled < run.bundles.len() {
+        finish(txn, id, &run, &progress, &mut table)?;
+        txn.put(keys::table(table.id), &table);
+    }
+    for used in run.sources.iter().chain([&table.id]) {
+        txn.delete(keys::table_use(*used, id));
+    }
+    // This flag is the outcome of every job that has no record.
+    progress.closed = true;
+    txn.put(keys::progress(id), &progress);
+    txn.delete(keys::open_run(id));
+    txn.note(Note::Closed(id.clone()));
+    Ok(())
+}
+
+fn close_others(txn: &mut Txn, before: RequestId, kept: &BTreeSet<RequestId>) -> Result<()> {
+    let open = load_many(txn, txn.all(keys::open_runs())?.iter())?;
+    let is_other = |run: &Run| run.submit < before && !kept.contains(&run.submit);
+    open.iter().filter(|(_, (run, _))| is_other(run)).try_for_each(|(id, _)| close(txn, id))
+}
+
+/// Before format 4, only a run's own record said whether it was open.
+pub fn list_if_open((key, value): &Record) -> std::result::Result<Vec<Change>, String> {
+    let progress: Progress = serde_json::from_slice(value).map_err(|error| error.to_string())?;
+    let id: RunId = key.trim_start_matches("progress/").parse().map_err(|_| "it names no run")?;
+    Ok(Vec::from_iter((!progress.closed).then(|| Change::put(keys::open_run(&id).into(), &id))))
+}
+
+/// Marks the moment after which a run can change nothing. The caller stores the table.
+pub fn finish(
+    txn: &mut Txn,
+    id: &RunId,
+    run: &Run,
+    progress: &Progress,
+    table: &mut Table,
+) -> Result<()> {
+    // The run may have been resumed since an edit was sent, which the catalog is not told.
+    if table.retired.is_none() {
+        revisions::raise(txn, keys::name_revision(&table.name))?;
+    }
+    let version = table.version;
+    if progress.settled > 0 {
+        evolution::settle(txn, table, run)?;
+    }
+    if progress.first_swap.is_some() || table.version > version {
+        let finished = FinishedRun { run: id.clone(), version: table.version, at: txn.now };
+        txn.put(keys::finished_run(table.id, table.version, id), &finished);
+        txn.note(Note::Finished(id.clone(), table.id));
+    }
+    collect::schedule(txn, Area::Run(table.id, id.clone()));
+    Ok(())
+}

@@ -1,0 +1,265 @@
+//! Importing, publishing and dropping tables. Each is checked in full before it changes one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::tables::Import;
+use rebundle_model::catalog_link::RowCount;
+use rebundle_model::table::{Listing, TableVersion};
+use rebundle_model::{
+    BlockSet, BundleId, Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges,
+};
+
+use crate::Result;
+use crate::commands::uploads::{self, Listed};
+use crate::commands::{reservations, runs};
+use crate::guards::{publishing, revisions, risks};
+use crate::lineage::coverage::{self, Holes};
+use crate::lineage::{mixtures, stale};
+use crate::state::keys;
+use crate::state::records::{Retired, Run, StepKind, Table, TableKind, Totals};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::views::read;
+
+const FILES_PER_RECORD: usize = 500;
+/// In a refusal to drop or publish.
+const RUNS_NAMED: usize = 10;
+
+/// The listing is kept in the records, not in an object that could be damaged or overwritten.
+pub fn import(
+    txn: &mut Txn,
+    name: TableName,
+    import: Import,
+    new_table: TableId,
+    data_bucket: &str,
+    seen: u64,
+) -> Result<Table> {
+    let Import { columns, block_column, listing } = import;
+    if !columns.iter().any(|column| column.name == block_column) {
+        return Err(Problem::invalid(format!("the files have no block column `{block_column}`"))
+            .hint("name it with `--block-column`"));
+    }
+    let listing = normalised(listing)?;
+    let kind = TableKind::Imported(columns);
+    let totals = Totals {
+        bundles: listing.covered.len(),
+        files: listing.files.len() as u64,
+        rows: listing.files.iter().fold(0, |sum, file| file.rows.saturating_add(sum)),
+        bytes: listing.files.iter().fold(0, |sum, file| file.bytes.saturating_add(sum)),
+    };
+    let is_current = revisions::claim(txn, &[keys::name_revision(&name)], seen)?;
+    let old = read::find_table(txn, &name)?;
+    let uploads = match &old {
+        Some(Table { kind: TableKind::Target(_), .. }) => {
+            return Err(Problem::conflict(format!("`{name}` is a target, which runs write"))
+                .hint("import under another name"));
+        }
+        // Whatever its revision, so that the second try of an import succeeds too.
+        Some(old)
+            if (&old.kind, &old.block_column, old.totals) == (&kind, &block_column, totals)
+                && read::imported(txn, old.id, old.version)? == listing =>
+        {
+            uploads::withdraw_listed(txn, &name, &listing.files)?;
+            return Ok(old.clone());
+        }
+        _ if !is_current => {
+            return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));
+        }
+        _ => Listed::check(txn, &listing.files, data_bucket)?,
+    };
+    let table = match old {
+        Some(old) => {
+            let mut table = Table { kind, block_column, totals, ..old };
+            txn.advance(&mut table, StepKind::Import);
+            table
+        }
+        None => {
+            txn.put(keys::name(&name), &new_table);
+            let version = TableVersion(1);
+            Table {
+                id: new_table,
+                name,
+                kind,
+                block_column,
+                version,
+                changed_at: txn.now,
+                oldest: version,
+                totals,
+                retired: None,
+            }
+        }
+    };
+    txn.put(keys::imported_bundles(table.id, table.version), &listing.covered);
+    let holes = Holes { missing: listing.missing, unsure: listing.unsure, ..Holes::default() };
+    txn.put(keys::imported_holes(table.id, table.version), &holes);
+    txn.put(keys::imported_doubts(table.id, table.version), &BlockSet::default());
+    for (page, files) in listing.files.chunks(FILES_PER_RECORD).enumerate() {
+        txn.put(keys::imported_page(table.id, table.version, page), &files.to_vec());
+    }
+    uploads.hold(txn, &table)?;
+    txn.put(keys::table(table.id), &table);
+    Ok(table)
+}
+
+fn normalised(listing: Listing) -> Result<Listing> {
+    let (coverage, files) = (listing.coverage(), listing.files);
+    let mut seen = BTreeSet::new();
+    if let Some(twice) = files.iter().find(|file| !seen.insert((&file.bucket, &file.key))) {
+        return Err(Problem::invalid(format!("the import lists {} twice", twice.key))
+            .hint("its rows would be doubled; list each file once"));
+    }
+    Ok(Listing::new(&coverage, files))
+}
+
+/// Gives a target another name, in one step with retiring the table that had it.
+///
+/// Runs that read either table go on, since they pinned its identity. No run may have anything left
+/// to write in either: its work would be missing if the publish were undone.
+pub fn publish(
+    txn: &mut Txn,
+    from: &TableName,
+    name: TableName,
+    allow_shrink: bool,
+    seen: u64,
+) -> Result<Table> {
+    if !revisions::claim(txn, &[from, &name].map(keys::name_revision), seen)? {
+        return Err(Collection::Tables.changed_meanwhile(format_args!("`{from}` or `{name}`")));
+    }
+    let is_source = |name: &TableName| {
+        Problem::invalid(format!("`{name}` is an imported source"))
+            .hint("only a table that runs wrote can be published or replaced")
+    };
+    let mut table = read::table(txn, from)?;
+    let TableKind::Target(target) = &table.kind else { return Err(is_source(from)) };
+    if *from == name {
+        return Err(Problem::invalid(format!("`{from}` cannot be published as itself"))
+            .hint("give `--as` the name of the table to replace"));
+    }
+    refuse_if_written(txn, &table)?;
+    if !allow_shrink {
+        mixtures::refuse_to_publish(txn, &table)?;
+    }
+    if let Some(mut replaced) = read::find_table(txn, &name)? {
+        if matches!(replaced.kind, TableKind::Imported(_)) {
+            return Err(is_source(&name));
+        }
+        refuse_if_written(txn, &replaced)?;
+        if !allow_shrink {
+            refuse_to_shrink(txn, &table, &replaced)?;
+        }
+        publishing::refuse_to_lose_a_change(txn, &table, &replaced)?;
+        replaced.retired =
+            Some(Retired { at: txn.now, successor: Some(target.newest_run.clone()) });
+        txn.put(keys::table(replaced.id), &replaced);
+    }
+    [from, &name].into_iter().try_for_each(|name| reservations::fence(txn, name))?;
+    txn.delete(keys::name(from));
+    txn.put(keys::name(&name), &table.id);
+    table.name = name;
+    txn.put(keys::table(table.id), &table);
+    stale::inherit(txn, &table)?;
+    Ok(table)
+}
+
+/// A trial over a few blocks, or a function that matches nothing, must not replace a full table.
+fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
+    let (before, after) = (coverage::of(txn, old)?, coverage::of(txn, new)?);
+    let doubted = before.doubted(&after.unsure(), &after.unsure().intersection(&after.quiet));
+    let doubted = doubted.union(&risks::of_publishing(txn, new, old)?);
+    let lacking = before.held().difference(&after.blocks).union(&doubted);
+    let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
+    let message = if !lacking.is_empty() {
+        format!("`{from}` lacks blocks {}, which `{name}` has", list_ranges(lacking.ranges()))
+    } else if (RowCount { before: rows_before, after: rows }).shrinks() {
+        format!("`{from}` has {rows} rows, where `{name}` has {rows_before}")
+    } else {
+        return Ok(());
+    };
+    Err(Problem::conflict(message).hint(format!(
+        "make the missing rows in `{from}` first, or pass `--allow-shrink` if `{name}` is meant to \
+         lose them"
+    )))
+}
+
+pub fn drop(txn: &mut Txn, name: &TableName, seen: u64) -> Result<Table> {
+    if !revisions::claim(txn, &[keys::name_revision(name)], seen)? {
+        return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));
+    }
+    let mut table = read::table(txn, name)?;
+    refuse_if_needed(txn, &table)?;
+    table.retired = Some(Retired { at: txn.now, successor: None });
+    reservations::fence(txn, name)?;
+    txn.delete(keys::name(name));
+    txn.put(keys::table(table.id), &table);
+    Ok(table)
+}
+
+pub fn refuse_if_written(txn: &Txn, table: &Table) -> Result<()> {
+    let writers = unfinished_users(txn, table.id, |run| run.opened.table == table.id)?;
+    refuse_if_any(&writers, ["has", "have"], &format!("not finished writing `{}`", table.name))
+}
+
+pub fn refuse_if_needed(txn: &Txn, table: &Table) -> Result<()> {
+    let users = unfinished_users(txn, table.id, |_| true)?;
+    refuse_if_any(&users, ["still needs", "still need"], &format!("`{}`", table.name))
+}
+
+/// Names the runs that are in the way. Only the scheduler knows which of them have stopped.
+fn refuse_if_any(runs: &[(RunId, UserName)], [one, many]: [&str; 2], what: &str) -> Result<()> {
+    let named = || runs.iter().take(RUNS_NAMED);
+    let ids = named().map(|(id, _)| format!("`{id}`")).join(", ");
+    let message = match runs.len() {
+        0 => return Ok(()),
+        1 => format!("run {ids} {one} {what}"),
+        2..=RUNS_NAMED => format!("runs {ids} {many} {what}"),
+        _ => format!("runs {ids} and others {many} {what}"),
+    };
+    let closes = named().map(|(id, user)| format!("`rebundle close {id}` (owner `{user}`)"));
+    Err(Problem::conflict(message).hint(format!(
+        "wait for a run that is at work. If one has failed or was cancelled, resume it, redo its \
+         remaining blocks, or give them up as its owner or the operator: {}",
+        closes.format(", ")
+    )))
+}
+
+/// The table's users that `counts` and could still change their own targets, with their owners.
+/// It stops once it has more than a refusal names.
+///
+/// One that has settled every bundle cannot, though its close may still be on its way. Nor can one
+/// whose remaining bundles newer runs hold. Either keeps what it has pinned until it is closed.
+fn unfinished_users(
+    txn: &Txn,
+    table: TableId,
+    counts: impl Fn(&Run) -> bool,
+) -> Result<Vec<(RunId, UserName)>> {
+    let uses = txn.all(keys::uses(table))?;
+    let mut by_target = BTreeMap::<_, Vec<_>>::new();
+    for (id, (run, progress)) in runs::load_many(txn, uses.iter().map(|using| &using.run))? {
+        if counts(&run) && progress.settled < run.bundles.len() {
+            by_target.entry(run.opened.table).or_default().push((id, run));
+        }
+    }
+    let mut found = Vec::new();
+    for (target, writers) in by_target {
+        let holders = holders(txn, target)?;
+        let in_the_way = writers.into_iter().filter(|(_, run)| could_swap(run, &holders));
+        found.extend(in_the_way.map(|(id, run)| (id, run.user)));
+        if found.len() > RUNS_NAMED {
+            break;
+        }
+    }
+    found.sort();
+    Ok(found)
+}
+
+/// The run that holds each bundle of a target, by its place in the order.
+fn holders(txn: &Txn, target: TableId) -> Result<BTreeMap<BundleId, RunSeq>> {
+    let held = txn.all(keys::partitions(target, read::EVERY_BUNDLE))?;
+    Ok(held.iter().map(|held| (held.job.bundle, held.seq)).collect())
+}
+
+fn could_swap(run: &Run, holders: &BTreeMap<BundleId, RunSeq>) -> bool {
+    run.bundles.iter().any(|bundle| holders.get(&bundle).is_none_or(|seq| *seq < run.opened.seq))
+}

@@ -1,0 +1,122 @@
+//! Bundles whose rows a run has made again, and not changed.
+//!
+//! Such a commit is a swap like any other, of the bundle's files for themselves. It is decided on
+//! what the bundle holds at that moment, so it needs no pin and no lock: if other rows got there
+//! first, or a file is bad, the job fails and its next generation uploads.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rebundle_model::catalog_link::{DigestPage, HeldRows};
+use rebundle_model::digest::{DigestKey, RowDigest};
+use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::{BundleId, BundleSet, JobId, RunId, RunSeq};
+
+use crate::commands::runs;
+use crate::guards::overwrites::{self, BUNDLES_PER_SCAN};
+use crate::lineage::writers::Writer;
+use crate::lineage::{coverage, inputs, presuming};
+use crate::state::keys;
+use crate::state::probes::Sabotage;
+use crate::state::records::{Content, Job};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::views::read;
+use crate::{Records, Result, Sabotaged};
+
+pub const GONE: &str = "the bundle no longer has the rows that this job would have kept";
+
+/// One key serves every table, so that two tables can be compared.
+pub fn key(txn: &mut Txn, fresh: Option<DigestKey>) -> Result<Option<DigestKey>> {
+    let stored = txn.find(&keys::digest_key())?;
+    if let (None, Some(fresh)) = (stored, &fresh) {
+        txn.put(keys::digest_key(), fresh);
+    }
+    Ok(stored.or(fresh))
+}
+
+pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
+    let (run, _) = runs::load(txn, id)?;
+    let table = txn.find(&keys::table(run.opened.table))?;
+    let Some(table) = table.filter(|table| table.totals.bundles > 0) else {
+        return Ok(DigestPage::default());
+    };
+    let mut rest = run.bundles.iter().skip_while(|bundle| *bundle < from);
+    let wanted: BundleSet = rest.by_ref().take(BUNDLES_PER_SCAN as usize).collect();
+    let mut page = DigestPage { bundles: Vec::new(), next: rest.next() };
+    for held in overwrites::partitions(txn, &table, &wanted) {
+        page.bundles.extend(held?.content.and_then(|content| {
+            let rows = HeldRows { digest: content.digest()?, bytes: content.bytes() };
+            Some((content.staged_by.bundle, rows))
+        }));
+    }
+    Ok(page)
+}
+
+/// What a function's job would put in a bundle that holds `now`. None if it would keep rows that are
+/// not there.
+pub fn content(
+    txn: &Txn,
+    sabotaged: Sabotaged,
+    job: &JobId,
+    manifest: &Manifest,
+    now: Option<&Content>,
+) -> Result<Option<Content>> {
+    let digest = manifest.digest();
+    let same = now.filter(|now| digest.is_some() && now.digest() == digest);
+    // With more blocks behind them, the same rows say more, and a table made from them is stale.
+    let same_since = match same {
+        Some(same) if coverage::same_blocks(txn, [same.made_by(), job])? => {
+            Some(same.changed_by().clone())
+        }
+        _ => None,
+    };
+    let files = manifest.files().to_vec();
+    let staged = Content { staged_by: job.clone(), files, kept_by: None, digest, same_since };
+    if !matches!(manifest, Manifest::Unchanged(_)) {
+        return Ok(Some(staged));
+    }
+    let kept = if sabotaged.by(Sabotage::KeepAnyRows) { now } else { same };
+    Ok(kept.cloned().map(|Content { staged_by, files, .. }| Content {
+        staged_by,
+        files,
+        kept_by: Some(job.clone()),
+        ..staged
+    }))
+}
+
+/// What a function's committed job put in its bundle, from its record.
+pub fn committed_by(id: JobId, job: Job) -> Content {
+    let Job { manifest, restored, kept_from, same_since, .. } = job;
+    let (staged_by, files, kept_by) = match kept_from {
+        Some(origin) => (origin, restored, Some(id)),
+        None => (id, manifest.files().to_vec(), None),
+    };
+    Content { staged_by, files, kept_by, digest: manifest.digest(), same_since }
+}
+
+/// Those of `bundles` in which a function run is known to have made just the rows of its only source.
+pub fn copied(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Result<BundleSet> {
+    let (inputs, run) = (inputs::inputs(records, writer)?, read::run(records, &writer.run)?);
+    let ([input], [_]) = (&inputs[..], &run.sources[..]) else { return Ok(BundleSet::default()) };
+    let (marks, mut read) = (input.marks.map(), BTreeMap::new());
+    for mark in marks.iter().map(|(_, mark)| RunSeq(*mark)).collect::<BTreeSet<_>>() {
+        if let Some(maker) = records.find(&keys::outline(input.id, mark))? {
+            read.extend(digests(records, &maker.run, &inputs::with_mark(&marks, mark, bundles))?);
+        }
+    }
+    let made = digests(records, &writer.run, &read.keys().copied().collect())?;
+    Ok(made.into_iter().filter(|(bundle, its)| read[bundle] == *its).map(|it| it.0).collect())
+}
+
+/// Of what a run has committed in `bundles`, where that has one.
+fn digests(
+    records: &dyn Records,
+    run: &RunId,
+    bundles: &BundleSet,
+) -> Result<Vec<(BundleId, RowDigest)>> {
+    let digest = |(bundle, job): (_, Job)| match job.outcome {
+        Outcome::Committed { rows: 0 } => Some((bundle, RowDigest::EMPTY)),
+        _ => Some((bundle, job.manifest.digest()?)),
+    };
+    Ok(presuming::last_jobs(records, run, bundles)?.into_iter().filter_map(digest).collect())
+}

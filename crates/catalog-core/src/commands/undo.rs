@@ -1,0 +1,408 @@
+//! Rollbacks, and restores to a run.
+//!
+//! Both only change which runs stand. Each of their jobs then gives its bundle the rows of the
+//! newest run that does, so they stack in any order. One that could not do so in every bundle is
+//! refused. Where that changes after its open, the job is conflicted and the bundle stays as it is.
+
+use std::collections::VecDeque;
+
+use itertools::Itertools;
+use rebundle_model::catalog_link::{Open, Undoing};
+use rebundle_model::job::{APPLIED_BY_A_TWIN, Outcome};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{
+    BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableName, UserName,
+    list_ranges,
+};
+
+use crate::commands::evolution::Makers;
+use crate::commands::{restore, runs, unchanged};
+use crate::guards::overwrites::BUNDLES_PER_SCAN;
+use crate::lineage::history::History;
+use crate::lineage::mixtures;
+use crate::lineage::writers::{Act, Writer};
+use crate::state::keys;
+use crate::state::records::{Content, Held, Jobs, Progress, Run, Table};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::views::read;
+use crate::{Records, Result};
+
+/// Of a bundle's standing runs, the newest few are all that an undo mostly has to look at.
+const RUNS_READ_AHEAD: usize = 3;
+const RERUN: &str = "run the function that you want over those blocks instead";
+
+/// A rollback or a restore that may open.
+pub(crate) struct Plan {
+    pub table: Table,
+    /// The run that the user named.
+    pub subject: (RunId, RunSeq),
+    pub act: Act,
+    pub undoing: Undoing,
+    /// Its own bundles, and those where a redo may have finished the run that it undoes.
+    concerns: BundleSet,
+    /// How a refusal begins.
+    cannot: String,
+}
+
+/// Why a bundle cannot be given the rows that are due.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum Obstacle {
+    /// This update stands, and what it read would not.
+    Update(RunId),
+    /// This redo stands, and its origin would not.
+    Redo(RunId),
+    /// This run's rows are due, and are not there. A redo makes them, unless it would read the rows to
+    /// undo or be undone with them.
+    Unmade { run: RunId, fate: &'static str, is_redoable: bool },
+    /// The table has gained a column that cannot stand beside one of this run's.
+    Columns(RunId),
+}
+
+impl Obstacle {
+    /// The cause and the way on. `blocks` are a command's options.
+    fn explain(&self, blocks: &str) -> (String, String) {
+        let too = |run| format!("undo that run too, with `rebundle rollback {run}`");
+        let due = |run, fate| format!("the rows of run `{run}` are due here, but {fate}");
+        match self {
+            Self::Update(run) => (
+                format!(
+                    "run `{run}` made its rows here from the table's own, which this would change"
+                ),
+                too(run),
+            ),
+            Self::Redo(run) => (
+                format!("run `{run}` has made the rows to undo again here"),
+                format!("{}, or {RERUN}", too(run)),
+            ),
+            Self::Unmade { run, fate, is_redoable: true } => (
+                due(run, *fate),
+                format!("make them with `rebundle redo {run} {blocks}`, or roll that run back too"),
+            ),
+            Self::Unmade { run, fate, is_redoable: false } => (
+                due(run, *fate),
+                format!("{}, then roll back each run to undo, and then `redo` that one", too(run)),
+            ),
+            Self::Columns(run) => (
+                due(run, "a column of theirs has since been added with another type"),
+                "roll back the runs that have written that column".into(),
+            ),
+        }
+    }
+
+    /// It names no blocks, so that a run's failures are listed together.
+    pub fn outcome(&self) -> Outcome {
+        let (cause, way_on) = self.explain("--blocks A:B");
+        Outcome::Conflicted { reason: format!("{cause}; {way_on}") }
+    }
+}
+
+impl Plan {
+    /// Refuses an undo that would leave some bundle with the wrong rows.
+    pub fn check(&self, txn: &Txn, run: &RunId, seq: RunSeq) -> Result<()> {
+        let (bundles, act) = (self.undoing.bundles.clone(), self.act.clone());
+        let own = Writer { run: run.clone(), seq, bundles, act };
+        let history = History::load(txn, self.table.id)?.with(own);
+        let (mut first, mut stuck, in_flight) = (None, Vec::new(), VecDeque::new());
+        let makers = Makers::default();
+        for bundles in &self.concerns.iter().chunks(BUNDLES_PER_SCAN as usize) {
+            // What it reads goes with it, so that memory does not grow with the run.
+            let (mut reads, bundles) = (Txn::new(txn.now, txn, &in_flight), bundles.collect_vec());
+            preload(&mut reads, bundles.iter().map(|bundle| (&history, *bundle)))?;
+            for bundle in bundles {
+                let obstacle = match due(&reads, &history, bundle)? {
+                    Ok(Some(rows)) => (makers.clash(&reads, &self.table, &rows)?)
+                        .map(|_| Obstacle::Columns(rows.made_by().run.clone())),
+                    other => other.err(),
+                };
+                if let Some(obstacle) = obstacle
+                    && *first.get_or_insert_with(|| obstacle.clone()) == obstacle
+                {
+                    stuck.push(bundle);
+                }
+            }
+        }
+        let Some(mut first) = first else { return Ok(()) };
+        if let Obstacle::Unmade { is_redoable, .. } = &mut first {
+            *is_redoable &= !matches!(self.act, Act::Restore(_));
+        }
+        let bundles = BundleSet::from_iter(stuck);
+        if let Obstacle::Update(update) = &first {
+            self.refuse_above_a_repair(txn, update, &bundles)?;
+        }
+        let (cause, way_on) = first.explain(&bundles.as_options());
+        let (cannot, blocks) = (&self.cannot, list_ranges(bundles.ranges()));
+        Err(Problem::conflict(format!("{cannot} in blocks {blocks}: {cause}"))
+            .hint(format!("nothing was changed; first {way_on}")))
+    }
+
+    /// An `update` that is no newer than the subject read none of the rows to undo. It is in the way
+    /// because it has yet to be repaired, and its own rollback would ask for that of the later ones.
+    fn refuse_above_a_repair(&self, txn: &Txn, update: &RunId, stuck: &BundleSet) -> Result<()> {
+        let (table, history) = (&self.table, &History::load(txn, self.table.id)?);
+        if history.age(read::run(txn, update)?.opened.seq) > history.age(self.subject.1) {
+            return Ok(());
+        }
+        let bases = &history.bases_at(txn, table, table.version, stuck)?;
+        let leftovers = mixtures::leftovers(txn, history, bases, table.version)?;
+        mixtures::refuse_while_half_repaired(txn, history, table, bases, &leftovers)
+    }
+}
+
+/// Reads together most of the jobs that [`due`] will want.
+pub(crate) fn preload<'h>(
+    txn: &mut Txn,
+    bundles: impl Iterator<Item = (&'h History, BundleId)>,
+) -> Result<()> {
+    let due = bundles.flat_map(|(history, bundle)| {
+        let standing = history.standing_in(bundle).take(RUNS_READ_AHEAD);
+        standing.map(move |(writer, _)| keys::jobs(&writer.run, bundle))
+    });
+    let due = due.collect_vec();
+    txn.preload(due.iter().cloned())?;
+    let due = txn.find_many(due)?.into_iter().flatten();
+    let origins = due.filter_map(|mut jobs| jobs.generations.pop()?.kept_from);
+    txn.preload(origins.map(|job| keys::jobs(&job.run, job.bundle)))
+}
+
+pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName) -> Result<Plan> {
+    let cannot = format!("run `{id}` cannot be rolled back");
+    let refuse = |why: &str| Problem::conflict(format!("{cannot}: {why}"));
+    let (run, progress) = runs::load(records, id)?;
+    let Some(table) = table_of(records, &run, name)? else {
+        let why = format!("`{name}` has since been dropped or published");
+        return Err(refuse(&why).hint(way_back(records, &run, name)?));
+    };
+    let bundles = reach(records, id, &run, &progress)?;
+    if bundles.is_empty() {
+        return Err(
+            refuse("it has committed nothing").hint("if it is still going, `rebundle cancel` it")
+        );
+    }
+    if has_expired(&table, &progress) {
+        return Err(refuse("the versions that it replaced have expired").hint(RERUN));
+    }
+    let (seq, undoing) = (run.opened.seq, Undoing { bundles, runs: vec![id.clone()] });
+    Ok(Plan {
+        table,
+        subject: (id.clone(), seq),
+        act: Act::Rollback(seq),
+        undoing,
+        concerns: run.bundles,
+        cannot,
+    })
+}
+
+/// `own` is the restore's place in the order of runs. It spares those that were sent after it.
+pub(crate) fn plan_restore(
+    records: &dyn Records,
+    to: &RunId,
+    Open { target: name, user, .. }: &Open,
+    own: RunSeq,
+) -> Result<Plan> {
+    let cannot = format!("`{name}` cannot be put back as run `{to}` left it");
+    let refuse = |why: &str| Problem::conflict(format!("{cannot}: {why}"));
+    let (run, _) = runs::load(records, to)?;
+    let Some(table) = table_of(records, &run, name)? else {
+        return Err(refuse("that run wrote another table").hint(way_back(records, &run, name)?));
+    };
+    let seq = run.opened.seq;
+    let mut later = records.all(keys::writers_after(table.id, seq))?;
+    let (history, mut ranges) = (History::load(records, table.id)?, Vec::new());
+    later.retain(|writer| writer.seq < own && history.age(writer.seq) > seq);
+    let later = runs::load_many(records, later.iter().map(|writer| &writer.run))?;
+    for (id, (run, progress)) in &later {
+        let is_moot = history.undoer(run.opened.seq).is_some() || progress.settled == 0;
+        // A repair is undone only with its origin, whose owner decides.
+        let is_repair = history.age(run.opened.seq) < run.opened.seq;
+        let may_undo = run.user == *user || user.as_str() == UserName::OPERATOR || is_repair;
+        if !(may_undo || (is_moot && progress.closed)) {
+            let message = format!("{cannot}: the later run `{id}` belongs to `{}`", run.user);
+            return Err(Problem::new(ProblemKind::Forbidden, message)
+                .hint("only its owner or the operator can undo it"));
+        }
+        if has_expired(&table, progress) {
+            let why = format!("the versions that run `{id}` replaced have expired");
+            return Err(refuse(&why).hint(RERUN));
+        }
+        ranges.extend_from_slice(reach(records, id, run, progress)?.ranges());
+    }
+    if ranges.is_empty() {
+        return Err(refuse("no later run has changed it").hint("there is nothing to undo"));
+    }
+    let concerns = BundleSet::covering(ranges);
+    let undoing = Undoing { bundles: concerns.clone(), runs: later.into_keys().collect() };
+    Ok(Plan {
+        table,
+        subject: (to.clone(), seq),
+        act: Act::Restore(seq),
+        undoing,
+        concerns,
+        cannot,
+    })
+}
+
+/// For a run whose table no longer has this name.
+fn way_back(records: &dyn Records, run: &Run, name: &TableName) -> Result<String> {
+    Ok(match restore::way_back(records, run.opened.table, name)? {
+        Some(other) => format!("`rebundle restore {other}` gives its table that name back"),
+        None => RERUN.into(),
+    })
+}
+
+/// The run's target, if it has this name. The caller's right to write was checked against that.
+fn table_of(records: &dyn Records, run: &Run, name: &TableName) -> Result<Option<Table>> {
+    Ok(read::find_table(records, name)?.filter(|table| table.id == run.opened.table))
+}
+
+fn has_expired(table: &Table, progress: &Progress) -> bool {
+    progress.first_swap.is_some_and(|first| !table.retains(TableVersion(first.0 - 1)))
+}
+
+/// The bundles in which undoing a run may matter. Where it was superseded, it may be what keeps
+/// another rollback from going further back.
+pub(crate) fn reach(
+    records: &dyn Records,
+    id: &RunId,
+    run: &Run,
+    progress: &Progress,
+) -> Result<BundleSet> {
+    if run.rolls_back.is_some() || progress.settled == run.bundles.len() {
+        return Ok(run.bundles.clone());
+    }
+    let jobs = records.all(keys::jobs_of(id))?;
+    Ok(jobs.iter().filter(|jobs| is_settled(jobs)).map(|jobs| jobs.bundle).collect())
+}
+
+fn is_settled(jobs: &Jobs) -> bool {
+    let last = jobs.generations.last().map(|job| &job.outcome);
+    matches!(last, Some(Outcome::Committed { .. } | Outcome::Superseded { .. }))
+}
+
+/// What a bundle should hold, or why it cannot be given that.
+pub(crate) fn due(
+    records: &dyn Records,
+    history: &History,
+    bundle: BundleId,
+) -> Result<std::result::Result<Option<Content>, Obstacle>> {
+    let (mut newest, mut passed) = (None, None);
+    // An update that has been passed, and the run whose rows it read.
+    let mut update: Option<(&RunId, Option<RunSeq>)> = None;
+    for (Writer { run, seq, .. }, recipe) in history.standing_in(bundle) {
+        let Some(jobs) = records.find(&keys::jobs(run, bundle))?.filter(is_settled) else {
+            continue;
+        };
+        // A repair has stood in for it, or has made the rows beneath it anew for a later update.
+        let (age, read) = (history.age(*seq), update.and_then(|(_, read)| read));
+        let is_outdone = read.is_some_and(|it| it > *seq && history.age(it) < age);
+        if passed.replace(age) == Some(age) || (recipe.is_update && is_outdone) {
+            continue;
+        }
+        if let Some((update, _)) = update.filter(|(_, read)| *read != Some(*seq)) {
+            return Ok(Err(Obstacle::Update(update.clone())));
+        }
+        if history.undone_origins(*seq).any(|origin| origin.bundles.contains(bundle)) {
+            return Ok(Err(Obstacle::Redo(run.clone())));
+        }
+        if newest.is_none() {
+            newest = match content_of(records, run, jobs)? {
+                Ok(content) => Some(content),
+                Err(fate) => {
+                    let (run, is_redoable) = (run.clone(), !recipe.is_update);
+                    return Ok(Err(Obstacle::Unmade { run, fate, is_redoable }));
+                }
+            };
+        }
+        update = recipe.is_update.then(|| (run, history.beneath(*seq, bundle)));
+        if update.is_none() {
+            break;
+        }
+    }
+    Ok(match update {
+        Some((update, Some(_))) => Err(Obstacle::Update(update.clone())),
+        Some((_, None)) | None => Ok(newest),
+    })
+}
+
+fn content_of(
+    records: &dyn Records,
+    run: &RunId,
+    jobs: Jobs,
+) -> Result<std::result::Result<Content, &'static str>> {
+    let Jobs { bundle, generations, references } = jobs;
+    let (generation, job) = (0..).zip(generations).last().expect("the job is settled");
+    let references = match &job.kept_from {
+        Some(origin) => records.require(&keys::jobs(&origin.run, bundle))?.references,
+        None => references,
+    };
+    Ok(match job.outcome {
+        Outcome::Committed { .. } if references > 0 => {
+            Ok(unchanged::committed_by(JobId { run: run.clone(), bundle, generation }, job))
+        }
+        Outcome::Committed { .. } => Err("they have expired"),
+        _ => Err("it was superseded before it made them"),
+    })
+}
+
+/// What a function run comes to in a bundle that a rollback or an update has taken.
+///
+/// It is superseded only if a newer run has replaced the rows whole. Otherwise the bundle rests on
+/// rows older than its own, and to call it done would hide that its work is lost.
+pub(crate) fn outcome_under(
+    records: &dyn Records,
+    history: &History,
+    own: RunSeq,
+    held: &Held,
+) -> Result<Outcome> {
+    let (by, bundle) = (held.job.run.clone(), held.job.bundle);
+    let holder = history.get(held.seq).recipe();
+    let replaces = |run| !history.recipe(run).is_update && history.age(run) >= history.age(own);
+    // Even if it is being rolled back. That rollback will then find this run due, and say so.
+    if holder.is_some() && replaces(held.seq) {
+        return Ok(Outcome::Superseded { by });
+    }
+    for (writer, _) in history.standing_in(bundle).filter(|(it, _)| it.seq > own) {
+        let jobs = || records.find(&keys::jobs(&writer.run, bundle));
+        if replaces(writer.seq) && jobs()?.is_some_and(|jobs| is_settled(&jobs)) {
+            return Ok(Outcome::Superseded { by });
+        }
+    }
+    let deed = if holder.is_some_and(|it| it.is_update) { "updated" } else { "put back" };
+    let reason = format!(
+        "the newer run `{by}` has {deed} rows here that lack this run's change; \
+         run the function again on these `--blocks`"
+    );
+    Ok(outcome_under_twin(history, own, held).unwrap_or(Outcome::Conflicted { reason }))
+}
+
+/// For an update that another run of its function has crossed, so that its change is there.
+pub(crate) fn outcome_under_twin(history: &History, own: RunSeq, held: &Held) -> Option<Outcome> {
+    let bases = history.bases(std::slice::from_ref(held));
+    let bundle = held.job.bundle;
+    let twin = history.twin(own, history.beneath(own, bundle)?, bases.of(bundle))?;
+    let reason = format!("run `{}` {APPLIED_BY_A_TWIN}", twin.run);
+    Some(Outcome::Conflicted { reason })
+}
+
+/// What a rollback comes to in a bundle that a newer run has taken, and so it must leave alone.
+pub(crate) fn outcome_of_late_rollback(
+    records: &dyn Records,
+    history: &History,
+    held: &Held,
+) -> Result<Outcome> {
+    let (by, bundle) = (held.job.run.clone(), held.job.bundle);
+    // The holder's own undo has yet to come here, and will count this one. A repair may have
+    // none but this, its origin's.
+    let is_in_hand = history.get(held.seq).recipe().is_some_and(|it| !it.is_update)
+        && history.undoer(held.seq).is_some_and(|by| by.seq > held.seq);
+    Ok(match due(records, history, bundle)? {
+        Ok(content) if content == held.content || is_in_hand => Outcome::Superseded { by },
+        Ok(_) => Outcome::Conflicted {
+            reason: format!(
+                "other rows are due here, but the newer run `{by}` got there first; \
+                 repeat the command under a new ID"
+            ),
+        },
+        Err(obstacle) => obstacle.outcome(),
+    })
+}

@@ -1,0 +1,426 @@
+//! Runs that repeat an earlier one: redos, repairs, and updates that were begun before.
+//!
+//! None may change rows twice, or put an older function's rows in the place of a newer one's unasked.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use rebundle_model::api::runs::Redo;
+use rebundle_model::catalog_link::Open;
+use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
+
+use crate::commands::{runs, undo};
+use crate::lineage::history::{Bases, History};
+use crate::lineage::inputs::Input;
+use crate::lineage::mixtures;
+use crate::lineage::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
+use crate::state::keys;
+use crate::state::records::{Run, Table};
+use crate::state::store::Typed;
+use crate::views::read;
+use crate::{Records, Result};
+
+pub(crate) const ANOTHER_RUN: &str =
+    "give `rebundle run` a function that makes the rows which you want";
+
+/// The name that a run's target has now.
+pub fn target(records: &dyn Records, id: &RunId) -> Result<TableName> {
+    let table = read::table_with_id(records, read::run(records, id)?.opened.table)?;
+    table.filter(|it| it.retired.is_none()).map(|it| it.name).ok_or_else(|| {
+        Problem::conflict(format!("the table that run `{id}` wrote has been dropped or replaced"))
+            .hint("name the table to write with `--into`")
+    })
+}
+
+/// Each hash that a redo's function is known by. Its own may not be its origin's, since a later
+/// release may give one text another lock.
+pub(crate) fn digests(
+    records: &dyn Records,
+    redo: Option<&Redo>,
+    request: &Open,
+    others: &[String],
+) -> Result<Vec<String>> {
+    let Some(redo) = redo else { return Ok(Vec::new()) };
+    let origin = read::run(records, &redo.run)?.digest;
+    let own = hashes(&origin).chain(hashes(&request.digest)).map(String::from);
+    Ok(own.chain(others.iter().cloned()).collect())
+}
+
+/// Refuses a redo that would write the wrong table. Otherwise it gives the run that is redone, if
+/// that wrote this one.
+pub(crate) fn origin(
+    records: &dyn Records,
+    redo: &Redo,
+    request: &Open,
+    target: Option<&Table>,
+    is_update: bool,
+) -> Result<Option<RunSeq>> {
+    let (id, name, origin) = (&redo.run, &request.target, read::run(records, &redo.run)?);
+    let is_own = target.is_some_and(|it| it.id == origin.opened.table);
+    if origin.rolls_back.is_some() {
+        Err(Problem::invalid(format!("run `{id}` has no function to redo")).hint(ANOTHER_RUN))
+    } else if !is_own && (redo.same_table || redo.repair.is_some()) {
+        Err(Problem::conflict(format!("`{name}` is no longer the table that run `{id}` wrote"))
+            .hint(format!("nothing was started; `rebundle table {name}` shows what it is now")))
+    } else if is_update && !(is_own && origin.builds_on_target()) {
+        Err(Problem::conflict(format!(
+            "this redo would update `{name}` in place, which run `{id}` did not, and the rows may \
+             have its change already"
+        ))
+        .hint("use `rebundle run` if that is meant"))
+    } else if is_own {
+        Ok(Some(origin.opened.seq))
+    } else {
+        refuse_to_copy_twice(records, id, &origin, request).map(|()| None)
+    }
+}
+
+/// For an update that is redone into another table, and so still reads its own.
+fn refuse_to_copy_twice(
+    records: &dyn Records,
+    id: &RunId,
+    origin: &Run,
+    redo: &Open,
+) -> Result<()> {
+    let table = read::table_with_id(records, origin.opened.table)?;
+    let Some(table) = table.filter(|it| origin.builds_on_target() && it.retired.is_none()) else {
+        return Ok(());
+    };
+    let history = History::load(records, table.id)?;
+    let bases = history.bases_at(records, &table, table.version, &redo.bundles)?;
+    let is_own = |run: &RunSeq| history.have_one_origin(*run, origin.opened.seq);
+    let twice = bases.bundles(&redo.bundles, |basis| basis.iter().any(is_own));
+    if twice.is_empty() {
+        return Ok(());
+    }
+    let (name, blocks) = (&table.name, list_ranges(twice.ranges()));
+    Err(Problem::conflict(format!(
+        "run `{id}` has updated `{name}`, which this redo reads, so it would change blocks {blocks} twice"
+    ))
+    .hint(format!("roll `{id}` back first, or use `rebundle run` if twice is meant")))
+}
+
+/// A function run that is about to open on a table.
+pub(crate) struct Newcomer<'a> {
+    pub records: &'a dyn Records,
+    pub table: &'a Table,
+    pub request: &'a Open,
+    pub recipe: &'a Recipe,
+    pub redo: Option<&'a Redo>,
+    pub other_digests: &'a [String],
+}
+
+impl Newcomer<'_> {
+    /// Reads no history for a run that is neither an update nor a redo, and has not been overtaken.
+    pub fn check(&self) -> Result<()> {
+        let Self { records, table, request, recipe, .. } = *self;
+        self.refuse_behind_a_redo()?;
+        if !recipe.is_update && self.redo.is_none() {
+            return Ok(());
+        }
+        let history = &History::load(records, table.id)?;
+        let bases = &history.bases_at(records, table, table.version, &request.bundles)?;
+        if let Some(redo) = self.redo {
+            // Runs of all tables are in one order.
+            let origin = read::run(records, &redo.run)?.opened.seq;
+            if let Some(holder) = &redo.repair {
+                self.check_repair(history, bases, origin, holder)?;
+            }
+            // An update keeps the rows of other runs, and fails where it crosses one.
+            if !recipe.is_update {
+                self.spare_unfinished(history, bases, origin)?;
+                if redo.spare_newer {
+                    self.spare_newer(history, bases, origin)?;
+                }
+            }
+            recipe.redo_of.map_or(Ok(()), |it| self.keep_one_meaning(history, it))?;
+        }
+        if recipe.is_update { self.check_update(history, bases) } else { Ok(()) }
+    }
+
+    /// A redo that was sent later may have been accepted while this run was being checked. It could
+    /// not spare this run then, and would supersede it with an older function's rows.
+    fn refuse_behind_a_redo(&self) -> Result<()> {
+        let Self { records, table, request, recipe, .. } = *self;
+        let Some(own) = request.seq.filter(|_| !recipe.is_repair) else { return Ok(()) };
+        for later in records.all(keys::writers_after(table.id, own))? {
+            let Some(redo) = later.recipe().filter(|it| !it.is_repair && !it.is_update) else {
+                continue;
+            };
+            let shared = later.bundles.intersection(&request.bundles);
+            let (origin, seq) = match (redo.redo_of, &redo.redo_from) {
+                _ if shared.is_empty() => continue,
+                (Some(seq), _) => (records.require(&keys::writer(table.id, seq))?.run, seq),
+                (None, Some(id)) => (id.clone(), read::run(records, id)?.opened.seq),
+                (None, None) => continue,
+            };
+            let history = History::load(records, table.id)?;
+            if history.age(seq) < own
+                && history.undoer(later.seq).is_none()
+                && !self.is_alike(&history, later.seq, is_one_build)
+            {
+                let run = &later.run;
+                let (name, blocks) = (&table.name, list_ranges(shared.ranges()));
+                return Err(Problem::conflict(format!(
+                    "run `{run}` has redone the older run `{origin}` since this one was sent, and \
+                     would take its place in blocks {blocks} of `{name}`"
+                ))
+                .hint("nothing was started; submit this run again to overwrite it"));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_repair(
+        &self,
+        history: &History,
+        bases: &Bases,
+        origin: RunSeq,
+        holder: &RunId,
+    ) -> Result<()> {
+        let (name, wanted) = (&self.table.name, &self.request.bundles);
+        let again = format!("nothing was started; `rebundle verify {name}` says what to do now");
+        if let Some(by) = history.undoer(origin) {
+            let run = &history.get(origin).run;
+            return Err(Problem::conflict(format!("run `{}` has undone `{run}`", by.run)).hint(
+                format!("roll `{run}` back again, or run a function over those `--blocks`"),
+            ));
+        }
+        let held_by = read::run(self.records, holder)?.opened;
+        let made = wanted.intersection(&history.get(origin).bundles);
+        let fit = bases.bundles(&made, |basis| {
+            let age = |run: RunSeq| history.age(run);
+            held_by.table == self.table.id
+                && history
+                    .origins(basis[0])
+                    .take_while(|it| *it >= age(basis[0]))
+                    .contains(&held_by.seq)
+                && (self.recipe.is_update || age(basis[basis.len() - 1]) == age(origin))
+        });
+        let others = wanted.difference(&fit);
+        if others.is_empty() {
+            return Ok(());
+        }
+        let blocks = list_ranges(others.ranges());
+        let message = format!("blocks {blocks} of `{name}` are not as run `{holder}` left them");
+        Err(Problem::conflict(message).hint(again))
+    }
+
+    /// SQL that may give other rows since an upgrade has to replace all that it gave before. A repair
+    /// goes ahead only where no redo could take its place, and the other rows are then marked.
+    fn keep_one_meaning(&self, history: &History, origin: RunSeq) -> Result<()> {
+        let Self { records, table, request, recipe, .. } = *self;
+        let differs = |run: RunSeq| !recipe.shares_meaning(history.recipe(run));
+        if !differs(origin) {
+            return Ok(());
+        }
+        let first = history.get(history.age(origin));
+        let is_old = |run: &RunSeq| history.age(*run) == first.seq && differs(*run);
+        let bases = history.bases_at(records, table, table.version, &first.bundles)?;
+        let held = bases.bundles(&first.bundles, |basis| basis.iter().any(is_old));
+        let is_updated = !bases.bundles(&held, |basis| !is_old(&basis[0])).is_empty();
+        let may_go_ahead = match recipe.is_repair {
+            true => recipe.is_update || is_updated || self.reads_earlier_rows()?,
+            false => held.difference(&request.bundles).is_empty(),
+        };
+        if may_go_ahead {
+            return Ok(());
+        }
+        let (run, name) = (&first.run, &table.name);
+        let sparing =
+            if self.redo.is_some_and(|it| it.spare_newer) { " --spare-newer" } else { "" };
+        let blocks = held.union(&request.bundles).as_options();
+        let redo = format!("`rebundle redo {run} {blocks}{sparing}`");
+        let hint = if recipe.is_update {
+            format!(
+                "roll `{run}` back and go on with {redo}, or make the table again with `rebundle run`"
+            )
+        } else if !is_updated {
+            format!("make all of its rows again with {redo}")
+        } else {
+            format!(
+                "make all of its rows again with {redo}, and then redo the updates that followed it"
+            )
+        };
+        Err(Problem::conflict(format!(
+            "an earlier release accepted run `{run}`, and its SQL may give other rows in this one, \
+             so `{name}` would mix two meanings of it"
+        ))
+        .hint(hint))
+    }
+
+    /// Only a repair can read a source as it was.
+    fn reads_earlier_rows(&self) -> Result<bool> {
+        for input in &self.recipe.inputs {
+            let now = input.table_now(self.records)?;
+            if now.is_none_or(|it| (it.id, it.version) != (input.id, input.version)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The redo would supersede a fix that is on its way, or hide that one has stopped.
+    fn spare_unfinished(&self, history: &History, bases: &Bases, origin: RunSeq) -> Result<()> {
+        let own = self.request.seq.unwrap_or(RunSeq(u64::MAX));
+        let newer =
+            history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(origin));
+        for (writer, recipe) in newer.filter(|(it, _)| it.seq < own) {
+            // An update cannot go on until the rows that it reads are repaired.
+            if self.is_alike(history, writer.seq, is_one_build)
+                || (recipe.is_update && self.recipe.is_repair)
+            {
+                continue;
+            }
+            let shared = writer.bundles.intersection(&self.request.bundles);
+            let written = bases.bundles(&shared, |_| true);
+            let written = written.difference(&history.missed_by(writer.seq, bases));
+            let (run, left) = (&writer.run, shared.difference(&written));
+            if left.is_empty() {
+                continue;
+            }
+            let (_, progress) = runs::load(self.records, run)?;
+            let redo = format!("`rebundle redo {run} {}`", left.as_options());
+            let hint = match (progress.closed, progress.first_swap) {
+                (true, None) => continue,
+                (true, Some(_)) => format!("finish it with {redo}, or roll it back"),
+                (false, _) => "wait for it, or if it has stopped, resume or close it".into(),
+            };
+            let (name, blocks) = (&self.table.name, list_ranges(left.ranges()));
+            return Err(Problem::conflict(format!(
+                "the newer run `{run}` has yet to write blocks {blocks} of `{name}`, and this redo \
+                 would take its place"
+            ))
+            .hint(hint));
+        }
+        Ok(())
+    }
+
+    fn spare_newer(&self, history: &History, bases: &Bases, origin: RunSeq) -> Result<()> {
+        let is_newer = |run: &RunSeq| {
+            history.age(*run) > history.age(origin)
+                && history.undoer(*run).is_none()
+                && !self.is_alike(history, *run, is_one_build)
+        };
+        let Some(newest) = bases.by_run().into_keys().rfind(is_newer) else { return Ok(()) };
+        let taken = bases.bundles(&self.request.bundles, |basis| basis.iter().any(is_newer));
+        let (name, blocks) = (&self.table.name, list_ranges(taken.ranges()));
+        Err(Problem::conflict(format!(
+            "this redo would replace the rows of newer runs, such as `{}`, in blocks {blocks} of \
+             `{name}`",
+            history.get(newest).run
+        ))
+        .hint("leave those `--blocks` out, or to replace them, name them without `--spare-newer`"))
+    }
+
+    fn check_update(&self, history: &History, bases: &Bases) -> Result<()> {
+        let Self { records, table, recipe, .. } = *self;
+        self.refuse_while_half_repaired(history, bases)?;
+        let mut updates = bases.by_run();
+        updates.retain(|run, _| history.recipe(*run).is_update);
+        // A repair that is done may stand in for an update that is not.
+        let subject = |run| if recipe.is_repair { run } else { history.age(run) };
+        let subjects = updates.keys().map(|it| &history.get(subject(*it)).run);
+        let loaded = runs::load_many(records, subjects)?;
+        let parts = self.parts_of_stopped_updates(history)?;
+        for (seq, bundles) in updates.iter().rev() {
+            let seq = &subject(*seq);
+            let id = &history.get(*seq).run;
+            let (run, progress) = &loaded[id];
+            let has_stopped = progress.settled < run.bundles.len();
+            let is_redone = recipe.redo_of.is_some_and(|it| history.have_one_origin(it, *seq));
+            let is_same = is_one_function(&run.digest, &recipe.digest)
+                || hashes(&run.digest).any(|hash| self.other_digests.iter().any(|it| it == hash));
+            let is_repeated =
+                !recipe.is_repair && (parts.contains(seq) || (is_same && recipe.redo_of.is_some()));
+            if is_redone || is_repeated {
+                let hint = match recipe.redo_of {
+                    Some(_) => {
+                        "leave those `--blocks` out, or use `rebundle run` if twice is meant"
+                    }
+                    None => {
+                        "leave those `--blocks` out, or roll that run back first. If twice is meant, \
+                         finish the update, and then change the function's text, if only by a comment"
+                    }
+                };
+                let (name, blocks) = (&table.name, list_ranges(bundles.ranges()));
+                return Err(Problem::conflict(format!(
+                    "run `{id}` has updated `{name}` in the same way, so this would change blocks \
+                     {blocks} twice"
+                ))
+                .hint(hint));
+            }
+            if has_stopped {
+                self.refuse_while_unfinished(history, run)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A stopped update and those that were run on just what it left are one update, whatever their
+    /// texts. Of any that this function was a part of, these are the first part and its own. Another
+    /// function's part may be an unrelated update, under which the first has yet to be applied.
+    fn parts_of_stopped_updates(&self, history: &History) -> Result<BTreeSet<RunSeq>> {
+        let is_own =
+            |it: &&Writer| is_one_function(&history.recipe(it.seq).digest, &self.recipe.digest);
+        let mut found = BTreeSet::new();
+        if !history.updates().any(|it| is_own(&it)) {
+            return Ok(found);
+        }
+        let loaded = runs::load_many(self.records, history.updates().map(|it| &it.run))?;
+        for (id, (run, progress)) in &loaded {
+            if progress.first_swap.is_none() || progress.settled == run.bundles.len() {
+                continue;
+            }
+            let (seq, written) = (run.opened.seq, undo::reach(self.records, id, run, progress)?);
+            let finishes = |it: &Writer| {
+                it.seq > seq
+                    && it.bundles.intersects(&run.bundles)
+                    && !it.bundles.intersects(&written)
+            };
+            let parts = history.updates().filter(|it| it.seq == seq || finishes(it)).collect_vec();
+            if parts.iter().any(is_own) {
+                found
+                    .extend(parts.iter().filter(|it| it.seq == seq || is_own(it)).map(|it| it.seq));
+            }
+        }
+        Ok(found)
+    }
+
+    fn is_alike(&self, history: &History, run: RunSeq, is_same: fn(&str, &str) -> bool) -> bool {
+        let (own, other) = (self.recipe, history.recipe(run));
+        let names = |it: &Input| it.name.clone();
+        own.redo_of.is_some_and(|origin| history.have_one_origin(origin, run))
+            || (is_same(&own.digest, &other.digest)
+                && own.inputs.iter().map(names).eq(other.inputs.iter().map(names)))
+    }
+
+    /// A repair has taken the rows back to before an update, and any other would hide that they lack it.
+    fn refuse_while_half_repaired(&self, history: &History, bases: &Bases) -> Result<()> {
+        let Self { records, table, recipe, .. } = *self;
+        if recipe.is_repair {
+            return Ok(());
+        }
+        let refuse = |leftovers: &[_]| {
+            mixtures::refuse_while_half_repaired(records, history, table, bases, leftovers)
+        };
+        let mut leftovers = mixtures::leftovers(records, history, bases, table.version)?;
+        // The hint must name the first repair that is due, which may be of this very function.
+        let first_due = refuse(&leftovers);
+        leftovers.retain(|it| {
+            let is_its_rest = self.is_alike(history, it.run, is_one_function)
+                && self.request.bundles.difference(&it.bundles).is_empty();
+            !is_its_rest
+        });
+        refuse(&leftovers).or_else(|refusal| first_due.and(Err(refusal)))
+    }
+
+    /// A mended function has another digest, so nothing may build on a part of an update.
+    fn refuse_while_unfinished(&self, history: &History, update: &Run) -> Result<()> {
+        let Self { records, table, .. } = *self;
+        let bases = history.bases_at(records, table, table.version, &update.bundles)?;
+        let leftovers = mixtures::leftovers(records, history, &bases, table.version)?;
+        let own = leftovers.iter().find(|it| it.run == update.opened.seq);
+        own.map_or(Ok(()), |it| Err(it.refusal(history, &table.name)))
+    }
+}

@@ -1,0 +1,63 @@
+//! Keeps a run from losing nine tenths of the rows that it replaces.
+//!
+//! The run is judged as a whole, on the table's real counts, before it commits anything. An older
+//! run can still add rows after that, so every swap is judged again.
+
+use std::collections::BTreeMap;
+
+use rebundle_model::catalog_link::RowCount;
+use rebundle_model::{BundleId, RunId};
+
+use crate::Result;
+use crate::commands::runs;
+use crate::guards::overwrites;
+use crate::state::keys;
+use crate::state::records::{Content, Guard, Held};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+
+/// Bundles that newer runs hold count on neither side, since this run's rows never land there. Nor do
+/// those that have changed since an update read them.
+pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<RowCount> {
+    let (run, mut progress) = runs::load(txn, id)?;
+    let Some(table) = txn.find(&keys::table(run.opened.table))? else {
+        return Ok(RowCount::default());
+    };
+    let (mut made, mut before) = (made.iter().copied().collect::<BTreeMap<_, _>>(), 0);
+    let read = txn.find(&keys::table_use(table.id, id))?.and_then(|it| it.pins);
+    for held in overwrites::holders(txn, &table, &run.bundles) {
+        let held = held?;
+        if held.seq < run.opened.seq && read.is_none_or(|read| held.version <= read) {
+            before += held.content.as_ref().map_or(0, Content::rows);
+        } else {
+            made.remove(&held.job.bundle);
+        }
+    }
+    let count = RowCount { before, after: made.values().sum() };
+    // A late copy of an earlier call takes nothing back.
+    if !count.shrinks() && progress.first_swap.is_none() && !progress.closed {
+        let guard = progress.guard.get_or_insert_default();
+        guard.promised = guard.promised.max(count.after);
+        txn.put(keys::progress(id), &progress);
+    }
+    Ok(count)
+}
+
+impl Guard {
+    /// The guard once `content` has taken the place of what is held.
+    pub(crate) fn after_swap(mut self, held: Option<&Held>, content: Option<&Content>) -> Self {
+        self.swapped.before += held.and_then(|held| held.content.as_ref()).map_or(0, Content::rows);
+        self.swapped.after += content.map_or(0, Content::rows);
+        self
+    }
+
+    /// Why the swaps that led to this may not be made.
+    pub(crate) fn objection(self) -> Option<String> {
+        let count = RowCount { after: self.promised.max(self.swapped.after), ..self.swapped };
+        count.shrinks().then(|| {
+            "an older run has filled these blocks meanwhile, and this run would lose nine tenths \
+             of its rows; run the function again, with `--allow-shrink` if that is meant"
+                .into()
+        })
+    }
+}

@@ -1,0 +1,364 @@
+//! Which of a table's runs stand, and which of them lie behind a bundle's rows.
+//!
+//! Neither is stored. Undoing, the marks of stale and half-rewritten blocks, `publish` and `redo`
+//! all ask here.
+
+use std::borrow::Cow;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use rangemap::RangeMap;
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BlockRange, BundleId, BundleSet, RunId, RunSeq, TableId};
+
+use crate::lineage::inputs::{self, MarkMap};
+use crate::lineage::presuming;
+use crate::lineage::writers::{Act, Recipe, Writer, is_one_function, presume_origins};
+use crate::state::keys;
+use crate::state::records::{Content, Held, Table};
+use crate::state::store::Typed;
+use crate::views::read;
+use crate::{Records, Result};
+
+#[derive(Clone)]
+pub struct History {
+    pub table: TableId,
+    writers: Arc<BTreeMap<RunSeq, Writer>>,
+    /// The function runs by [`Self::age`], newest first. A repair comes just before its origin.
+    functions: Arc<[RunSeq]>,
+    /// For each update, the runs whose rows it read.
+    beneath: Arc<BTreeMap<RunSeq, MarkMap>>,
+    /// For each update that has committed, the version from which its table was partly updated.
+    begun: Arc<BTreeMap<RunSeq, TableVersion>>,
+    /// Undos that have settled no job. They have told nobody anything, and may never go on, so they
+    /// count only for their own jobs.
+    idle: BTreeSet<RunSeq>,
+    /// For each run that does not stand, the newest undo that covers it.
+    undoers: BTreeMap<RunSeq, RunSeq>,
+}
+
+/// From blocks to the runs behind their rows: the maker, then the run beneath each update, down to
+/// one that wrote them whole.
+pub(crate) struct Bases(RangeMap<u64, Vec<RunSeq>>);
+
+impl History {
+    pub fn load(records: &dyn Records, table: TableId) -> Result<Self> {
+        let writers = records.all(keys::writers_after(table, RunSeq(0)))?;
+        let mut writers = writers.into_iter().map(|it| (it.seq, it)).collect();
+        presume_origins(&mut writers);
+        Self::of(records, table, writers)
+    }
+
+    /// Also of a purged table, from the outlines of its runs. It is empty for an import.
+    pub(crate) fn recall(records: &dyn Records, table: TableId) -> Result<Self> {
+        if read::whole_table(records, table)?.is_some() {
+            return Self::load(records, table);
+        }
+        let outlines = records.all(keys::outlines(table))?;
+        Self::of(records, table, outlines.into_iter().map(|it| (it.seq, it)).collect())
+    }
+
+    fn of(
+        records: &dyn Records,
+        table: TableId,
+        writers: BTreeMap<RunSeq, Writer>,
+    ) -> Result<Self> {
+        let undos = || writers.values().filter(|it| it.recipe().is_none());
+        let progress = records.find_many(undos().map(|it| keys::progress(&it.run)))?;
+        let idle = undos().zip(progress).filter(|(_, its)| its.is_none_or(|it| it.settled == 0));
+        let idle = idle.map(|(undo, _)| undo.seq).collect();
+        let updates = || writers.values().filter(|it| it.recipe().is_some_and(|it| it.is_update));
+        let progress = records.find_many(updates().map(|it| keys::progress(&it.run)))?;
+        let begun =
+            updates().zip(progress).filter_map(|(it, its)| Some((it.seq, its?.first_swap?)));
+        let begun = Arc::new(begun.collect());
+        let mut beneath = BTreeMap::new();
+        for writer in writers.values() {
+            let Some(recipe) = writer.recipe().filter(|it| it.is_update) else { continue };
+            let marks = match recipe.inputs.iter().find(|input| input.id == table) {
+                Some(own_rows) => own_rows.marks.map(),
+                None => {
+                    let standing = standing_before(&writers, &idle, writer.seq);
+                    presuming::newest(records, standing, &writer.bundles, |_, its| Ok(its))?
+                }
+            };
+            beneath.insert(writer.seq, marks);
+        }
+        let undoers = undoers(writers.values(), &idle);
+        let mut functions: Vec<_> =
+            writers.values().rev().filter(|it| it.recipe().is_some()).map(|it| it.seq).collect();
+        let (writers, beneath) = (writers.into(), beneath.into());
+        let history =
+            Self { table, writers, functions: Arc::default(), beneath, begun, idle, undoers };
+        functions.sort_by_cached_key(|it| Reverse(history.age(*it)));
+        Ok(Self { functions: functions.into(), ..history })
+    }
+
+    /// The function runs that stood when `run`, into any table, was opened. Newest first.
+    pub(crate) fn standing_before(&self, run: RunSeq) -> impl Iterator<Item = &Writer> {
+        standing_before(&self.writers, &self.idle, run)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.writers.is_empty()
+    }
+
+    /// Each run's place in the order.
+    pub(crate) fn places(&self) -> BTreeMap<&RunId, RunSeq> {
+        self.writers.values().map(|it| (&it.run, it.seq)).collect()
+    }
+
+    /// As it would be with an undo that is yet to open.
+    pub(crate) fn with(mut self, undo: Writer) -> Self {
+        Arc::make_mut(&mut self.writers).insert(undo.seq, undo);
+        self.undoers = undoers(self.writers.values(), &self.idle);
+        self
+    }
+
+    /// Notes that a run has settled a job.
+    pub(crate) fn take_effect(&mut self, run: RunSeq) {
+        if self.idle.remove(&run) {
+            self.undoers = undoers(self.writers.values(), &self.idle);
+        }
+    }
+
+    /// As the jobs of this run see it.
+    pub(crate) fn seen_by(&self, run: RunSeq) -> Cow<'_, Self> {
+        let mut seen = Cow::Borrowed(self);
+        if self.idle.contains(&run) {
+            seen.to_mut().take_effect(run);
+        }
+        seen
+    }
+
+    pub fn get(&self, run: RunSeq) -> &Writer {
+        &self.writers[&run]
+    }
+
+    /// None while the table is being purged.
+    pub fn find(&self, run: RunSeq) -> Option<&Writer> {
+        self.writers.get(&run)
+    }
+
+    pub(crate) fn recipe(&self, run: RunSeq) -> &Recipe {
+        self.get(run).recipe().expect("only a function makes rows")
+    }
+
+    /// The rollback or restore by which a run, of any kind, is now undone.
+    pub fn undoer(&self, run: RunSeq) -> Option<&Writer> {
+        self.undoers.get(&run).map(|by| self.get(*by))
+    }
+
+    /// The function runs that are not undone, by [`Self::age`], newest first.
+    pub fn standing(&self) -> impl Iterator<Item = (&Writer, &Recipe)> {
+        let standing = self.functions.iter().filter(|it| !self.undoers.contains_key(it));
+        standing.map(|it| (self.get(*it), self.recipe(*it)))
+    }
+
+    /// Undone ones too.
+    pub(crate) fn updates(&self) -> impl Iterator<Item = &Writer> {
+        self.beneath.keys().map(|it| self.get(*it))
+    }
+
+    pub fn standing_in(&self, bundle: BundleId) -> impl Iterator<Item = (&Writer, &Recipe)> {
+        self.standing().filter(move |(writer, _)| writer.bundles.contains(bundle))
+    }
+
+    /// The run whose rows an update read in a bundle.
+    pub(crate) fn beneath(&self, update: RunSeq, bundle: BundleId) -> Option<RunSeq> {
+        self.beneath.get(&update)?.get(&bundle.first_block()).copied().map(RunSeq)
+    }
+
+    /// The runs whose rows an update read among `bundles`, and where.
+    pub(crate) fn read_by(&self, update: RunSeq, bundles: &BundleSet) -> Vec<(RunSeq, BundleSet)> {
+        let marks = self.beneath.get(&update).into_iter().flat_map(RangeMap::iter);
+        let part = |(&Range { start, end }, &run)| {
+            (RunSeq(run), BundleSet::covering([BlockRange { start, end }]).intersection(bundles))
+        };
+        marks.map(part).filter(|(_, its)| !its.is_empty()).collect()
+    }
+
+    /// A function run, then the one that it redoes, and so on.
+    pub(crate) fn origins(&self, run: RunSeq) -> impl Iterator<Item = RunSeq> {
+        std::iter::successors(Some(run), |it| self.recipe(*it).redo_of)
+    }
+
+    pub(crate) fn first_origin(&self, run: RunSeq) -> RunSeq {
+        self.origins(run).last().unwrap_or(run)
+    }
+
+    /// Whether two function runs are one run, or redos of one.
+    pub(crate) fn have_one_origin(&self, a: RunSeq, b: RunSeq) -> bool {
+        self.first_origin(a) == self.first_origin(b)
+    }
+
+    /// The runs that a redo stands in for, and that have been undone since it was sent. A redo of a
+    /// run that was undone already is meant to bring its rows back.
+    pub(crate) fn undone_origins(&self, redo: RunSeq) -> impl Iterator<Item = &Writer> {
+        let sent = self.age(redo);
+        let is_undone = move |it: &RunSeq| self.undoer(*it).is_some_and(|by| by.seq > sent);
+        self.origins(sent).skip(1).filter(is_undone).map(|it| self.get(it))
+    }
+
+    /// How new a function run's rows are. A repair's are as old as those that it made again.
+    pub(crate) fn age(&self, run: RunSeq) -> RunSeq {
+        // A purge may have taken the origin's record.
+        let origin = |it: &RunSeq| self.find(*it)?.recipe().filter(|it| it.is_repair)?.redo_of;
+        std::iter::successors(Some(run), origin).last().unwrap_or(run)
+    }
+
+    /// The bundles of a function run whose rows have neither its change nor a newer run's that takes
+    /// its place. Only another update takes the place of an update.
+    pub(crate) fn missed_by(&self, run: RunSeq, bases: &Bases) -> BundleSet {
+        let succeeds = |it: &RunSeq| {
+            self.age(*it) >= self.age(run) && !self.has_crossed(self.age(*it), self.age(run))
+        };
+        let missed = bases.bundles(&self.get(run).bundles, |basis| {
+            let successors =
+                if self.recipe(run).is_update { basis } else { &basis[basis.len() - 1..] };
+            !basis.contains(&run) && !successors.iter().any(succeeds)
+        });
+        missed.difference(&self.twinned(run, bases, &missed))
+    }
+
+    /// Whether an update with another function was sent before `other` had changed anything, and so
+    /// cannot have been meant to finish it.
+    fn has_crossed(&self, update: RunSeq, other: RunSeq) -> bool {
+        let read = self.recipe(update).inputs.iter().find(|it| it.id == self.table);
+        !self.have_one_function(update, other)
+            && read.zip(self.begun.get(&other)).is_some_and(|(read, begun)| read.version < *begun)
+    }
+
+    fn have_one_function(&self, run: RunSeq, other: RunSeq) -> bool {
+        is_one_function(&self.recipe(run).digest, &self.recipe(other).digest)
+    }
+
+    /// The run in a basis that has applied the function of `update` since that one `read` its rows.
+    pub(crate) fn twin(&self, update: RunSeq, read: RunSeq, basis: &[RunSeq]) -> Option<&Writer> {
+        let mut since = basis.iter().take_while(|it| self.age(**it) > self.age(read));
+        let twin = since.find(|it| self.have_one_function(**it, update));
+        twin.map(|it| self.get(*it))
+    }
+
+    /// Those of `bundles` in which an update has a [`Self::twin`].
+    pub(crate) fn twinned(&self, update: RunSeq, bases: &Bases, bundles: &BundleSet) -> BundleSet {
+        let parts = self.read_by(update, bundles).into_iter().map(|(read, part)| {
+            bases.bundles(&part, |basis| self.twin(update, read, basis).is_some())
+        });
+        parts.fold(BundleSet::default(), |all, part| all.union(&part))
+    }
+
+    /// Marks each bundle with the place in the order of one of the runs in its content.
+    pub(crate) fn marks(&self, held: &[Held], run: fn(&Content) -> &RunId) -> MarkMap {
+        let places = self.places();
+        let contents = held.iter().filter_map(|held| held.content.as_ref());
+        inputs::joined(contents.map(|it| (it.staged_by.bundle, places[run(it)].0)))
+    }
+
+    pub(crate) fn bases(&self, held: &[Held]) -> Bases {
+        self.bases_of(self.marks(held, |content| &content.made_by().run))
+    }
+
+    pub(crate) fn bases_of(&self, makers: MarkMap) -> Bases {
+        let tops = makers.into_iter().map(|(blocks, maker)| (blocks, vec![RunSeq(maker)]));
+        let (mut bases, mut pending) = (RangeMap::new(), tops.collect::<Vec<_>>());
+        while let Some((blocks, basis)) = pending.pop() {
+            let lowest = basis[basis.len() - 1];
+            let read = self.beneath.get(&lowest).into_iter().flat_map(|it| it.overlapping(&blocks));
+            for (part, older) in read {
+                pending.push((overlap(part, &blocks), [&basis[..], &[RunSeq(*older)]].concat()));
+            }
+            // The longer ones come later, and take their parts of this.
+            bases.insert(blocks, basis);
+        }
+        Bases(bases)
+    }
+
+    /// Of those of `bundles` that the table had at `version`.
+    pub(crate) fn bases_at(
+        &self,
+        records: &dyn Records,
+        table: &Table,
+        version: TableVersion,
+        bundles: &BundleSet,
+    ) -> Result<Bases> {
+        Ok(self.bases(&read::partitions_in(records, table, version, bundles)?))
+    }
+}
+
+impl Bases {
+    /// In block order. No basis is empty.
+    pub fn iter(&self) -> impl Iterator<Item = (BlockRange, &[RunSeq])> {
+        self.0.iter().map(|(&Range { start, end }, basis)| (BlockRange { start, end }, &basis[..]))
+    }
+
+    pub fn of(&self, bundle: BundleId) -> &[RunSeq] {
+        self.0.get(&bundle.first_block()).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those of `among` that have rows, with a basis that `counts`.
+    pub fn bundles(&self, among: &BundleSet, counts: impl Fn(&[RunSeq]) -> bool) -> BundleSet {
+        let mut found = Vec::new();
+        for blocks in among.ranges().iter().map(|it| it.start..it.end) {
+            let parts = self.0.overlapping(&blocks).filter(|(_, basis)| counts(basis));
+            let parts = parts.map(|(part, _)| overlap(part, &blocks));
+            found.extend(parts.map(|Range { start, end }| BlockRange { start, end }));
+        }
+        BundleSet::covering(found)
+    }
+
+    /// Each run that is in a basis, and where.
+    pub fn by_run(&self) -> BTreeMap<RunSeq, BundleSet> {
+        let mut ranges = BTreeMap::<_, Vec<_>>::new();
+        for (blocks, basis) in self.iter() {
+            basis.iter().for_each(|run| ranges.entry(*run).or_default().push(blocks));
+        }
+        ranges.into_iter().map(|(run, ranges)| (run, BundleSet::covering(ranges))).collect()
+    }
+}
+
+pub(crate) fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
+    a.start.max(b.start)..a.end.min(b.end)
+}
+
+/// A run stands unless a standing undo covers it. A rollback covers its subject, and a restore all
+/// that came after its subject. A repair goes with its origin instead, since the rows beneath it are
+/// damaged. `writers` are oldest first.
+fn undoers<'a>(
+    writers: impl DoubleEndedIterator<Item = &'a Writer> + Clone,
+    idle: &BTreeSet<RunSeq>,
+) -> BTreeMap<RunSeq, RunSeq> {
+    let (mut undoers, mut restore) = (BTreeMap::new(), None::<(RunSeq, RunSeq)>);
+    for &Writer { seq, ref act, .. } in writers.clone().rev() {
+        let is_repair = matches!(act, Act::Function(recipe) if recipe.is_repair);
+        if let Some((_, by)) = restore.filter(|(to, _)| *to < seq && !is_repair) {
+            let undoer = undoers.entry(seq).or_insert(by);
+            *undoer = by.max(*undoer);
+        }
+        match *act {
+            _ if undoers.contains_key(&seq) || idle.contains(&seq) => {}
+            Act::Function(_) => {}
+            Act::Rollback(undone) => _ = undoers.entry(undone).or_insert(seq),
+            Act::Restore(to) => restore = Some((to, seq)),
+        }
+    }
+    for writer in writers {
+        let origin = writer.recipe().filter(|it| it.is_repair).and_then(|it| it.redo_of);
+        if let Some(&by) = origin.and_then(|it| undoers.get(&it)) {
+            undoers.entry(writer.seq).or_insert(by);
+        }
+    }
+    undoers
+}
+
+fn standing_before<'a>(
+    writers: &'a BTreeMap<RunSeq, Writer>,
+    idle: &BTreeSet<RunSeq>,
+    run: RunSeq,
+) -> impl Iterator<Item = &'a Writer> + use<'a> {
+    let older = writers.range(..run).map(|(_, writer)| writer);
+    let undone = undoers(older.clone(), idle);
+    older.rev().filter(move |it| it.recipe().is_some() && !undone.contains_key(&it.seq))
+}

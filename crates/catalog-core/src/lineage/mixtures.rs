@@ -1,0 +1,163 @@
+//! Half-rewritten blocks: those that a run or an undo set out to replace, and did not.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use rebundle_model::api::runs::Repair;
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
+
+use crate::commands::{runs, undo};
+use crate::lineage::ancestry::Runs;
+use crate::lineage::history::{Bases, History};
+use crate::lineage::writers::is_one_build;
+use crate::state::records::{Table, TableKind};
+use crate::views::read;
+use crate::{Records, Result};
+
+pub(crate) struct Leftover {
+    pub bundles: BundleSet,
+    /// The run whose rows should be there or, if it is undone, should not.
+    pub run: RunSeq,
+}
+
+impl Leftover {
+    pub fn reason(&self, history: &History) -> String {
+        let run = &history.get(self.run).run;
+        match history.undoer(self.run) {
+            Some(by) => format!("run `{}` has not undone the rows of `{run}` there", by.run),
+            None => format!("run `{run}` has not replaced the older rows there"),
+        }
+    }
+
+    /// Another update of just these blocks is how a stopped one is finished with a mended function.
+    pub fn is_of_an_update(&self, history: &History) -> bool {
+        history.undoer(self.run).is_none() && history.recipe(self.run).is_update
+    }
+
+    pub fn refusal(&self, history: &History, name: &TableName) -> Problem {
+        let (blocks, run) = (list_ranges(self.bundles.ranges()), &history.get(self.run).run);
+        let hint = match history.undoer(self.run) {
+            Some(_) => format!("roll `{run}` back again, or run a function over those `--blocks`"),
+            None => format!(
+                "finish it with `rebundle resume {run}` or a new run over those `--blocks`, or undo \
+                 it with `rebundle rollback {run}`"
+            ),
+        };
+        let reason = self.reason(history);
+        Problem::conflict(format!("`{name}` is half rewritten in blocks {blocks}: {reason}"))
+            .hint(hint)
+    }
+}
+
+/// Among `bases`, which the table had at `version`.
+pub(crate) fn leftovers(
+    records: &dyn Records,
+    history: &History,
+    bases: &Bases,
+    version: TableVersion,
+) -> Result<Vec<Leftover>> {
+    let mut found = Vec::new();
+    for (run, bundles) in bases.by_run() {
+        found.extend(history.undone_origins(run).map(|origin| Leftover {
+            run: origin.seq,
+            bundles: bundles.intersection(&origin.bundles),
+        }));
+        found.extend(history.undoer(run).map(|_| Leftover { run, bundles }));
+    }
+
+    let missed = history.standing().map(|(it, _)| (it, history.missed_by(it.seq, bases)));
+    let missed = missed.filter(|(_, bundles)| !bundles.is_empty()).collect_vec();
+    let older =
+        bases.by_run().into_iter().filter(|(_, its)| missed.iter().any(|it| it.1.intersects(its)));
+    let involved = older.map(|(run, _)| history.get(run)).chain(missed.iter().map(|it| it.0));
+    let loaded = runs::load_many(records, involved.map(|it| &it.run))?;
+    for (writer, bundles) in missed {
+        let (run, progress) = &loaded[&writer.run];
+        // A run that has committed nothing has mixed nothing.
+        if progress.first_swap.is_none_or(|first| first > version) {
+            continue;
+        }
+        // Nor has one that would have made the rows beneath it in the same way, from the same tables.
+        let is_alike = |older: &RunSeq| {
+            // A function may mean something else than it did to an earlier release.
+            // Format 3 also changed how Python's values are converted.
+            let (own, its) = (history.recipe(writer.seq), history.recipe(*older));
+            let is_one_meaning = own.shares_meaning(its) && own.tells_origin == its.tells_origin;
+            let (older, _) = &loaded[&history.get(*older).run];
+            is_one_meaning
+                && !run.builds_on_target()
+                && is_one_build(&older.digest, &run.digest)
+                && older.sources == run.sources
+        };
+        let is_mixed = |basis: &[RunSeq]| {
+            !basis.iter().filter(|it| history.age(**it) < writer.seq).all(is_alike)
+        };
+        found.push(Leftover { run: writer.seq, bundles: bases.bundles(&bundles, is_mixed) });
+    }
+    found.retain(|it| !it.bundles.is_empty());
+    Ok(found)
+}
+
+/// Names the next repair, if one has taken rows back to before an update among `leftovers`.
+pub(crate) fn refuse_while_half_repaired(
+    records: &dyn Records,
+    history: &History,
+    table: &Table,
+    bases: &Bases,
+    leftovers: &[Leftover],
+) -> Result<()> {
+    for leftover in leftovers.iter().rev().filter(|it| it.is_of_an_update(history)) {
+        let id = &history.get(history.age(leftover.run)).run;
+        let (run, progress) = runs::load(records, id)?;
+        let lost = leftover.bundles.intersection(&undo::reach(records, id, &run, &progress)?);
+        let Some(top) = lost.iter().next().map(|it| bases.of(it)[0]) else { continue };
+        let lost = bases.bundles(&lost, |basis| basis[0] == top);
+        if history.recipe(top).is_repair {
+            let (name, blocks) = (&table.name, list_ranges(lost.ranges()));
+            let TableKind::Target(target) = &table.kind else { panic!("a run wrote to a source") };
+            let repair = Repair {
+                run: id,
+                table: name,
+                bundles: &lost,
+                holder: &history.get(top).run,
+                is_of_updated_rows: true,
+            };
+            let command = repair.command(target.columns(), &run.opened.columns);
+            return Err(Problem::conflict(format!(
+                "blocks {blocks} of `{name}` are half repaired, and lack the change of run `{id}`"
+            ))
+            .hint(format!("first go on with `{command}`")));
+        }
+    }
+    Ok(())
+}
+
+/// The runs whose SQL a later release has also run in this table, though it may mean something else
+/// there. They hold up nothing, or no new blocks could be added to such a table.
+pub(crate) fn older_meanings(history: &History, bases: &Bases) -> Runs {
+    let (mut runs, mut newest) = (bases.by_run(), BTreeMap::new());
+    // A redo has its origin's function, though this release may give that another digest.
+    let digests =
+        |run: &RunSeq| [*run, history.first_origin(*run)].map(|it| &history.recipe(it).digest);
+    for run in runs.keys().filter(|it| history.recipe(**it).meanings.is_some()) {
+        newest.extend(digests(run).map(|digest| (digest, history.recipe(*run))));
+    }
+    runs.retain(|run, _| {
+        let mut others = digests(run).into_iter().filter_map(|digest| newest.get(digest));
+        others.any(|it| !it.shares_meaning(history.recipe(*run)))
+    });
+    runs
+}
+
+/// A table whose rows come partly from a function that was meant to be replaced is no fit successor.
+pub(crate) fn refuse_to_publish(records: &dyn Records, table: &Table) -> Result<()> {
+    let history = History::load(records, table.id)?;
+    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
+    let found = leftovers(records, &history, &history.bases(&held), table.version)?;
+    found.first().map_or(Ok(()), |it| {
+        Err(it.refusal(&history, &table.name).hint(
+            "run a function over those `--blocks`, or pass `--allow-shrink` to publish it as it is",
+        ))
+    })
+}

@@ -1,0 +1,306 @@
+//! Blocks whose inputs have changed since they were made.
+//!
+//! A bundle's inputs are those of every run in its basis. A table that was made from the one that
+//! it was then published over also inherits that one's, whose own records will be purged.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use rebundle_model::api::undo::Stale;
+use rebundle_model::{BlockRange, BundleId, BundleSet, RunSeq, TableId, TableName};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::lineage::ancestry::Ancestry;
+use crate::lineage::history::{Bases, History};
+use crate::lineage::inputs::{self, Input, MarkMap, Marks};
+use crate::lineage::mixtures;
+use crate::lineage::writers::Writer;
+use crate::state::keys;
+use crate::state::records::{Table, TableKind};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::views::read;
+use crate::{Records, Result};
+
+/// Some bundles, and one of the tables that they were made from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Dependence {
+    bundles: BundleSet,
+    input: Input,
+}
+
+/// What a published table keeps of one that it was made from, and whose name it took.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Inherited {
+    table: TableId,
+    /// As they were in the end.
+    marks: Marks,
+    inputs: Vec<Dependence>,
+    /// This is not that table, but one through which it was made from it, and still its source.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_between: bool,
+}
+
+impl Dependence {
+    /// Those of its bundles whose input no longer has the marks that were read.
+    fn changed(&self, now: &MarkMap) -> BundleSet {
+        let differs =
+            |it: &BundleId| now.get(&it.first_block()).copied() != self.input.mark_of(*it);
+        self.bundles.iter().filter(differs).collect()
+    }
+}
+
+/// Other tables only: an update's own is followed through the basis.
+fn direct(history: &History, bases: &Bases) -> Vec<Dependence> {
+    let mut all = Vec::new();
+    for (run, bundles) in bases.by_run() {
+        let others = history.recipe(run).inputs.iter().filter(|it| it.id != history.table);
+        let others = others.map(|it| Input { ancestry: None, ..it.clone() });
+        all.extend(others.map(|input| Dependence { bundles: bundles.clone(), input }));
+    }
+    all
+}
+
+fn direct_of(records: &dyn Records, table: &Table) -> Result<Vec<Dependence>> {
+    if matches!(table.kind, TableKind::Imported(_)) {
+        return Ok(Vec::new());
+    }
+    let history = History::load(records, table.id)?;
+    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
+    Ok(direct(&history, &history.bases(&held)))
+}
+
+/// What `dependence` comes to, once the table that it names has given way to its heir.
+fn through(dependence: &Dependence, inherited: &Inherited) -> impl Iterator<Item = Dependence> {
+    let clipped = inherited.inputs.iter().map(|Dependence { bundles, input }| Dependence {
+        bundles: bundles.intersection(&dependence.bundles),
+        input: input.clone(),
+    });
+    clipped.filter(|it| !it.bundles.is_empty())
+}
+
+fn bequest(records: &dyn Records, table: &Table) -> Result<Inherited> {
+    let (earlier, mut inputs) = (records.all(keys::all_inherited(table.id))?, Vec::new());
+    for dependence in direct_of(records, table)? {
+        let inherited = earlier.iter().find(|it| it.table == dependence.input.id);
+        inputs.extend(inherited.into_iter().flat_map(|it| through(&dependence, it)));
+        inputs.extend(inherited.is_none_or(|it| it.is_between).then_some(dependence));
+    }
+    // A source that has been made again from this very table has no change that this one lacks.
+    let (mut sources, mut made_from_it) = (Sources::new(records), BTreeMap::new());
+    for dependence in &mut inputs {
+        let now = sources.table(&dependence.input)?.filter(|it| it.id == dependence.input.id);
+        let Some(now) = now else { continue };
+        let remade = match made_from_it.entry(now.id) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert(Ancestry::of(records, &now)?.made_from(table.id)),
+        };
+        if !remade.is_empty() {
+            let remade = remade.intersection(&sources.changed(dependence, &now)?);
+            dependence.bundles = dependence.bundles.difference(&remade);
+        }
+    }
+    inputs.retain(|it| !it.bundles.is_empty());
+    let marks = Marks::of(&inputs::marks(records, table)?);
+    Ok(Inherited { table: table.id, marks, inputs, is_between: false })
+}
+
+/// For a table that has just been published, whether its name's last bearer was replaced, dropped or
+/// moved aside.
+pub(crate) fn inherit(txn: &mut Txn, heir: &Table) -> Result<()> {
+    // An undo may bring back the rows of any run.
+    let writers = txn.all(keys::writers_after(heir.id, RunSeq(0)))?;
+    let mut seen = BTreeMap::from([(heir.id, None)]);
+    for input in writers.iter().filter_map(Writer::recipe).flat_map(|it| &it.inputs) {
+        if let Some(inherited) = legacy(txn, heir, input, &mut seen)? {
+            txn.put(keys::inherited(heir.id, input.id), &inherited);
+        }
+    }
+    Ok(())
+}
+
+/// What `heir` keeps of an input that is an earlier bearer of its name, or was made from one.
+fn legacy(
+    records: &dyn Records,
+    heir: &Table,
+    input: &Input,
+    seen: &mut BTreeMap<TableId, Option<Inherited>>,
+) -> Result<Option<Inherited>> {
+    if let Some(known) = seen.get(&input.id) {
+        return Ok(known.clone());
+    }
+    seen.insert(input.id, None);
+    let Some(table) = read::whole_table(records, input.id)? else { return Ok(None) };
+    let mut found = None;
+    if input.name == heir.name || table.name == heir.name {
+        let successor = successor(records, &table)?.filter(|_| table.name == heir.name);
+        let kept = found.insert(bequest(records, &table)?);
+        // Whatever became of that other table, this one lacks it.
+        if successor.is_some_and(|it| it != heir.id) {
+            kept.marks = Marks::default();
+        }
+    } else {
+        for dependence in direct_of(records, &table)? {
+            if let Some(older) = legacy(records, heir, &dependence.input, seen)? {
+                let kept = match &mut found {
+                    Some(kept) => kept,
+                    None => {
+                        let (marks, inputs) = (inputs::marks(records, &table)?, Vec::new());
+                        let (table, marks) = (table.id, Marks::of(&marks));
+                        found.insert(Inherited { table, marks, inputs, is_between: true })
+                    }
+                };
+                kept.inputs.extend(through(&dependence, &older));
+                kept.inputs.extend((!older.is_between).then_some(dependence));
+            }
+        }
+    }
+    seen.insert(input.id, found.clone());
+    Ok(found)
+}
+
+/// The table that was published over this one.
+fn successor(records: &dyn Records, table: &Table) -> Result<Option<TableId>> {
+    let run = table.retired.as_ref().and_then(|it| it.successor.as_ref());
+    run.map(|run| Ok(read::run(records, run)?.opened.table)).transpose()
+}
+
+/// Whether `heir` was made from the table `input`, and then took its name.
+pub(crate) fn is_heir(records: &dyn Records, heir: TableId, input: &Input) -> Result<bool> {
+    if let Some(inherited) = records.find(&keys::inherited(heir, input.id))? {
+        return Ok(!inherited.is_between);
+    }
+    let successor =
+        read::whole_table(records, input.id)?.map(|it| successor(records, &it)).transpose()?;
+    Ok(successor.flatten() == Some(heir))
+}
+
+/// For a table that is about to be purged. Format 2 kept nothing of it at a publish.
+pub(crate) fn bequeath(txn: &mut Txn, old: &Table) -> Result<()> {
+    let heir = match successor(txn, old)? {
+        Some(id) => read::table_with_id(txn, id)?,
+        None => read::find_table(txn, &old.name)?,
+    };
+    if let Some(heir) = heir.filter(|it| it.retains(it.version))
+        && txn.find(&keys::inherited(heir.id, old.id))?.is_none()
+        && direct_of(txn, &heir)?.iter().any(|it| it.input.id == old.id)
+    {
+        let inherited = bequest(txn, old)?;
+        txn.put(keys::inherited(heir.id, old.id), &inherited);
+    }
+    Ok(())
+}
+
+/// The bundles of a target that are half rewritten, or whose inputs have changed. `bases` are of
+/// all that it has.
+pub(crate) fn stale(
+    records: &dyn Records,
+    table: &Table,
+    history: &History,
+    bases: &Bases,
+) -> Result<Vec<Stale>> {
+    let mut by_reason = BTreeMap::<String, Vec<BlockRange>>::new();
+    let mut note = |reason, bundles: &BundleSet| {
+        by_reason.entry(reason).or_default().extend(bundles.ranges());
+    };
+    let mut half_rewritten = BundleSet::default();
+    for leftover in mixtures::leftovers(records, history, bases, table.version)? {
+        note(leftover.reason(history), &leftover.bundles);
+        half_rewritten = half_rewritten.union(&leftover.bundles);
+    }
+    for (run, bundles) in mixtures::older_meanings(history, bases) {
+        let run = &history.get(run).run;
+        let doubt = "the same SQL may give other rows in this one";
+        let reason = format!("an earlier release accepted run `{run}`, and {doubt}");
+        note(reason, &bundles.difference(&half_rewritten));
+    }
+    let mut inherited = records.all(keys::all_inherited(table.id))?;
+    let (mut sources, mut pending) = (Sources::new(records), direct(history, bases));
+    let mut own = pending.len();
+    while let Some(dependence) = pending.pop() {
+        let Dependence { bundles, input } = &dependence;
+        let reason = |change| format!("the source `{}` {change}", input.name);
+        let now = sources.table(input)?;
+        // What was inherited has been followed to its end already.
+        if pending.len() < own {
+            own = pending.len();
+            let is_known = inherited.iter().any(|it| it.table == input.id);
+            // Format 2 kept nothing at a publish, and `bequeath` waits for the purge.
+            if !is_known && now.as_ref().is_some_and(|it| it.id == table.id) {
+                let old = read::whole_table(records, input.id)?;
+                if old.is_none() {
+                    note(reason("was an earlier table, whose own sources are unknown"), bundles);
+                }
+                inherited.extend(old.map(|old| bequest(records, &old)).transpose()?);
+            }
+            if let Some(old) = inherited.iter().find(|it| it.table == input.id) {
+                // Bundles that were made from other rows of that table owe nothing to these.
+                let changed = dependence.changed(&old.marks.map());
+                let same =
+                    Dependence { bundles: bundles.difference(&changed), input: input.clone() };
+                pending.extend(through(&same, old));
+                if !old.is_between {
+                    let changed = match read::whole_table(records, input.id)?
+                        .filter(|it| it.retired.is_none())
+                    {
+                        Some(alive) => sources.changed(&dependence, &alive)?,
+                        None => changed,
+                    };
+                    note(reason("has changed"), &changed);
+                    continue;
+                }
+            }
+        }
+        match now {
+            None => note(reason("has been dropped"), bundles),
+            Some(now) if now.id == table.id => {
+                if let Some(old) =
+                    read::whole_table(records, input.id)?.filter(|it| it.id != table.id)
+                {
+                    note(reason("has changed"), &sources.changed(&dependence, &old)?);
+                }
+            }
+            Some(now) if now.id != input.id => note(reason("has been replaced"), bundles),
+            Some(now) => note(reason("has changed"), &sources.changed(&dependence, &now)?),
+        }
+    }
+    let mut stale = Vec::new();
+    for (reason, ranges) in by_reason {
+        let entry = |&blocks| Stale { blocks, reason: reason.clone() };
+        stale.extend(BundleSet::covering(ranges).ranges().iter().map(entry));
+    }
+    stale.sort_by_key(|it| it.blocks);
+    Ok(stale)
+}
+
+/// Sources as they are now, each read once.
+struct Sources<'a> {
+    records: &'a dyn Records,
+    tables: BTreeMap<(TableName, TableId), Option<Table>>,
+    marks: BTreeMap<TableId, MarkMap>,
+}
+
+impl<'a> Sources<'a> {
+    fn new(records: &'a dyn Records) -> Self {
+        Self { records, tables: BTreeMap::new(), marks: BTreeMap::new() }
+    }
+
+    fn table(&mut self, input: &Input) -> Result<Option<Table>> {
+        Ok(match self.tables.entry((input.name.clone(), input.id)) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(place) => place.insert(input.table_now(self.records)?).clone(),
+        })
+    }
+
+    /// `now` is the table that `dependence` read.
+    fn changed(&mut self, dependence: &Dependence, now: &Table) -> Result<BundleSet> {
+        if now.version == dependence.input.version {
+            return Ok(BundleSet::default());
+        }
+        Ok(dependence.changed(match self.marks.entry(now.id) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert(inputs::marks(self.records, now)?),
+        }))
+    }
+}

@@ -1,0 +1,346 @@
+//! Where each record lives. A key carries its record's type, and numbers sort as text.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::ops::Range;
+
+use rebundle_model::catalog_link::RequestId;
+use rebundle_model::digest::DigestKey;
+use rebundle_model::layout::Digest;
+use rebundle_model::table::{SourceFile, TableVersion};
+use rebundle_model::{
+    BlockSet, BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
+};
+
+use crate::commands::faults::FaultsRecord;
+use crate::commands::reservations::{Reservation, Reserved, UnorderedRun};
+use crate::commands::restore::LoggedEdit;
+use crate::lineage::coverage::Holes;
+use crate::lineage::doubts::Survey;
+use crate::lineage::inputs::Marks;
+use crate::lineage::stale::Inherited;
+use crate::lineage::writers::{Application, Writer};
+use crate::state::records::{
+    Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table,
+    Upload, Use,
+};
+
+pub struct Key<T>(String, PhantomData<T>);
+
+/// A range of keys whose records have one type.
+pub struct Keys<T>(Range<String>, PhantomData<T>);
+
+impl<T> Clone for Key<T> {
+    fn clone(&self) -> Self {
+        key(self.0.clone())
+    }
+}
+
+impl<T> fmt::Display for Key<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl<T> From<Key<T>> for String {
+    fn from(key: Key<T>) -> Self {
+        key.0
+    }
+}
+
+impl<T> From<Keys<T>> for Range<String> {
+    fn from(keys: Keys<T>) -> Self {
+        keys.0
+    }
+}
+
+impl<T> Keys<T> {
+    pub fn starting_at(self, start: Option<String>) -> Self {
+        Self(start.unwrap_or(self.0.start)..self.0.end, PhantomData)
+    }
+}
+
+fn key<T>(text: String) -> Key<T> {
+    Key(text, PhantomData)
+}
+
+/// Every key that starts with `folder/`. The character after `/` is `0`.
+fn under<T>(folder: &str) -> Keys<T> {
+    Keys(format!("{folder}/")..format!("{folder}0"), PhantomData)
+}
+
+fn between<T>(start: Key<T>, end: Key<T>) -> Keys<T> {
+    Keys(start.0..end.0, PhantomData)
+}
+
+/// Rewritten by every transaction, which is how a deposed process finds out.
+pub fn last_write() -> Key<UnixMillis> {
+    key("last-write".into())
+}
+
+pub fn last_seq() -> Key<RunSeq> {
+    key("last-seq".into())
+}
+
+pub fn digest_key() -> Key<DigestKey> {
+    key("digest-key".into())
+}
+
+pub fn faults() -> Key<FaultsRecord> {
+    key("faults".into())
+}
+
+pub fn last_revision() -> Key<u64> {
+    key("last-revision".into())
+}
+
+pub fn restored_at() -> Key<UnixMillis> {
+    key("restored-at".into())
+}
+
+pub fn faults_revision() -> Key<u64> {
+    key("faults-revision".into())
+}
+
+pub fn name_revision(name: &TableName) -> Key<u64> {
+    key(format!("name-revision/{name}"))
+}
+
+/// The last number that had been given out when a name was last dropped, published or restored.
+pub fn name_seq(name: &TableName) -> Key<RunSeq> {
+    key(format!("name-seq/{name}"))
+}
+
+pub fn name(name: &TableName) -> Key<TableId> {
+    key(format!("name/{name}"))
+}
+
+pub fn edit(name: &TableName, edit: &LoggedEdit) -> Key<LoggedEdit> {
+    key(format!("edit/{name}/{:020}-{:020}", edit.revision, edit.at.0))
+}
+
+pub fn edits(name: &TableName) -> Keys<LoggedEdit> {
+    under(&format!("edit/{name}"))
+}
+
+pub fn table(table: TableId) -> Key<Table> {
+    key(format!("table/{table}"))
+}
+
+pub fn tables() -> Keys<Table> {
+    under("table")
+}
+
+/// All that is left of a dropped or replaced table once its retention time is over.
+pub fn purged(table: TableId) -> Key<UnixMillis> {
+    key(format!("purged/{table}"))
+}
+
+/// The key from which a purge goes on. A scan from the start would pass all that it has deleted.
+pub fn purge_cursor(table: TableId) -> Key<String> {
+    key(format!("purging/{table}"))
+}
+
+/// Every record below, which goes when its table is purged.
+pub fn contents(table: TableId) -> Keys<()> {
+    under(&format!("in/{table}"))
+}
+
+pub fn partition(table: TableId, bundle: BundleId) -> Key<Held> {
+    key(format!("in/{table}/partition/{:020}", bundle.0))
+}
+
+pub fn partitions(table: TableId, bundles: Range<BundleId>) -> Keys<Held> {
+    between(partition(table, bundles.start), partition(table, bundles.end))
+}
+
+/// The change that made `version`.
+pub fn step(table: TableId, version: TableVersion) -> Key<Step> {
+    key(format!("in/{table}/step/{:020}", version.0))
+}
+
+pub fn steps_after(table: TableId, version: TableVersion) -> Keys<Step> {
+    between(step(table, TableVersion(version.0 + 1)), step(table, TableVersion(u64::MAX)))
+}
+
+pub fn finished_run(table: TableId, version: TableVersion, run: &RunId) -> Key<FinishedRun> {
+    key(format!("in/{table}/finished/{:020}/{run}", version.0))
+}
+
+pub fn finished_runs(table: TableId, versions: Range<TableVersion>) -> Keys<FinishedRun> {
+    let bound = |version: TableVersion| key(format!("in/{table}/finished/{:020}", version.0));
+    between(bound(versions.start), bound(versions.end))
+}
+
+pub fn imported_bundles(table: TableId, version: TableVersion) -> Key<BundleSet> {
+    key(format!("in/{table}/covered/{:020}", version.0))
+}
+
+pub fn imported_holes(table: TableId, version: TableVersion) -> Key<Holes> {
+    key(format!("in/{table}/holes/{:020}", version.0))
+}
+
+/// All that a version of an earlier release is unsure of, once it has been surveyed. Empty for others.
+pub fn imported_doubts(table: TableId, version: TableVersion) -> Key<BlockSet> {
+    key(format!("in/{table}/doubts/{:020}", version.0))
+}
+
+/// Outside [`contents`], so that it is not purged.
+pub fn survey(table: TableId, version: TableVersion) -> Key<Survey> {
+    key(format!("survey/{table}/{:020}", version.0))
+}
+
+pub fn surveys(table: TableId) -> Keys<Survey> {
+    under(&format!("survey/{table}"))
+}
+
+pub fn imported_page(table: TableId, version: TableVersion, page: usize) -> Key<Vec<SourceFile>> {
+    key(format!("in/{table}/files/{:020}/{page:010}", version.0))
+}
+
+pub fn imported_pages(table: TableId, version: TableVersion) -> Keys<Vec<SourceFile>> {
+    under(&format!("in/{table}/files/{:020}", version.0))
+}
+
+pub fn import_marks(table: TableId, version: TableVersion) -> Key<Marks> {
+    key(format!("in/{table}/marks/{:020}", version.0))
+}
+
+pub fn writer(table: TableId, run: RunSeq) -> Key<Writer> {
+    key(format!("in/{table}/writer/{:020}", run.0))
+}
+
+pub fn writers_after(table: TableId, run: RunSeq) -> Keys<Writer> {
+    between(writer(table, RunSeq(run.0.saturating_add(1))), writer(table, RunSeq(u64::MAX)))
+}
+
+/// Outside [`contents`], so that it is not purged.
+pub fn outline(table: TableId, run: RunSeq) -> Key<Writer> {
+    key(format!("outline/{table}/{:020}", run.0))
+}
+
+pub fn outlines(table: TableId) -> Keys<Writer> {
+    under(&format!("outline/{table}"))
+}
+
+pub fn application(digest: &str, run: RunSeq) -> Key<Application> {
+    key(format!("function/{digest}/{:020}", run.0))
+}
+
+pub fn applications(digest: &str) -> Keys<Application> {
+    under(&format!("function/{digest}"))
+}
+
+pub fn inherited(table: TableId, from: TableId) -> Key<Inherited> {
+    key(format!("in/{table}/inherited/{from}"))
+}
+
+pub fn all_inherited(table: TableId) -> Keys<Inherited> {
+    under(&format!("in/{table}/inherited"))
+}
+
+pub fn held_uploads(table: TableId, version: TableVersion) -> Key<HeldUploads> {
+    key(format!("in/{table}/uploads/{:020}", version.0))
+}
+
+pub fn all_held_uploads(table: TableId) -> Keys<HeldUploads> {
+    under(&format!("in/{table}/uploads"))
+}
+
+pub fn table_use(table: TableId, run: &RunId) -> Key<Use> {
+    key(format!("in/{table}/use/{run}"))
+}
+
+pub fn uses(table: TableId) -> Keys<Use> {
+    under(&format!("in/{table}/use"))
+}
+
+pub fn unordered_run(table: TableId, seq: RunSeq) -> Key<UnorderedRun> {
+    key(format!("in/{table}/unordered/{:020}", seq.0))
+}
+
+pub fn unordered_runs_after(table: TableId, seq: RunSeq) -> Keys<UnorderedRun> {
+    between(unordered_run(table, RunSeq(seq.0 + 1)), unordered_run(table, RunSeq(u64::MAX)))
+}
+
+/// Oldest first, and never empty. They go when the run opens.
+pub fn reservations(run: &RunId) -> Key<Vec<Reservation>> {
+    key(format!("reservations/{run}"))
+}
+
+/// How many reservations a user has made.
+pub fn reservations_made(user: &UserName) -> Key<u64> {
+    key(format!("reserved-by/{user}"))
+}
+
+/// One of a ring of a user's latest reservations.
+pub fn recent_reservation(user: &UserName, place: u64) -> Key<Reserved> {
+    key(format!("reserved-by/{user}/{place}"))
+}
+
+pub fn run(run: &RunId) -> Key<Run> {
+    key(format!("run/{run}"))
+}
+
+/// Is there until the run is closed.
+pub fn open_run(run: &RunId) -> Key<RunId> {
+    key(format!("open/{run}"))
+}
+
+pub fn open_runs() -> Keys<RunId> {
+    under("open")
+}
+
+/// The last number that had been given out when a run was last resumed.
+pub fn resume_seq(run: &RunId) -> Key<RunSeq> {
+    key(format!("resume-seq/{run}"))
+}
+
+pub fn run_holes(run: &RunId) -> Key<Holes> {
+    key(format!("holes/{run}"))
+}
+
+pub fn progress(run: &RunId) -> Key<Progress> {
+    key(format!("progress/{run}"))
+}
+
+/// Keyed by the submit, so that a later one may take the same run ID.
+pub fn refusal(run: &RunId, submit: RequestId) -> Key<Refusal> {
+    key(format!("refusal/{run}/{}-{}", submit.epoch, submit.serial))
+}
+
+pub fn jobs(run: &RunId, bundle: BundleId) -> Key<Jobs> {
+    key(format!("jobs/{run}/{:020}", bundle.0))
+}
+
+pub fn jobs_of(run: &RunId) -> Keys<Jobs> {
+    under(&format!("jobs/{run}"))
+}
+
+pub fn last_upload() -> Key<u64> {
+    key("last-upload".into())
+}
+
+pub fn upload(table: &TableName, digest: Digest) -> Key<Upload> {
+    key(format!("upload/{table}/{digest}"))
+}
+
+pub fn offer(table: &TableName, digest: Digest) -> Key<Offer> {
+    key(format!("offer/{table}/{digest}"))
+}
+
+pub fn offers_for(table: &TableName) -> Keys<Offer> {
+    under(&format!("offer/{table}"))
+}
+
+pub fn offers() -> Keys<Offer> {
+    under("offer")
+}
+
+pub fn sweep(area: &Area) -> Key<Sweep> {
+    key(format!("sweep/{}", area.prefix()))
+}
+
+pub fn sweeps() -> Keys<Sweep> {
+    under("sweep")
+}

@@ -1,0 +1,7 @@
+//! What is stored, and how it is read and changed.
+
+pub mod keys;
+pub mod probes;
+pub mod records;
+pub mod store;
+pub mod txn;

@@ -1,0 +1,90 @@
+//! What has become of a run's work, and what is left of it to do.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use rebundle_model::api::undo::{Fate, Remains, Undone};
+use rebundle_model::{BundleSet, RunId, RunSeq};
+
+use crate::commands::{runs, undo};
+use crate::guards::columns;
+use crate::lineage::history::History;
+use crate::state::records::{Table, TableKind};
+use crate::views::read;
+use crate::{Records, Result};
+
+/// Leaves out the runs that were never opened.
+pub fn fates(records: &dyn Records, ids: &[RunId]) -> Result<BTreeMap<RunId, Fate>> {
+    let (mut tables, mut fates) = (BTreeMap::new(), BTreeMap::new());
+    for (id, (run, progress)) in runs::load_many(records, ids.iter())? {
+        let known = match tables.entry(run.opened.table) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                let table = read::table_with_id(records, run.opened.table)?;
+                let history = table.as_ref().map(|it| History::load(records, it.id)).transpose()?;
+                place.insert(table.zip(history))
+            }
+        };
+        fates.insert(id, fate(known.as_ref(), run.opened.seq, progress.settled));
+    }
+    Ok(fates)
+}
+
+fn fate(table: Option<&(Table, History)>, run: RunSeq, settled: u64) -> Fate {
+    let undone = |reason| Undone { reason, lost: false };
+    let gone = |reason| Fate { table: None, undone: Some(undone(reason)), settled };
+    match table {
+        None => gone("its table has been dropped or replaced".to_owned()),
+        Some((Table { name, retired: Some(retired), .. }, _)) => gone(match retired.successor {
+            Some(_) => format!("another table has been published as `{name}`"),
+            None => format!("`{name}` has been dropped"),
+        }),
+        Some((table, history)) => Fate {
+            table: Some(table.name.clone()),
+            settled,
+            undone: (history.undoer(run))
+                .map(|by| undone(format!("run `{}` has rolled it back", by.run))),
+        },
+    }
+}
+
+/// None if its table has been dropped or replaced.
+pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
+    let (run, progress) = runs::load(records, id)?;
+    let table = read::table_with_id(records, run.opened.table)?;
+    let Some(table) = table.filter(|it| it.retired.is_none()) else { return Ok(None) };
+    let TableKind::Target(target) = &table.kind else { panic!("a run wrote to a source") };
+    let (history, seq) = (History::load(records, table.id)?, run.opened.seq);
+
+    let newer = history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(seq));
+    // A repair goes beneath the updates that came before it.
+    let newer = newer.filter(|(it, _)| it.seq > seq && it.bundles.intersects(&run.bundles));
+    let newer = runs::load_many(records, newer.map(|(it, _)| &it.run))?;
+    // One that has stopped part way has its own remains, which say how to finish it.
+    let takers = newer.values().filter(|(_, its)| !its.closed || its.first_swap.is_some());
+    let taken = BundleSet::covering(takers.flat_map(|(it, _)| it.bundles.ranges()).copied());
+    let own = run.bundles.difference(&taken);
+
+    let recipe = history.get(seq).recipe();
+    let mut has_its_sources = true;
+    for input in recipe.iter().flat_map(|it| &it.inputs) {
+        let named = read::find_table(records, &input.name)?;
+        has_its_sources &= named.is_some_and(|it| it.id == input.id);
+    }
+    let mut left = own.difference(&undo::reach(records, id, &run, &progress)?);
+    if recipe.is_some_and(|it| it.is_update) {
+        let bases = history.bases_at(records, &table, table.version, &left)?;
+        left = left.difference(&history.twinned(seq, &bases, &left));
+    }
+    let lacks = |name| columns::named(target.columns(), name).is_none();
+    Ok(Some(Remains {
+        is_undone: history.undoer(seq).is_some(),
+        is_update: recipe.is_some_and(|it| it.is_update),
+        is_repair: recipe.is_some_and(|it| it.is_repair),
+        adds_columns: run.opened.columns.iter().any(|it| lacks(&it.name)),
+        has_its_sources,
+        left,
+        own,
+        table: table.name,
+    }))
+}

@@ -1,0 +1,4 @@
+//! Answers for users, each from one snapshot.
+
+pub mod fates;
+pub mod read;

@@ -1,0 +1,341 @@
+//! Answers questions about tables and jobs.
+//!
+//! Give each function one durable snapshot. An answer for a user also needs the term confirmed
+//! first, or a deposed process would answer from the past.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rebundle_model::api::nodes::Faults;
+use rebundle_model::api::tables::{
+    JobState, JobStatus, Partition, TableContent, TableDetail, TableFiles, TableSummary, Written,
+};
+use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::table::{Listing, TableVersion};
+use rebundle_model::{
+    BlockRange, BundleId, BundleSet, Coverage, JobId, Problem, RunId, TableId, TableName,
+};
+
+use crate::commands::runs;
+use crate::lineage::coverage::{self, Holes};
+use crate::lineage::history::{Bases, History};
+use crate::lineage::inputs::Input;
+use crate::lineage::stale;
+use crate::lineage::writers::Writer;
+use crate::state::keys;
+use crate::state::records::{FinishedRun, Held, Run, Standing, StepKind, Table, TableKind, Totals};
+use crate::state::store::Typed;
+use crate::{Records, Result};
+
+pub const EVERY_BUNDLE: Range<BundleId> = BundleId(0)..BundleId(u64::MAX);
+
+/// What a [`crate::Command::Edit`] that is decided on now should name.
+pub fn revision(records: &dyn Records) -> Result<u64> {
+    Ok(records.find(&keys::last_revision())?.unwrap_or_default())
+}
+
+/// The tables that have a name, in its order.
+pub fn tables(records: &dyn Records) -> Result<Vec<Table>> {
+    let mut tables = every_table(records)?;
+    tables.retain(|table| table.retired.is_none());
+    tables.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(tables)
+}
+
+/// With those that were dropped or replaced, and are still retained.
+pub fn every_table(records: &dyn Records) -> Result<Vec<Table>> {
+    records.all(keys::tables())
+}
+
+pub fn table_with_id(records: &dyn Records, id: TableId) -> Result<Option<Table>> {
+    records.find(&keys::table(id))
+}
+
+/// None once its purge has begun.
+pub(crate) fn whole_table(records: &dyn Records, id: TableId) -> Result<Option<Table>> {
+    Ok(table_with_id(records, id)?.filter(|it| it.retains(it.version)))
+}
+
+pub fn find_table(records: &dyn Records, name: &TableName) -> Result<Option<Table>> {
+    records.find(&keys::name(name))?.map(|id| records.require(&keys::table(id))).transpose()
+}
+
+pub fn table(records: &dyn Records, name: &TableName) -> Result<Table> {
+    if let Some(table) = find_table(records, name)? {
+        return Ok(table);
+    }
+    let known = tables(records)?.into_iter().map(|table| table.name.to_string());
+    Err(Problem::not_found(format!("there is no table `{name}`"))
+        .hint("`rebundle tables` lists them, `import` adds a source, and `restore` undoes a drop")
+        .suggest(&name.to_string(), known))
+}
+
+pub fn summary(table: &Table) -> TableSummary {
+    let Totals { bundles, files, rows, bytes } = table.totals;
+    TableSummary { pin: table.pin(), bundles, files, rows, bytes }
+}
+
+pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
+    let table = table(records, name)?;
+    let (coverage, written, stale) = match table.kind {
+        TableKind::Imported(_) => {
+            let (covered, holes) = coverage::of_import(records, table.id, table.version)?;
+            (Coverage::of(&covered, &holes.missing, &holes.unsure), Vec::new(), Vec::new())
+        }
+        TableKind::Target(_) => {
+            let held = partitions(records, &table, table.version, EVERY_BUNDLE)?;
+            let history = History::load(records, table.id)?;
+            let bases = history.bases(&held);
+            let written = written(records, &history, &bases, &held)?;
+            let stale = stale::stale(records, &table, &history, &bases)?;
+            (coverage::of_bundles(records, &held)?, written, stale)
+        }
+    };
+    let (partial, blocks) = (coverage.partial(), coverage.blocks);
+    let (covered, gaps) = (blocks.bundles(), blocks.gaps().ranges().to_vec());
+    Ok(TableDetail {
+        summary: summary(&table),
+        covered,
+        blocks,
+        partial,
+        gaps,
+        written,
+        stale,
+        iceberg: None,
+    })
+}
+
+pub fn files(records: &dyn Records, name: &TableName) -> Result<TableFiles> {
+    let table = table(records, name)?;
+    let content = match table.kind {
+        TableKind::Imported(_) => {
+            TableContent::Imported(imported(records, table.id, table.version)?)
+        }
+        TableKind::Target(_) => {
+            let held = partitions(records, &table, table.version, EVERY_BUNDLE)?.into_iter();
+            let partition =
+                |held: Held| Some(Partition { job: held.job, files: held.content?.files });
+            TableContent::Target(held.filter_map(partition).collect())
+        }
+    };
+    Ok(TableFiles { pin: table.pin(), content })
+}
+
+/// A version's files as a run's input. Their order must never change: runs record positions in it.
+pub fn listing(
+    records: &dyn Records,
+    id: TableId,
+    version: TableVersion,
+    data_bucket: &str,
+) -> Result<Listing> {
+    let table = records.find(&keys::table(id))?.filter(|table| table.retains(version));
+    let table = table.ok_or_else(|| expired(version))?;
+    if matches!(table.kind, TableKind::Imported(_)) {
+        return imported(records, id, version);
+    }
+    let held = partitions(records, &table, version, EVERY_BUNDLE)?;
+    let coverage = coverage::of_bundles(records, &held)?;
+    let files = held.into_iter().filter_map(|held| held.content).flat_map(|content| content.files);
+    Ok(Listing::new(&coverage, files.map(|file| file.as_source(data_bucket)).collect()))
+}
+
+pub(crate) fn imported(
+    records: &dyn Records,
+    id: TableId,
+    version: TableVersion,
+) -> Result<Listing> {
+    let (covered, Holes { missing, unsure, .. }) = coverage::of_import(records, id, version)?;
+    let mut files = records.all(keys::imported_pages(id, version))?.concat();
+    if coverage::is_of_format_1(records, id, version)? {
+        files.iter_mut().for_each(|file| file.origin.is_unchecked = true);
+    }
+    // Release 0.3.0 gave an upload that it found damaged a checksum that no copy of it has.
+    let unchecked = files.iter_mut().filter(|file| file.is_unchecked_upload());
+    unchecked.for_each(|file| file.footer_crc = None);
+    Ok(Listing { covered, missing, unsure, files })
+}
+
+/// The bundles that a target had at `version`, in block order. Each has content.
+///
+/// Beside the bundles asked for, this reads one record for each later version.
+pub fn partitions(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+    bundles: Range<BundleId>,
+) -> Result<Vec<Held>> {
+    let undo = swaps_after(records, table, version)?;
+    let current = records.all(keys::partitions(table.id, bundles.clone()))?;
+    let mut held: BTreeMap<_, _> =
+        current.into_iter().map(|held| (held.job.bundle, Some(held))).collect();
+    held.extend(undo.into_iter().rev().filter(|(bundle, _)| bundles.contains(bundle)));
+    Ok(held.into_values().flatten().filter(|held| held.content.is_some()).collect())
+}
+
+/// Those of [`partitions`] that are among `bundles`.
+pub(crate) fn partitions_in(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+    bundles: &BundleSet,
+) -> Result<Vec<Held>> {
+    let (Some(first), Some(last)) = (bundles.iter().next(), bundles.iter().next_back()) else {
+        return Ok(Vec::new());
+    };
+    let mut held = partitions(records, table, version, first..BundleId(last.0 + 1))?;
+    held.retain(|held| bundles.contains(held.job.bundle));
+    Ok(held)
+}
+
+/// The bundles that were swapped after `version`.
+pub fn changed_since(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+) -> Result<BTreeSet<BundleId>> {
+    Ok(swaps_after(records, table, version)?.into_iter().map(|(bundle, _)| bundle).collect())
+}
+
+/// Each swap's bundle and what it replaced, oldest first.
+fn swaps_after(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+) -> Result<Vec<(BundleId, Option<Held>)>> {
+    if !table.retains(version) {
+        return Err(expired(version));
+    }
+    let steps = records.all(keys::steps_after(table.id, version))?.into_iter();
+    let swaps = steps.filter_map(|step| match step.kind {
+        StepKind::Swap { bundle, replaced } => Some((bundle, replaced)),
+        StepKind::Columns | StepKind::Import => None,
+    });
+    Ok(swaps.collect())
+}
+
+pub(crate) fn expired(version: TableVersion) -> Problem {
+    Problem::conflict(format!("version {} of the table has expired", version.0))
+        .hint("try again, to use the current version")
+}
+
+/// The retained versions at which a run finished, oldest first.
+pub fn finished_runs(records: &dyn Records, table: &Table) -> Result<Vec<FinishedRun>> {
+    records.all(keys::finished_runs(table.id, table.oldest..TableVersion(u64::MAX)))
+}
+
+pub fn run(records: &dyn Records, id: &RunId) -> Result<Run> {
+    Ok(runs::load(records, id)?.0)
+}
+
+pub fn job(records: &dyn Records, job: &JobId) -> Result<JobStatus> {
+    let (run, progress) = runs::load(records, &job.run)?;
+    let jobs = records.find(&keys::jobs(&job.run, job.bundle))?;
+    let status =
+        |state| JobStatus { job: job.clone(), state, rows: 0, files: vec![], reason: None };
+    let recorded = match run.standing(&progress, jobs.as_ref(), job) {
+        Standing::Recorded(recorded) => recorded,
+        Standing::Open => return Ok(status(JobState::Open)),
+        Standing::Abandoned => return Ok(status(JobState::Abandoned)),
+        Standing::Unknown(why) => {
+            return Err(Problem::not_found(format!("there is no job {job}: {why}"))
+                .hint(format!("`rebundle status {} --bundles` lists its jobs", job.run)));
+        }
+    };
+    Ok(match &recorded.outcome {
+        Outcome::Committed { rows } => {
+            let files = match &recorded.manifest {
+                Manifest::Files(files) | Manifest::Digested { files, .. } => files.clone(),
+                Manifest::Unchanged(_) | Manifest::Restore | Manifest::Yield => {
+                    recorded.restored.clone()
+                }
+            };
+            JobStatus { rows: *rows, files, ..status(JobState::Committed) }
+        }
+        Outcome::Superseded { by } => JobStatus {
+            reason: Some(format!("superseded by run `{by}`")),
+            ..status(JobState::Superseded)
+        },
+        Outcome::Failed { reason }
+        | Outcome::Unverified { reason }
+        | Outcome::Conflicted { reason } => {
+            JobStatus { reason: Some(reason.clone()), ..status(JobState::Failed) }
+        }
+        Outcome::Abandoned => status(JobState::Abandoned),
+    })
+}
+
+/// The newer runs and rollbacks that have taken the rows of `id` out of bundles which it committed.
+pub fn replaced(records: &dyn Records, id: &RunId) -> Result<Vec<Written>> {
+    let run = run(records, id)?;
+    let was_committed = |outcome: &Outcome| matches!(outcome, Outcome::Committed { .. });
+    let committed: BundleSet = (records.all(keys::jobs_of(id))?.iter())
+        .filter(|jobs| jobs.generations.iter().any(|job| was_committed(&job.outcome)))
+        .map(|jobs| jobs.bundle)
+        .collect();
+    let (Some(first), Some(last)) = (committed.iter().next(), committed.iter().next_back()) else {
+        return Ok(Vec::new());
+    };
+    let mut held = records.all(keys::partitions(run.opened.table, first..BundleId(last.0 + 1)))?;
+    held.retain(|held| {
+        ![&held.job.run, held.maker()].contains(&id) && committed.contains(held.job.bundle)
+    });
+    // Here it is the swap that counts, and not whose rows it brought.
+    held.iter_mut().for_each(|held| held.content = None);
+    let history = History::load(records, run.opened.table)?;
+    written(records, &history, &history.bases(&held), &held)
+}
+
+/// Joins neighbours that the same runs made, and one put there.
+fn written(
+    records: &dyn Records,
+    history: &History,
+    bases: &Bases,
+    held: &[Held],
+) -> Result<Vec<Written>> {
+    let runs = runs::load_many(records, held.iter().map(Held::maker))?;
+    let joins = |a: &Held, b: &Held| {
+        (&a.job.run, a.maker(), a.job.bundle.0 + 1) == (&b.job.run, b.maker(), b.job.bundle.0)
+            && bases.of(a.job.bundle) == bases.of(b.job.bundle)
+    };
+    let ranges = held.chunk_by(joins).map(|range| {
+        let (first, last, maker) = (&range[0].job, &range[range.len() - 1].job, range[0].maker());
+        let (run, _) = &runs[maker];
+        let inputs = history.find(run.opened.seq).and_then(Writer::recipe).map(|it| &it.inputs);
+        Written {
+            blocks: BlockRange { start: first.bundle.first_block(), end: last.bundle.blocks().end },
+            run: maker.clone(),
+            user: run.user.clone(),
+            digest: run.digest.clone(),
+            inputs: inputs.into_iter().flatten().map(Input::shown).collect(),
+            restored_by: (first.run != *maker).then(|| first.run.clone()),
+            beneath: bases
+                .of(first.bundle)
+                .iter()
+                .skip(1)
+                .map(|it| history.get(*it).run.clone())
+                .collect(),
+        }
+    });
+    Ok(ranges.collect())
+}
+
+/// The runs whose functions made the rows that `id` had put in a table by `version`: itself,
+/// unless it is a rollback or a restore.
+pub fn makers(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+    id: &RunId,
+) -> Result<BTreeMap<RunId, Run>> {
+    let own = run(records, id)?;
+    if own.rolls_back.is_none() {
+        return Ok([(id.clone(), own)].into());
+    }
+    let held = partitions(records, table, version, EVERY_BUNDLE)?;
+    let makers = held.iter().filter(|held| held.job.run == *id).map(Held::maker);
+    Ok(runs::load_many(records, makers)?.into_iter().map(|(id, (run, _))| (id, run)).collect())
+}
+
+pub fn faults(records: &dyn Records) -> Result<Faults> {
+    Ok(records.find(&keys::faults())?.map(|stored| stored.0).unwrap_or_default())
+}
