@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use crate::state::{Change, Record};
 
 /// The version of everything that a cluster keeps in its store. A node refuses a newer one.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
 
 /// Rewrites each record under a prefix exactly once, at takeover, before anything reads it.
 #[derive(Clone, Copy)]
