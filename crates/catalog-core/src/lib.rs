@@ -27,8 +27,8 @@ pub use messages::{Action, Answer, CheckId, Command, Edit, Event, Note, Peer};
 #[cfg(feature = "sabotage")]
 pub use state::probes::Sabotage;
 pub use state::probes::{Rare, Sabotaged};
-pub use state::records;
 pub use state::store::Records;
+pub use state::{records, summaries};
 pub use views::{fates, read};
 
 /// A refusal, or with [`ProblemKind::Unavailable`] a failure to read the records.

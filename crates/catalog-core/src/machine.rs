@@ -254,7 +254,7 @@ impl Catalog {
             for job in &asks {
                 answers.push((job.clone(), commit_txn.ask(job)?));
             }
-            commit_txn.store();
+            commit_txn.store()?;
             Ok(ReplyBody::Jobs(answers))
         });
     }

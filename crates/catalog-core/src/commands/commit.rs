@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rebundle_model::catalog_link::{Commit, JobAnswer};
 use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{JobId, RunId, TableId, UnixMillis};
+use rebundle_model::{BundleId, JobId, RunId, TableId, UnixMillis};
 
 use crate::commands::evolution::Makers;
 use crate::commands::{runs, unchanged, undo};
@@ -21,6 +21,7 @@ use crate::state::records::{
     Content, Guard, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
 };
 use crate::state::store::Typed;
+use crate::state::summaries::{self, Extent};
 use crate::state::txn::Txn;
 use crate::{Note, Rare, Records, Result, Sabotaged};
 
@@ -47,6 +48,8 @@ pub struct CommitTxn<'t, 'a> {
     /// For each run that reads its own target, the version that it reads.
     updates: BTreeMap<RunId, TableVersion>,
     makers: Makers,
+    /// The swaps that their tables' summaries do not show yet.
+    swapped: BTreeMap<TableId, BTreeMap<BundleId, Extent>>,
 }
 
 impl<'t, 'a> CommitTxn<'t, 'a> {
@@ -60,13 +63,16 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         let runs = runs::load_many(txn, jobs().map(|job| &job.run))?;
         let tables = txn.find_many(runs.values().map(|(run, _)| keys::table(run.opened.table)))?;
         let tables = tables.into_iter().flatten().map(|table| (table.id, table)).collect();
-        let partitions = commits.iter().filter_map(|Commit { job, .. }| {
-            Some(keys::partition(runs.get(&job.run)?.0.opened.table, job.bundle).into())
+        let bundles = commits.iter().filter_map(|Commit { job, .. }| {
+            Some((runs.get(&job.run)?.0.opened.table, job.bundle))
         });
+        let partitions = bundles.clone().map(|(table, it)| keys::partition(table, it).into());
         let outcomes = jobs().map(|job| String::from(keys::jobs(&job.run, job.bundle)));
-        txn.preload(outcomes.chain(partitions))?;
-        let (histories, updates, makers) = Default::default();
-        let mut loaded = Self { txn, sabotaged, runs, tables, histories, updates, makers };
+        txn.preload(
+            outcomes.chain(partitions).chain(summaries::keys_above(bundles).map(Into::into)),
+        )?;
+        let (histories, updates, makers, swapped) = Default::default();
+        let mut loaded = Self { txn, sabotaged, runs, tables, histories, updates, makers, swapped };
         loaded.load_histories(commits)?;
         loaded.load_origins(commits)?;
         Ok(loaded)
@@ -202,13 +208,19 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
     }
 
     /// Writes back what the commits changed.
-    pub fn store(self) {
+    pub fn store(mut self) -> Result<()> {
         for (id, (_, progress)) in &self.runs {
             self.txn.put(keys::progress(id), progress);
         }
         for table in self.tables.values() {
             self.txn.put(keys::table(table.id), table);
         }
+        self.summarise()
+    }
+
+    fn summarise(&mut self) -> Result<()> {
+        let swapped = std::mem::take(&mut self.swapped);
+        swapped.iter().try_for_each(|(table, its)| summaries::update(self.txn, *table, its))
     }
 
     fn rule(&self, commit: &Commit) -> Result<Ruling> {
@@ -367,6 +379,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         content.iter().try_for_each(|content| self.makers.admit(self.txn, table, content))?;
         let held = Held { job: job.clone(), seq: run.opened.seq, version: table.version, content };
         self.txn.put(keys::partition(table.id, job.bundle), &held);
+        self.swapped.entry(table.id).or_default().insert(job.bundle, Extent::of(&held));
         Ok(())
     }
 
@@ -412,6 +425,8 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                 history.take_effect(run.opened.seq);
             }
             if progress.settled == run.bundles.len() {
+                self.summarise()?;
+                let (run, progress) = &self.runs[&job.run];
                 let table =
                     self.tables.get_mut(&run.opened.table).expect("an open job has a table");
                 runs::finish(self.txn, &job.run, run, progress, table)?;

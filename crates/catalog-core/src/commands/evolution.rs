@@ -9,15 +9,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use rebundle_model::schema::{Column, ColumnType, Number};
+use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunId, list_ranges};
 
 use crate::commands::runs;
 use crate::guards::columns;
-use crate::state::keys;
 use crate::state::records::{Content, Run, Schema, StepKind, Table, TableKind, Target};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::views::read;
+use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
 /// The columns that a run writes, in the target's order and then any new ones, with its own 256-bit
@@ -78,15 +78,18 @@ pub(crate) fn refuse_to_erase(
     if left_null.is_empty() {
         return Ok(());
     }
-    let held = read::partitions_in(records, table, table.version, bundles)?;
-    let made =
-        held.iter().filter_map(|it| Some((it.job.bundle, maker_of_rows(it.content.as_ref())?)));
-    let made = made.filter(|(_, maker)| Some(*maker) != origin);
-    let makers = runs::load_many(records, made.clone().map(|(_, maker)| maker))?;
+    // An empty bundle has no values to lose.
+    let mut held = summaries::held(records, table.id, bundles)?;
+    held.retain(|it| it.rows > 0 && Some(it.maker()) != origin);
+    let makers = runs::load_many(records, held.iter().map(|it| it.maker()))?;
     for column in left_null {
         let has_it = |maker| columns::named(&makers[maker].0.opened.columns, column).is_some();
-        let erased: BundleSet = made.clone().filter(|it| has_it(it.1)).map(|it| it.0).collect();
+        let erased =
+            BundleSet::covering(held.iter().filter(|it| has_it(it.maker())).map(|it| it.blocks));
         if !erased.is_empty() {
+            let each = summaries::split_after(records, table.id, &erased, TableVersion(0))?;
+            let erased =
+                BundleSet::covering(each.iter().filter(|it| it.rows > 0).map(|it| it.blocks));
             let (name, blocks) = (&table.name, list_ranges(erased.ranges()));
             return Err(Problem::conflict(format!(
                 "blocks {blocks} of `{name}` have the column `{column}`, which this run would erase"
@@ -169,7 +172,7 @@ pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> 
     if !is_undo && !numbers(&run.opened.columns).iter().any(is_lost) {
         return Ok(());
     }
-    let held = read::partitions(txn, table, table.version, read::EVERY_BUNDLE)?;
+    let held = summaries::current(txn, table)?;
     let makers = runs::load_many(txn, held.iter().map(|it| it.maker()))?;
     let target = target_of(table);
     let used = makers.values().flat_map(|(maker, _)| &maker.opened.columns);
@@ -182,7 +185,8 @@ pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> 
         target_of(table).schemas.push(Schema { since, columns });
     }
 
-    let with_rows = held.iter().filter_map(|held| maker_of_rows(held.content.as_ref()));
+    // An empty bundle has no say in a column's type.
+    let with_rows = held.iter().filter(|it| it.rows > 0).map(|it| it.maker());
     let mut shared = BTreeMap::new();
     for maker in with_rows.collect::<BTreeSet<_>>() {
         for (id, number) in numbers(&makers[maker].0.opened.columns) {
@@ -192,11 +196,6 @@ pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> 
     }
     retype(table, |id, now| shared.get(&id).copied().unwrap_or(now));
     Ok(())
-}
-
-/// An empty bundle has no values to lose, and no say in a column's type.
-fn maker_of_rows(content: Option<&Content>) -> Option<&RunId> {
-    content.filter(|it| it.rows() > 0).map(|it| &it.made_by().run)
 }
 
 fn target_of(table: &mut Table) -> &mut Target {

@@ -1,6 +1,6 @@
 //! Importing, publishing and dropping tables. Each is checked in full before it changes one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use rebundle_model::api::revisions::Collection;
@@ -8,7 +8,7 @@ use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::RowCount;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{
-    BlockSet, BundleId, Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges,
+    BlockSet, BundleSet, Problem, RunId, TableId, TableName, UserName, list_ranges,
 };
 
 use crate::Result;
@@ -17,10 +17,10 @@ use crate::commands::{reservations, runs};
 use crate::guards::{publishing, revisions, risks};
 use crate::lineage::coverage::{self, Holes};
 use crate::lineage::{mixtures, stale};
-use crate::state::keys;
 use crate::state::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::{keys, summaries};
 use crate::views::read;
 
 const FILES_PER_RECORD: usize = 500;
@@ -235,31 +235,21 @@ fn unfinished_users(
     counts: impl Fn(&Run) -> bool,
 ) -> Result<Vec<(RunId, UserName)>> {
     let uses = txn.all(keys::uses(table))?;
-    let mut by_target = BTreeMap::<_, Vec<_>>::new();
-    for (id, (run, progress)) in runs::load_many(txn, uses.iter().map(|using| &using.run))? {
-        if counts(&run) && progress.settled < run.bundles.len() {
-            by_target.entry(run.opened.table).or_default().push((id, run));
-        }
-    }
     let mut found = Vec::new();
-    for (target, writers) in by_target {
-        let holders = holders(txn, target)?;
-        let in_the_way = writers.into_iter().filter(|(_, run)| could_swap(run, &holders));
-        found.extend(in_the_way.map(|(id, run)| (id, run.user)));
-        if found.len() > RUNS_NAMED {
-            break;
+    for (id, (run, progress)) in runs::load_many(txn, uses.iter().map(|using| &using.run))? {
+        if found.len() <= RUNS_NAMED
+            && counts(&run)
+            && progress.settled < run.bundles.len()
+            && could_swap(txn, &run)?
+        {
+            found.push((id, run.user));
         }
     }
-    found.sort();
     Ok(found)
 }
 
-/// The run that holds each bundle of a target, by its place in the order.
-fn holders(txn: &Txn, target: TableId) -> Result<BTreeMap<BundleId, RunSeq>> {
-    let held = txn.all(keys::partitions(target, read::EVERY_BUNDLE))?;
-    Ok(held.iter().map(|held| (held.job.bundle, held.seq)).collect())
-}
-
-fn could_swap(run: &Run, holders: &BTreeMap<BundleId, RunSeq>) -> bool {
-    run.bundles.iter().any(|bundle| holders.get(&bundle).is_none_or(|seq| *seq < run.opened.seq))
+fn could_swap(txn: &Txn, run: &Run) -> Result<bool> {
+    let held = summaries::held(txn, run.opened.table, &run.bundles)?;
+    let taken = held.iter().filter(|it| it.by.seq >= run.opened.seq).map(|it| it.blocks);
+    Ok(BundleSet::covering(taken) != run.bundles)
 }

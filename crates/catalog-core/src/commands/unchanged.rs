@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rebundle_model::catalog_link::{DigestPage, HeldRows};
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::job::{Manifest, Outcome};
-use rebundle_model::{BundleId, BundleSet, JobId, RunId, RunSeq};
+use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId, RunSeq};
 
 use crate::commands::runs;
-use crate::guards::overwrites::{self, BUNDLES_PER_SCAN};
+use crate::guards::overwrites::BUNDLES_PER_SCAN;
 use crate::lineage::writers::Writer;
 use crate::lineage::{coverage, inputs, presuming};
 use crate::state::keys;
@@ -40,11 +40,16 @@ pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
     let Some(table) = table.filter(|table| table.totals.bundles > 0) else {
         return Ok(DigestPage::default());
     };
-    let mut rest = run.bundles.iter().skip_while(|bundle| *bundle < from);
-    let wanted: BundleSet = rest.by_ref().take(BUNDLES_PER_SCAN as usize).collect();
-    let mut page = DigestPage { bundles: Vec::new(), next: rest.next() };
-    for held in overwrites::partitions(txn, &table, &wanted) {
-        page.bundles.extend(held?.content.and_then(|content| {
+    let onwards = |from: BundleId| {
+        let blocks = BlockRange { start: from.first_block(), end: u64::MAX };
+        run.bundles.intersection(&BundleSet::covering([blocks]))
+    };
+    let Some(first) = onwards(from).iter().next() else { return Ok(DigestPage::default()) };
+    let rest = onwards(BundleId(first.0 + BUNDLES_PER_SCAN));
+    let wanted = onwards(first).difference(&rest);
+    let mut page = DigestPage { bundles: Vec::new(), next: rest.iter().next() };
+    for held in read::partitions_in(txn, &table, table.version, &wanted)? {
+        page.bundles.extend(held.content.and_then(|content| {
             let rows = HeldRows { digest: content.digest()?, bytes: content.bytes() };
             Some((content.staged_by.bundle, rows))
         }));

@@ -24,6 +24,7 @@ use crate::lineage::writers::{Act, Writer};
 use crate::state::keys;
 use crate::state::records::{Content, Held, Jobs, Progress, Run, Table};
 use crate::state::store::Typed;
+use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
 use crate::views::read;
 use crate::{Records, Result};
@@ -377,7 +378,7 @@ pub(crate) fn outcome_under(
 
 /// For an update that another run of its function has crossed, so that its change is there.
 pub(crate) fn outcome_under_twin(history: &History, own: RunSeq, held: &Held) -> Option<Outcome> {
-    let bases = history.bases(std::slice::from_ref(held));
+    let bases = history.bases(&[Extent::of(held)]);
     let bundle = held.job.bundle;
     let twin = history.twin(own, history.beneath(own, bundle)?, bases.of(bundle))?;
     let reason = format!("run `{}` {APPLIED_BY_A_TWIN}", twin.run);

@@ -3,18 +3,15 @@
 //! The run is judged as a whole, on the table's real counts, before it commits anything. An older
 //! run can still add rows after that, so every swap is judged again.
 
-use std::collections::BTreeMap;
-
 use rebundle_model::catalog_link::RowCount;
-use rebundle_model::{BundleId, RunId};
+use rebundle_model::{BundleId, BundleSet, RunId};
 
 use crate::Result;
 use crate::commands::runs;
-use crate::guards::overwrites;
-use crate::state::keys;
 use crate::state::records::{Content, Guard, Held};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::{keys, summaries};
 
 /// Bundles that newer runs hold count on neither side, since this run's rows never land there. Nor do
 /// those that have changed since an update read them.
@@ -23,17 +20,16 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
     let Some(table) = txn.find(&keys::table(run.opened.table))? else {
         return Ok(RowCount::default());
     };
-    let (mut made, mut before) = (made.iter().copied().collect::<BTreeMap<_, _>>(), 0);
     let read = txn.find(&keys::table_use(table.id, id))?.and_then(|it| it.pins);
-    for held in overwrites::holders(txn, &table, &run.bundles) {
-        let held = held?;
-        if held.seq < run.opened.seq && read.is_none_or(|read| held.version <= read) {
-            before += held.content.as_ref().map_or(0, Content::rows);
-        } else {
-            made.remove(&held.job.bundle);
-        }
-    }
-    let count = RowCount { before, after: made.values().sum() };
+    let read = read.unwrap_or(table.version);
+    let held = summaries::split_after(txn, table.id, &run.bundles, read)?;
+    let (replaced, spared): (Vec<_>, Vec<_>) =
+        held.iter().partition(|it| it.by.seq < run.opened.seq && it.version <= read);
+    let spared = BundleSet::covering(spared.iter().map(|it| it.blocks));
+    let count = RowCount {
+        before: replaced.iter().map(|it| it.rows).sum(),
+        after: made.iter().filter(|(bundle, _)| !spared.contains(*bundle)).map(|it| it.1).sum(),
+    };
     // A late copy of an earlier call takes nothing back.
     if !count.shrinks() && progress.first_swap.is_none() && !progress.closed {
         let guard = progress.guard.get_or_insert_default();

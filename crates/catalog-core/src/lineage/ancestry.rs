@@ -19,7 +19,7 @@ use crate::lineage::writers::Writer;
 use crate::state::keys;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
-use crate::views::read;
+use crate::state::summaries;
 use crate::{Records, Result};
 
 /// The mark of a bundle that the table lacked.
@@ -126,7 +126,7 @@ impl Ancestry {
             return Ok(Self::default());
         }
         let history = History::load(records, table.id)?;
-        let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
+        let held = summaries::current(records, table)?;
         Self::behind(records, &history, &history.bases(&held))
     }
 

@@ -13,12 +13,13 @@ use rangemap::RangeMap;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BundleId, BundleSet, RunId, RunSeq, TableId};
 
-use crate::lineage::inputs::{self, MarkMap};
+use crate::lineage::inputs::MarkMap;
 use crate::lineage::presuming;
 use crate::lineage::writers::{Act, Recipe, Writer, is_one_function, presume_origins};
 use crate::state::keys;
-use crate::state::records::{Content, Held, Table};
+use crate::state::records::Table;
 use crate::state::store::Typed;
+use crate::state::summaries::{self, Extent};
 use crate::views::read;
 use crate::{Records, Result};
 
@@ -251,14 +252,13 @@ impl History {
     }
 
     /// Marks each bundle with the place in the order of one of the runs in its content.
-    pub(crate) fn marks(&self, held: &[Held], run: fn(&Content) -> &RunId) -> MarkMap {
-        let places = self.places();
-        let contents = held.iter().filter_map(|held| held.content.as_ref());
-        inputs::joined(contents.map(|it| (it.staged_by.bundle, places[run(it)].0)))
+    pub(crate) fn marks(&self, held: &[Extent], run: fn(&Extent) -> &RunId) -> MarkMap {
+        let (places, present) = (self.places(), held.iter().filter(|it| it.by.made.is_some()));
+        present.map(|it| (it.blocks.start..it.blocks.end, places[run(it)].0)).collect()
     }
 
-    pub(crate) fn bases(&self, held: &[Held]) -> Bases {
-        self.bases_of(self.marks(held, |content| &content.made_by().run))
+    pub(crate) fn bases(&self, held: &[Extent]) -> Bases {
+        self.bases_of(self.marks(held, Extent::maker))
     }
 
     pub(crate) fn bases_of(&self, makers: MarkMap) -> Bases {
@@ -284,7 +284,7 @@ impl History {
         version: TableVersion,
         bundles: &BundleSet,
     ) -> Result<Bases> {
-        Ok(self.bases(&read::partitions_in(records, table, version, bundles)?))
+        Ok(self.bases(&summaries::at(records, table, version, bundles)?))
     }
 }
 
@@ -298,12 +298,17 @@ impl Bases {
         self.0.get(&bundle.first_block()).map_or(&[], Vec::as_slice)
     }
 
+    /// Those of [`Self::iter`] in `blocks`, cut to fit.
+    pub fn within(&self, blocks: Range<u64>) -> impl Iterator<Item = (Range<u64>, &[RunSeq])> {
+        let parts = self.0.overlapping(blocks.clone());
+        parts.map(move |(part, basis)| (overlap(part, &blocks), &basis[..]))
+    }
+
     /// Those of `among` that have rows, with a basis that `counts`.
     pub fn bundles(&self, among: &BundleSet, counts: impl Fn(&[RunSeq]) -> bool) -> BundleSet {
         let mut found = Vec::new();
         for blocks in among.ranges().iter().map(|it| it.start..it.end) {
-            let parts = self.0.overlapping(&blocks).filter(|(_, basis)| counts(basis));
-            let parts = parts.map(|(part, _)| overlap(part, &blocks));
+            let parts = self.within(blocks).filter(|(_, basis)| counts(basis)).map(|it| it.0);
             found.extend(parts.map(|Range { start, end }| BlockRange { start, end }));
         }
         BundleSet::covering(found)

@@ -28,8 +28,9 @@ use crate::lineage::mixtures::Leftover;
 use crate::lineage::writers::Writer;
 use crate::lineage::{mixtures, presuming};
 use crate::state::keys;
-use crate::state::records::{Content, Table, TableKind};
+use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
+use crate::state::summaries::{self, Extent};
 use crate::state::txn::Txn;
 use crate::views::read;
 use crate::{Records, Result};
@@ -145,8 +146,8 @@ pub(crate) fn marks(records: &dyn Records, table: &Table) -> Result<MarkMap> {
     if matches!(table.kind, TableKind::Imported(_)) {
         return import_marks(records, table.id, table.version);
     }
-    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
-    Ok(History::load(records, table.id)?.marks(&held, Content::changed_by))
+    let held = summaries::current(records, table)?;
+    Ok(History::load(records, table.id)?.marks(&held, Extent::changed_by))
 }
 
 /// A source's first version has no record of its marks, nor has one of format 1.
@@ -234,7 +235,7 @@ pub(crate) fn input(
     let is_excused = |it: &Leftover| is_known_whole || (is_update && it.is_of_an_update(&history));
     // The inner error is the refusal.
     let read = |version| -> Result<Result<_>> {
-        let held = read::partitions_in(records, &source, version, bundles)?;
+        let held = summaries::at(records, &source, version, bundles)?;
         let bases = history.bases(&held);
         let found = mixtures::leftovers(records, &history, &bases, version)?;
         Ok(match found.iter().find(|it| !is_excused(it)) {
@@ -247,9 +248,9 @@ pub(crate) fn input(
     };
     let ancestry = Ancestry::behind(records, &history, &bases)?;
     if is_update {
-        return Ok(input(history.marks(&held, |content| &content.made_by().run), ancestry));
+        return Ok(input(history.marks(&held, Extent::maker), ancestry));
     }
-    let input = input(history.marks(&held, Content::changed_by), Ancestry::default());
+    let input = input(history.marks(&held, Extent::changed_by), Ancestry::default());
     Ok(Input { ancestry: Some(ancestry.and(&input, bundles)), ..input })
 }
 

@@ -12,7 +12,7 @@ use crate::lineage::ancestry::Runs;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::writers::is_one_build;
 use crate::state::records::{Table, TableKind};
-use crate::views::read;
+use crate::state::summaries;
 use crate::{Records, Result};
 
 pub(crate) struct Leftover {
@@ -153,7 +153,7 @@ pub(crate) fn older_meanings(history: &History, bases: &Bases) -> Runs {
 /// A table whose rows come partly from a function that was meant to be replaced is no fit successor.
 pub(crate) fn refuse_to_publish(records: &dyn Records, table: &Table) -> Result<()> {
     let history = History::load(records, table.id)?;
-    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
+    let held = summaries::current(records, table)?;
     let found = leftovers(records, &history, &history.bases(&held), table.version)?;
     found.first().map_or(Ok(()), |it| {
         Err(it.refusal(&history, &table.name).hint(

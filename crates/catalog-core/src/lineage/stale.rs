@@ -19,6 +19,7 @@ use crate::lineage::writers::Writer;
 use crate::state::keys;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
+use crate::state::summaries;
 use crate::state::txn::Txn;
 use crate::views::read;
 use crate::{Records, Result};
@@ -67,7 +68,7 @@ fn direct_of(records: &dyn Records, table: &Table) -> Result<Vec<Dependence>> {
         return Ok(Vec::new());
     }
     let history = History::load(records, table.id)?;
-    let held = read::partitions(records, table, table.version, read::EVERY_BUNDLE)?;
+    let held = summaries::current(records, table)?;
     Ok(direct(&history, &history.bases(&held)))
 }
 

@@ -24,6 +24,7 @@ use crate::state::records::{
     Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table,
     Upload, Use,
 };
+use crate::state::summaries::RangeSummary;
 
 pub struct Key<T>(String, PhantomData<T>);
 
@@ -152,6 +153,10 @@ pub fn partition(table: TableId, bundle: BundleId) -> Key<Held> {
 
 pub fn partitions(table: TableId, bundles: Range<BundleId>) -> Keys<Held> {
     between(partition(table, bundles.start), partition(table, bundles.end))
+}
+
+pub fn summary(table: TableId, level: usize, place: u64) -> Key<RangeSummary> {
+    key(format!("in/{table}/summary/{level}/{place:020}"))
 }
 
 /// The change that made `version`.

@@ -4,4 +4,6 @@ pub mod keys;
 pub mod probes;
 pub mod records;
 pub mod store;
+pub mod summaries;
 pub mod txn;
+pub mod versions;

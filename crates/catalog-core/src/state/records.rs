@@ -22,6 +22,7 @@ use crate::lineage::doubts::Survey;
 use crate::lineage::inputs::Marks;
 use crate::lineage::stale::Inherited;
 use crate::lineage::writers::{self, Application, Writer};
+use crate::state::summaries::RangeSummary;
 
 /// The steps that bring older records up to date, oldest first.
 pub const MIGRATIONS: &[Migration] = &[
@@ -52,6 +53,7 @@ stored_records![
     Marks,
     Offer,
     Progress,
+    RangeSummary,
     Refusal,
     Reserved,
     Run,

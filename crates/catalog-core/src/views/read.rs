@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rangemap::RangeMap;
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::tables::{
     JobState, JobStatus, Partition, TableContent, TableDetail, TableFiles, TableSummary, Written,
@@ -25,6 +26,8 @@ use crate::lineage::writers::Writer;
 use crate::state::keys;
 use crate::state::records::{FinishedRun, Held, Run, Standing, StepKind, Table, TableKind, Totals};
 use crate::state::store::Typed;
+use crate::state::summaries::{self, Extent};
+pub(crate) use crate::state::versions::expired;
 use crate::{Records, Result};
 
 pub const EVERY_BUNDLE: Range<BundleId> = BundleId(0)..BundleId(u64::MAX);
@@ -83,12 +86,12 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
             (Coverage::of(&covered, &holes.missing, &holes.unsure), Vec::new(), Vec::new())
         }
         TableKind::Target(_) => {
-            let held = partitions(records, &table, table.version, EVERY_BUNDLE)?;
+            let held = summaries::current(records, &table)?;
             let history = History::load(records, table.id)?;
             let bases = history.bases(&held);
             let written = written(records, &history, &bases, &held)?;
             let stale = stale::stale(records, &table, &history, &bases)?;
-            (coverage::of_bundles(records, &held)?, written, stale)
+            (coverage::of(records, &table)?, written, stale)
         }
     };
     let (partial, blocks) = (coverage.partial(), coverage.blocks);
@@ -213,11 +216,6 @@ fn swaps_after(
     Ok(swaps.collect())
 }
 
-pub(crate) fn expired(version: TableVersion) -> Problem {
-    Problem::conflict(format!("version {} of the table has expired", version.0))
-        .hint("try again, to use the current version")
-}
-
 /// The retained versions at which a run finished, oldest first.
 pub fn finished_runs(records: &dyn Records, table: &Table) -> Result<Vec<FinishedRun>> {
     records.all(keys::finished_runs(table.id, table.oldest..TableVersion(u64::MAX)))
@@ -272,15 +270,10 @@ pub fn replaced(records: &dyn Records, id: &RunId) -> Result<Vec<Written>> {
         .filter(|jobs| jobs.generations.iter().any(|job| was_committed(&job.outcome)))
         .map(|jobs| jobs.bundle)
         .collect();
-    let (Some(first), Some(last)) = (committed.iter().next(), committed.iter().next_back()) else {
-        return Ok(Vec::new());
-    };
-    let mut held = records.all(keys::partitions(run.opened.table, first..BundleId(last.0 + 1)))?;
-    held.retain(|held| {
-        ![&held.job.run, held.maker()].contains(&id) && committed.contains(held.job.bundle)
-    });
+    let mut held = summaries::held(records, run.opened.table, &committed)?;
+    held.retain(|it| ![&it.by.holder, it.maker()].contains(&id));
     // Here it is the swap that counts, and not whose rows it brought.
-    held.iter_mut().for_each(|held| held.content = None);
+    held.iter_mut().for_each(|it| it.by.made = None);
     let history = History::load(records, run.opened.table)?;
     written(records, &history, &history.bases(&held), &held)
 }
@@ -290,30 +283,27 @@ fn written(
     records: &dyn Records,
     history: &History,
     bases: &Bases,
-    held: &[Held],
+    held: &[Extent],
 ) -> Result<Vec<Written>> {
-    let runs = runs::load_many(records, held.iter().map(Held::maker))?;
-    let joins = |a: &Held, b: &Held| {
-        (&a.job.run, a.maker(), a.job.bundle.0 + 1) == (&b.job.run, b.maker(), b.job.bundle.0)
-            && bases.of(a.job.bundle) == bases.of(b.job.bundle)
-    };
-    let ranges = held.chunk_by(joins).map(|range| {
-        let (first, last, maker) = (&range[0].job, &range[range.len() - 1].job, range[0].maker());
+    let runs = runs::load_many(records, held.iter().map(Extent::maker))?;
+    let mut ranges = RangeMap::new();
+    for extent in held {
+        let (blocks, runs) =
+            (extent.blocks.start..extent.blocks.end, (&extent.by.holder, extent.maker()));
+        ranges.insert(blocks.clone(), (runs, &[][..]));
+        ranges.extend(bases.within(blocks).map(|(part, basis)| (part, (runs, &basis[1..]))));
+    }
+    let ranges = ranges.into_iter().map(|(Range { start, end }, ((holder, maker), beneath))| {
         let (run, _) = &runs[maker];
         let inputs = history.find(run.opened.seq).and_then(Writer::recipe).map(|it| &it.inputs);
         Written {
-            blocks: BlockRange { start: first.bundle.first_block(), end: last.bundle.blocks().end },
+            blocks: BlockRange { start, end },
             run: maker.clone(),
             user: run.user.clone(),
             digest: run.digest.clone(),
             inputs: inputs.into_iter().flatten().map(Input::shown).collect(),
-            restored_by: (first.run != *maker).then(|| first.run.clone()),
-            beneath: bases
-                .of(first.bundle)
-                .iter()
-                .skip(1)
-                .map(|it| history.get(*it).run.clone())
-                .collect(),
+            restored_by: (holder != maker).then(|| holder.clone()),
+            beneath: beneath.iter().map(|it| history.get(*it).run.clone()).collect(),
         }
     });
     Ok(ranges.collect())
@@ -331,8 +321,8 @@ pub fn makers(
     if own.rolls_back.is_none() {
         return Ok([(id.clone(), own)].into());
     }
-    let held = partitions(records, table, version, EVERY_BUNDLE)?;
-    let makers = held.iter().filter(|held| held.job.run == *id).map(Held::maker);
+    let held = summaries::at(records, table, version, &own.bundles)?;
+    let makers = held.iter().filter(|it| it.by.holder == *id).map(Extent::maker);
     Ok(runs::load_many(records, makers)?.into_iter().map(|(id, (run, _))| (id, run)).collect())
 }
 

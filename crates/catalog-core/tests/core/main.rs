@@ -23,6 +23,7 @@ mod rollback;
 #[cfg(feature = "sabotage")]
 mod sabotage;
 mod shrinking;
+mod summaries;
 mod tables;
 mod unchanged;
 mod undoing;
