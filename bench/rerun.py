@@ -21,7 +21,7 @@ import cluster
 from main import Chain
 from work import RELEASE, WORKS, Job, cpu_seconds
 
-WAYS = ["off", "write_first", "digest_first", "learn"]
+WAYS = ["write_first", "digest_first", "learn"]
 PERCENTS = range(0, 101, 5)
 
 

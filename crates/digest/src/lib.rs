@@ -42,12 +42,13 @@ pub struct Digester {
 struct Order {
     block_column: usize,
     keys: [u64; 2],
+    cipher: Aes128Enc,
     highest: i64,
     place: u64,
 }
 
 impl Digester {
-    /// With `ordered_by`, the block column's name, the order of the rows counts too.
+    /// With `ordered_by`, the block column's name, [`RowDigest::sum`] counts their order too.
     pub fn new(key: DigestKey, columns: &[Column], ordered_by: Option<&str>) -> Self {
         // A zero adds nothing to a row's hash under any key, so the cipher must tell schemas apart.
         let schema: BTreeMap<_, _> = columns.iter().map(|it| (&it.name, &it.ty)).collect();
@@ -57,13 +58,14 @@ impl Digester {
             block_column: (columns.iter().position(|column| column.name == name))
                 .expect("a target has its block column"),
             keys: seed.derive("order").words(),
+            cipher: seed.derive("sequence").cipher(),
             highest: i64::MIN,
             place: 0,
         });
         Self {
             schema: target_schema(columns),
             columns: columns.iter().map(|it| ColumnHash::new(&seed, &it.name, &it.ty)).collect(),
-            cipher: seed.derive(if order.is_some() { "sequence" } else { "multiset" }).cipher(),
+            cipher: seed.derive("multiset").cipher(),
             order,
             digest: RowDigest::EMPTY,
         }
@@ -87,15 +89,14 @@ impl Digester {
             for (hash, column) in self.columns.iter().zip(batch.columns()) {
                 hash.add(column, start, hashes);
             }
+            let blocks = &mut blocks[..hashes.len()];
+            let unordered = sum_encrypted(&self.cipher, hashes, blocks);
+            let mut tile = RowDigest::of_unordered(hashes.len() as u64, unordered);
             if let Some(order) = &mut self.order {
                 order.add(&batch, start, hashes)?;
+                tile.sum = sum_encrypted(&order.cipher, hashes, blocks);
             }
-            let blocks = &mut blocks[..hashes.len()];
-            blocks.iter_mut().zip(hashes).for_each(|(to, hash)| *to = hash.to_le_bytes().into());
-            self.cipher.encrypt_blocks(blocks);
-            let tags = blocks.iter().map(|block| u128::from_le_bytes((*block).into()));
-            let sum = Digest(tags.fold(0, u128::wrapping_add));
-            self.digest = self.digest + RowDigest { rows: blocks.len() as u64, sum };
+            self.digest = self.digest + tile;
         }
         Ok(batch)
     }
@@ -104,6 +105,14 @@ impl Digester {
     pub fn take(&mut self) -> RowDigest {
         std::mem::replace(&mut self.digest, RowDigest::EMPTY)
     }
+}
+
+/// `blocks` is room for as many as there are hashes.
+fn sum_encrypted(cipher: &Aes128Enc, hashes: &[u128], blocks: &mut [aes::Block]) -> Digest {
+    blocks.iter_mut().zip(hashes).for_each(|(to, hash)| *to = hash.to_le_bytes().into());
+    cipher.encrypt_blocks(blocks);
+    let tags = blocks.iter().map(|block| u128::from_le_bytes((*block).into()));
+    Digest(tags.fold(0, u128::wrapping_add))
 }
 
 impl Order {

@@ -225,6 +225,20 @@ fn an_order_counts_only_where_it_is_asked_for() {
     assert_eq!(ordered(&sorted.slice(0, 2)) + ordered(&sorted.slice(2, 2)), ordered(&sorted));
 }
 
+#[test]
+fn an_ordered_digest_still_knows_its_rows_in_any_order() {
+    let rows = |values| batch([("block", longs(&[1, 1, 2])), ("x", longs(values))]);
+    let ordered = |rows: &RecordBatch| digest_with(&mut digester(rows, Some("block")), rows);
+    let (first, shuffled) = (ordered(&rows(&[5, 6, 7])), rows(&[6, 5, 7]));
+    assert!(first.has_same_rows(ordered(&shuffled)) && !first.is_identical(ordered(&shuffled)));
+    assert!(first.has_same_rows(digest(&shuffled)));
+    assert!(!first.has_same_rows(ordered(&rows(&[5, 7, 6]))));
+
+    let stored_earlier = RowDigest { unordered: None, ..first };
+    assert!(stored_earlier.is_identical(first) && stored_earlier.has_same_rows(first));
+    assert!(!stored_earlier.has_same_rows(ordered(&shuffled)));
+}
+
 /// If this changed by accident, every stored digest would stop matching.
 #[test]
 fn the_digest_is_the_same_in_every_release() {

@@ -16,18 +16,43 @@ use crate::layout::Digest;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RowDigest {
     pub rows: u64,
+    /// Counts their order too, if their function may mean one.
     pub sum: Digest,
+    /// Never counts their order. Earlier releases did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unordered: Option<Digest>,
 }
 
 impl RowDigest {
-    pub const EMPTY: Self = Self { rows: 0, sum: Digest(0) };
+    pub const EMPTY: Self = Self::of_unordered(0, Digest(0));
+
+    /// For rows whose order does not count.
+    pub const fn of_unordered(rows: u64, sum: Digest) -> Self {
+        Self { rows, sum, unordered: Some(sum) }
+    }
+
+    /// Whether the rows are the same, and so is their order where that counts.
+    pub fn is_identical(self, other: Self) -> bool {
+        (self.rows, self.sum) == (other.rows, other.sum)
+    }
+
+    /// Whether the rows are known to be the same, in any order.
+    pub fn has_same_rows(self, other: Self) -> bool {
+        let in_any_order = |it: Self| (it.rows, it.unordered.unwrap_or(it.sum));
+        self.is_identical(other) || in_any_order(self) == in_any_order(other)
+    }
 }
 
 impl Add for RowDigest {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { rows: self.rows + other.rows, sum: Digest(self.sum.0.wrapping_add(other.sum.0)) }
+        let add = |(a, b): (Digest, Digest)| Digest(a.0.wrapping_add(b.0));
+        Self {
+            rows: self.rows + other.rows,
+            sum: add((self.sum, other.sum)),
+            unordered: self.unordered.zip(other.unordered).map(add),
+        }
     }
 }
 
@@ -49,8 +74,6 @@ pub enum Comparing {
     WriteFirst,
     /// Only digests each bundle, and computes it again where the rows differ.
     DigestFirst,
-    /// Makes no digests, and rewrites every bundle.
-    Off,
 }
 
 /// A cluster's secret, drawn once. Without it nobody can choose rows whose digests are equal.

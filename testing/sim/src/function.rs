@@ -128,7 +128,7 @@ impl Behaviour {
     pub fn digest(&self, bundle: BundleId, inputs: &[String], span: Span) -> RowDigest {
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         let (rows, each) = (self.rows(span), hasher.hash_one((self.output_in(bundle), inputs)));
-        RowDigest { rows, sum: Digest(u128::from(rows) * u128::from(each)) }
+        RowDigest::of_unordered(rows, Digest(u128::from(rows) * u128::from(each)))
     }
 
     pub fn cost_ms(&self, bundle: BundleId) -> u64 {

@@ -28,7 +28,7 @@ impl Harness {
         for bundle in 0..3 {
             let job = format!("{run}.{}.0", bundle * 1000);
             let (files, sum) = (vec![self.upload(&job, 1, 7)], Digest(sum));
-            let manifest = Manifest::Digested { files, digest: RowDigest { rows: 7, sum } };
+            let manifest = Manifest::Digested { files, digest: RowDigest::of_unordered(7, sum) };
             assert_eq!(self.commit(&Commit { job: id(&job), manifest }), committed(7));
         }
         self.close(run);

@@ -137,7 +137,7 @@ fn the_same_bytes_as_other_numbers_are_changed_rows() {
             catalog.open_with(run, 0..1, &words(number));
             let job = format!("{run}.0.0");
             let (files, digest) =
-                (vec![catalog.upload(&job, 1, 7)], RowDigest { rows: 7, sum: Digest(1) });
+                (vec![catalog.upload(&job, 1, 7)], RowDigest::of_unordered(7, Digest(1)));
             let commit = Commit { job: id(&job), manifest: Manifest::Digested { files, digest } };
             assert_eq!(catalog.commit(&commit), committed(7));
             if run == "first" {

@@ -59,7 +59,7 @@ impl Harness {
     fn land_rows(&mut self, run: &str, bundle: u64, sum: u128) {
         let job = format!("{run}.{}.0", bundle * 1000);
         let (files, digest) =
-            (vec![self.upload(&job, 1, 7)], RowDigest { rows: 7, sum: Digest(sum) });
+            (vec![self.upload(&job, 1, 7)], RowDigest::of_unordered(7, Digest(sum)));
         let commit = Commit { job: id(&job), manifest: Manifest::Digested { files, digest } };
         assert_eq!(self.commit(&commit), committed(7));
     }

@@ -8,7 +8,7 @@ use rebundle_model::layout::Digest;
 use crate::harness::{Harness, RETENTION, committed, id, superseded};
 
 fn digest(rows: u64) -> RowDigest {
-    RowDigest { rows, sum: Digest(rows.into()) }
+    RowDigest::of_unordered(rows, Digest(rows.into()))
 }
 
 fn keeping(job: &str, rows: u64) -> Commit {

@@ -167,8 +167,7 @@ impl Scheduler {
         });
         // A run's first page follows its open in one request, so it is here before any result.
         let opening = control.opens.values().filter_map(|line| line.values().next());
-        let opening =
-            opening.filter_map(|run| Some((run, self.runs[run].next_digests(&self.config)?)));
+        let opening = opening.filter_map(|run| Some((run, self.runs[run].next_digests()?)));
         let pages = opening.chain(control.digests.iter().map(|(run, from)| (run, *from)));
         let pages = pages.map(|(run, from)| {
             (Subject::Digests(run.clone(), from), Call::Digests { run: run.clone(), from })

@@ -22,7 +22,7 @@ impl Scheduler {
             return;
         }
         let is_rollback = run.function().is_none();
-        if let Some(from) = run.next_digests(&self.config) {
+        if let Some(from) = run.next_digests() {
             self.catalog.control.fetch_digests(id.clone(), from);
         }
         if let Some(function) = run.function().filter(|_| run.inputs.is_none()) {

@@ -72,8 +72,8 @@ impl Comparison {
 
 impl Run {
     /// Where the page of the table's digests starts that it needs next, if any.
-    pub fn next_digests(&self, config: &Config) -> Option<BundleId> {
-        let compares = config.comparing != Comparing::Off && !self.function()?.rewrite;
+    pub fn next_digests(&self) -> Option<BundleId> {
+        let compares = !self.function()?.rewrite;
         self.comparison.next_page.filter(|_| compares)
     }
 
@@ -99,7 +99,7 @@ impl Run {
         let is_likely = match config.comparing {
             Comparing::Learn => self.comparison.pays_to_digest_first(),
             Comparing::DigestFirst => true,
-            Comparing::WriteFirst | Comparing::Off => false,
+            Comparing::WriteFirst => false,
         };
         is_likely
             && self.held_for(job).is_some_and(|held| held.bytes > 0)
@@ -110,7 +110,7 @@ impl Run {
 impl Scheduler {
     pub(crate) fn on_digests(&mut self, id: &RunId, from: BundleId, page: DigestPage) {
         let Some(run) = self.runs.get_mut(id) else { return };
-        if run.next_digests(&self.config) == Some(from) {
+        if run.next_digests() == Some(from) {
             run.comparison.held.extend(page.bundles);
             run.comparison.next_page = page.next;
             match page.next {
@@ -125,8 +125,7 @@ impl Scheduler {
         let mut opens = jobs.iter().filter_map(|job| self.runs[&job.run].header.opened.as_ref());
         let key = opens.find_map(|opened| opened.digest_key)?;
         let only = jobs.iter().filter(|job| self.runs[&job.run].only_digests(job, &self.config));
-        (self.config.comparing != Comparing::Off)
-            .then(|| Digests { key, only: only.cloned().collect() })
+        Some(Digests { key, only: only.cloned().collect() })
     }
 
     /// For a job whose results tile its input. Returns whether they still do: if its rows have
@@ -136,7 +135,7 @@ impl Scheduler {
         let is_known = run.comparison.next_page.is_none_or(|next| id.bundle < next);
         let (held, job) = (run.held_for(id).copied(), run.working(id).expect("it is not sealed"));
         let (digest, is_repeat) = (job.digest(), job.must_write);
-        let is_unchanged = held.is_some_and(|held| Some(held.digest) == digest);
+        let is_unchanged = held.zip(digest).is_some_and(|(held, it)| held.digest.is_identical(it));
         // That an empty bundle has stayed empty says nothing about those with rows.
         if let Some(held) = held.filter(|held| held.bytes > 0 && !is_repeat) {
             let input = run.inputs.as_ref().map_or(0, |inputs| inputs.weight(id.bundle));
@@ -171,10 +170,10 @@ impl Scheduler {
         let held = run.held_for(&run.job_id(bundle)).map(|held| held.digest);
         let job = run.job_mut(bundle).working_mut().expect("a job is sealed once");
         let (digest, accepted) = (job.digest(), mem::take(&mut job.accepted));
-        let keeps = digest == held || accepted.iter().any(Accepted::lacks_files);
+        let lacks_files = accepted.iter().any(Accepted::lacks_files);
         let files = accepted.into_iter().flat_map(|accepted| accepted.files).collect();
         match digest {
-            Some(digest) if keeps => {
+            Some(digest) if lacks_files || held.is_some_and(|it| it.is_identical(digest)) => {
                 self.out.count(Rare::SealedUnchanged);
                 Manifest::Unchanged(digest)
             }
