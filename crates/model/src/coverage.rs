@@ -11,6 +11,10 @@ use crate::{BlockRange, BundleSet};
 pub struct BlockSet(Vec<BlockRange>);
 
 impl BlockSet {
+    pub fn of_blocks(blocks: impl IntoIterator<Item = u64>) -> Self {
+        blocks.into_iter().map(|start| BlockRange { start, end: start + 1 }).collect()
+    }
+
     pub fn ranges(&self) -> &[BlockRange] {
         &self.0
     }
@@ -22,6 +26,10 @@ impl BlockSet {
     pub fn overlaps(&self, blocks: BlockRange) -> bool {
         let next = self.0.partition_point(|range| range.end <= blocks.start);
         self.0.get(next).is_some_and(|range| range.overlaps(blocks))
+    }
+
+    pub fn contains(&self, block: u64) -> bool {
+        self.overlaps(BlockRange { start: block, end: block + 1 })
     }
 
     /// From the first block to the last.

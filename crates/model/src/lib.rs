@@ -5,6 +5,7 @@
 pub mod api;
 pub mod blocks;
 pub mod catalog_link;
+pub mod census;
 pub mod connection;
 pub mod coverage;
 pub mod digest;

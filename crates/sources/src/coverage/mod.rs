@@ -1,10 +1,10 @@
 //! From files' names and rows to the blocks that a source covers.
 //!
 //! A name gives a file's ends exactly. Rows do not: a block without any may be missing, or just have
-//! no logs. They vouch only for an ordinary stretch inside one file. Any other is unsure, which never
-//! replaces a target's rows, or is missing if the rows nearby are too dense for it.
+//! no logs. They cover only an ordinary stretch inside one file. Any other is unsure, or is missing if
+//! the rows nearby are too dense for it.
 
-mod census;
+mod presence;
 mod spacing;
 
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -16,7 +16,7 @@ use rebundle_model::connection::StoreAccess;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Coverage, Problem};
 
-use self::census::Census;
+use self::presence::Presence;
 use self::spacing::{Spacing, length};
 use crate::columns::{LOG_INDEX, first_of};
 use crate::names::{self, MAX_BLOCKS, Named};
@@ -26,7 +26,7 @@ use crate::{File, blocks};
 
 /// How many times longer than any other nearby a stretch without rows may be by chance.
 const CHANCE: u64 = 4;
-/// Rows vouch for a stretch of up to this many usual ones, and this many blocks more. With rows at
+/// Rows cover a stretch of up to this many usual ones, and this many blocks more. With rows at
 /// random, a longer one comes about once in a million steps.
 const ORDINARY: (u64, u64) = (12, 8);
 /// Of the stretches that are shorter than a bundle, only the longest are unsure. Runs record them.
@@ -45,7 +45,7 @@ struct Findings {
     /// The ranges of names that several parts share.
     shared: Vec<BlockRange>,
     /// Of all other files together, since a shard alone seems sparse.
-    rows: Census,
+    rows: Presence,
     /// From the lowest row of each such file to its highest.
     spans: Vec<BlockRange>,
     /// The same of kept files, whose rows count only for their spacing.
@@ -79,10 +79,22 @@ impl Survey {
             self.findings().claim(named, bounds);
             return Ok(bounds);
         }
-        let census = census(input, columns, block_column, None).await?;
-        let bounds = census.bounds();
-        self.findings().add(census, named)?;
+        let presence = presence(input, columns, block_column, None).await?;
+        let bounds = presence.bounds();
+        self.findings().add(presence, named)?;
         Ok(bounds)
+    }
+
+    /// Adds a file whose rows have these blocks.
+    pub fn add_blocks(&self, name: &str, blocks: impl Iterator<Item = u64>) -> Result<(), Problem> {
+        let mut presence = Presence::default();
+        presence.add(blocks)?;
+        self.findings().add(presence, names::parse(name))
+    }
+
+    /// What the files that were added cover, together with `kept`.
+    pub fn infer(&self, kept: &Coverage, columns: &[SourceColumn]) -> Coverage {
+        self.findings().infer(kept, first_of(columns, &LOG_INDEX).is_some())
     }
 
     /// For an empty file, whose name counts only once it is known to be of this dataset.
@@ -108,15 +120,15 @@ impl Survey {
             let count = |input| {
                 let (column, name) =
                     (blocks::column(columns, block_column), block_column.to_owned());
-                async move { Ok(census(input, column, &name, Some(near)).await?) }
+                async move { Ok(presence(input, column, &name, Some(near)).await?) }
             };
-            for census in scanning(inputs.collect(), || (), count).await? {
+            for presence in scanning(inputs.collect(), || (), count).await? {
                 let mut findings = self.findings();
-                findings.neighbours.extend(census.bounds());
-                findings.rows.merge(census)?;
+                findings.neighbours.extend(presence.bounds());
+                findings.rows.merge(presence)?;
             }
         }
-        Ok(self.findings().infer(before, first_of(columns, &LOG_INDEX).is_some()))
+        Ok(self.infer(before, columns))
     }
 }
 
@@ -143,15 +155,16 @@ pub async fn doubts(
     Ok((listing.coverage().blocks.difference(&found.known), unread.into_iter().flatten().collect()))
 }
 
-async fn census(
+async fn presence(
     input: Input,
     columns: Vec<SourceColumn>,
     block_column: &str,
     within: Option<BlockRange>,
-) -> Result<Census, Problem> {
-    let mut census = Census::default();
-    blocks::scan(input, columns, block_column, within, |_, blocks| census.add(blocks)).await?;
-    Ok(census)
+) -> Result<Presence, Problem> {
+    let mut presence = Presence::default();
+    let add = |_: &_, blocks: &[i64]| presence.add(blocks.iter().map(|it| *it as u64));
+    blocks::scan(input, columns, block_column, within, add).await?;
+    Ok(presence)
 }
 
 impl Findings {
@@ -166,24 +179,24 @@ impl Findings {
         }
     }
 
-    fn add(&mut self, census: Census, named: Option<Named>) -> Result<(), Problem> {
-        if census.bounds().is_none() {
+    fn add(&mut self, presence: Presence, named: Option<Named>) -> Result<(), Problem> {
+        if presence.bounds().is_none() {
             return Ok(());
         }
         if let Some((named, strays)) =
-            named.and_then(|it| Some((it, census.strays_beside(it.blocks)?)))
+            named.and_then(|it| Some((it, presence.strays_beside(it.blocks)?)))
         {
             self.exact.extend(strays.into_iter().map(just));
-            self.claim(named, census.bounds());
+            self.claim(named, presence.bounds());
             return Ok(());
         }
-        let (strays, body) = census.split();
+        let (strays, body) = presence.split();
         self.exact.extend(strays.into_iter().map(just));
         self.spans.extend(body.map(just).coalesce(|a, b| match b.start - a.end <= MAX_BLOCKS {
             true => Ok(BlockRange { end: b.end, ..a }),
             false => Err((a, b)),
         }));
-        self.rows.merge(census)
+        self.rows.merge(presence)
     }
 
     /// The blocks between each block with rows and the next, where a file spans both.
@@ -270,19 +283,19 @@ mod tests {
     use super::*;
 
     /// Its name, and the blocks of its rows as `start`, `end` and `step`.
-    type File<'a> = (&'a str, &'a [(i64, i64, usize)]);
+    type File<'a> = (&'a str, &'a [(u64, u64, usize)]);
 
     fn infer(files: &[File], are_logs: bool) -> Coverage {
         let mut findings = Findings::default();
         for (name, rows) in files {
-            let (mut census, named) = (Census::default(), names::parse(name));
+            let (mut presence, named) = (Presence::default(), names::parse(name));
             for &(start, end, step) in *rows {
-                census.add(&Vec::from_iter((start..end).step_by(step))).unwrap();
+                presence.add((start..end).step_by(step)).unwrap();
             }
             if let Some(named) = named.filter(|_| rows.is_empty()) {
                 findings.claim(named, None);
             }
-            findings.add(census, named).unwrap();
+            findings.add(presence, named).unwrap();
         }
         findings.infer(&Coverage::default(), are_logs)
     }

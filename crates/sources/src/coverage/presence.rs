@@ -13,18 +13,18 @@ const OUTLIER: u64 = 10;
 
 /// A bit for each block that has rows, by bundle.
 #[derive(Default)]
-pub struct Census {
+pub struct Presence {
     bundles: BTreeMap<BundleId, [u64; BUNDLE_BLOCKS.div_ceil(64) as usize]>,
     rows: u64,
 }
 
-impl Census {
-    pub fn add(&mut self, blocks: &[i64]) -> Result<(), Problem> {
-        for block in blocks.iter().dedup().map(|block| *block as u64) {
+impl Presence {
+    pub fn add(&mut self, blocks: impl Iterator<Item = u64>) -> Result<(), Problem> {
+        for (rows, block) in blocks.dedup_with_count() {
             let bit = (block % BUNDLE_BLOCKS) as usize;
             self.bundles.entry(BundleId::of_block(block)).or_default()[bit / 64] |= 1 << (bit % 64);
+            self.rows += rows as u64;
         }
-        self.rows += blocks.len() as u64;
         self.check_size()
     }
 

@@ -1,0 +1,236 @@
+//! How many rows an import has in each block, and what shows that those are all.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::iter::{Sum, repeat_n, zip};
+use std::str::FromStr;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use integer_encoding::{VarIntReader, VarIntWriter};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
+use utoipa::ToSchema;
+
+use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, TableName, list_ranges};
+
+const BLOCKS: usize = BUNDLE_BLOCKS as usize;
+
+/// The rows in each block of one bundle. Each count is a varint, and a negative one repeats the
+/// count before it. So a busy bundle takes about 2 KB, and a sparse or even one a few bytes.
+#[derive(Clone, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr, ToSchema)]
+#[schema(value_type = String)]
+pub struct BlockCounts(Box<[u8]>);
+
+impl BlockCounts {
+    fn pack(counts: &[u64; BLOCKS]) -> Self {
+        let mut bytes = Vec::new();
+        for (times, &count) in counts.iter().dedup_with_count() {
+            for number in [count as i64, 1 - times as i64].into_iter().take(times) {
+                bytes.write_varint(number).expect("a vector takes any bytes");
+            }
+        }
+        Self(bytes.into())
+    }
+
+    /// One for each block, in order.
+    pub fn unpack(&self) -> Vec<u64> {
+        let (mut bytes, mut counts) = (&*self.0, Vec::with_capacity(BLOCKS));
+        while let Ok(number) = bytes.read_varint::<i64>() {
+            let (size, last) = (number.unsigned_abs(), counts.last().copied().unwrap_or(0));
+            let (count, times) = if number < 0 { (last, size as usize) } else { (size, 1) };
+            counts.extend(repeat_n(count, times.min(BLOCKS - counts.len())));
+        }
+        counts.resize(BLOCKS, 0);
+        counts
+    }
+}
+
+impl Default for BlockCounts {
+    fn default() -> Self {
+        Self::pack(&[0; BLOCKS])
+    }
+}
+
+impl<'a> Sum<&'a Self> for BlockCounts {
+    fn sum<I: Iterator<Item = &'a Self>>(parts: I) -> Self {
+        let mut sums = [0; BLOCKS];
+        for part in parts {
+            zip(&mut sums, part.unpack()).for_each(|(sum, count)| *sum += count);
+        }
+        Self::pack(&sums)
+    }
+}
+
+impl fmt::Display for BlockCounts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&BASE64_STANDARD.encode(&self.0))
+    }
+}
+
+impl FromStr for BlockCounts {
+    type Err = base64::DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(Self(BASE64_STANDARD.decode(text)?.into()))
+    }
+}
+
+/// The counts of each bundle that has rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowCounts(pub BTreeMap<BundleId, BlockCounts>);
+
+impl RowCounts {
+    /// From blocks in any order, each with some of its rows.
+    pub fn of(rows: impl IntoIterator<Item = (u64, u64)>) -> Self {
+        let sorted = rows.into_iter().sorted_unstable().chunk_by(|it| BundleId::of_block(it.0));
+        let bundles = sorted.into_iter().map(|(bundle, rows)| {
+            let mut counts = [0; BLOCKS];
+            rows.for_each(|(block, rows)| counts[(block % BUNDLE_BLOCKS) as usize] += rows);
+            (bundle, BlockCounts::pack(&counts))
+        });
+        Self(bundles.collect())
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (bundle, more) in other.0 {
+            let add = |own: &mut BlockCounts| *own = [&*own, &more].into_iter().sum();
+            self.0.entry(bundle).and_modify(add).or_insert(more);
+        }
+    }
+}
+
+/// The blocks of which an import is known to have every row.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Vouching {
+    /// Even where that is none.
+    #[serde(skip_serializing_if = "BlockSet::is_empty")]
+    pub whole: BlockSet,
+    /// Only those of these in which it has rows.
+    #[serde(skip_serializing_if = "BlockSet::is_empty")]
+    pub where_rows: BlockSet,
+}
+
+impl Vouching {
+    pub fn covers(&self, block: u64, rows: u64) -> bool {
+        self.whole.contains(block) || rows > 0 && self.where_rows.contains(block)
+    }
+
+    #[must_use]
+    pub fn within(&self, blocks: &BlockSet) -> Self {
+        let [whole, where_rows] = [&self.whole, &self.where_rows].map(|it| blocks.intersection(it));
+        Self { whole, where_rows }
+    }
+
+    #[must_use]
+    pub fn union(&self, other: &Self) -> Self {
+        let whole = self.whole.union(&other.whole);
+        Self { where_rows: self.where_rows.union(&other.where_rows).difference(&whole), whole }
+    }
+}
+
+/// One bundle of an import.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Census {
+    pub rows: BlockCounts,
+    pub vouching: Vouching,
+    /// Blocks that it lacks, or may.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    pub unsure: BlockSet,
+}
+
+/// What a pass over an import's files adds to the censuses of the version before.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recount {
+    pub rows: RowCounts,
+    /// In these bundles, `rows` are all the rows. In others, they are those of the new files.
+    pub afresh: BundleSet,
+    pub vouching: Vouching,
+    /// Nothing that vouched for the version before holds for this one.
+    pub replaces: bool,
+}
+
+/// What a pass finds in files that were imported without being counted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateCount {
+    pub rows: RowCounts,
+    pub vouching: Vouching,
+    /// The blocks that an import of these files would be sure of.
+    pub known: BlockSet,
+    /// Those of the files that are lost or damaged.
+    pub unread: BundleSet,
+}
+
+/// Blocks in which a table could lose rows, because an import that does not vouch for them may be
+/// incomplete.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortfall {
+    pub import: TableName,
+    pub sign: Sign,
+    pub blocks: BlockSet,
+}
+
+/// What suggests that an import is incomplete, the plainest first.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Sign {
+    NoRows,
+    FewerRows,
+    /// It takes the place of this other import, whose counts it does not have.
+    InPlaceOf(TableName),
+    Uncounted,
+    /// The function has made fewer rows from it.
+    LessOutput,
+}
+
+impl Shortfall {
+    pub const WAY_ON: &str = "import the missing files, and make any table between again. If the \
+        files are complete, say so with `rebundle import --blocks`. If they are gone, write a new \
+        table, and `publish` it with `--allow-shrink`";
+
+    pub fn message(&self, target: &TableName) -> String {
+        let blocks = list_ranges(self.blocks.ranges());
+        let sign = match &self.sign {
+            Sign::NoRows => format!("it has no rows in blocks {blocks}, where `{target}` may"),
+            Sign::FewerRows => {
+                format!("it has fewer rows in blocks {blocks} than `{target}` was made from")
+            }
+            Sign::InPlaceOf(former) => format!(
+                "nothing vouches for its blocks {blocks}, where `{target}` was made from `{former}`"
+            ),
+            Sign::Uncounted => format!(
+                "its files of blocks {blocks} were lost before they could be counted, and \
+                 `{target}` was made from others"
+            ),
+            Sign::LessOutput => {
+                format!("nothing vouches for its blocks {blocks}, where `{target}` would lose rows")
+            }
+        };
+        format!("source `{}` may have a gap: {sign}", self.import)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_add_up_and_survive_their_text() {
+        let rows = |block: u64| [0, 0, 0, 7, 7, 300, 1 << 40][block as usize % 7];
+        let mut counts = RowCounts::of((500..2000).rev().map(|block| (block, rows(block))));
+        counts.merge(RowCounts::of([(1999, 2), (1000, 1), (1999, 3)]));
+        let stored: BlockCounts = counts.0[&BundleId(1)].to_string().parse().unwrap();
+        let mut expected = (1000..2000).map(rows).collect_vec();
+        (expected[0], expected[999]) = (rows(1000) + 1, rows(1999) + 5);
+        assert_eq!(stored.unpack(), expected);
+        assert_eq!(counts.0[&BundleId(0)].unpack()[..500], [0; 500]);
+    }
+
+    #[test]
+    fn a_bundle_takes_two_bytes_a_block_at_most_and_an_even_one_three_in_all() {
+        let bytes = |rows: fn(u64) -> u64| {
+            RowCounts::of((0..1000).map(|block| (block, rows(block)))).0[&BundleId(0)].0.len()
+        };
+        assert_eq!([bytes(|block| 7000 + block), bytes(|_| 1)], [2000, 3]);
+    }
+}
