@@ -16,6 +16,7 @@ pub mod job;
 pub mod layout;
 pub mod plan;
 pub mod release;
+pub mod replay;
 pub mod schema;
 pub mod size;
 pub mod slot_link;
