@@ -154,6 +154,10 @@ impl RangeSummary {
     }
 }
 
+fn child_width(level: usize) -> u64 {
+    level.checked_sub(1).map_or(1, |below| WIDTHS[below])
+}
+
 /// The nodes that swaps of these bundles would update.
 pub(crate) fn keys_above(
     bundles: impl Iterator<Item = (TableId, BundleId)>,
@@ -180,11 +184,10 @@ fn update_level(txn: &mut Txn, table: TableId, level: usize, parts: &[Part]) -> 
     let place = |part: &Part| part.bundles.start / WIDTHS[level];
     let by_node = || parts.chunk_by(|a, b| place(a) == place(b));
     let key = |parts: &[Part]| keys::summary(table, level, place(&parts[0]));
-    let child_width = level.checked_sub(1).map_or(1, |below| WIDTHS[below]);
     let mut nodes = Vec::new();
     for (parts, old) in by_node().zip(txn.find_many(by_node().map(key))?) {
         let old = old.unwrap_or_default();
-        let node = old.with(parts, child_width);
+        let node = old.with(parts, child_width(level));
         txn.put(key(parts), &node);
         if node.abridged() != old.abridged() {
             nodes.push(node);
@@ -224,14 +227,24 @@ pub(crate) fn split_after(
     };
     let (mut found, mut places) = (Vec::new(), vec![0]);
     for level in (0..=ROOT).rev() {
-        let wanted = places.drain(..).dedup().map(|place| keys::summary(table, level, place));
+        let wanted = places.drain(..).map(|place| keys::summary(table, level, place));
         for node in records.find_many(wanted)?.iter().flatten() {
-            for part in node.parts().filter(|part| bundles.overlaps(part.blocks())) {
+            let parts = node.parts().filter(|part| bundles.overlaps(part.blocks())).collect_vec();
+            let child = |part: &Part| part.bundles.start / child_width(level);
+            let whole = |part: &Part| {
                 let (blocks, rows) = (part.blocks(), part.rows);
                 let is_whole = level == 0 || (is_wanted(blocks) && part.version <= version);
-                match part.by.filter(|_| is_whole).cloned() {
-                    Some(by) => found.push(Extent { blocks, by, rows, version: part.version }),
-                    None => places.push(part.bundles.start / WIDTHS[level - 1]),
+                Some(Extent {
+                    blocks,
+                    by: part.by.filter(|_| is_whole)?.clone(),
+                    rows,
+                    version: part.version,
+                })
+            };
+            for parts in parts.chunk_by(|a, b| child(a) == child(b)) {
+                match parts.iter().map(whole).collect::<Option<Vec<_>>>() {
+                    Some(extents) => found.extend(extents),
+                    None => places.push(child(&parts[0])),
                 }
             }
         }
