@@ -34,6 +34,8 @@ enum Benchmark {
     LostWorker,
     /// Twelve runs of small bundles under the standard faults
     Dozen(real::dozen::Args),
+    /// Twelve reruns over tables that exist, through a distant store, beside another user
+    Reruns(real::reruns::Args),
     /// Six runs through a catalog that limits swaps
     SwapLimit(real::swap_limit::Args),
     /// Another user's 20 bundles, while a dozen runs fill the cluster
@@ -56,6 +58,7 @@ fn main() {
         Benchmark::LoneBundle(args) => real::lone_bundle::run(&args, seed),
         Benchmark::LostWorker => real::lost_worker::run(seed),
         Benchmark::Dozen(args) => real::dozen::run(&args, seed),
+        Benchmark::Reruns(args) => real::reruns::run(&args, seed),
         Benchmark::SwapLimit(args) => real::swap_limit::run(&args, seed),
         Benchmark::SmallRun(args) => real::small_run::run(&args, seed),
         Benchmark::OwnSmallRun(args) => real::own_small_run::run(&args, seed),

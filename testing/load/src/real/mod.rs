@@ -5,6 +5,7 @@ pub mod hot;
 pub mod lone_bundle;
 pub mod lost_worker;
 pub mod own_small_run;
+pub mod reruns;
 pub mod small_run;
 pub mod swap_limit;
 

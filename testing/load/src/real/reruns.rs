@@ -1,0 +1,169 @@
+//! How fast twelve reruns replace tables that exist, through a distant store, and what that costs
+//! another user.
+//!
+//! Each table is first written by a decoder that loses every seventh block. So its rerun changes most
+//! of its bundles with rows, and the final check fails if any of those kept its old ones.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rebundle_corvid::{Chain, DOZEN, Digest, ERC20_TRANSFERS};
+use rebundle_model::api::nodes::Role;
+use rebundle_testkit::{STANDARD_FAULTS, Shell};
+
+use crate::report::{at_least, at_most, figure, heading, number, percentile};
+use crate::rig::{Rig, Usage, first_bundles, shell};
+
+const SMALL_BUNDLES: u64 = 20;
+/// The other user's first run comes while the reruns are starting.
+const FIRST_SMALL_RUN_AFTER: Duration = Duration::from_millis(500);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// In each table
+    #[arg(long, default_value_t = 42_000, value_parser = clap::value_parser!(u64).range(SMALL_BUNDLES..))]
+    bundles: u64,
+    #[arg(long, default_value_t = 8)]
+    workers: u32,
+    /// Of each worker. A slot mostly waits for the store, so there may be more than cores
+    #[arg(long, default_value_t = 8)]
+    slots: u32,
+    /// The `rebundle` to measure [default: the one beside this program]
+    #[arg(long, value_parser = |path: &str| std::fs::canonicalize(path))]
+    binary: Option<PathBuf>,
+    /// Stop measuring after this long. The runs then finish on a near store, and are still checked
+    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    limit: Duration,
+    /// Between the other user's runs, each of which takes some of the catalog's 350 requests a minute
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    pause: Duration,
+}
+
+/// One rerun as its analyst saw it, in seconds from the start. The limit cuts each short.
+struct Seen {
+    accepted: f64,
+    first_commit: f64,
+    ended: f64,
+    settled: u64,
+}
+
+pub fn run(args: &Args, seed: u64) {
+    let &Args { bundles, workers, slots, limit, pause, .. } = args;
+    let chain = Chain { seed, bundles, mean_rows: 60, ..Chain::default() };
+    let shell = args.binary.as_ref().map_or_else(shell, Shell::with_binary);
+    let mut rig = Rig::start(shell, &format!("--workers {workers} --slots {slots}"), chain);
+    let reruns = DOZEN.map(|decoder| {
+        let (table, analyst) = (decoder.name, rig.add_analyst(decoder.name));
+        let faulty = format!("SELECT * FROM ({}\n) WHERE block_number % 7 <> 0", decoder.sql);
+        rig.submit(table, &faulty, &analyst);
+        rig.write(&format!("{table}.sql"), decoder.sql);
+        let run = format!("{table}_again");
+        (format!("run {table}.sql --into {table} --id {run} --detach {analyst}"), run)
+    });
+    DOZEN.iter().for_each(|decoder| drop(rig.wait(decoder.name)));
+    rig.write("small.sql", ERC20_TRANSFERS.sql);
+    let newcomer = format!("{} {}", rig.add_analyst("newcomer"), first_bundles(SMALL_BUNDLES));
+    let small_run = |count: usize| {
+        let run = format!("small_{count}");
+        (format!("run small.sql --into {run} --id {run} {newcomer}"), run)
+    };
+
+    rig.cluster.kill();
+    rig.cluster.up("--store-delay 25ms");
+    rig.ok(&format!("{STANDARD_FAULTS} --seed {seed}"));
+    let idle = time(&rig, &small_run(0).0, Instant::now() + limit);
+    let (began, is_over) = (Instant::now(), AtomicBool::new(false));
+    let (seen, mut waits) = thread::scope(|scope| {
+        let (rig, deadline) = (&rig, began + limit);
+        let other_user = scope.spawn({
+            let (is_over, mut waits) = (&is_over, Vec::new());
+            move || {
+                thread::sleep(FIRST_SMALL_RUN_AFTER);
+                while !is_over.load(Ordering::Relaxed) {
+                    waits.push(time(rig, &small_run(waits.len() + 1).0, deadline));
+                    thread::sleep(pause);
+                }
+                waits
+            }
+        });
+        let analysts = (reruns.each_ref())
+            .map(|(submit, run)| scope.spawn(move || follow(rig, submit, run, began, deadline)));
+        let seen = analysts.map(thread::ScopedJoinHandle::join);
+        is_over.store(true, Ordering::Relaxed);
+        (seen.map(|it| it.expect("the rerun goes well")), other_user.join().expect("so do these"))
+    });
+    let busy = rig.metric(Role::Catalog, "rebundle_catalog_busy_seconds_total");
+    let [catalog, scheduler] = [Role::Catalog, Role::Scheduler].map(|it| Usage::of(rig.active(it)));
+    let pressure = rig.block_on(rig.client().pressure()).expect("the scheduler answers");
+
+    rig.cluster.kill();
+    rig.cluster.up("");
+    let small = Chain { bundles: SMALL_BUNDLES, ..rig.chain.clone() }.expected(&ERC20_TRANSFERS);
+    let expected = rig.chain.expected_of_each(&DOZEN);
+    let small_runs = (0..=waits.len()).map(|count| (small_run(count), &small));
+    let mut rows = 0;
+    for ((submit, run), expected) in reruns.into_iter().zip(&expected).chain(small_runs) {
+        // The limit may have cut its submit short.
+        rig.ok(&submit);
+        rig.wait(&run);
+        rig.check_with(&run, expected, Digest::eq);
+        rows += expected.values().map(|digest| digest.rows).sum::<u64>();
+    }
+
+    let worst = |seconds: fn(&Seen) -> f64| seen.iter().map(seconds).fold(0.0, f64::max);
+    let (settled, seconds) = (seen.iter().map(|it| it.settled).sum::<u64>(), worst(|it| it.ended));
+    heading(format_args!(
+        "Twelve reruns of {bundles} small bundles on {} slots, store 25 ms away, standard faults; \
+         seed {seed}",
+        workers * slots
+    ));
+    figure("rows found right", rows);
+    figure("bundles settled", format_args!("{settled} of {} in {seconds:.1} s", 12 * bundles));
+    figure("requests to the catalog", pressure.requests_sent);
+    figure("the catalog's loop was busy, s", number(busy));
+    for (role, usage) in [("catalog", catalog), ("scheduler", scheduler)] {
+        let (cpu, peak) = (number(usage.cpu_seconds), number(usage.peak_resident_mib));
+        figure(&format!("{role}: CPU, s; peak, MiB"), format_args!("{cpu}; {peak}"));
+    }
+    figure("another user's runs", waits.len());
+    figure("one of those on the idle cluster, s", number(idle));
+    figure("their median, s", number(percentile(&mut waits, 0.5)));
+    at_least("bundles settled a second", settled as f64 / seconds, 2600.0);
+    at_most("slowest submit, s", worst(|it| it.accepted), 3.0);
+    figure("time to the first commit, slowest run, s", number(worst(|it| it.first_commit)));
+    at_most("another user's 20 bundles, worst, s", percentile(&mut waits, 1.0), 5.0);
+}
+
+/// The seconds that a command takes, which must succeed unless the deadline stops it.
+fn time(rig: &Rig, line: &str, deadline: Instant) -> f64 {
+    let (began, mut command) = (Instant::now(), rig.spawn(line));
+    while Instant::now() < deadline {
+        if command.has_ended() {
+            command.finish().exits(0);
+            break;
+        }
+        thread::sleep(Duration::from_millis(5));
+    }
+    began.elapsed().as_secs_f64()
+}
+
+fn follow(rig: &Rig, submit: &str, run: &str, began: Instant, deadline: Instant) -> Seen {
+    time(rig, submit, deadline);
+    let accepted = began.elapsed().as_secs_f64();
+    let mut seen = Seen { accepted, first_commit: accepted, ended: accepted, settled: 0 };
+    while Instant::now() < deadline {
+        let status = rig.look(run, LOOK_EVERY);
+        seen.ended = began.elapsed().as_secs_f64();
+        if seen.settled == 0 {
+            seen.first_commit = seen.ended;
+        }
+        seen.settled = status.counts.committed;
+        if status.state.has_ended() {
+            break;
+        }
+    }
+    seen
+}
