@@ -1,34 +1,64 @@
 //! Reads a file's rows with their block numbers.
 
+use std::sync::Arc;
+
 use arrow::array::{Array, AsArray, Int64Array, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options, min};
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use rebundle_columnar::{Input, Keep, Scan, ScanOptions};
 use rebundle_model::schema::{Columns, SourceColumn};
 use rebundle_model::{BlockRange, Problem};
 
+use crate::columns::plain;
 use crate::stores::read_problem;
 
-pub fn check_column(schema: &Schema, column: &str) -> Result<(), Problem> {
-    let Ok(field) = schema.field_with_name(column) else {
-        let mut names = schema.fields().iter().map(|field| field.name());
-        let hint = match names.find(|name| name.to_ascii_lowercase().contains("block")) {
-            Some(likely) => format!("name the block column, such as `--block-column {likely}`"),
-            None => {
-                "name the block column with `--block-column`, or choose files with `--only`".into()
-            }
-        };
-        return Err(Problem::invalid(format!("there is no column `{column}`")).hint(hint));
+/// What extractors call the block column, as [`plain`] names, with the surest first.
+const NAMES: [&str; 10] = [
+    "blocknumber",
+    "blocknum",
+    "evtblocknumber",
+    "callblocknumber",
+    "blockslot",
+    "slot",
+    "blockheight",
+    "block",
+    "number",
+    "height",
+];
+
+/// The columns as they are read. Warehouses write integers as decimals, so a block column that is
+/// one reads as an integer, and fails on a fraction.
+pub fn check_column(schema: &SchemaRef, column: &str) -> Result<SchemaRef, Problem> {
+    let Some((place, field)) = schema.column_with_name(column) else {
+        return Err(Problem::invalid(format!("there is no column `{column}`")).hint(hint(schema)));
     };
-    let ty = match field.data_type() {
+    match values(field) {
+        ty if ty.is_integer() => Ok(schema.clone()),
+        ty if ty.is_decimal() => {
+            let mut fields = schema.fields().to_vec();
+            fields[place] = Arc::new(field.clone().with_data_type(DataType::Int64));
+            Ok(Arc::new(Schema::new(fields)))
+        }
+        ty => Err(Problem::invalid(format!("the block column `{column}` is {ty}, not an integer"))
+            .hint(hint(schema))),
+    }
+}
+
+fn values(field: &Field) -> &DataType {
+    match field.data_type() {
         DataType::Dictionary(_, values) => values,
         ty => ty,
-    };
-    if ty.is_integer() {
-        return Ok(());
     }
-    Err(Problem::invalid(format!("the block column `{column}` is {ty}, not an integer"))
-        .hint("name another with `--block-column`"))
+}
+
+/// Offers only a known name. Others, such as `l1_block_number`, may count another chain's blocks.
+fn hint(schema: &Schema) -> String {
+    let fits = |field: &Field| values(field).is_integer() || values(field).is_decimal();
+    let named = |name| schema.fields().iter().find(|it| plain(it.name()) == name && fits(it));
+    match NAMES.into_iter().find_map(named) {
+        Some(it) => format!("name the block column, such as `--block-column {}`", it.name()),
+        None => "name the block column with `--block-column`, or choose files with `--only`".into(),
+    }
 }
 
 /// Shows `visit` each batch of `columns`, among which is the block column, and its rows' blocks.

@@ -2,12 +2,15 @@
 //! files spell differently, whose values would go missing under each of its names.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use arrow::datatypes::{DataType, FieldRef, Fields, Schema, SchemaRef};
 use itertools::Itertools;
 use rebundle_model::Problem;
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::{Columns, SourceColumn};
+use regex::Regex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::File;
 
@@ -41,6 +44,42 @@ pub(crate) fn are_raw_logs(columns: &[SourceColumn]) -> bool {
     [&LOG_INDEX[..], &["topic0", "topics"], &["data"]]
         .iter()
         .all(|it| first_of(columns, it).is_some())
+}
+
+/// Whether each row is a block. A table of uncles has their hashes where this has its own.
+pub(crate) fn are_blocks(columns: &[SourceColumn]) -> bool {
+    let uncle = ["uncleindex", "uncleposition", "nephewhash", "nephewnumber"];
+    first_of(columns, &["parenthash"]).is_some() && first_of(columns, &uncle).is_none()
+}
+
+/// The column with the hash of each row's block.
+pub(crate) fn block_hash(columns: &[SourceColumn]) -> Option<SourceColumn> {
+    let own = || first_of(columns, &["hash"]).filter(|_| are_blocks(columns));
+    first_of(columns, &["blockhash", "evtblockhash"]).or_else(own)
+}
+
+/// Stands for the chain of a file that has it in a folder's name, as in `chain=base/`.
+pub(crate) fn chain_in(path: &str) -> Option<u64> {
+    let mut partitions = path.split('/').filter_map(|folder| folder.split_once('='));
+    let (_, chain) = partitions.find(|(key, _)| CHAIN.contains(&&*plain(key)))?;
+    Some(xxh3_64(chain.as_bytes()))
+}
+
+/// Whether a column describes an extraction, and so differs between two of the same rows.
+pub(crate) fn is_stamp(name: &str) -> bool {
+    static STAMP: LazyLock<Regex> = LazyLock::new(|| {
+        let words =
+            "extract|ingest|export|fetch|sync|insert|updat|scrap|loaded|load_|etl|batch_id|run_id";
+        let loaders = "_|airbyte|ab_|dlt_|fivetran|gs_|hoodie|peerdb|sdc_|partition|file|version$";
+        let files = "modified|file_?name|source_file";
+        Regex::new(&format!("(?i)^_({loaders})|_at$|(^|_)({words})|{files}")).expect("it is valid")
+    });
+    STAMP.is_match(name)
+}
+
+/// Warehouses write their integers as decimals.
+pub(crate) fn is_whole(ty: &DataType) -> bool {
+    ty.is_integer() || matches!(ty, DataType::Decimal128(_, 0))
 }
 
 pub fn find<'a>(columns: &'a [SourceColumn], name: &str) -> Option<&'a SourceColumn> {

@@ -3,6 +3,7 @@
 //! The catalog makes every check, whoever calls it. The command makes them first for local files,
 //! so that it uploads nothing in vain and can name files as the user knows them.
 
+mod block_hashes;
 pub mod blocks;
 pub mod checksums;
 pub mod columns;
@@ -56,9 +57,15 @@ impl File {
     }
 
     /// Finds what its columns hold, and reads those of which the footer does not tell.
-    pub async fn examine(name: String, input: Input, footer: &Footer) -> Result<Self, Problem> {
+    pub async fn examine(
+        name: String,
+        input: Input,
+        footer: &Footer,
+        block_column: &str,
+    ) -> Result<Self, Problem> {
         let _turn = steps::SCANS.acquire().await;
-        let (schema, mut contents) = (footer.schema().clone(), Vec::new());
+        let (schema, mut contents) =
+            (blocks::check_column(footer.schema(), block_column)?, Vec::new());
         for field in schema.fields() {
             contents.push(Content::of(&input, footer, field).await.map_err(read_problem)?);
         }
@@ -114,14 +121,16 @@ impl Version<'_> {
     ) -> anyhow::Result<()> {
         meanings::check(self, previous).await?;
         if !flags.allow_duplicates {
-            copies::refuse_by_name(self.files).await?;
+            copies::refuse_by_name(self).await?;
         }
         if !flags.allow_missing_columns {
             columns::refuse_renamed(self.files, previous)?;
             columns::refuse_partition_keys(self.files, self.columns)?;
         }
         if !flags.allow_duplicates {
-            copies::refuse(self, progress).await?;
+            let files = previous.map_or(&[][..], |previous| &previous.listing.files);
+            let earlier = copies::Earlier { files, is_appended_to: flags.append };
+            copies::refuse(self, earlier, progress).await?;
         }
         if let Some(previous) = previous.filter(|_| !flags.replace) {
             losses::refuse(previous, self, progress).await?;

@@ -199,7 +199,10 @@ async fn read_footer(
     blocks::check_column(footer.schema(), &block_column)
         .map_err(|problem| Problem { message: format!("{}: {problem}", file.name), ..problem })?;
     checksums::record(&mut file.input, &footer).await?;
-    Ok((File::examine(file.name, file.input, &footer).await?, footer.block_bounds(&block_column)))
+    Ok((
+        File::examine(file.name, file.input, &footer, &block_column).await?,
+        footer.block_bounds(&block_column),
+    ))
 }
 
 fn uncovered_end(blocks: BlockRange, covered: &BlockSet) -> Option<u64> {

@@ -15,7 +15,7 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Problem, ProblemKind, list_ranges};
 
-use crate::columns::{LOG_INDEX, first_of};
+use crate::columns::{LOG_INDEX, first_of, is_whole};
 use crate::passes::{Entries, Passes, Tally};
 use crate::steps::{Progress, concurrently};
 use crate::stores::{footer, inputs};
@@ -121,7 +121,7 @@ impl Tally for Sides {
         batch: &RecordBatch,
     ) -> Result<Vec<(u64, [Side; 2])>, ArrowError> {
         let indexes = match self.index.as_ref().map(|name| &batch[name]) {
-            Some(index) if index.data_type().is_integer() => cast(index, &DataType::UInt64)?,
+            Some(index) if is_whole(index.data_type()) => cast(index, &DataType::UInt64)?,
             Some(_) | None => new_null_array(&DataType::UInt64, batch.num_rows()),
         };
         let entry = |index: Option<u64>| {

@@ -14,7 +14,7 @@ pub const MAX_BLOCKS: u64 = 100_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Named<'a> {
     pub blocks: BlockRange,
-    /// A part number follows the range, so other files may hold rows of the same blocks.
+    /// It names a part or a partition too, so other files may hold rows of the same blocks.
     pub is_part: bool,
     /// That number, if it is as bare as in `_2`. Copies are named so too, but none is `_0`.
     pub bare_number: Option<u64>,
@@ -33,9 +33,10 @@ static TO: LazyLock<Regex> = LazyLock::new(|| {
 /// Substreams: `0010000000-0010010000.parquet`.
 static PAIR: LazyLock<Regex> =
     LazyLock::new(|| pattern(r"(?:^|/)(0[0-9]{9})-(0[0-9]{9})(|[^/[:alnum:]][^/]*)$"));
-/// SQD: `0017881390-0017882786-32ee9457/logs.parquet`.
+/// SQD: `0017881390-0017882786-32ee9457/logs.parquet`, with the last block and a piece of its hash,
+/// which need not be hex.
 static FOLDER: LazyLock<Regex> =
-    LazyLock::new(|| pattern(r"(?:^|/)(0[0-9]{9})-(0[0-9]{9})(?:-[0-9a-f]+)?/([^/]*)$"));
+    LazyLock::new(|| pattern(r"(?:^|/)(0[0-9]{9})-(0[0-9]{9})(|-[[:alnum:]]+)/([^/]*)$"));
 /// Xatu: `1000/50000.parquet`, the blocks in each file and then the first one. A folder with a
 /// larger number is named for a block or a time.
 static SIZED: LazyLock<Regex> =
@@ -50,6 +51,9 @@ static PART: LazyLock<Regex> = LazyLock::new(|| {
         r"(?i)^[-_.]+((part|shard|chunk|batch)[-_.]?[0-9]+|0[0-9]{2,}|[0-9]+[-_]of[-_][0-9]+)([-_.]|$)",
     )
 });
+/// The first and last address or topic of one of cryo's partitions.
+pub(crate) static PARTITION: LazyLock<Regex> =
+    LazyLock::new(|| pattern("__0x[[:xdigit:]]+_to_0x[[:xdigit:]]+"));
 static BARE_PART: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[-_.]+([0-9]{1,3})(?:\.|$)"));
 /// The end of a number and a separator, as before the day in `2024-01-31`.
 static AFTER_NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern(r"(^|[^[:alnum:]])[0-9]+[-_.:]$"));
@@ -64,8 +68,10 @@ pub fn parse(path: &str) -> Option<Named<'_>> {
         }
         (between(first, last)?, dataset, rest)
     } else if let Some(found) = FOLDER.captures(path) {
-        let (_, [first, last, dataset]) = found.extract();
-        (between(first, last)?, dataset, "")
+        let (_, [first, last, hash, dataset]) = found.extract();
+        let blocks = between(first, last)?;
+        let end = if hash.is_empty() { blocks.end } else { last.parse::<u64>().ok()? + 1 };
+        (BlockRange { end, ..blocks }, dataset, "")
     } else if let Some(found) = PAIR.captures(path) {
         let (_, [first, last, rest]) = found.extract();
         (between(first, last)?, "", rest)
@@ -78,7 +84,9 @@ pub fn parse(path: &str) -> Option<Named<'_>> {
     let is_marked = PART.is_match(rest);
     let bare_number = BARE_PART.captures(rest).filter(|_| !is_marked);
     let bare_number = bare_number.and_then(|found| found[1].parse().ok());
-    Some(Named { blocks, is_part: is_marked || bare_number.is_some(), bare_number, dataset })
+    let is_partition = [dataset, rest].iter().any(|it| PARTITION.is_match(it));
+    let is_part = is_marked || is_partition || bare_number.is_some();
+    Some(Named { blocks, is_part, bare_number, dataset })
 }
 
 /// Writers keep unfinished work, reports and checksums under these names.
@@ -115,6 +123,10 @@ mod tests {
             ("logs__0_to_999_20240131.parquet", 0, 1000, true),
             ("0000000000-0000001000 (1).parquet", 0, 1000, true),
             ("0017881390/0017881390-0017882786-32ee9457/logs.parquet", 17881390, 17882787, true),
+            ("0000000000/0000000000-0000002000-32ee9457/logs.parquet", 0, 2001, true),
+            ("0240000000/0240000000-0240000649-Gh7Zq/logs.parquet", 240000000, 240000650, true),
+            ("logs__0_to_999__0xa0b869_to_0xa0b869.parquet", 0, 1000, false),
+            ("logs__0x123456_to_0x123456__0_to_999.parquet", 0, 1000, false),
             ("canonical_execution_logs/1000/50000.parquet", 50_000, 51_000, true),
         ] {
             let Named { blocks, is_part, .. } = parse(path).expect(path);

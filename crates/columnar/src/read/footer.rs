@@ -190,7 +190,8 @@ impl Footer {
     pub(super) fn group_bounds(&self, group: usize, column: &str) -> Option<BlockRange> {
         let ty = crate::types::scan_type(self.schema.field_with_name(column).ok()?.data_type());
         let chunk = self.metadata.row_group(group).column(self.leaves(column).next()?);
-        let statistics = chunk.statistics().filter(|_| ty.is_integer())?;
+        let is_whole = ty.is_integer() || matches!(ty, DataType::Decimal128(_, 0));
+        let statistics = chunk.statistics().filter(|_| is_whole)?;
         if chunk.column_descr().max_def_level() > 0 && statistics.null_count_opt() != Some(0) {
             return None;
         }
@@ -203,6 +204,9 @@ impl Footer {
             }
             Statistics::Int32(s) => (i64::from(*s.min_opt()?), i64::from(*s.max_opt()?)),
             Statistics::Int64(s) => (*s.min_opt()?, *s.max_opt()?),
+            Statistics::FixedLenByteArray(s) if !statistics.is_min_max_deprecated() => {
+                (block_of(s.min_bytes_opt()?)?, block_of(s.max_bytes_opt()?)?)
+            }
             _ => return None,
         };
         (0 <= min && min <= max).then(|| BlockRange { start: min as u64, end: max as u64 + 1 })
@@ -215,6 +219,12 @@ impl Footer {
         let start = (0..schema.num_columns()).find(within).unwrap_or(schema.num_columns());
         start..start + (start..schema.num_columns()).take_while(within).count()
     }
+}
+
+/// A decimal's big-endian bytes, unless it is negative or too large.
+fn block_of(decimal: &[u8]) -> Option<i64> {
+    let add = |sum: i64, byte: &u8| sum.checked_mul(256)?.checked_add((*byte).into());
+    decimal.first().filter(|first| **first < 0x80).and(decimal.iter().try_fold(0, add))
 }
 
 /// Where a column chunk lies in its file. Some writers say "no dictionary" with an offset of zero.

@@ -315,6 +315,12 @@ fn statistics_give_block_bounds_only_where_they_prove_them() {
         Some(BlockRange { start: 7, end: 4_000_000_001 })
     );
     assert_eq!(bounds(large, EnabledStatistics::None), None);
+    for (other, end) in [(300, Some(301)), (-1, None), (1 << 70, None)] {
+        let decimals = arrow::array::Decimal128Array::from(vec![7, other]);
+        let decimals = Arc::new(decimals.with_precision_and_scale(38, 0).unwrap());
+        let expected = end.map(|end| BlockRange { start: 7, end });
+        assert_eq!(bounds(decimals, EnabledStatistics::Chunk), expected);
+    }
     for blocks in [vec![], vec![Some(1), None], vec![Some(-1), Some(5)]] {
         assert_eq!(bounds(Arc::new(Int64Array::from(blocks)), EnabledStatistics::Chunk), None);
     }

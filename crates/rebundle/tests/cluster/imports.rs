@@ -4,6 +4,8 @@ mod any_cut;
 mod coverage;
 mod doubles;
 mod erasures;
+mod exports;
+mod extractors;
 mod lakes;
 mod listings;
 mod meanings;

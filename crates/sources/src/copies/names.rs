@@ -6,10 +6,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use rebundle_model::BlockRange;
 
-use super::{refusal, schema_of};
-use crate::{File, names};
+use super::{Kind, refusal, schema_of};
+use crate::{File, Version, names};
 
-pub async fn refuse(files: &[File]) -> anyhow::Result<()> {
+pub async fn refuse(Version { files, columns, .. }: &Version<'_>) -> anyhow::Result<()> {
+    // Each contract or chain may have its own file for a range. Then the rows decide.
+    let has_key = Kind::of(columns).is_some();
+    let are_partitions = |a: &File, b: &File| {
+        let [a, b] = [a, b].map(|file| label(&file.name));
+        a != b && (has_key || [a, b].iter().all(|(before, _)| before.contains('=')))
+    };
     let named = files.iter().filter_map(|file| {
         let named = names::parse(&file.name)?;
         named.blocks.overlaps(file.input.file.blocks).then_some((named, file))
@@ -31,7 +37,10 @@ pub async fn refuse(files: &[File]) -> anyhow::Result<()> {
             let both = BlockRange { start: blocks.start, end: first.end.min(blocks.end) };
             let (theirs, ours) = (schema_of(other.clone()).await?, schema_of(file.clone()).await?);
             let files = [(&*other.name, &theirs), (&*file.name, &ours)];
-            return Err(refusal(files, &format!("blocks {both}")).into());
+            let [a, b] = [&theirs, &ours].map(|it| it.fields().iter().map(|it| it.name()).sorted());
+            if first != blocks || !are_partitions(other, file) || a.ne(b) {
+                return Err(refusal(files, &format!("blocks {both}")).into());
+            }
         }
         let last = furthest.entry((is_part, is_new)).or_insert((blocks, file));
         if last.0.end < blocks.end {
@@ -39,4 +48,10 @@ pub async fn refuse(files: &[File]) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// What a path says of a file's rows: all before its range, and what cryo puts after that.
+fn label(path: &str) -> (&str, Option<&str>) {
+    let (before, after) = path.rsplit_once("_to_").unwrap_or_default();
+    (before, after.split_once("__").map(|(_, label)| label))
 }

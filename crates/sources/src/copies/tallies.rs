@@ -9,13 +9,17 @@ use arrow::row::{RowConverter, SortField};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::columns::{TRACE, plain};
+use crate::columns::{TRACE, is_whole, plain};
 use crate::passes::Tally;
 
-/// A bit for each index, so that 64 logs of a block take one entry. Names the index, and then the
-/// key's other columns.
+/// A bit for each index, so that 64 logs of a block take one entry.
 #[derive(Clone)]
-pub struct Indexes(pub Vec<String>);
+pub struct Indexes {
+    /// The index, and then the key's other columns.
+    pub key: Vec<String>,
+    /// That of each file, where its rows do not say.
+    pub chains: Arc<[u64]>,
+}
 
 #[derive(Clone, Copy)]
 pub struct Seen {
@@ -27,17 +31,21 @@ impl Tally for Indexes {
     type Key = u64;
     type Value = Seen;
 
-    fn entries(&self, _: usize, batch: &RecordBatch) -> Result<Vec<(u64, Seen)>, ArrowError> {
-        let index = &batch[&self.0[0]];
-        if !index.data_type().is_integer() {
-            let entry = |hash| (hash, Seen { bits: 1, repeats: false });
-            return Ok(hashes(batch, &self.0)?.into_iter().map(entry).collect());
+    fn entries(&self, file: usize, batch: &RecordBatch) -> Result<Vec<(u64, Seen)>, ArrowError> {
+        let (index, chain) = (&batch[&self.key[0]], self.chains[file]);
+        // A row without an index may repeat any other.
+        if !is_whole(index.data_type()) {
+            let nulls = arrow::compute::is_null(index)?;
+            let rows = hashes(batch, &self.key)?.into_iter().zip(nulls.values());
+            return Ok(rows
+                .map(|(key, repeats)| (key ^ chain, Seen { bits: 1, repeats }))
+                .collect());
         }
         let index = arrow::compute::cast(index, &DataType::UInt64)?;
-        let rows = index.as_primitive::<UInt64Type>().iter().zip(hashes(batch, &self.0[1..])?);
+        let rows = index.as_primitive::<UInt64Type>().iter().zip(hashes(batch, &self.key[1..])?);
         let entry = |(index, rest): (Option<u64>, u64)| {
-            let index = index.unwrap_or(u64::MAX);
-            (rest.wrapping_add(index / 64), Seen { bits: 1 << (index % 64), repeats: false })
+            let (repeats, index) = (index.is_none(), index.unwrap_or(u64::MAX));
+            ((rest ^ chain).wrapping_add(index / 64), Seen { bits: 1 << (index % 64), repeats })
         };
         Ok(rows.map(entry).collect())
     }
@@ -52,6 +60,8 @@ impl Tally for Indexes {
 pub struct Rows {
     pub key: Vec<String>,
     pub content: Vec<String>,
+    /// As in [`Indexes`].
+    pub chains: Arc<[u64]>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,9 +81,11 @@ impl Tally for Rows {
     fn entries(&self, file: usize, batch: &RecordBatch) -> Result<Vec<(Row, u32)>, ArrowError> {
         let nulls = self.key.first().and_then(|index| batch[index].logical_nulls());
         let rows = hashes(batch, &self.key)?.into_iter().zip(hashes(batch, &self.content)?);
-        let entry = |(place, (key, content))| {
-            let key = if nulls.as_ref().is_some_and(|it| it.is_null(place)) { NO_KEY } else { key };
-            (Row { key, content, file: file as u32 }, 1)
+        let chain = self.chains[file];
+        let entry = |(place, (key, content)): (usize, (u64, u64))| {
+            let has_none = key == NO_KEY || nulls.as_ref().is_some_and(|it| it.is_null(place));
+            let key = if has_none { NO_KEY } else { key ^ chain };
+            (Row { key, content: content ^ chain, file: file as u32 }, 1)
         };
         Ok(rows.enumerate().map(entry).collect())
     }

@@ -13,11 +13,10 @@ use arrow::datatypes::DataType;
 use itertools::{Itertools, izip};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BlockRange, Problem};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder;
 use super::parts::{self, Part};
-use crate::columns::{CHAIN, plain};
+use crate::columns::chain_in;
 use crate::copies::hashes;
 use crate::steps::scanning;
 use crate::{File, blocks};
@@ -111,7 +110,7 @@ pub async fn count(
                     for (&block, index, in_row) in izip!(blocks, &indexes, in_rows) {
                         let is_probed = (probed.start..probed.end).contains(&(block as u64));
                         let Some(index) = index.filter(|_| is_probed) else { continue };
-                        let name = if names.len() > 2 { in_row } else { in_path };
+                        let name = if names.len() > 2 { in_row } else { in_path.unwrap_or(0) };
                         let chain = found.entry((dataset, name)).or_default();
                         chain.add(block, Count::of(index));
                         chain.files.insert(place);
@@ -152,13 +151,6 @@ pub fn dataset(path: &str) -> Vec<&str> {
     let (folders, name) = folder::split(path);
     let is_shard = |name: &&str| Part::all(name).iter().any(Part::is_called_a_shard);
     folders.split('/').filter(|name| !is_shard(name)).chain([parts::stem(name)]).collect()
-}
-
-/// Stands for the chain of files that have it only in a folder's name, as in `chain=base/`.
-fn chain_in(path: &str) -> u64 {
-    let mut partitions = path.split('/').filter_map(|folder| folder.split_once('='));
-    let chain = partitions.find(|(key, _)| CHAIN.contains(&&*plain(key)));
-    xxh3_64(chain.unwrap_or_default().1.as_bytes())
 }
 
 /// Also those that are text, as `0x1f` in a node's own answers.

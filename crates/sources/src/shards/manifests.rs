@@ -32,11 +32,8 @@ fn is_manifest(name: &str) -> bool {
         || ["manifest", "manifest.json", "manifest.csv"].iter().any(|end| name.ends_with(end))
 }
 
-/// A manifest in `folder`, and a file that it lists and that is not there.
-pub async fn find_missing(
-    folder: &Folder,
-    listed: &[Folder],
-) -> anyhow::Result<Option<(String, String)>> {
+/// Each manifest in `folder`, and the files that it lists, by their paths from there.
+pub async fn read(folder: &Folder) -> anyhow::Result<Vec<(&String, Vec<String>)>> {
     let (mut manifests, mut removed) = (Vec::new(), std::collections::HashSet::new());
     for name in folder.files.keys().filter(|name| is_manifest(name)).collect_vec() {
         let Some(bytes) = folder.read(name, MAX_BYTES).await? else { continue };
@@ -56,10 +53,21 @@ pub async fn find_missing(
         };
         manifests.push((name, paths));
     }
-    for (manifest, paths) in manifests {
+    for (_, paths) in &mut manifests {
+        let live = paths.iter().filter(|path| !removed.contains(*path)).dedup();
+        *paths = live.map(|path| relative(path).to_owned()).collect();
+    }
+    Ok(manifests)
+}
+
+/// A manifest in `folder`, and a file that it lists and that is not there.
+pub async fn find_missing(
+    folder: &Folder,
+    listed: &[Folder],
+) -> anyhow::Result<Option<(String, String)>> {
+    for (manifest, paths) in read(folder).await? {
         let (mut has_any, mut missing) = (false, None);
-        for path in paths.iter().filter(|path| !removed.contains(*path)).dedup().collect_vec() {
-            let path = relative(path);
+        for path in &paths {
             if folder.has(path, listed).await? {
                 has_any = true;
             } else {

@@ -4,6 +4,7 @@
 //! is what the folder has, not what is imported: leaving a file out with `--only` is a choice.
 
 mod chains;
+pub(crate) mod exports;
 mod folder;
 mod indexes;
 mod manifests;
@@ -39,17 +40,8 @@ pub(crate) async fn refuse(version: &Version<'_>, may_repeat: bool) -> anyhow::R
         let by_folder = if is_upload(file) { &mut uploaded } else { &mut placed };
         by_folder.entry(path).or_default().insert(name, file);
     }
-    let store = |files: &BTreeMap<_, &File>| Some(files.values().next()?.input.store.clone());
-    // A partitioned export has its manifest above the partitions.
-    let mut paths = BTreeMap::new();
-    for (&path, files) in &placed {
-        let above = std::iter::successors(Some(path), |&it| {
-            folder::is_partition(it).then(|| folder::parent(it))
-        });
-        paths.extend(above.filter_map(|path| Some((path.to_owned(), store(files)?))));
-    }
-    let list = |(path, store)| Folder::list(path, store);
-    let folders = concurrently(paths.into_iter().collect(), || (), list).await?;
+    let in_place = placed.values().flat_map(BTreeMap::values).copied().collect_vec();
+    let folders = folders_of(&in_place).await?;
 
     let mut groups = Vec::new();
     for folder in &folders {
@@ -77,14 +69,36 @@ pub(crate) async fn refuse(version: &Version<'_>, may_repeat: bool) -> anyhow::R
     Ok(())
 }
 
+/// In order of path. A partitioned export has its manifest above the partitions, so those count too.
+async fn folders_of(files: &[&File]) -> anyhow::Result<Vec<Folder>> {
+    let mut paths = BTreeMap::new();
+    for file in files.iter().filter(|file| !is_upload(file)) {
+        let above = std::iter::successors(Some(folder::split(&file.name).0), |&it| {
+            folder::is_partition(it).then(|| folder::parent(it))
+        });
+        paths.extend(above.map(|path| (path.to_owned(), file.input.store.clone())));
+    }
+    concurrently(paths.into_iter().collect(), || (), |(path, store)| Folder::list(path, store))
+        .await
+}
+
 async fn refuse_lacks<'a>(
     logs: &Logs<'a>,
     groups: &[Group<'a>],
     nests: &[Nest<'a>],
 ) -> anyhow::Result<()> {
     let has_chains = first_of(logs.version.columns, &CHAIN).is_some();
-    for Group { path, names, files } in groups {
+    let partitions = groups.iter().filter(|group| folder::is_partition(group.path));
+    let threads: HashSet<_> = partitions.flat_map(Group::numbers_of_duckdb).collect();
+    for group @ Group { path, names, files } in groups {
+        // DuckDB may number a partition's files by thread, and skip those that wrote only to others.
+        let is_by_thread = folder::is_partition(path)
+            && (0..group.numbers_of_duckdb().max().unwrap_or(0)).all(|it| threads.contains(&it));
         let parts = names.iter().flat_map(|(name, _)| Part::all(name));
+        let parts = parts.map(|part| match part.writer {
+            Writer::DuckDb if is_by_thread => Part { writer: Writer::DuckDbThreads, ..part },
+            _ => part,
+        });
         let parts = parts.filter(|part| !(has_chains && part.is_of_a_chain()));
         let series = parts.into_group_map_by(|part| (part.series, parts::extension(part.name)));
         for parts in series.into_values().sorted_by_key(|parts| (parts[0].name, parts[0].series)) {
@@ -92,7 +106,8 @@ async fn refuse_lacks<'a>(
             let shards = shards.collect_vec();
             if !shards.is_empty() {
                 // A task writes nothing to a partition that it has no rows of.
-                refuse_holes(logs, path, &parts, &shards, !folder::is_partition(path)).await?;
+                let dealt = !folder::is_partition(path) || parts[0].writer == Writer::DuckDbThreads;
+                refuse_holes(logs, path, &parts, &shards, dealt).await?;
             }
         }
     }
@@ -123,6 +138,13 @@ struct Group<'a> {
     files: BTreeMap<&'a str, &'a File>,
 }
 
+impl Group<'_> {
+    fn numbers_of_duckdb(&self) -> impl Iterator<Item = u64> {
+        let parts = self.names.iter().filter_map(|(name, _)| Part::parse(name));
+        parts.filter(|part| part.writer == Writer::DuckDb).map(|part| part.number)
+    }
+}
+
 fn refusal(cause: String) -> anyhow::Error {
     let hint = "copy or export it again. If the source is meant to be without it, pass \
                 `--allow-missing-shards`; nothing was imported";
@@ -151,7 +173,7 @@ async fn refuse_holes<'a>(
         Writer::Counted(total) if highest == total && lowest > 0 => 1..total + 1,
         Writer::Counted(total) => 0..total,
         Writer::BigQuery | Writer::Spark if is_first && lowest <= present => 0..highest + 1,
-        Writer::BigQuery | Writer::Spark | Writer::DuckDb | Writer::Unknown => lowest..highest + 1,
+        _ => lowest..highest + 1,
     };
     let missing = (expected.end - expected.start).saturating_sub(present);
     let first = expected.into_iter().find(|number| numbers.binary_search(number).is_err());

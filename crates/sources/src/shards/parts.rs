@@ -10,6 +10,8 @@ pub enum Writer {
     Counted(u64),
     BigQuery,
     DuckDb,
+    /// Skips the numbers of threads that had no rows of a partition.
+    DuckDbThreads,
     /// Skips the numbers of empty parts, but for the first.
     Spark,
     Unknown,
@@ -65,7 +67,8 @@ impl<'a> Part<'a> {
         all
     }
 
-    fn parse(name: &'a str) -> Option<Self> {
+    /// The number that a known form of name gives.
+    pub fn parse(name: &'a str) -> Option<Self> {
         let (found, writer) = FORMS.iter().find_map(|(it, by)| Some((it.captures(name)?, *by)))?;
         let [before, number, mut after] =
             [1, 2, 3].map(|it| found.get(it).map_or("", |it| it.as_str()));

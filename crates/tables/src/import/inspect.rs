@@ -28,7 +28,7 @@ pub async fn inspect(
     };
     let footer = Footer::read(&store, &key, meta.size, &etag).await;
     let footer = footer.map_err(read_problem).map_err(naming)?;
-    blocks::check_column(footer.schema(), &block_column).map_err(naming)?;
+    let schema = blocks::check_column(footer.schema(), &block_column).map_err(naming)?;
 
     let is_local = bucket.is_none();
     let file = SourceFile {
@@ -47,12 +47,12 @@ pub async fn inspect(
     let path =
         if names::parse(&name).is_none() && names::parse(&key).is_some() { &key } else { &name };
     // A local file is near, and its owner can still mend it, so all of it is decoded.
-    let mut columns = rebundle_columnar::unify([(&*key, &**footer.schema())]).map_err(naming)?;
+    let mut columns = rebundle_columnar::unify([(&*key, &*schema)]).map_err(naming)?;
     columns.retain(|column| is_local || column.name == block_column);
     let bounds = footer.block_bounds(&block_column).filter(|_| !is_local);
     let held = survey.add(path, input.clone(), bounds, columns, &block_column).await;
     input.file.blocks = held.map_err(naming)?.unwrap_or(input.file.blocks);
     input.file.origin.name = is_local.then(|| path.clone());
     checksums::record(&mut input, &footer).await.map_err(naming)?;
-    Ok(File::examine(path.clone(), input, &footer).await.map_err(naming)?)
+    Ok(File::examine(path.clone(), input, &footer, &block_column).await.map_err(naming)?)
 }

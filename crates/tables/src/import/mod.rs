@@ -129,6 +129,8 @@ pub async fn import(
         version.check(previous.as_ref(), flags, progress).await?;
         // The catalog cannot see which of the folder's files are empty, or were left out.
         flags.allow_missing_shards = true;
+        // Nor can it see their manifests and partitions, which show what is one export.
+        flags.allow_duplicates = true;
     }
     let files =
         upload::place_in_store(client, table, (previous.is_none(), revision), files, progress)

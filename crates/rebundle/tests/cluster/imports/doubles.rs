@@ -6,12 +6,13 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use rebundle_model::api::tables::TableSummary;
 use rebundle_testkit::{Cluster, write_parquet};
 
+use super::mixed_folders::imported;
 use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_logs};
 
-const TRANSACTION: Column = ("transaction_index", INDEX.1);
+pub const TRANSACTION: Column = ("transaction_index", INDEX.1);
 
 #[track_caller]
-fn refused(cluster: &Cluster, folder: &str, cause: &str) {
+pub fn refused(cluster: &Cluster, folder: &str, cause: &str) {
     for location in both_ways(cluster, folder) {
         cluster
             .run(&format!("import new {location}"))
@@ -72,8 +73,8 @@ fn a_restart_a_repeat_or_a_corrected_column_hides_no_copy() {
         file(&format!("traces/{part}"), &shard(&busy, part, 2), &traces);
     }
     let transfers: [Column; 2] = [("tx_hash", |block, _| block), N];
-    file("cut/a", &all[..501], &transfers);
-    file("cut/b", &all[501..], &transfers);
+    file("cut/0", &all[..501], &transfers);
+    file("cut/1", &all[501..], &transfers);
     cluster.ok("import cut cut");
     cluster.ok("import events events");
     cluster.ok("import traces traces");
@@ -282,11 +283,11 @@ fn another_spelling_of_a_traces_address_hides_no_copy() {
 fn small_shards_of_a_table_with_several_rows_for_a_transaction_are_no_copies() {
     let cluster = Cluster::start("--workers 0");
     let columns: [Column; 2] = [("transaction_hash", |block, _| block + 1), N];
-    write_logs(&cluster, "in/a", &[(1, 0), (1, 1), (5, 0), (6, 0), (9, 0)], &columns);
-    write_logs(&cluster, "in/b", &[(5, 1), (6, 1)], &columns);
+    write_logs(&cluster, "in/0", &[(1, 0), (1, 1), (5, 0), (6, 0), (9, 0)], &columns);
+    write_logs(&cluster, "in/1", &[(5, 1), (6, 1)], &columns);
     cluster.ok("import transfers in");
     // Without the transaction that has two rows, the second file may correct the first.
-    write_logs(&cluster, "in/a", &[(1, 0), (5, 0), (6, 0), (9, 0)], &columns);
+    write_logs(&cluster, "in/0", &[(1, 0), (5, 0), (6, 0), (9, 0)], &columns);
     refused(&cluster, "in", "two copies");
 }
 
@@ -304,19 +305,6 @@ fn known_issue_shards_whose_rows_are_mostly_equal_by_chance_are_no_copies() {
         );
     }
     assert_eq!(cluster.run("import logs in").code, 0, "known issue: they are taken for copies");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_few_doubled_rows_inside_an_export_without_a_key_are_refused() {
-    let cluster = Cluster::start("--workers 0");
-    let all = logs(0..1000, 4);
-    write_logs(&cluster, "in/a", &shard(&all, 0, 2), &[N]);
-    let doubled = shard(&logs(500..502, 4), 0, 2);
-    let mut rows = [shard(&all, 1, 2), doubled].concat();
-    rows.sort_unstable();
-    write_logs(&cluster, "in/b", &rows, &[N]);
-    assert_eq!(cluster.run("import logs in").code, 2, "known issue: they may be equal by chance");
 }
 
 /// Every tenth block has two equal rows first.
@@ -343,12 +331,36 @@ fn known_issue_a_sorted_export_may_be_cut_between_two_equal_rows() {
     assert_eq!(cluster.run("import logs in").code, 0, "known issue: they seem to overlap");
 }
 
-/// They are the same bytes as two pools' prices, of which one ends after the other has begun.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_doubled_rows_without_a_key_that_differ_in_a_column_are_refused() {
+fn a_row_that_one_file_holds_twice_is_refused_if_its_key_names_it() {
     let cluster = Cluster::start("--workers 0");
-    write_logs(&cluster, "in/a", &logs(0..1000, 2), &[N, ("price", |_, _| 1)]);
-    write_logs(&cluster, "in/b", &logs(900..2000, 2), &[N, ("price", |_, _| 2)]);
-    assert_eq!(cluster.run("import logs in").code, 2, "known issue: they pass as other rows");
+    let raw = [INDEX, ("topic0", N.1), ("data", N.1)];
+    let by_transaction: [Column; 2] = [("log_index", |_, it| it % 2), ("tx_hash", |_, it| it / 2)];
+    let blocks: [Column; 2] = [("hash", |block, _| block + 1), ("parent_hash", |block, _| block)];
+    for (name, columns, per_block) in [
+        ("raw", &raw[..], 4),
+        ("decoded", &[INDEX, N], 4),
+        ("counted", &by_transaction, 4),
+        ("transactions", &[TRANSACTION, N], 4),
+        ("blocks", &blocks, 1),
+    ] {
+        let (file, all) = (format!("{name}/a"), logs(0..1000, per_block));
+        write_logs(&cluster, &file, &all, columns);
+        imported(&cluster, name, "");
+        write_logs(&cluster, &file, &[&all[..], &[(700, 0)]].concat(), columns);
+        refused(&cluster, name, "of block 700");
+        imported(&cluster, name, "--allow-duplicates");
+    }
+}
+
+#[test]
+fn rows_of_one_file_may_share_a_key_that_names_none() {
+    let cluster = Cluster::start("--workers 0");
+    // Each log is a batch of three transfers, of which two are equal.
+    let batches: [Column; 2] = [("log_index", |_, it| it / 3), ("amount", |_, it| it % 3 / 2)];
+    write_logs(&cluster, "batches/a", &logs(0..1000, 6), &batches);
+    imported(&cluster, "batches", "");
+    let unnumbered: [Column; 3] = [("log_index", |_, _| 0), ("topic0", N.1), ("data", N.1)];
+    write_logs(&cluster, "unnumbered/a", &logs(0..1000, 6), &unnumbered);
+    imported(&cluster, "unnumbered", "");
 }

@@ -11,7 +11,7 @@ use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_log
 const HASHES: [Column; 2] = [("tx_hash", |_, _| 1), ("tx_hash", |_, _| 2)];
 
 #[track_caller]
-fn imported(cluster: &Cluster, folder: &str, options: &str) {
+pub fn imported(cluster: &Cluster, folder: &str, options: &str) {
     for location in both_ways(cluster, folder) {
         cluster.ok(&format!("import sound {location} --replace {options}"));
     }
@@ -42,8 +42,10 @@ fn a_chain_in_a_plain_folder_does_not_hide_a_missing_shard() {
     cluster.ok("import appended 1");
     cluster.run("import appended 10 --append").exits(2).says("incomplete");
 
-    let stray = [shard(&logs(0..1000, 11), 0, 4), vec![(0, 0)]].concat();
-    write_logs(&cluster, "second0/ethereum/part-0", &stray, &raw_with(HASHES[0]));
+    let stray = [shard(&logs(0..1000, 11), 0, 4), vec![(0, 100)]].concat();
+    let mut columns = raw_with(HASHES[0]);
+    columns[0].1 = |_, index| index % 100;
+    write_logs(&cluster, "second0/ethereum/part-0", &stray, &columns);
     cluster.run("import logs second0").exits(2).says("optimism").says("incomplete");
 }
 
