@@ -73,6 +73,9 @@ pub struct Origin {
     /// 0.3.0 recorded none. If an import gives none, the catalog reads the file for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub chunk_crcs: Vec<u32>,
+    /// A manifest, or a count in its name, showed that all the files of its export were imported.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_counted: bool,
     /// Imported under stored format 1, when nobody was asked what ClickHouse's columns hold.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_unchecked: bool,

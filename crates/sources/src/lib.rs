@@ -33,6 +33,7 @@ pub use self::coverage::{Survey, doubts};
 pub use self::listed::{check_listing, with_previous};
 pub use self::losses::likeness;
 pub use self::meanings::with_bytes;
+pub use self::shards::mark_counted;
 use self::steps::Progress;
 use self::stores::read_problem;
 

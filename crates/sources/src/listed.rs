@@ -131,6 +131,7 @@ pub async fn check_listing(
         return Err(Problem::invalid(format!("no file has the column `{name}`")).hint(HINT).into());
     }
     files.extend(kept.into_iter().map(File::kept));
+    crate::mark_counted(&mut files, &[]).await?;
     let version = Version { access, files: &files, columns, block_column, coverage: &coverage };
     version.check(previous, flags, &()).await?;
 

@@ -38,7 +38,7 @@ fn pattern(text: &str) -> Regex {
 
 /// Names in which more than one number varies. The group is what an export's files share.
 static FORMS: LazyLock<[Regex; 5]> = LazyLock::new(|| {
-    let snowflake = r"^(.*)_[0-9]{1,3}_[0-9]{1,3}_[0-9]+\.snappy\.parquet$";
+    let snowflake = r"^(.*[^0-9])_[0-9]{1,3}_[0-9]{1,3}_[0-9]{1,4}\.";
     let redshift = r"^(.*)0[0-9]{3}_part_[0-9]{2,}(?:\.|$)";
     let hive = r"^()0[0-9]{5}_[0-9](?:\.|$)";
     let trino = r"^([0-9]{8}_[0-9]{6}_[0-9]{5}_[a-z0-9]{5})[-_]";
@@ -76,6 +76,11 @@ pub async fn places(files: &[&File]) -> anyhow::Result<Vec<Place>> {
         None => by_name,
     };
     Ok(paths.iter().zip(by_names(&paths)).map(place).collect())
+}
+
+/// Whether folders beside this one, or beside one above it, may have other rows of its blocks.
+pub fn is_in_a_partition(folder: &str) -> bool {
+    locate(folder, false).0.partition.contains(|it| it != '/')
 }
 
 fn by_names(paths: &[&str]) -> Vec<Place> {

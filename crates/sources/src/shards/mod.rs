@@ -4,6 +4,7 @@
 //! is what the folder has, not what is imported: leaving a file out with `--only` is a choice.
 
 mod chains;
+mod counted;
 pub(crate) mod exports;
 mod folder;
 mod indexes;
@@ -18,6 +19,7 @@ use itertools::Itertools;
 use rebundle_model::layout::UploadKey;
 use rebundle_model::{BlockRange, Problem};
 
+pub use self::counted::mark_counted;
 use self::folder::Folder;
 use self::indexes::{Lack, Logs};
 use self::nested::Nest;
@@ -60,6 +62,10 @@ pub(crate) async fn refuse(version: &Version<'_>, may_repeat: bool) -> anyhow::R
     });
     groups.extend(of_uploads);
 
+    // Whatever logs or numbers whole exports lack, they were never written.
+    if groups.iter().flat_map(|it| it.files.values()).all(|it| it.input.file.origin.is_counted) {
+        return Ok(());
+    }
     let nests = nested::find(&groups).await?;
     refuse_lacks(&Logs { version, by_dataset: false }, &groups, &nests).await?;
     // This can only find more, so no wrong guess at the chains lets a loss through.

@@ -91,7 +91,9 @@ pub async fn import(
         inspect::inspect(found, recorded, block_column.clone(), survey.clone())
     };
     let files = for_each_file("inspecting", found, progress, inspect).await?;
-    let (files, empty): (Vec<_>, Vec<_>) = files.into_iter().partition(|it| it.input.file.rows > 0);
+    let (mut files, empty): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(|it| it.input.file.rows > 0);
+    rebundle_sources::mark_counted(&mut files, &empty).await?;
 
     // An empty file's columns count only if there is no other, since it gives them no values.
     let telling = if files.is_empty() && appended.is_none() { &empty } else { &files };

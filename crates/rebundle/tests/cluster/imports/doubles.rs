@@ -156,7 +156,7 @@ fn a_block_has_one_hash() {
     refused(&cluster, "forks", "block 499 has two hashes");
     cluster.ok("import sound sound");
 
-    let hash: Column = ("block_hash", |block, index| if block == 7 { index } else { block });
+    let hash: Column = ("block_hash", |block, index| if block == 7 { index + 1 } else { block });
     write_logs(&cluster, "one/a", &logs(0..500, 2), &[INDEX, hash]);
     refused(&cluster, "one", "block 7 has two hashes");
     write_logs(

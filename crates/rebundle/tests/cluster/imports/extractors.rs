@@ -146,3 +146,20 @@ fn a_chunk_of_sqd_covers_its_last_block_whatever_its_number_and_hash() {
         assert_eq!(rebundle_model::list_ranges(covered.ranges()), "0:3000");
     }
 }
+
+#[test]
+fn a_count_or_a_manifest_shows_that_filtered_logs_lack_no_shard() {
+    let cluster = Cluster::start("--workers 0");
+    let mut rows = logs(0..1000, 20);
+    rows.retain(|(_, index)| index % 5 != 4);
+    for part in 0..4 {
+        for file in [format!("counted/{part}-of-4"), format!("listed/part-{part}")] {
+            write_logs(&cluster, &file, &shard(&rows, part, 4), &raw_with(N));
+        }
+    }
+    missing_shards::refused(&cluster, "listed", "lacks a file", "incomplete");
+    let names = Vec::from_iter((0..4).map(|part| format!("part-{part}.parquet")));
+    cluster.write("listed/_SUCCESS", serde_json::json!({ "filenames": names }).to_string());
+    imported(&cluster, "listed", "");
+    imported(&cluster, "counted", "");
+}
