@@ -1,0 +1,34 @@
+# Doubles: only one export may share a block
+
+## The problem
+
+Without a key, equal rows were the only sign of a copy. Two tests showed what that misses: eight doubled rows inside two unsorted files, and 200 that differed in a corrected column. A third case had a key, but both copies in one file, which nothing compared: the logs of 700 blocks were committed twice.
+
+## Between files
+
+| Option | Finding |
+|---|---|
+| Lower the 32 equal rows that make a copy | Sound shards of a narrow table have a few by chance. It finds no corrected column |
+| Leave out each column in turn | Two pools' prices are the same bytes as a correction |
+| Store each file's export | Designed, and not built. Nothing would read it: an append is another export whatever the old files were, and a plain import lists all its files again |
+| **Work out the exports from names and manifests at each import, and let only one share a block** | Chosen. Files that the previous version has were accepted beside each other, so nothing is migrated |
+
+A key that several rows share, such as a transaction's hash in a table of transfers, had the same hole. So the rule is stated for keys: two exports may not share one, and a table without any has its block as the key. A null may stand for any key.
+
+Partitions are one export, but for those by time or by load. A block has one date, so two dates that share a block overlap. Dates, years, ranges and `_v2` number no series for the same reason.
+
+An upload's key hides its manifest and partitions. So the command's verdict on local files stands, and the catalog does not compare them a second time.
+
+## Within a file
+
+An earlier try refused every key that a file repeats, and was left out: a decoded batch can have two equal transfers. Now equal rows of one key are copies unless the files show that the key names no row, by having different rows for one. Raw logs are compared by address, topics and data, so a chain that gives all its logs one index is still imported.
+
+It costs a read of the block and index columns of every new file, where only overlapping blocks were read before.
+
+## What stays
+
+Equal rows inside one export without a key cannot be judged, which is now a stated assumption. The comparison of rows stays, since it can only refuse more. Its false refusals stay with it: an export that is cut between two equal rows is the same bytes as one that began again with its last row.
+
+The rule that guards reruns does not let the guesses about shards go either, since only they protect a table's first fill. They are skipped just where a manifest or a count proves the export whole.
+
+DuckDB has numbered a partition's files by thread, so its partitions can skip numbers. A skip is excused only if another partition has that number, and the rows show no loss.
