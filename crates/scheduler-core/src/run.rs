@@ -52,6 +52,8 @@ pub(crate) struct Run {
     /// Known once it has `inputs`.
     pub held_back: HeldBack,
     pub comparison: Comparison,
+    /// For an undo that has started, the bundles that it has yet to come to.
+    pub to_restore: Option<BundleSet>,
     /// Jobs by their stage, which is ahead of what `counts` shows.
     pub sealed: u64,
     pub settled: u64,
@@ -90,6 +92,7 @@ impl Run {
             jobs,
             held_back: HeldBack::default(),
             comparison: Comparison::default(),
+            to_restore: None,
             sealed: 0,
             settled: 0,
             counts: Counts { total, pending: total, ..Counts::default() },
@@ -146,7 +149,8 @@ impl Run {
 
     /// Whether outcomes are all that it still needs.
     pub fn awaits_only_outcomes(&self) -> bool {
-        self.sealed > 0 && (self.unsealed() == 0 || self.header.stop.is_some())
+        self.sealed > 0
+            && (self.unsealed() == 0 || self.to_restore.is_some() || self.header.stop.is_some())
     }
 
     pub fn table(&self) -> Option<TableId> {

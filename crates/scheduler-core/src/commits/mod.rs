@@ -46,6 +46,7 @@ impl CatalogLink {
 
 impl Scheduler {
     pub(crate) fn talk_to_catalog(&mut self) {
+        self.seal_restores();
         let queue = &self.catalog.queue;
         let may_hurry = queue.backlog() > 0 && !self.catalog.quota.is_limited(self.now.tick);
         let mut ending = self.runs.values().filter(|run| run.awaits_only_outcomes()).peekable();

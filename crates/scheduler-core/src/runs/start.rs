@@ -7,24 +7,31 @@ use itertools::Itertools;
 use rebundle_model::job::Manifest;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::worker_link::Failure;
-use rebundle_model::{BundleId, RunId, TableId};
+use rebundle_model::{BundleId, BundleSet, RunId, TableId};
 
 use crate::meter::Meter;
 use crate::run::Run;
 use crate::stored::Header;
 use crate::{Rare, Scheduler};
 
+/// Between this many and twice as many of an undo's jobs are sealed, which fills the link.
+const RESTORES_AT_ONCE: usize = 4000;
+
 impl Scheduler {
     /// Does nothing until the run is admitted and its sources' listings are here.
     pub(crate) fn start(&mut self, id: &RunId) {
-        let Some(run) = self.runs.get_mut(id) else { return };
-        if !run.is_working() || !self.active.contains(id) || run.seat.is_some() {
+        let Some(run) = self.runs.get(id) else { return };
+        if !run.is_working()
+            || !self.active.contains(id)
+            || run.seat.is_some()
+            || run.to_restore.is_some()
+        {
             return;
         }
-        let is_rollback = run.function().is_none();
         if let Some(from) = run.next_digests() {
             self.catalog.control.fetch_digests(id.clone(), from);
         }
+        let run = self.runs.get_mut(id).expect("it was just there");
         if let Some(function) = run.function().filter(|_| run.inputs.is_none()) {
             let Some(inputs) = self.sources.inputs(function, &mut self.out) else { return };
             run.inputs = Some(inputs);
@@ -33,18 +40,35 @@ impl Scheduler {
 
         self.yield_overtaken(id);
         self.recover_held_back(id);
-        if is_rollback {
-            for bundle in self.runs[id].unsealed_bundles() {
-                self.seal(id, bundle, Manifest::Restore);
-            }
+        let run = self.runs.get_mut(id).expect("sealing ends no run");
+        if run.function().is_none() {
+            run.to_restore = Some(run.spec.bundles.clone());
             return;
         }
-        let run = self.runs.get_mut(id).expect("sealing ends no run");
         for (worker, result) in mem::take(&mut run.early) {
             self.on_result(worker, result);
         }
         self.join_scan(id);
         self.put_sample_first(id);
+    }
+
+    /// An undo's jobs need no worker. They are sealed as the catalog settles them, so that neither
+    /// one step nor the backlog, which holds up other runs, grows with the undo.
+    pub(crate) fn seal_restores(&mut self) {
+        let has_room = |run: &&mut Run| run.is_working() && run.sealed <= RESTORES_AT_ONCE as u64;
+        let next_slice = |run: &mut Run| {
+            let rest = run.to_restore.as_mut().filter(|rest| !rest.is_empty())?;
+            let slice: BundleSet = rest.iter().take(RESTORES_AT_ONCE).collect();
+            *rest = rest.difference(&slice);
+            Some((run.id().clone(), slice))
+        };
+        while let Some((id, slice)) = self.runs.values_mut().filter(has_room).find_map(next_slice) {
+            for bundle in slice.iter() {
+                if self.runs[&id].is_unsealed(bundle) {
+                    self.seal(&id, bundle, Manifest::Restore);
+                }
+            }
+        }
     }
 
     pub(crate) fn on_listing(

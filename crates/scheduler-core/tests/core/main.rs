@@ -6,6 +6,7 @@ mod ending;
 mod failures;
 mod fairness;
 mod harness;
+mod large_tables;
 mod leases;
 mod messages;
 mod pacing;
