@@ -86,7 +86,7 @@ impl Rig {
     }
 
     pub fn check_with(&self, run: &str, expected: &Digests, equal: fn(&Digest, &Digest) -> bool) {
-        let status = self.status(run);
+        let status: RunStatus = self.json(&format!("status {run} --bundles"));
         let folder = self.export(&status.table.to_string());
         let mut found = digest_dir(folder.path()).expect("the table's files are readable");
         for bundle in status.bundles.expect("they were asked for") {

@@ -163,8 +163,13 @@ impl Cluster {
     /// A sample of the active node's metrics, such as `name_total{label="x"}`. Zero if absent.
     #[track_caller]
     pub fn metric(&self, role: Role, sample: &str) -> f64 {
-        let url = self.node(role, |node| node.active).url.expect("the role serves HTTP");
-        let request = http_client(&url, None).unwrap().get(format!("{url}/metrics"));
+        self.metric_of(&self.node(role, |node| node.active), sample)
+    }
+
+    #[track_caller]
+    pub fn metric_of(&self, node: &NodeStatus, sample: &str) -> f64 {
+        let url = node.url.as_ref().expect("the role serves HTTP");
+        let request = http_client(url, None).unwrap().get(format!("{url}/metrics"));
         let request = request.bearer_auth(self.client().connection().token.expose());
         let text = self.block_on(async { request.send().await?.error_for_status()?.text().await });
         let value = |line: &str| line.strip_prefix(sample)?.strip_prefix(' ')?.parse().ok();

@@ -3,6 +3,8 @@
 //!
 //! Each table is first written by a decoder that loses every seventh block. So its rerun changes most
 //! of its bundles with rows, and the final check fails if any of those kept its old ones.
+//!
+//! It speaks to the cluster through the binary's own commands, so that any release can be measured.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,7 +12,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rebundle_corvid::{Chain, DOZEN, Digest, ERC20_TRANSFERS};
-use rebundle_model::api::nodes::Role;
+use rebundle_model::api::nodes::{NodeStatus, Role};
+use rebundle_model::api::runs::RunStatus;
 use rebundle_testkit::{STANDARD_FAULTS, Shell};
 
 use crate::report::{at_least, at_most, figure, heading, number, percentile};
@@ -63,7 +66,7 @@ pub fn run(args: &Args, seed: u64) {
         let run = format!("{table}_again");
         (format!("run {table}.sql --into {table} --id {run} --detach {analyst}"), run)
     });
-    DOZEN.iter().for_each(|decoder| drop(rig.wait(decoder.name)));
+    DOZEN.iter().for_each(|decoder| wait(&rig, decoder.name, None));
     rig.write("small.sql", ERC20_TRANSFERS.sql);
     let newcomer = format!("{} {}", rig.add_analyst("newcomer"), first_bundles(SMALL_BUNDLES));
     let small_run = |count: usize| {
@@ -74,7 +77,7 @@ pub fn run(args: &Args, seed: u64) {
     rig.cluster.kill();
     rig.cluster.up("--store-delay 25ms");
     rig.ok(&format!("{STANDARD_FAULTS} --seed {seed}"));
-    let idle = time(&rig, &small_run(0).0, Instant::now() + limit);
+    let idle = time(&rig, &small_run(0).0, None);
     let (began, is_over) = (Instant::now(), AtomicBool::new(false));
     let (seen, mut waits) = thread::scope(|scope| {
         let (rig, deadline) = (&rig, began + limit);
@@ -83,7 +86,7 @@ pub fn run(args: &Args, seed: u64) {
             move || {
                 thread::sleep(FIRST_SMALL_RUN_AFTER);
                 while !is_over.load(Ordering::Relaxed) {
-                    waits.push(time(rig, &small_run(waits.len() + 1).0, deadline));
+                    waits.push(time(rig, &small_run(waits.len() + 1).0, Some(deadline)));
                     thread::sleep(pause);
                 }
                 waits
@@ -95,9 +98,12 @@ pub fn run(args: &Args, seed: u64) {
         is_over.store(true, Ordering::Relaxed);
         (seen.map(|it| it.expect("the rerun goes well")), other_user.join().expect("so do these"))
     });
-    let busy = rig.metric(Role::Catalog, "rebundle_catalog_busy_seconds_total");
-    let [catalog, scheduler] = [Role::Catalog, Role::Scheduler].map(|it| Usage::of(rig.active(it)));
-    let pressure = rig.block_on(rig.client().pressure()).expect("the scheduler answers");
+    let nodes: Vec<NodeStatus> = rig.json("nodes");
+    let active = [Role::Catalog, Role::Scheduler]
+        .map(|role| nodes.iter().find(|it| it.role == role && it.active).expect("one is active"));
+    let [busy, requests] = ["busy_seconds", "requests"]
+        .map(|name| rig.metric_of(active[0], &format!("rebundle_catalog_{name}_total")));
+    let [catalog, scheduler] = active.map(|node| Usage::of(node.pid));
 
     rig.cluster.kill();
     rig.cluster.up("");
@@ -108,7 +114,7 @@ pub fn run(args: &Args, seed: u64) {
     for ((submit, run), expected) in reruns.into_iter().zip(&expected).chain(small_runs) {
         // The limit may have cut its submit short.
         rig.ok(&submit);
-        rig.wait(&run);
+        wait(&rig, &run, None);
         rig.check_with(&run, expected, Digest::eq);
         rows += expected.values().map(|digest| digest.rows).sum::<u64>();
     }
@@ -122,7 +128,7 @@ pub fn run(args: &Args, seed: u64) {
     ));
     figure("rows found right", rows);
     figure("bundles settled", format_args!("{settled} of {} in {seconds:.1} s", 12 * bundles));
-    figure("requests to the catalog", pressure.requests_sent);
+    figure("requests to the catalog", requests);
     figure("the catalog's loop was busy, s", number(busy));
     for (role, usage) in [("catalog", catalog), ("scheduler", scheduler)] {
         let (cpu, peak) = (number(usage.cpu_seconds), number(usage.peak_resident_mib));
@@ -138,9 +144,9 @@ pub fn run(args: &Args, seed: u64) {
 }
 
 /// The seconds that a command takes, which must succeed unless the deadline stops it.
-fn time(rig: &Rig, line: &str, deadline: Instant) -> f64 {
+fn time(rig: &Rig, line: &str, deadline: Option<Instant>) -> f64 {
     let (began, mut command) = (Instant::now(), rig.spawn(line));
-    while Instant::now() < deadline {
+    while deadline.is_none_or(|deadline| Instant::now() < deadline) {
         if command.has_ended() {
             command.finish().exits(0);
             break;
@@ -150,20 +156,22 @@ fn time(rig: &Rig, line: &str, deadline: Instant) -> f64 {
     began.elapsed().as_secs_f64()
 }
 
+fn wait(rig: &Rig, run: &str, deadline: Option<Instant>) {
+    time(rig, &format!("wait {run}"), deadline);
+}
+
 fn follow(rig: &Rig, submit: &str, run: &str, began: Instant, deadline: Instant) -> Seen {
-    time(rig, submit, deadline);
-    let accepted = began.elapsed().as_secs_f64();
-    let mut seen = Seen { accepted, first_commit: accepted, ended: accepted, settled: 0 };
-    while Instant::now() < deadline {
-        let status = rig.look(run, LOOK_EVERY);
-        seen.ended = began.elapsed().as_secs_f64();
-        if seen.settled == 0 {
-            seen.first_commit = seen.ended;
-        }
-        seen.settled = status.counts.committed;
-        if status.state.has_ended() {
-            break;
-        }
+    let now = || began.elapsed().as_secs_f64();
+    let committed = || rig.json::<RunStatus>(&format!("status {run}")).counts.committed;
+    time(rig, submit, Some(deadline));
+    let accepted = now();
+    if Instant::now() >= deadline {
+        return Seen { accepted, first_commit: accepted, ended: accepted, settled: 0 };
     }
-    seen
+    while Instant::now() < deadline && committed() == 0 {
+        thread::sleep(LOOK_EVERY);
+    }
+    let first_commit = now();
+    wait(rig, run, Some(deadline));
+    Seen { accepted, first_commit, ended: now(), settled: committed() }
 }
