@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::replay::ReplayStep;
 use crate::schema::Column;
 use crate::table::{SourceFile, TablePin};
 use crate::{BUNDLE_BLOCKS, RunId, TableId, UnixMillis};
@@ -101,4 +102,6 @@ pub struct RunPlan {
     /// How long a function may go without taking input or giving output.
     #[serde(with = "humantime_serde")]
     pub task_timeout: Duration,
+    /// If there are any, a job runs these in the place of `function`, and `sources` are all of theirs.
+    pub replay: Vec<ReplayStep>,
 }

@@ -184,6 +184,7 @@ impl Run {
                 block_column: spec.block_column.clone(),
                 submitted_at: self.header.submitted_at,
                 task_timeout: spec.task_timeout,
+                replay: Vec::new(),
             })
         }))
     }

@@ -144,6 +144,7 @@ impl Slot {
             block_column: BLOCK_COLUMN.into(),
             submitted_at: NOW,
             task_timeout: Duration::from_secs(600),
+            replay: Vec::new(),
         });
         self.send(&ToSlot::Plan(Arc::clone(&plan)))?;
         Ok(Ok(Run { plan, per_bundle: check.per_bundle, files }))

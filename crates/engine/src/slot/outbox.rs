@@ -7,16 +7,23 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use rebundle_model::slot_link::FromSlot;
 use rebundle_model::worker_link::{Progress, Report};
+use tokio::sync::mpsc::UnboundedSender;
 
 #[derive(Clone)]
 pub struct Outbox {
     pipe: Arc<Mutex<dyn Write + Send>>,
     pulse: Arc<AtomicU64>,
+    diverted: Option<UnboundedSender<Report>>,
 }
 
 impl Outbox {
     pub fn new(pipe: impl Write + Send + 'static) -> Self {
-        Self { pipe: Arc::new(Mutex::new(pipe)), pulse: Arc::default() }
+        Self { pipe: Arc::new(Mutex::new(pipe)), pulse: Arc::default(), diverted: None }
+    }
+
+    /// One whose reports go to `reports`, and whose progress goes nowhere.
+    pub fn divert(&self, reports: UnboundedSender<Report>) -> Self {
+        Self { diverted: Some(reports), ..self.clone() }
     }
 
     pub fn send(&self, message: &FromSlot) {
@@ -28,11 +35,16 @@ impl Outbox {
     }
 
     pub fn report(&self, report: Report) {
-        self.send(&FromSlot::Report(report));
+        match &self.diverted {
+            Some(reports) => drop(reports.send(report)),
+            None => self.send(&FromSlot::Report(report)),
+        }
     }
 
     pub fn progress(&self, progress: Progress) {
-        self.send(&FromSlot::Progress { progress, pulse: self.pulse.load(Ordering::Relaxed) });
+        if self.diverted.is_none() {
+            self.send(&FromSlot::Progress { progress, pulse: self.pulse.load(Ordering::Relaxed) });
+        }
     }
 
     /// Shows the parent that the slot is not hung.

@@ -189,7 +189,8 @@ impl Consumer {
             blocks: self.lease.task.bundle.blocks(),
             memory: self.output.memory,
         };
-        let (store, key) = (Arc::clone(&self.output.store), format!("{folder}/{since}.parquet"));
+        let key = format!("{folder}/{}{since}.parquet", self.lease.file_prefix);
+        let store = Arc::clone(&self.output.store);
         Ok(FileWriter::new(store, key, &options)?.with_io(self.output.io.clone()))
     }
 

@@ -13,6 +13,7 @@ use rebundle_model::job::DataFile;
 use rebundle_model::time::millis;
 use rebundle_model::worker_link::{Ending, Progress, Report, SpanResult, Task};
 use rebundle_model::{AttemptId, JobId, Span};
+use tokio::sync::mpsc::UnboundedSender;
 use tokio_util::sync::CancellationToken;
 
 use crate::slot::Outbox;
@@ -21,6 +22,8 @@ const STORE_BEAT: Duration = Duration::from_millis(200);
 
 pub struct LeasedTask {
     pub task: Task,
+    /// Keeps apart the files of the tasks inside one attempt.
+    pub file_prefix: String,
     /// Cancelled when no more input should be taken: on a drain, or when every attempt has ended.
     pub stop: CancellationToken,
     /// One for each job, cancelled when its attempt ends.
@@ -61,8 +64,14 @@ impl LeasedTask {
             ended: task.jobs.iter().map(|_| CancellationToken::new()).collect(),
             state: Mutex::new(state),
             task,
+            file_prefix: String::new(),
             outbox,
         }
+    }
+
+    /// A task inside this one, which shares its pulse and reports only to it.
+    pub fn inner(&self, task: Task, number: u32, reports: UnboundedSender<Report>) -> Self {
+        Self { file_prefix: format!("{number}-"), ..Self::new(task, self.outbox.divert(reports)) }
     }
 
     pub fn start(&self) {
@@ -158,14 +167,14 @@ impl LeasedTask {
         &self,
         at: usize,
         piece: Checkpoint,
-        file: Option<DataFile>,
+        files: impl IntoIterator<Item = DataFile>,
         digest: Option<RowDigest>,
     ) {
         self.say(at, || {
             Report::Result(SpanResult {
                 attempt: self.attempt(at),
                 span: piece.span,
-                files: file.into_iter().collect(),
+                files: files.into_iter().collect(),
                 digest,
                 cost_ms: millis(piece.cost),
                 bytes_read: piece.bytes_read,

@@ -9,6 +9,7 @@ pub mod census;
 mod consumer;
 mod lease;
 mod pace;
+mod replay;
 mod routes;
 mod rows;
 mod shared_scan;
@@ -66,7 +67,7 @@ pub struct Prepared {
     sources: Vec<Source>,
     scans: FirstScans,
     limits: Limits,
-    credit: OwnedSemaphorePermit,
+    credit: Option<OwnedSemaphorePermit>,
 }
 
 /// What has been started for each source.
@@ -117,10 +118,19 @@ impl Runner {
     pub async fn prepare(
         &self,
         lease: Arc<LeasedTask>,
-        mut runs: Vec<(usize, Arc<Loaded>)>,
+        runs: Vec<(usize, Arc<Loaded>)>,
     ) -> Option<Prepared> {
         let bytes: u64 = lease.task.inputs.iter().flatten().map(|file| file.bytes).sum();
         let credit = self.prefetch_credits.take(bytes.try_into().unwrap_or(usize::MAX)).await;
+        self.begin(lease, runs, Some(credit))
+    }
+
+    fn begin(
+        &self,
+        lease: Arc<LeasedTask>,
+        mut runs: Vec<(usize, Arc<Loaded>)>,
+        credit: Option<OwnedSemaphorePermit>,
+    ) -> Option<Prepared> {
         runs.retain(|(at, _)| !lease.ended(*at).is_cancelled());
         let run = Arc::clone(&runs.first()?.1);
         let row_wise = run.plan.splitting == Splitting::Rows;

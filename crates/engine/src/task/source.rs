@@ -36,6 +36,10 @@ impl Stores {
         Ok(Arc::clone(&clients[bucket]))
     }
 
+    pub fn data_bucket(&self) -> &str {
+        &self.access.bucket
+    }
+
     /// Where targets are written.
     pub fn data(&self) -> Result<Arc<dyn ObjectStore>, Problem> {
         self.bucket(&self.access.bucket)

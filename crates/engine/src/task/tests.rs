@@ -39,6 +39,7 @@ fn consumer(at: usize, script: fn() -> Batches) -> (usize, Arc<Loaded>) {
         block_column: "block_number".into(),
         submitted_at: UnixMillis(0),
         task_timeout: Duration::MAX,
+        replay: Vec::new(),
     });
     (at, Arc::new(Loaded::new(&plan, Arc::new(Scripted(script))).unwrap()))
 }

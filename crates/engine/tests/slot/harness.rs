@@ -290,6 +290,7 @@ impl Slot {
             block_column: "block_number".into(),
             submitted_at: SUBMITTED_AT,
             task_timeout: PATIENCE,
+            replay: Vec::new(),
         };
         Run { plan, inputs: used.into_iter().map(|table| table.files).collect() }
     }

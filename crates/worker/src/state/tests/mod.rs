@@ -107,6 +107,7 @@ impl Rig {
                 block_column: "block_number".into(),
                 submitted_at: UnixMillis(0),
                 task_timeout: TIMEOUT,
+                replay: Vec::new(),
             })));
         }
         rig.step(Event::Tick);

@@ -1,0 +1,186 @@
+//! Runs a [replay](rebundle_model::replay) as one task.
+//!
+//! Each step is an ordinary task inside it, so it is fed, cut and held to its memory just as its
+//! run was. It leaves its output in the store, where the next step reads it. No manifest lists any
+//! files but the last step's, so the others are collected.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use rebundle_model::Problem;
+use rebundle_model::Span;
+use rebundle_model::job::DataFile;
+use rebundle_model::plan::{MEANING, RunPlan};
+use rebundle_model::replay::{ReplayStep, StepSource};
+use rebundle_model::table::{SourceFile, TablePin};
+use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
+use tokio::sync::mpsc;
+
+use super::lease::Checkpoint;
+use super::{LeasedTask, Loaded, Runner, ending};
+
+struct Replay<'a, L> {
+    runner: &'a Runner,
+    lease: &'a LeasedTask,
+    plan: &'a RunPlan,
+    load: L,
+    /// How many tasks it has begun.
+    tasks: u32,
+}
+
+/// Which version of its other sources a step reads, where there are two.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reading {
+    AsRead,
+    Present,
+}
+
+impl Runner {
+    pub async fn replay(
+        &self,
+        lease: &LeasedTask,
+        plan: &RunPlan,
+        load: impl AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>,
+    ) {
+        lease.start();
+        let started = Instant::now();
+        match (Replay { runner: self, lease, plan, load, tasks: 0 }).all_steps().await {
+            Ok(results) => {
+                let (cost, bytes_read) = (started.elapsed(), lease.take_bytes_read());
+                let whole = Checkpoint { span: lease.task.span, cost, bytes_read };
+                let digest = results.iter().map(|it| it.digest).sum();
+                lease.result(0, whole, files(results), digest);
+                lease.end(0, Ending::Finished);
+            }
+            Err(ending) => lease.end(0, ending),
+        }
+    }
+}
+
+impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
+    /// Starts at the newest step whose input is retained, and can be read.
+    async fn all_steps(&mut self) -> Result<Vec<SpanResult>, Ending> {
+        let bundle = self.lease.task.bundle;
+        let steps: Vec<_> =
+            self.plan.replay.iter().filter(|it| it.bundles.contains(bundle)).collect();
+        let mut first = steps.len();
+        let mut results = loop {
+            first = steps[..first].iter().rposition(|it| it.can_start()).unwrap_or(0);
+            match self.step(steps[first], None).await {
+                Err(Ending::Failed(_)) if first > 0 => {}
+                outcome => break outcome?,
+            }
+        };
+        for step in &steps[first + 1..] {
+            results = self.step(step, Some(&files(results))).await?;
+        }
+        Ok(results)
+    }
+
+    async fn step(
+        &mut self,
+        step: &ReplayStep,
+        previous: Option<&[DataFile]>,
+    ) -> Result<Vec<SpanResult>, Ending> {
+        match self.task(step, previous, Reading::AsRead).await {
+            // Files that were lost or moved may have been imported again.
+            Err(Ending::Failed(_)) if step.sources.iter().any(|it| it.pins().count() > 1) => {
+                self.task(step, previous, Reading::Present).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn task(
+        &mut self,
+        step: &ReplayStep,
+        previous: Option<&[DataFile]>,
+        reading: Reading,
+    ) -> Result<Vec<SpanResult>, Ending> {
+        let (runner, outer) = (self.runner, self.lease);
+        let (sources, inputs): (_, Vec<_>) =
+            step.sources.iter().map(|it| self.input(it, previous, reading)).unzip();
+        let plan = Arc::new(self.plan_of(step, sources));
+        let loaded = outer.stop.run_until_cancelled((self.load)(&plan)).await;
+        let loaded = loaded.ok_or(Ending::Released)?.map_err(|it| ending(it.into(), false))?;
+
+        let span = Span { start: 0, end: step.splitting.extent(inputs.iter().flatten()) };
+        let (reports, mut heard) = mpsc::unbounded_channel();
+        self.tasks += 1;
+        let task = Task { span, inputs, ..outer.task.clone() };
+        let inner = Arc::new(outer.inner(task, self.tasks, reports));
+        let work = async {
+            // Tasks that wait behind this one may hold all the credit.
+            if let Some(task) = runner.begin(Arc::clone(&inner), vec![(0, loaded.into())], None) {
+                runner.run(task).await;
+            }
+        };
+        let listen = async {
+            let mut results = Vec::new();
+            while let Some(Some(report)) = outer.stop.run_until_cancelled(heard.recv()).await {
+                match report {
+                    Report::Result(result) => {
+                        outer.count_read(result.bytes_read);
+                        results.push(result);
+                    }
+                    Report::Output { text, .. } => outer.print(0, text),
+                    Report::Ended { ending: Ending::Finished, .. } => return Ok(results),
+                    Report::Ended { ending, .. } => return Err(ending),
+                    Report::Shrunk { .. } | Report::Uploading { .. } | Report::Throttled { .. } => {
+                    }
+                }
+            }
+            inner.release();
+            Err(Ending::Released)
+        };
+        tokio::join!(work, listen).1
+    }
+
+    fn input(
+        &self,
+        source: &StepSource,
+        previous: Option<&[DataFile]>,
+        reading: Reading,
+    ) -> (TablePin, Vec<SourceFile>) {
+        let listed = |pin: &TablePin| {
+            let is_it = |it: &TablePin| (it.id, it.version) == (pin.id, pin.version);
+            let at = self.plan.sources.iter().position(is_it).expect("a replay pins what it reads");
+            (pin.clone(), self.lease.task.inputs[at].clone())
+        };
+        let written = |files: &[DataFile]| {
+            let bucket = self.runner.stores.data_bucket();
+            let mut files: Vec<_> = files.iter().map(|file| file.as_source(bucket)).collect();
+            files.sort_by_key(|file| file.blocks.start);
+            (source.pin.clone(), files)
+        };
+        match (previous, &source.present, source.repaired_in(self.lease.task.bundle)) {
+            (Some(files), ..) if source.is_own => written(files),
+            (_, Some(present), _) if reading == Reading::Present || !source.is_retained => {
+                listed(present)
+            }
+            (.., []) => listed(&source.pin),
+            (.., repaired) => written(repaired),
+        }
+    }
+
+    fn plan_of(&self, step: &ReplayStep, sources: Vec<TablePin>) -> RunPlan {
+        RunPlan {
+            run: step.run.clone(),
+            function: step.function.clone(),
+            meaning: MEANING,
+            lock: step.lock.clone(),
+            splitting: step.splitting,
+            sources,
+            target: self.plan.target,
+            columns: step.columns.clone(),
+            block_column: step.block_column.clone(),
+            submitted_at: step.submitted_at,
+            task_timeout: step.task_timeout,
+            replay: Vec::new(),
+        }
+    }
+}
+
+fn files(results: Vec<SpanResult>) -> Vec<DataFile> {
+    results.into_iter().flat_map(|result| result.files).collect()
+}
