@@ -1,0 +1,32 @@
+//! Writes an export as Parquet files.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use rebundle_testkit::write_parquet;
+use serde_json::json;
+
+use crate::script::Import;
+use crate::script::chain::{Chain, Row};
+use crate::script::export::{File, Folder};
+
+pub fn write(chain: &Chain, import: &Import, path: &Path) -> Folder {
+    let folder = import.folder(chain);
+    for File { name, rows, load, .. } in &folder.files {
+        let column = |value: &dyn Fn(&Row) -> i64| {
+            Arc::new(Int64Array::from_iter_values(rows.iter().map(value))) as ArrayRef
+        };
+        let batch = RecordBatch::try_from_iter([
+            ("block_number", column(&|row| row.block.into())),
+            (chain.index_column(import.name.dataset()), column(&|row| row.index.into())),
+            ("v", column(&|row| row.value)),
+            ("node", column(&|_| (*load).into())),
+        ]);
+        write_parquet(&path.join(name), &batch.unwrap());
+    }
+    if let Some(names) = &folder.manifest {
+        std::fs::write(path.join("_SUCCESS"), json!({"filenames": names}).to_string()).unwrap();
+    }
+    folder
+}

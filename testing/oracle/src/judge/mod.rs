@@ -1,0 +1,206 @@
+//! Holds what the product did against what it promises.
+//!
+//! The judge knows the true chain, and none of the product's records. It never predicts a refusal:
+//! it takes each answer as it comes, and asks whether it was allowed. Then it compares every row of
+//! every table with its own.
+
+mod content;
+mod imports;
+mod losses;
+mod names;
+mod plain;
+mod repairs;
+mod runs;
+mod undo;
+mod version;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use self::content::Content;
+use self::losses::Loss;
+use self::names::Change;
+use self::runs::Run;
+use self::version::Version;
+use crate::drivers::{End, Outcome, Tables};
+use crate::script::chain::{BUNDLES, Chain, Row};
+use crate::script::{Name, RunNo, Step};
+use crate::{Scene, Scenes};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Broken {
+    RunLostRows,
+    PublishLostRows,
+    ImportLostRows,
+    /// A copy or an update took the place of rows that it had not read.
+    ChangeDropped,
+    OlderRunWon,
+    /// A run or an undo was done, and had left out a bundle.
+    BundleLeftOut,
+    RanOverAGap,
+    RowsDoubled,
+    ChangeAppliedTwice,
+    WrongRows,
+    RepairChangedRows,
+    RefusalChangedRows,
+    PlainImportRefused,
+    PlainRunRefused,
+    PlainUndoRefused,
+    PlainRepairRefused,
+    PlainPublishRefused,
+    /// It was done to a table or a run that is not there.
+    NonsenseAccepted,
+    Panic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
+#[display("{broken}: {evidence}")]
+pub struct Violation {
+    pub broken: Broken,
+    pub evidence: String,
+}
+
+type Verdict = Result<(), Violation>;
+
+macro_rules! ensure {
+    ($holds:expr, $broken:ident, $($evidence:tt)+) => {
+        if !$holds {
+            let (broken, evidence) = ($crate::Broken::$broken, format!($($evidence)+));
+            return Err($crate::Violation { broken, evidence });
+        }
+    };
+}
+use ensure;
+
+type Bundles = [Option<Rc<Content>>; BUNDLES];
+
+#[derive(Default)]
+struct Table {
+    /// The last is the one that it has, or had when it was dropped or replaced.
+    names: Vec<Name>,
+    bundles: Bundles,
+    /// For an imported source.
+    version: Option<Rc<Version>>,
+    is_damaged: [bool; BUNDLES],
+    was_damaged: bool,
+    /// Some of its earlier versions may be gone.
+    has_expired: bool,
+}
+
+pub struct Judge<'a> {
+    chain: &'a Chain,
+    /// All that ever were. A table's place here is its identity.
+    tables: Vec<Table>,
+    names: BTreeMap<Name, usize>,
+    changes: BTreeMap<Name, Vec<Change>>,
+    runs: BTreeMap<RunNo, Run>,
+    pub scenes: Scenes,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(chain: &'a Chain) -> Self {
+        let (tables, names, changes, runs, scenes) = Default::default();
+        Self { chain, tables, names, changes, runs, scenes }
+    }
+
+    /// `seen` is what the tables hold after the step.
+    pub fn judge(&mut self, step: &Step, outcome: &Outcome, seen: &Tables) -> Verdict {
+        match step {
+            Step::Import(import) => self.import(import, outcome),
+            Step::Run { id, function, into, options } => {
+                self.run(*id, function, *into, options, outcome)
+            }
+            Step::Redo { id, of, options } => self.redo(*id, *of, options, outcome),
+            Step::Resume(run) => self.resume(*run, outcome),
+            Step::Close(_) => Ok(()),
+            Step::Rollback { id, of } => self.rollback(*id, *of, outcome),
+            Step::RestoreTo { id, table, to } => self.restore_to(*id, *table, *to, outcome),
+            Step::Publish { table, name, allow_shrink } => {
+                self.publish(*table, *name, *allow_shrink, outcome)
+            }
+            Step::Drop(name) => self.drop_name(*name, outcome),
+            Step::Restore(name) => self.restore_name(*name, outcome),
+            Step::Lose { table, bundle } => self.lose(*table, *bundle, outcome),
+            Step::Repair { table, cancel_after, .. } => {
+                self.repair(*table, cancel_after.is_some(), outcome)
+            }
+            Step::Expire => {
+                self.tables.iter_mut().for_each(|table| table.has_expired = true);
+                Ok(())
+            }
+        }?;
+        let broken = match step {
+            Step::Repair { .. } => Broken::RepairChangedRows,
+            _ if outcome.end == End::Refused => Broken::RefusalChangedRows,
+            Step::Resume(run) if !self.runs.contains_key(run) => Broken::RepairChangedRows,
+            _ => Broken::WrongRows,
+        };
+        self.compare(seen).map_err(|evidence| Violation { broken, evidence })
+    }
+
+    fn compare(&mut self, seen: &Tables) -> Result<(), String> {
+        if !seen.keys().eq(self.names.keys()) {
+            return Err(format!("the tables are {:?}, not {:?}", seen.keys(), self.names.keys()));
+        }
+        for (name, bundles) in seen {
+            let table = &mut self.tables[self.names[name]];
+            for (bundle, rows) in bundles.iter().enumerate() {
+                let due = rows_of(&table.bundles[bundle]);
+                match rows {
+                    Some(rows) if **rows == *due => table.is_damaged[bundle] = false,
+                    Some(rows) => {
+                        let same = rows.iter().zip(due).take_while(|(a, b)| a == b).count();
+                        return Err(format!(
+                            "bundle {bundle} of {name} has {} rows with {:?}, not {} with {:?}",
+                            rows.len(),
+                            rows.get(same),
+                            due.len(),
+                            due.get(same)
+                        ));
+                    }
+                    None if table.is_damaged[bundle] => {}
+                    None => return Err(format!("bundle {bundle} of {name} lacks a file")),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn create(&mut self, name: Name) -> usize {
+        self.tables.push(Table::default());
+        self.name(self.tables.len() - 1, name);
+        self.tables.len() - 1
+    }
+
+    fn name(&mut self, table: usize, name: Name) {
+        self.names.insert(name, table);
+        self.tables[table].names.push(name);
+    }
+
+    /// For a replacement that was carried out.
+    fn allow(&mut self, loss: Loss, broken: Broken) -> Verdict {
+        self.scenes.count_if(loss == Loss::Unknowable, Scene::UnknowableLoss);
+        match loss {
+            Loss::Evident(evidence) => Err(Violation { broken, evidence }),
+            Loss::Unknowable | Loss::None => Ok(()),
+        }
+    }
+}
+
+fn rows_of(content: &Option<Rc<Content>>) -> &[Row] {
+    content.as_ref().map_or(&[], |content| &content.rows)
+}
+
+/// Whether a tenth of the rows is left, or less.
+fn shrinks(before: &[Option<Rc<Content>>], after: &[Option<Rc<Content>>]) -> bool {
+    let [before, after]: [usize; 2] =
+        [before, after].map(|it| it.iter().map(|it| rows_of(it).len()).sum());
+    before > 0 && after <= before / 10
+}
+
+/// For a step whose table or run is not there.
+fn refuse(outcome: &Outcome) -> Verdict {
+    ensure!(outcome.end == End::Refused, NonsenseAccepted, "it names something that is not there");
+    Ok(())
+}

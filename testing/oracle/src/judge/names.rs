@@ -1,0 +1,126 @@
+//! Publishing, dropping, and undoing either.
+
+use std::rc::Rc;
+
+use itertools::Itertools;
+
+use super::content::Content;
+use super::losses::{self, Loss};
+use super::version::Version;
+use super::{Broken, Judge, Verdict, ensure, plain, refuse, shrinks};
+use crate::Scene;
+use crate::drivers::{End, Outcome};
+use crate::script::Name;
+use crate::script::chain::BUNDLES;
+
+/// What `restore NAME` undoes.
+pub enum Change {
+    Import { table: usize, previous: Option<Rc<Version>> },
+    Publish { table: usize, from: Name, replaced: Option<usize> },
+    Drop(usize),
+}
+
+impl Judge<'_> {
+    pub(super) fn publish(
+        &mut self,
+        from: Name,
+        name: Name,
+        allow_shrink: bool,
+        outcome: &Outcome,
+    ) -> Verdict {
+        let Some(&table) = self.names.get(&from) else { return refuse(outcome) };
+        let replaced = self.names.get(&name).copied();
+        let is_plain = self.is_plain_publish(table, name, replaced);
+        let olds = replaced.map(|it| self.tables[it].bundles.clone()).unwrap_or_default();
+        for (old, new) in olds.iter().zip(self.tables[table].bundles.clone()) {
+            let Some((old, replaced)) = old.as_ref().zip(replaced) else { continue };
+            let loss = match &new {
+                _ if allow_shrink => Loss::None,
+                Some(new) => losses::judge(old, new, &new.whole),
+                None if old.rows.is_empty() => Loss::None,
+                None => Loss::Evident(format!("{from} lacks a bundle of {name}")),
+            };
+            let is_outdated = new.is_some_and(|new| is_of_other_rows(&new, replaced, old));
+            if outcome.end == End::Done {
+                self.allow(loss, Broken::PublishLostRows)?;
+                ensure!(!is_outdated, ChangeDropped, "{from} was made from other rows of {name}");
+            } else {
+                self.scenes.count_if(matches!(loss, Loss::Evident(_)), Scene::LosingPublishRefused);
+                self.scenes.count_if(is_outdated, Scene::OutdatedCopyRefused);
+            }
+        }
+        if outcome.end != End::Done {
+            ensure!(!is_plain, PlainPublishRefused, "{}", outcome.said);
+            return Ok(());
+        }
+        self.scenes.count_if(is_plain && replaced.is_some(), Scene::PlainPublish);
+        self.names.remove(&from);
+        self.name(table, name);
+        self.changes.entry(name).or_default().push(Change::Publish { table, from, replaced });
+        Ok(())
+    }
+
+    fn is_plain_publish(&self, table: usize, name: Name, replaced: Option<usize>) -> bool {
+        let new = &self.tables[table];
+        // Of the tables that have had this name, it has read only what is there now.
+        let is_current = |bundle: usize| {
+            let mut ancestors = new.bundles[bundle].iter().flat_map(|it| &it.ancestors);
+            ancestors.all(|(ancestor, read)| {
+                let held = &self.tables[*ancestor].bundles[bundle];
+                !self.tables[*ancestor].names.contains(&name)
+                    || (replaced == Some(*ancestor)
+                        && held.as_ref().is_some_and(|held| Rc::ptr_eq(held, read)))
+            })
+        };
+        let replaces_plainly = |replaced: usize| {
+            let old = &self.tables[replaced].bundles;
+            let is_plain = |bundle: usize| match (&old[bundle], &new.bundles[bundle]) {
+                (Some(old), Some(new)) => plain::replacement(Some(old), new, bundle).is_some(),
+                (old, _) => old.is_none(),
+            };
+            self.is_settled(replaced) && !shrinks(old, &new.bundles) && (0..BUNDLES).all(is_plain)
+        };
+        self.is_settled(table)
+            && !new.is_damaged.contains(&true)
+            && (0..BUNDLES).all(is_current)
+            && replaced.is_none_or(replaces_plainly)
+    }
+
+    pub(super) fn drop_name(&mut self, name: Name, outcome: &Outcome) -> Verdict {
+        if outcome.end == End::Done {
+            let Some(table) = self.names.remove(&name) else { return refuse(outcome) };
+            self.changes.entry(name).or_default().push(Change::Drop(table));
+        }
+        Ok(())
+    }
+
+    pub(super) fn restore_name(&mut self, name: Name, outcome: &Outcome) -> Verdict {
+        if outcome.end != End::Done {
+            return Ok(());
+        }
+        match self.changes.get_mut(&name).and_then(Vec::pop) {
+            Some(Change::Import { table, previous: Some(version) }) => {
+                self.set_version(table, version);
+                self.scenes.count(Scene::ImportUndone);
+            }
+            Some(Change::Import { previous: None, .. }) => drop(self.names.remove(&name)),
+            Some(Change::Publish { table, from, replaced }) => {
+                if self.names.get(&name) == Some(&table) {
+                    self.names.remove(&name);
+                    self.name(table, from);
+                }
+                replaced.into_iter().for_each(|replaced| self.name(replaced, name));
+                self.scenes.count(Scene::PublishUndone);
+            }
+            Some(Change::Drop(table)) => self.name(table, name),
+            None => return refuse(outcome),
+        }
+        Ok(())
+    }
+}
+
+/// Whether `new` was made from that table, and not from the rows that it `holds`.
+fn is_of_other_rows(new: &Content, table: usize, holds: &Content) -> bool {
+    let read = new.ancestors.iter().filter(|(it, _)| *it == table).collect_vec();
+    !read.is_empty() && read.iter().all(|(_, read)| read.rows != holds.rows)
+}

@@ -1,0 +1,72 @@
+//! The replacements of a bundle that are plain work, and so must not be refused.
+//!
+//! They are those from input that is vouched for, and reruns and edits on the same exports, on
+//! longer ones, or on equal ones under other names. Of any other, the judge asks only that it loses
+//! nothing.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+
+use super::content::Content;
+use super::version::Version;
+use crate::Scene;
+use crate::script::chain::blocks_of;
+
+/// The kind of plain work that this is, if any.
+pub fn replacement(old: Option<&Content>, new: &Content, bundle: usize) -> Option<Scene> {
+    let all = blocks_of(bundle..bundle + 1);
+    let tip = |version: &Version| version.tip.clamp(all.start, all.end);
+    let end = new.reads.iter().map(|it| tip(it)).all_equal_value().ok()?;
+    let blocks = all.start..end;
+    if blocks.is_empty() || !new.reads.iter().all(|it| is_whole(it, blocks.clone())) {
+        return None;
+    }
+    let Some(old) = old else { return Some(Scene::PlainFirstFill) };
+    if old.reads.iter().any(|it| tip(it) > end) {
+        return None;
+    }
+    if new.reads.iter().all(|it| it.blocks(blocks.clone()).iter().all(|it| it.is_vouched)) {
+        return Some(Scene::PlainFromVouchedInput);
+    }
+
+    let follows = |now: &Version, before: &Version| match now.table == before.table {
+        true => now.compares(before, all.clone(), |now, before| now >= before),
+        false => {
+            now.dataset == before.dataset
+                && !old.reads_table(now.table)
+                && !new.reads_table(before.table)
+                && now.compares(before, all.clone(), |now, before| before == 0 || now == before)
+                && is_whole(before, all.start..tip(before))
+        }
+    };
+    let tables = |content: &Content| content.reads.iter().unique_by(|it| it.table).count();
+    let has_same_input = tables(old) == tables(new)
+        && old.reads.iter().all(|before| new.reads.iter().any(|now| follows(now, before)))
+        && new.reads.iter().all(|now| old.reads.iter().any(|before| follows(now, before)));
+    // Where one source has rows and another may have a hole, fewer rows can mean either.
+    let is_ambiguous = |block: u32| {
+        new.reads.iter().any(|it| it.block(block).may_be_doubted())
+            && old.reads.iter().any(|it| it.block(block).rows > 0)
+            && new.rows_in(block) < old.rows_in(block)
+    };
+    if !has_same_input || blocks.into_iter().any(is_ambiguous) {
+        return None;
+    }
+    Some(if new.reads.iter().any(|it| !old.reads_table(it.table)) {
+        Scene::PlainUnderAnotherName
+    } else if old.reads.iter().any(|it| tip(it) < end) {
+        Scene::PlainGrowthOfABundle
+    } else if new.rows.len() < old.rows.len() {
+        Scene::PlainEditToFewerRows
+    } else {
+        Scene::PlainRerun
+    })
+}
+
+/// It has every row of these blocks, and rows or the user's word show that it reaches them.
+fn is_whole(version: &Version, blocks: Range<u32>) -> bool {
+    let blocks = version.blocks(blocks);
+    blocks.iter().all(|it| it.is_exported)
+        && (blocks.iter().any(|it| it.rows > 0) || blocks.iter().all(|it| it.is_vouched))
+}

@@ -1,0 +1,247 @@
+//! Runs, redos and resumes: each commit holds the function's rows, and loses none.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::rc::Rc;
+
+use itertools::Itertools;
+
+use super::content::{Content, Input};
+use super::losses::{self, Loss};
+use super::{Broken, Bundles, Judge, Verdict, ensure, plain, refuse, rows_of, shrinks};
+use crate::Scene;
+use crate::drivers::{End, Outcome};
+use crate::script::chain::BUNDLES;
+use crate::script::function::{Function, Shape};
+use crate::script::{Name, RunNo, RunOptions};
+
+/// A run that was accepted. A repair is none, since it changes no history.
+pub struct Run {
+    pub table: usize,
+    pub work: Work,
+    pub committed: BTreeSet<usize>,
+    /// It is done, or has failed for good with nothing written.
+    pub is_settled: bool,
+}
+
+pub enum Work {
+    Function(Rc<Plan>),
+    Undo(Vec<RunNo>),
+}
+
+/// What a run is to write, from its sources as they were at the submit.
+pub struct Plan {
+    function: Function,
+    /// The run that it redoes, through any redos, or itself.
+    original: RunNo,
+    pub sources: Vec<usize>,
+    /// As `--blocks` gave them.
+    bundles: Option<Range<usize>>,
+    /// Nothing where a source lacks the bundle, or it was not asked for.
+    inputs: [Option<Vec<Input>>; BUNDLES],
+    pub outputs: Bundles,
+}
+
+impl Run {
+    pub fn plan(&self) -> Option<&Rc<Plan>> {
+        if let Work::Function(plan) = &self.work { Some(plan) } else { None }
+    }
+}
+
+impl Judge<'_> {
+    pub(super) fn run(
+        &mut self,
+        id: RunNo,
+        function: &Function,
+        into: Name,
+        options: &RunOptions,
+        outcome: &Outcome,
+    ) -> Verdict {
+        let sources = function.sources.iter().map(|name| self.names.get(name).copied());
+        let Some(sources) = sources.collect() else { return refuse(outcome) };
+        let plan = self.plan(id, function, sources, options.bundles.clone());
+        let is_new = !self.names.contains_key(&into);
+        let table = if is_new { self.create(into) } else { self.names[&into] };
+        if is_new && outcome.end == End::Refused {
+            self.names.remove(&into);
+        }
+        self.submit(id, table, plan, (options, true), outcome)
+    }
+
+    pub(super) fn redo(
+        &mut self,
+        id: RunNo,
+        of: RunNo,
+        options: &RunOptions,
+        outcome: &Outcome,
+    ) -> Verdict {
+        let Some(run) = self.runs.get(&of) else { return refuse(outcome) };
+        let (table, Some(earlier)) = (run.table, run.plan()) else { return refuse(outcome) };
+        let Some(sources) = earlier.sources.iter().map(|it| self.successor(*it)).collect() else {
+            return refuse(outcome);
+        };
+        if self.successor(table) != Some(table) {
+            return refuse(outcome);
+        }
+        let bundles = options.bundles.clone().or(earlier.bundles.clone());
+        let plan = self.plan(earlier.original, &earlier.function, sources, bundles);
+        for (bundle, inputs) in plan.inputs.iter().enumerate() {
+            let has_it = inputs.iter().flatten().any(|(_, it)| it.changes.contains(&plan.original));
+            let is_twice = has_it && outcome.committed.contains(&bundle);
+            ensure!(!is_twice, ChangeAppliedTwice, "bundle {bundle} had the change of {of}");
+            self.scenes.count_if(has_it, Scene::SecondApplicationRefused);
+        }
+        let is_plain = plan.sources == earlier.sources
+            && plan.sources.iter().all(|it| self.tables[*it].version.is_some())
+            && self.runs_of(table).next_back().is_some_and(|(last, _)| last == of);
+        self.scenes.count_if(outcome.end == End::Done, Scene::Redone);
+        self.submit(id, table, plan, (options, is_plain), outcome)
+    }
+
+    /// The table itself while it has a name, and then the one that has taken that name.
+    pub(super) fn successor(&self, table: usize) -> Option<usize> {
+        self.names.get(self.tables[table].names.last()?).copied()
+    }
+
+    pub(super) fn resume(&mut self, id: RunNo, outcome: &Outcome) -> Verdict {
+        if outcome.end == End::Refused || !self.runs.contains_key(&id) {
+            return Ok(());
+        }
+        let has_written = outcome.committed.len() > self.runs[&id].committed.len();
+        self.scenes.count_if(has_written, Scene::ResumedRunCommitted);
+        self.commit(id, outcome)
+    }
+
+    fn plan(
+        &self,
+        original: RunNo,
+        function: &Function,
+        sources: Vec<usize>,
+        bundles: Option<Range<usize>>,
+    ) -> Plan {
+        let inputs: [Option<Vec<Input>>; BUNDLES] = std::array::from_fn(|bundle| {
+            let input = |it: &usize| Some((*it, self.tables[*it].bundles[bundle].clone()?));
+            let is_wanted = bundles.as_ref().is_none_or(|it| it.contains(&bundle));
+            is_wanted.then(|| sources.iter().map(input).collect())?
+        });
+        let made = |inputs: &Vec<Input>| Rc::new(Content::made(original, function, inputs));
+        let outputs = inputs.each_ref().map(|inputs| inputs.as_ref().map(made));
+        Plan { function: function.clone(), original, sources, bundles, inputs, outputs }
+    }
+
+    fn submit(
+        &mut self,
+        id: RunNo,
+        table: usize,
+        plan: Plan,
+        (options, may_be_plain): (&RunOptions, bool),
+        outcome: &Outcome,
+    ) -> Verdict {
+        let kinds = self.plain_work(table, &plan, options).filter(|_| may_be_plain);
+        let was_cancelled = options.cancel_after.is_some() && outcome.end != End::Refused;
+        for bundle in self.wanted(table, &plan).filter(|_| !was_cancelled) {
+            if outcome.committed.contains(&bundle) {
+                continue;
+            }
+            ensure!(kinds.is_none(), PlainRunRefused, "bundle {bundle}: {}", outcome.said);
+            let is_due =
+                rows_of(&plan.outputs[bundle]) != rows_of(&self.tables[table].bundles[bundle]);
+            let is_left_out = is_due && outcome.end == End::Done && !options.skip_gaps;
+            ensure!(!is_left_out, BundleLeftOut, "{id} is done without bundle {bundle}");
+            if let Loss::Evident(_) = self.loss(table, &plan, bundle) {
+                self.count_refused_loss(table, &plan, outcome);
+            }
+        }
+        kinds.into_iter().flatten().unique().for_each(|kind| self.scenes.count(kind));
+        if outcome.end == End::Refused {
+            return Ok(());
+        }
+        let (work, committed) = (Work::Function(Rc::new(plan)), BTreeSet::new());
+        self.runs.insert(id, Run { table, work, committed, is_settled: false });
+        self.commit(id, outcome)
+    }
+
+    /// Those that were named, or else all up to the last that a source or the target reaches.
+    fn wanted(&self, table: usize, plan: &Plan) -> Range<usize> {
+        let reaches = |table: &usize, bundle: usize| match &self.tables[*table].version {
+            Some(version) => version.tip as usize > bundle * 1000,
+            None => self.tables[*table].bundles[bundle].is_some(),
+        };
+        let tables = plan.sources.iter().chain([&table]);
+        let reached = (0..BUNDLES).filter(|bundle| tables.clone().any(|it| reaches(it, *bundle)));
+        let hull = reached.minmax().into_option().map_or(0..0, |(first, last)| first..last + 1);
+        plan.bundles.clone().unwrap_or(hull)
+    }
+
+    /// The kind of each bundle's replacement, if all of the run is plain work.
+    fn plain_work(&self, table: usize, plan: &Plan, options: &RunOptions) -> Option<Vec<Scene>> {
+        let (wanted, held) = (self.wanted(table, plan), &self.tables[table].bundles);
+        let is_sound =
+            |it: &usize| self.is_settled(*it) && !self.tables[*it].is_damaged.contains(&true);
+        let is_ready = self.is_settled(table)
+            && plan.sources.iter().all(is_sound)
+            && (options.allow_shrink
+                || !shrinks(&held[wanted.clone()], &plan.outputs[wanted.clone()]));
+        let kind =
+            |it: usize| plain::replacement(held[it].as_deref(), plan.outputs[it].as_ref()?, it);
+        is_ready.then(|| wanted.map(kind).collect())?
+    }
+
+    pub(super) fn is_settled(&self, table: usize) -> bool {
+        self.runs_of(table).all(|(_, run)| run.is_settled)
+    }
+
+    /// Oldest first.
+    pub(super) fn runs_of(&self, table: usize) -> impl DoubleEndedIterator<Item = (RunNo, &Run)> {
+        self.runs.iter().filter(move |(_, run)| run.table == table).map(|(id, run)| (*id, run))
+    }
+
+    fn loss(&self, table: usize, plan: &Plan, bundle: usize) -> Loss {
+        let (old, new) = (&self.tables[table].bundles[bundle], &plan.outputs[bundle]);
+        let (Some(old), Some(new), Some(inputs)) = (old, new, &plan.inputs[bundle]) else {
+            return Loss::None;
+        };
+        // An update does not answer for what its table lacked already.
+        let whole =
+            inputs.iter().map(|(source, it)| if *source == table { &*it.trace } else { &it.whole });
+        losses::judge(old, new, &plan.function.shape.trace(&whole.collect_vec()))
+    }
+
+    fn count_refused_loss(&mut self, table: usize, plan: &Plan, outcome: &Outcome) {
+        self.scenes.count(match plan.function.shape {
+            Shape::Copy | Shape::Filter(_) => Scene::LosingCopyRefused,
+            Shape::BlockTotals | Shape::BundleTotal => Scene::LosingTotalRefused,
+            Shape::Union | Shape::Patch => Scene::LosingUnionRefused,
+            Shape::Join => Scene::LosingJoinRefused,
+            Shape::LeftJoin => Scene::LosingLeftJoinRefused,
+        });
+        let is_staging = |it: &usize| *it != table && self.tables[*it].version.is_none();
+        self.scenes.count_if(plan.sources.iter().all(is_staging), Scene::LossThroughATableRefused);
+        self.scenes.count_if(plan.sources.contains(&table), Scene::LosingUpdateRefused);
+        self.scenes.count_if(outcome.end == End::Done, Scene::LosingBundleSkipped);
+    }
+
+    fn commit(&mut self, id: RunNo, outcome: &Outcome) -> Verdict {
+        let run = &self.runs[&id];
+        let (table, plan) = (run.table, run.plan().expect("no undo is resumed").clone());
+        for bundle in &outcome.committed - &run.committed {
+            ensure!(plan.outputs[bundle].is_some(), RanOverAGap, "{id} had no bundle {bundle}");
+            let newer = self.due(table, bundle).map(|(run, _)| run).filter(|run| *run > id);
+            ensure!(newer.is_none(), OlderRunWon, "{id} replaced bundle {bundle} of {newer:?}");
+            let held = &self.tables[table].bundles[bundle];
+            let mut own = plan.inputs[bundle].iter().flatten().filter(|(it, _)| *it == table);
+            let is_current = own.all(|(_, read)| read.rows == rows_of(held));
+            ensure!(is_current, ChangeDropped, "{id} had read other rows of bundle {bundle}");
+            self.allow(self.loss(table, &plan, bundle), Broken::RunLostRows)?;
+            self.tables[table].bundles[bundle] = plan.outputs[bundle].clone();
+            self.tables[table].is_damaged[bundle] = false;
+        }
+        let run = self.runs.get_mut(&id).expect("it was accepted");
+        run.committed.extend(&outcome.committed);
+        run.is_settled =
+            outcome.end == End::Done || (outcome.end == End::Failed && run.committed.is_empty());
+        let is_half_done = !run.is_settled && !run.committed.is_empty();
+        self.scenes.count_if(is_half_done, Scene::StoppedHalfway);
+        Ok(())
+    }
+}

@@ -1,0 +1,148 @@
+//! One version of an imported source, beside the truth.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+
+use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS, Chain, Dataset, Row};
+use crate::script::export::{File, Flaw, Tally};
+use crate::script::{Import, Mode};
+
+/// A stretch without rows is plain to see at so many mean steps between blocks with rows, and is
+/// nothing odd up to so many. Between the two, the product may judge either way.
+const GLARING_STEPS: u32 = 40;
+const ORDINARY_STEPS: u32 = 2;
+
+pub struct Version {
+    /// The source's identity, which a drop and a new import change.
+    pub table: usize,
+    pub dataset: Dataset,
+    pub files: Vec<File>,
+    /// In order.
+    pub rows: Vec<Row>,
+    /// The exports were meant to have every row before this block.
+    pub tip: u32,
+    blocks: Vec<Block>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Block {
+    pub rows: u8,
+    /// How many the chain has.
+    true_rows: u8,
+    /// It is among the blocks of an export that lost nothing.
+    pub is_exported: bool,
+    /// The user has said of these very files that they have all its rows.
+    pub is_vouched: bool,
+    /// Or of an earlier version, from which no row was taken.
+    was_vouched: bool,
+    silence: Silence,
+}
+
+/// How the stretch without rows that a block is in looks to someone who has only the files.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Silence {
+    /// Or it has rows.
+    #[default]
+    Ordinary,
+    Odd,
+    Glaring,
+}
+
+impl Block {
+    /// The user's word stands in the place of the chain.
+    pub fn lacks_rows(self) -> bool {
+        self.rows < self.true_rows && !self.is_vouched && !self.was_vouched
+    }
+
+    pub fn may_be_doubted(self) -> bool {
+        !self.is_vouched && self.silence != Silence::Ordinary
+    }
+
+    pub fn is_in_glaring_hole(self) -> bool {
+        self.silence == Silence::Glaring
+    }
+}
+
+impl Version {
+    pub fn new(
+        chain: &Chain,
+        table: usize,
+        (import, mut new): (&Import, Vec<File>),
+        previous: Option<&Self>,
+    ) -> Self {
+        let kept = previous.filter(|_| import.mode == Mode::Append);
+        let mut files = kept.map(|it| it.files.clone()).unwrap_or_default();
+        let is_known =
+            |file: &File| files.iter().any(|it| (it.load, &it.rows) == (file.load, &file.rows));
+        new.retain(|file| file.rows.is_empty() || !is_known(file));
+
+        let mut blocks = vec![Block::default(); BLOCKS as usize];
+        for (block, before) in blocks.iter_mut().zip(previous.iter().flat_map(|it| &it.blocks)) {
+            block.is_vouched = before.is_vouched && kept.is_some();
+            block.is_exported = before.is_exported && kept.is_some();
+            block.was_vouched =
+                (before.is_vouched || before.was_vouched) && import.mode != Mode::Replace;
+        }
+        if !matches!(import.export.flaw, Some(Flaw::LostFile(_) | Flaw::Hole(_))) {
+            import.export.blocks.clone().for_each(|it| blocks[it as usize].is_exported = true);
+        }
+        let declared = import.declares_blocks.then(|| import.export.blocks.clone());
+        let ranges = new.iter().filter_map(|file| file.named.clone()).chain(declared);
+        let vouches_for_rows = import.export.tally() != Tally::Uncounted
+            || import.allow_missing_shards
+            || (import.mode == Mode::Replace && previous.is_some());
+        let with_rows = new.iter().filter(|_| vouches_for_rows).flat_map(|file| &file.rows);
+        for block in ranges.flatten().chain(with_rows.map(|row| row.block)) {
+            blocks[block as usize].is_vouched = true;
+        }
+
+        files.append(&mut new);
+        let rows = files.iter().flat_map(|file| &file.rows).copied().sorted().collect_vec();
+        let dataset = import.dataset();
+        rows.iter().for_each(|row| blocks[row.block as usize].rows += 1);
+        chain.rows(dataset).iter().for_each(|row| blocks[row.block as usize].true_rows += 1);
+        let tip = import.export.blocks.end.max(kept.map_or(0, |it| it.tip));
+        let mut version = Self { table, dataset, files, rows, tip, blocks };
+        version.mark_silences();
+        version
+    }
+
+    fn mark_silences(&mut self) {
+        let busy = self.rows.iter().map(|row| row.block).dedup().collect_vec();
+        let mean_step = self.tip.div_ceil(busy.len().max(1) as u32);
+        let starts = [0].into_iter().chain(busy.iter().map(|block| block + 1));
+        for (start, end) in
+            starts.zip(busy.iter().copied().chain([BLOCKS])).filter(|it| it.0 < it.1)
+        {
+            let is_inside_a_file = self.files.iter().any(|File { rows, .. }| {
+                rows.first()
+                    .zip(rows.last())
+                    .is_some_and(|(a, b)| a.block < start && end <= b.block)
+            });
+            let silence = match end - start {
+                length if length > GLARING_STEPS * mean_step => Silence::Glaring,
+                length if length > ORDINARY_STEPS * mean_step => Silence::Odd,
+                length if length >= BUNDLE_BLOCKS / 10 || !is_inside_a_file => Silence::Odd,
+                _ => Silence::Ordinary,
+            };
+            self.blocks[start as usize..end as usize]
+                .iter_mut()
+                .for_each(|it| it.silence = silence);
+        }
+    }
+
+    pub fn block(&self, block: u32) -> Block {
+        self.blocks[block as usize]
+    }
+
+    pub fn blocks(&self, blocks: Range<u32>) -> &[Block] {
+        &self.blocks[blocks.start.min(blocks.end) as usize..blocks.end as usize]
+    }
+
+    /// Whether `holds` is true of this version's rows and the other's in each of these blocks.
+    pub fn compares(&self, other: &Self, blocks: Range<u32>, holds: fn(u8, u8) -> bool) -> bool {
+        let mut pairs = self.blocks(blocks.clone()).iter().zip(other.blocks(blocks));
+        pairs.all(|(own, other)| holds(own.rows, other.rows))
+    }
+}

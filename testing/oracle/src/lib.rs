@@ -1,0 +1,123 @@
+//! Seeded histories of imports, runs, undos, repairs and publishes, with real rows.
+//!
+//! - `script` draws a chain, and what users do with whole and spoilt exports of it.
+//! - `drivers` play that on the product.
+//! - `judge` knows the true chain. It asks that no row is lost or doubled, that neither a repair
+//!   nor a refusal changes one, and that plain work is never refused.
+
+mod drivers;
+mod judge;
+mod scenes;
+mod script;
+
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rayon::prelude::*;
+
+pub use self::drivers::Product;
+use self::drivers::{End, Outcome};
+use self::judge::Judge;
+pub use self::judge::{Broken, Violation};
+pub use self::scenes::{Scene, Scenes};
+pub use self::script::Script;
+use self::script::{RunOptions, Step};
+
+/// A script as it was played, up to its first violation.
+#[derive(Clone, Debug)]
+pub struct History {
+    script: Script,
+    outcomes: Vec<Outcome>,
+    pub violation: Option<Violation>,
+    pub scenes: Scenes,
+}
+
+pub fn play(product: &Product, mut script: Script) -> History {
+    let (mut judge, mut outcomes, mut begun) = (Judge::new(&script.chain), Vec::new(), 0);
+    let verdict = catch_unwind(AssertUnwindSafe(|| {
+        let mut driver = product.start(&script.chain);
+        script.steps.iter().try_for_each(|step| {
+            begun += 1;
+            let outcome = driver.perform(step);
+            outcomes.push(outcome.clone());
+            judge.judge(step, &outcome, &driver.read())
+        })
+    }));
+    let violation = verdict.map(Result::err).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
+        let evidence = text.or(panic.downcast_ref().cloned()).unwrap_or_default();
+        Some(Violation { broken: Broken::Panic, evidence })
+    });
+    let scenes = judge.scenes;
+    script.steps.truncate(begun);
+    History { script, outcomes, violation, scenes }
+}
+
+impl History {
+    pub fn steps(&self) -> usize {
+        self.script.steps.len()
+    }
+
+    /// Leaves out every step, and every run's options, without which the same promise is broken.
+    #[must_use]
+    pub fn shrunk(mut self, product: &Product) -> Self {
+        let broken = |history: &Self| history.violation.as_ref().map(|it| it.broken);
+        let without_options = |steps: &mut Vec<Step>, place: usize| {
+            if let Step::Run { options, .. } | Step::Redo { options, .. } = &mut steps[place] {
+                *options = RunOptions::default();
+            }
+        };
+        let without_step = |steps: &mut Vec<Step>, place: usize| drop(steps.remove(place));
+        let mut has_shrunk = self.violation.is_some();
+        while std::mem::take(&mut has_shrunk) {
+            for simplify in [without_step, without_options] {
+                for place in (0..self.steps()).rev() {
+                    let mut script = self.script.clone();
+                    simplify(&mut script.steps, place.min(self.steps() - 1));
+                    if script.steps != self.script.steps
+                        && let simpler = play(product, script)
+                        && broken(&simpler) == broken(&self)
+                    {
+                        (self, has_shrunk) = (simpler, true);
+                    }
+                }
+            }
+        }
+        self
+    }
+}
+
+/// The commands, each with how it ended unless it was done.
+impl fmt::Display for History {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.script.chain)?;
+        for (place, step) in self.script.steps.iter().enumerate() {
+            writeln!(f, "{step}")?;
+            if let Some(it) = self.outcomes.get(place).filter(|it| it.end != End::Done) {
+                writeln!(f, "    {}, with commits {:?}: {}", it.end, it.committed, it.said)?;
+            }
+        }
+        self.violation.iter().try_for_each(|violation| writeln!(f, "BROKEN: {violation}"))
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Survey {
+    /// With their seeds, in order.
+    pub violations: Vec<(u64, Violation)>,
+    pub scenes: Scenes,
+}
+
+/// Plays each seed, on all threads of the current pool.
+pub fn survey(product: &Product, seeds: Range<u64>) -> Survey {
+    let of_seed = |seed| {
+        let History { violation, scenes, .. } = play(product, Script::new(seed));
+        Survey { violations: Vec::from_iter(violation.map(|it| (seed, it))), scenes }
+    };
+    seeds.into_par_iter().map(of_seed).reduce(Survey::default, |mut all, more| {
+        all.violations.extend(more.violations);
+        all.scenes.add(more.scenes);
+        all
+    })
+}

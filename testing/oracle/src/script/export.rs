@@ -1,0 +1,144 @@
+//! The files that an extractor makes of the chain, and what goes wrong on their way.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+
+use super::chain::{BUNDLE_BLOCKS, Chain, Dataset, Row, in_blocks};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Export {
+    pub blocks: Range<u32>,
+    pub layout: Layout,
+    /// How many files it has, or with [`Layout::BundleParts`] how many in each bundle.
+    pub files: u32,
+    /// The value of a column that differs between extractions of the same rows.
+    pub load: u8,
+    pub flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    /// Each file's name gives its blocks.
+    Ranges,
+    /// Numbered parts, whose names give the blocks of their bundle.
+    BundleParts,
+    /// Cut between blocks, and named for days.
+    Days,
+    /// Numbered parts in order, cut between any two rows.
+    Sorted(Tally),
+    /// Numbered parts that each span all blocks.
+    Shards(Tally),
+}
+
+/// What shows how many parts there are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tally {
+    Uncounted,
+    InNames,
+    Manifest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// Counted back from the last file, and round again.
+    LostFile(usize),
+    /// No file has the rows of these blocks.
+    Hole(Range<u32>),
+    /// A file of another extraction has the rows of these blocks again.
+    Overlap(Range<u32>),
+}
+
+#[derive(Clone, Debug)]
+pub struct File {
+    pub name: String,
+    pub rows: Vec<Row>,
+    pub load: u8,
+    /// The blocks of which its name says that it has every row.
+    pub named: Option<Range<u32>>,
+}
+
+pub struct Folder {
+    pub files: Vec<File>,
+    /// The names of all files that the extractor wrote, if it left a list of them.
+    pub manifest: Option<Vec<String>>,
+    pub lost: Option<File>,
+}
+
+impl Export {
+    pub fn tally(&self) -> Tally {
+        match self.layout {
+            Layout::Sorted(tally) | Layout::Shards(tally) => tally,
+            Layout::Ranges | Layout::BundleParts | Layout::Days => Tally::Uncounted,
+        }
+    }
+
+    pub fn folder(&self, chain: &Chain, dataset: Dataset) -> Folder {
+        let mut rows = in_blocks(chain.rows(dataset), self.blocks.clone()).to_vec();
+        if let Some(Flaw::Hole(hole)) = &self.flaw {
+            rows.retain(|row| !hole.contains(&row.block));
+        }
+        let (mut files, mut lost) = (self.cut(dataset, &rows), None);
+        let names = files.iter().map(|file| file.name.clone());
+        let manifest = (self.tally() == Tally::Manifest).then(|| names.collect());
+        match &self.flaw {
+            Some(Flaw::LostFile(back)) if files.len() > 1 => {
+                lost = Some(files.remove(files.len() - 1 - back % files.len()));
+            }
+            Some(Flaw::Overlap(blocks)) => {
+                let again = self.file("again".into(), in_blocks(&rows, blocks.clone()));
+                files.push(File { load: self.load + (blocks.start % 2) as u8, ..again });
+            }
+            Some(Flaw::LostFile(_) | Flaw::Hole(_)) | None => {}
+        }
+        Folder { files, manifest, lost }
+    }
+
+    fn cut(&self, dataset: Dataset, rows: &[Row]) -> Vec<File> {
+        let (Range { start, end }, count) = (self.blocks.clone(), self.files);
+        let ranges = |cuts: Vec<u32>| cuts.into_iter().dedup().tuple_windows().map(|(a, b)| a..b);
+        let even = ranges((0..=count).map(|cut| start + (end - start) * cut / count).collect());
+        let name = |blocks: &Range<u32>| {
+            format!("{dataset}__{:08}_to_{:08}", blocks.start, blocks.end - 1)
+        };
+        let numbered = |number: u32| match self.tally() {
+            Tally::InNames => format!("part-{number:05}-of-{count:05}"),
+            Tally::Uncounted | Tally::Manifest => format!("part-{number:05}"),
+        };
+        let part = |name: String, rows: &[Row], number: u32| {
+            let cut = |number: u32| rows.len() * number as usize / count as usize;
+            self.file(name, &rows[cut(number)..cut(number + 1)])
+        };
+        match self.layout {
+            Layout::Ranges => even
+                .map(|blocks| File {
+                    named: Some(blocks.clone()),
+                    ..self.file(name(&blocks), in_blocks(rows, blocks))
+                })
+                .collect(),
+            Layout::BundleParts => {
+                let bounds = (start..end).filter(|block| block.is_multiple_of(BUNDLE_BLOCKS));
+                let bundles = ranges([start].into_iter().chain(bounds).chain([end]).collect());
+                let of_bundle = |(blocks, number)| {
+                    part(format!("{}_part{number}", name(&blocks)), in_blocks(rows, blocks), number)
+                };
+                bundles.cartesian_product(0..count).map(of_bundle).collect()
+            }
+            Layout::Days => (even.zip(1..))
+                .map(|(blocks, day)| {
+                    self.file(format!("2024-01-{day:02}"), in_blocks(rows, blocks))
+                })
+                .collect(),
+            Layout::Sorted(_) => (0..count).map(|it| part(numbered(it), rows, it)).collect(),
+            Layout::Shards(_) => {
+                let hash = |row: &Row| (row.value as u32).wrapping_mul(0x9e37_79b9) >> 16;
+                let shard = |it| rows.iter().copied().filter(move |row| hash(row) % count == it);
+                (0..count).map(|it| self.file(numbered(it), &shard(it).collect_vec())).collect()
+            }
+        }
+    }
+
+    fn file(&self, stem: String, rows: &[Row]) -> File {
+        File { name: stem + ".parquet", rows: rows.to_vec(), load: self.load, named: None }
+    }
+}
