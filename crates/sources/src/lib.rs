@@ -24,7 +24,6 @@ use arrow::datatypes::{FieldRef, SchemaRef};
 use itertools::Itertools;
 use rebundle_columnar::{Content, Footer, Input};
 use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::connection::StoreAccess;
 use rebundle_model::layout::UploadKey;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{Coverage, Problem};
@@ -105,7 +104,7 @@ pub fn datasets<'a>(files: impl IntoIterator<Item = &'a File>) -> HashMap<&'a st
 
 /// The whole of a source's next version.
 pub struct Version<'a> {
-    pub access: &'a StoreAccess,
+    pub access: &'a dyn stores::Buckets,
     pub files: &'a [File],
     pub columns: &'a [SourceColumn],
     pub block_column: &'a str,

@@ -8,7 +8,6 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use rebundle_columnar::{Input, LITTLE_ENDIAN, WORD};
 use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::connection::StoreAccess;
 use rebundle_model::layout::{UPLOAD_PLACES, UploadKey};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
@@ -16,7 +15,7 @@ use rebundle_model::{BlockRange, BlockSet, Coverage, Problem, ProblemKind};
 
 use crate::checksums::{self, Recorded};
 use crate::steps::{concurrently, scanning};
-use crate::stores::{footer, inputs, store_problem};
+use crate::stores::{Buckets, footer, inputs, store_problem};
 use crate::{File, Survey, Version, blocks, columns, coverage, datasets, names};
 
 /// The version that appending makes. A file that is listed again is there once.
@@ -59,7 +58,7 @@ fn place(file: &SourceFile) -> (&str, &str) {
 ///
 /// Files that `previous` lists just so are not read again, but for one in each bucket.
 pub async fn check_listing(
-    access: &StoreAccess,
+    access: &dyn Buckets,
     import: &Import,
     previous: Option<&Import>,
     flags: ImportFlags,

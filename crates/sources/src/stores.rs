@@ -27,17 +27,34 @@ const READS_OF_A_LOST_FILE: u32 = 3;
 const SECOND_LOOK: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_secs(1);
 
+/// The buckets of the cluster's store.
+pub trait Buckets: Sync {
+    /// The name of the one with targets and uploads.
+    fn data_bucket(&self) -> &str;
+
+    fn open(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>, Problem>;
+}
+
+impl Buckets for StoreAccess {
+    fn data_bucket(&self) -> &str {
+        &self.bucket
+    }
+
+    fn open(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>, Problem> {
+        Ok(Arc::new(rebundle_s3::connect_bucket(self, bucket)?))
+    }
+}
+
 /// Pairs each file with a client for its bucket.
 pub fn inputs(
-    access: &StoreAccess,
+    access: &dyn Buckets,
     files: impl IntoIterator<Item = SourceFile>,
 ) -> Result<Vec<Input>, Problem> {
     let mut buckets: BTreeMap<String, Arc<dyn ObjectStore>> = BTreeMap::new();
     let mut inputs = Vec::new();
     for file in files {
         if !buckets.contains_key(&file.bucket) {
-            let store = rebundle_s3::connect_bucket(access, &file.bucket)?;
-            buckets.insert(file.bucket.clone(), Arc::new(store));
+            buckets.insert(file.bucket.clone(), access.open(&file.bucket)?);
         }
         inputs.push(Input { store: buckets[&file.bucket].clone(), file });
     }

@@ -8,7 +8,7 @@ mod verify;
 use rebundle_sources::{steps, stores};
 
 pub use export::{Exported, export};
-pub use import::{ImportOptions, Imported, import};
+pub use import::{Destination, ImportOptions, Imported, import};
 pub use query::{Answer, Preview, query};
 pub use steps::Progress;
 pub use verify::{Damage, Verified, verify};

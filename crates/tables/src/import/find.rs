@@ -8,7 +8,6 @@ use futures::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use rebundle_model::connection::StoreAccess;
 use rebundle_model::layout::UploadKey;
 use rebundle_model::{Problem, TableName};
 use rebundle_s3::{ErrorKind, Missing};
@@ -19,7 +18,7 @@ use walkdir::WalkDir;
 use super::ImportOptions;
 use super::wanted::{Naming, Wanted};
 use crate::steps::concurrently;
-use crate::stores::store_problem;
+use crate::stores::{Buckets, store_problem};
 
 /// The most files in one source.
 const MAX_FILES: usize = 1_000_000;
@@ -37,7 +36,7 @@ pub struct Found {
 }
 
 pub async fn find(
-    access: &StoreAccess,
+    access: &dyn Buckets,
     table: &TableName,
     options: &ImportOptions,
 ) -> anyhow::Result<Vec<Found>> {
@@ -66,7 +65,7 @@ pub async fn find(
     }
     super::lakes::refuse(&found, options.only.as_deref()).await?;
     let is_own_upload = |file: &&Found| {
-        file.bucket.as_ref() == Some(&access.bucket)
+        file.bucket.as_deref() == Some(access.data_bucket())
             && UploadKey::parse(file.meta.location.as_ref()).is_some_and(|it| it.table == *table)
     };
     if let Some(Found { name, .. }) = found.iter().find(is_own_upload) {
@@ -144,9 +143,9 @@ fn cannot_walk(root: &std::path::Path, error: &walkdir::Error) -> Problem {
     }
 }
 
-async fn in_store(access: &StoreAccess, url: &str, wanted: &Wanted) -> anyhow::Result<Vec<Found>> {
+async fn in_store(access: &dyn Buckets, url: &str, wanted: &Wanted) -> anyhow::Result<Vec<Found>> {
     let (bucket, prefix) = url.split_once('/').unwrap_or((url, ""));
-    let store: Arc<dyn ObjectStore> = Arc::new(rebundle_s3::connect_bucket(access, bucket)?);
+    let store = access.open(bucket)?;
     let prefix = Path::parse(prefix).map_err(|error| Problem::invalid(error.to_string()))?;
     let file = |meta: ObjectMeta| Found {
         name: format!("s3://{bucket}/{}", meta.location),
@@ -181,7 +180,7 @@ async fn in_store(access: &StoreAccess, url: &str, wanted: &Wanted) -> anyhow::R
         }
     }
     let own = |file: &&Found| rebundle_model::layout::is_managed(file.meta.location.as_ref());
-    if let Some(file) = found.iter().find(own).filter(|_| bucket == access.bucket) {
+    if let Some(file) = found.iter().find(own).filter(|_| bucket == access.data_bucket()) {
         let problem = format!("{} belongs to the cluster, which may collect it", file.name);
         let hint = "a run can read another run's target by its name, with no import";
         return Err(Problem::invalid(problem).hint(hint).into());

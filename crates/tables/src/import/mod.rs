@@ -4,6 +4,7 @@
 //! So a bad file leaves the source as it was.
 
 mod append;
+mod destination;
 mod find;
 mod inspect;
 mod lakes;
@@ -12,18 +13,16 @@ mod upload;
 mod wanted;
 
 use itertools::Itertools;
-use rebundle_client::Client;
-use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{
-    BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableName,
-    list_ranges,
+    BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, TableName, list_ranges,
 };
 use rebundle_sources::checksums::Recorded;
 use rebundle_sources::{File, Survey, Version, columns, datasets, names};
 use serde::Serialize;
 
+pub use self::destination::Destination;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::inputs;
 
@@ -63,14 +62,13 @@ pub struct Imported {
 }
 
 pub async fn import(
-    client: &Client,
+    cluster: &impl Destination,
     table: &TableName,
     options: &ImportOptions,
     progress: &dyn Progress,
 ) -> anyhow::Result<Imported> {
-    let (access, mut flags) = (&client.connection().store, options.flags);
-    let revision = client.revision(Collection::Tables).await?;
-    let previous = previous(client, table).await?;
+    let (access, mut flags) = (cluster.buckets(), options.flags);
+    let (revision, previous) = cluster.current(table).await?;
     let appended = previous.as_ref().filter(|_| flags.append);
     let block_column = (options.block_column.clone())
         .or_else(|| previous.as_ref().map(|previous| previous.block_column.clone()))
@@ -134,14 +132,12 @@ pub async fn import(
         // Nor can it see their manifests and partitions, which show what is one export.
         flags.allow_duplicates = true;
     }
-    let files =
-        upload::place_in_store(client, table, (previous.is_none(), revision), files, progress)
-            .await?;
+    let files = cluster.place(table, (previous.is_none(), revision), files, progress).await?;
 
     let bundles_dropped = previous.map_or(0, |previous| dropped(&previous.listing, &coverage));
     let import =
         Import { columns, block_column, listing: Listing::new(&coverage, in_order(files)) };
-    let table = client.import(table, &import, flags, revision).await?;
+    let table = cluster.record(table, &import, flags, revision).await?;
     let (gaps, holes, partial) = (coverage.blocks.gaps(), coverage.missing(), coverage.partial());
     Ok(Imported { table, gaps, holes, partial, partial_columns, bundles_dropped, unplaced })
 }
@@ -183,16 +179,6 @@ fn in_order(mut files: Vec<SourceFile>) -> Vec<SourceFile> {
         name.drain(..folder);
     }
     files
-}
-
-async fn previous(client: &Client, table: &TableName) -> anyhow::Result<Option<Import>> {
-    match client.table_files(table).await {
-        Ok(files) => Ok(Some(files.try_into()?)),
-        Err(rebundle_client::Error::Refused(problem)) if problem.kind == ProblemKind::NotFound => {
-            Ok(None)
-        }
-        Err(error) => Err(error.into()),
-    }
 }
 
 fn dropped(previous: &Listing, next: &Coverage) -> u64 {
