@@ -8,6 +8,7 @@
 
 mod commands;
 mod guards;
+pub mod inspections;
 mod lineage;
 mod machine;
 mod messages;

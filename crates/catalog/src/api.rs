@@ -15,6 +15,7 @@ use rebundle_model::api::tables::{
     Collected, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles, TableSummary,
     Upload, UploadRequest, Written,
 };
+use rebundle_model::inspection_link::Asker;
 use rebundle_model::schema::Columns;
 use rebundle_model::{Coverage, JobId, Problem, RunId, TableId, TableName};
 use rebundle_node::http::receipts::{Receipts, answer_once};
@@ -41,6 +42,7 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     files,
     table_coverage,
     mend_metadata,
+    crate::verify::verify,
     job,
     replaced,
     import,
@@ -69,6 +71,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/files", get(files))
         .route("/api/v1/tables/{table}/coverage", get(table_coverage))
         .route("/api/v1/tables/{table}/mend-metadata", post(mend_metadata))
+        .route("/api/v1/tables/{table}/verify", post(crate::verify::verify))
         .route("/api/v1/tables/{table}/import", import)
         .route("/api/v1/tables/{table}/publish", post(publish))
         .route("/api/v1/tables/{table}/restore", post(crate::undo::restore_table))
@@ -261,7 +264,7 @@ async fn publish(
     }
     // A run that changes the table after this look also makes the revision too old.
     let credit = listings::credit(&shared, &caller.name(), &table).await?;
-    crate::publish::refuse_if_damaged(&shared, &table, &name).await?;
+    crate::publish::refuse_if_damaged(&shared, Asker::User(caller.name()), &table, &name).await?;
     drop(credit);
     change(&shared, bearer, Edit::Publish { table, name, allow_shrink }, revision).await
 }

@@ -17,7 +17,7 @@ use rebundle_node::{Node, State};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, block_in_place};
 
-use crate::lookups::Lookups;
+use crate::file_checks::FileChecks;
 use crate::metrics::Metrics;
 use crate::recent::Recent;
 
@@ -65,7 +65,7 @@ pub struct Driver {
     core: Catalog,
     state: State,
     records: Arc<Recent>,
-    lookups: Arc<Lookups>,
+    file_checks: Arc<FileChecks>,
     metrics: Metrics,
     warehouse: Warehouse,
     queue: mpsc::Receiver<Message>,
@@ -79,7 +79,7 @@ impl Driver {
         node: &Node,
         state: &State,
         records: &Arc<Recent>,
-        lookups: &Arc<Lookups>,
+        file_checks: &Arc<FileChecks>,
         metrics: &Metrics,
         warehouse: &Warehouse,
     ) -> Result<(Self, Inbox)> {
@@ -95,7 +95,7 @@ impl Driver {
             core: crate::stored::read(state, move |it| Catalog::recover(config, it)).await?,
             state: state.clone(),
             records: records.clone(),
-            lookups: lookups.clone(),
+            file_checks: file_checks.clone(),
             metrics: metrics.clone(),
             warehouse: warehouse.clone(),
             queue,
@@ -155,8 +155,8 @@ impl Driver {
         match action {
             Action::Persist(ticket, changes) => self.records.submit(ticket, changes),
             Action::CheckFiles(check, files) => {
-                let lookups = self.lookups.clone();
-                self.checks.spawn(async move { (check, lookups.for_commits(files).await) });
+                let file_checks = self.file_checks.clone();
+                self.checks.spawn(async move { (check, file_checks.for_commits(files).await) });
             }
             Action::Reply(peer, reply) => {
                 if let Some(replies) = self.links.get(&peer) {

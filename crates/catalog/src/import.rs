@@ -5,7 +5,8 @@
 
 use rebundle_catalog_core::{Result, read, restore};
 use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::connection::StoreAccess;
+use rebundle_model::inspection::CheckImport;
+use rebundle_model::inspection_link::Asker;
 use rebundle_model::{Problem, ProblemKind, TableName, layout, size};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
@@ -45,8 +46,8 @@ pub async fn check(
     }
     size::check_columns("the files'", &import.columns, size::MAX_TABLE_COLUMN_BYTES)?;
     let keys = keys_of(caller, shared.node.settings())?;
-    let checked = rebundle_sources::check_listing(&keys, &import, previous.as_ref(), flags).await;
-    Ok(Import { listing: checked.map_err(problem_of)?, ..import })
+    let question = CheckImport { import, previous, flags };
+    shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await
 }
 
 /// Refuses to undo an import if the files that it replaced have been overwritten or deleted since.
@@ -69,15 +70,15 @@ fn problem_of(error: anyhow::Error) -> Problem {
     error.downcast().unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
 }
 
-/// Workers will read the files for the caller, so the caller's own keys must be able to.
-fn keys_of(caller: &Caller, settings: &Settings) -> Result<StoreAccess> {
+/// Workers will read the files for the caller, so the caller's own keys must be able to. The
+/// operator's are the workers'.
+fn keys_of(caller: &Caller, settings: &Settings) -> Result<Option<KeyPair>> {
     if *caller == Caller::Operator {
-        return Ok(settings.store.clone());
+        return Ok(None);
     }
     let keys = settings.read_only_store.clone().ok_or_else(|| {
         Problem::new(ProblemKind::Forbidden, "the catalog does not know what analysts may read")
             .hint("the operator puts their keys under `[read_only_store]` in its settings")
     })?;
-    let KeyPair { access_key, secret_key, session_token } = keys;
-    Ok(StoreAccess { access_key, secret_key, session_token, ..settings.store.clone() })
+    Ok(Some(keys))
 }

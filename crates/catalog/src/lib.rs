@@ -7,10 +7,11 @@ mod api;
 mod bucket;
 mod collector;
 mod driver;
+mod file_checks;
 mod import;
+mod inspector;
 mod link;
 mod listings;
-mod lookups;
 mod metrics;
 mod multipart;
 mod publish;
@@ -20,6 +21,7 @@ mod spares;
 mod stored;
 mod surveys;
 mod undo;
+mod verify;
 
 use std::sync::Arc;
 
@@ -34,7 +36,8 @@ pub use crate::api::Description;
 use crate::bucket::Bucket;
 use crate::collector::Collector;
 use crate::driver::{Driver, Inbox};
-use crate::lookups::Lookups;
+use crate::file_checks::FileChecks;
+use crate::inspector::Inspector;
 use crate::metrics::Metrics;
 use crate::recent::Recent;
 use crate::stored::Confirmed;
@@ -80,9 +83,11 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     }
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);
+    let inspector = Inspector::default();
     let recent = Arc::new(Recent::new(state.clone()));
-    let lookups = Arc::new(Lookups::new(Arc::new(node.store().clone())));
-    let recovered = Driver::recover(&node, &state, &recent, &lookups, &metrics, &warehouse).await;
+    let file_checks = Arc::new(FileChecks::new(Arc::new(node.store().clone()), inspector.clone()));
+    let recovered =
+        Driver::recover(&node, &state, &recent, &file_checks, &metrics, &warehouse).await;
     let (driver, inbox) = recovered.map_err(|error| state.explain(error))?;
     let shared = Shared {
         node: node.clone(),
@@ -90,7 +95,8 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         recent,
         inbox,
         bucket,
-        lookups,
+        inspector,
+        file_checks,
         surveys: surveys::Surveys::builder().build(),
         metrics,
         warehouse: warehouse.clone(),
@@ -139,7 +145,8 @@ struct Shared {
     recent: Arc<Recent>,
     inbox: Inbox,
     bucket: Arc<Bucket>,
-    lookups: Arc<Lookups>,
+    inspector: Inspector,
+    file_checks: Arc<FileChecks>,
     surveys: surveys::Surveys,
     metrics: Metrics,
     warehouse: Warehouse,

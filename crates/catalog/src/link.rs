@@ -21,6 +21,7 @@ const READ_AHEAD: usize = 4;
 pub fn routes(shared: Shared) -> Router {
     Router::new()
         .route(link::CATALOG_PATH, get(accept))
+        .route(link::INSPECTIONS_PATH, get(accept_for_inspections))
         .route(&format!("{}/{{table}}/{{version}}", link::LISTINGS_PATH), get(listings::pinned))
         .route(&format!("{}/{{table}}", link::RISKS_PATH), post(listings::risks))
         .route(&format!("{}/{{run}}", link::RESUMES_PATH), post(reservations::before_resume))
@@ -34,6 +35,15 @@ async fn accept(
 ) -> Result<Response, ApiError> {
     caller.require_scheduler()?;
     Ok(upgrade.accept(|link| converse(shared, link)))
+}
+
+async fn accept_for_inspections(
+    State(shared): State<Shared>,
+    caller: Caller,
+    upgrade: link::Upgrade,
+) -> Result<Response, ApiError> {
+    caller.require_scheduler()?;
+    Ok(upgrade.accept(move |link| shared.inspector.converse(shared.inbox.new_peer(), link)))
 }
 
 async fn converse(shared: Shared, Link { tx, rx }: Link<Reply, Request>) {

@@ -3,17 +3,24 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::{Result, Sighting, read};
 use rebundle_model::api::tables::{TableContent, TableFiles};
+use rebundle_model::inspection::{CheckFiles, Condition};
+use rebundle_model::inspection_link::Asker;
 use rebundle_model::job::DataFile;
 use rebundle_model::{Problem, ProblemKind, TableName};
 
-use crate::lookups::{LOOKUPS_AT_ONCE, READS_AT_ONCE};
+use crate::file_checks::{LOOKUPS_AT_ONCE, has_etag};
 use crate::{Shared, bucket};
 
 /// One failure among a table's many files does not end the check.
 const TRIES: usize = 3;
 
-/// Looks each file up. If a table would give way to this one, it reads them too.
-pub async fn refuse_if_damaged(shared: &Shared, table: &TableName, name: &TableName) -> Result<()> {
+/// Looks each file up. If a table would give way to this one, workers read them too.
+pub async fn refuse_if_damaged(
+    shared: &Shared,
+    asker: Asker,
+    table: &TableName,
+    name: &TableName,
+) -> Result<()> {
     let (subject, name) = (table.clone(), name.clone());
     let found = shared.read(move |records| {
         Ok((read::files(records, &subject)?, read::find_table(records, &name)?.is_some()))
@@ -27,17 +34,34 @@ pub async fn refuse_if_damaged(shared: &Shared, table: &TableName, name: &TableN
         Ok(_) | Err(_) => return Ok(()),
     };
     let files: Vec<_> = partitions.into_iter().flat_map(|partition| partition.files).collect();
+    let looks = stream::iter(files).map(|file| look_up(shared, table, file, is_read));
     // Half of what the catalog allows itself, so that commits go on meanwhile.
-    let at_once = if is_read { READS_AT_ONCE } else { LOOKUPS_AT_ONCE } / 2;
-    let check = |file| check(shared, table, file, is_read);
-    stream::iter(files).map(Ok).try_for_each_concurrent(at_once, check).await
+    let due: Vec<_> = looks.buffer_unordered(LOOKUPS_AT_ONCE / 2).try_collect().await?;
+    let due: Vec<_> = due.into_iter().flatten().collect();
+    let question = |files| CheckFiles { files, counts_rows: false };
+    let conditions = shared.inspector.ask_in_batches(asker, due.clone(), |it| it.bytes, question);
+    conditions.await?.into_iter().zip(due).try_for_each(|(condition, file)| match condition {
+        Condition::Sound => Ok(()),
+        Condition::Damaged(flaw) => Err(damaged(table, &flaw)),
+        Condition::Refused(why) => {
+            Err(damaged(table, &format!("{} cannot be read: {why}", file.key)))
+        }
+    })
 }
 
-async fn check(shared: &Shared, table: &TableName, file: DataFile, is_read: bool) -> Result<()> {
+/// Gives the file back if it has to be read.
+async fn look_up(
+    shared: &Shared,
+    table: &TableName,
+    file: DataFile,
+    is_read: bool,
+) -> Result<Option<DataFile>> {
     let key = &file.key;
     for _ in 0..TRIES {
-        let flaw = match shared.lookups.examine(&file, is_read).await {
-            Sighting::Found { bytes, .. } if bytes == file.bytes => return Ok(()),
+        let flaw = match shared.file_checks.sight(key).await {
+            Sighting::Found { bytes, etag } if bytes == file.bytes => {
+                return Ok((is_read || !has_etag(&file, &etag)).then_some(file));
+            }
             Sighting::Found { .. } => format!("{key} has changed"),
             Sighting::Damaged(flaw) => flaw,
             Sighting::NotFound => format!("{key} is missing"),
@@ -46,8 +70,12 @@ async fn check(shared: &Shared, table: &TableName, file: DataFile, is_read: bool
             }
             Sighting::StoreError => continue,
         };
-        return Err(Problem::conflict(format!("`{table}` is damaged: {flaw}"))
-            .hint(format!("`rebundle verify {table}` prints the command that repairs it")));
+        return Err(damaged(table, &flaw));
     }
     Err(bucket::failed(format_args!("no answer about {key}")))
+}
+
+fn damaged(table: &TableName, flaw: &str) -> Problem {
+    Problem::conflict(format!("`{table}` is damaged: {flaw}"))
+        .hint(format!("`rebundle verify {table}` prints the command that repairs it"))
 }

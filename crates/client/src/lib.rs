@@ -21,14 +21,16 @@ use rebundle_model::api::runs::{
     Submit,
 };
 use rebundle_model::api::tables::{
-    Collected, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles, TableSummary,
-    Upload, UploadRequest,
+    Collected, DamagedFile, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles,
+    TableSummary, Upload, UploadRequest, Verify,
 };
 use rebundle_model::api::undo::{Fate, Restored, Undone, fates_path};
 use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
 use rebundle_model::connection::Connection;
 use rebundle_model::schema::Column;
-use rebundle_model::{BundleId, JobId, ProblemKind, RunId, RunSeq, TableName, UserName};
+use rebundle_model::{
+    BlockRange, BundleId, JobId, ProblemKind, RunId, RunSeq, TableName, UserName,
+};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 
@@ -222,6 +224,7 @@ impl Client {
     }
 
     pub async fn workers(&self) -> Result<Vec<NodeStatus>> {
+        self.require_up(Role::Scheduler)?;
         self.scheduler(Request::get("workers")).await
     }
 
@@ -275,7 +278,7 @@ impl Client {
              &allow_duplicates={allow_duplicates}&allow_missing_columns={allow_missing_columns}\
              &allow_missing_shards={allow_missing_shards}&vouch={vouch}"
         );
-        // The catalog reads every new file's footer, and compares files that overlap.
+        // A worker reads every new file's footer, and compares files that overlap.
         let request = Request::new(Method::PUT, path, Effect::Idempotent).json(import);
         self.catalog(request.taking(Duration::from_hours(2))).await
     }
@@ -323,6 +326,12 @@ impl Client {
     pub async fn mend_metadata(&self, table: &TableName) -> Result<bool> {
         let path = format!("tables/{table}/mend-metadata");
         self.catalog(Request::new(Method::POST, path, Effect::Reads).taking(SLOW)).await
+    }
+
+    /// The damaged files of the bundles that overlap `blocks`.
+    pub async fn verify(&self, table: &TableName, blocks: BlockRange) -> Result<Vec<DamagedFile>> {
+        let request = Request::new(Method::POST, format!("tables/{table}/verify"), Effect::Reads);
+        self.catalog(request.json(&Verify { blocks }).taking(READING)).await
     }
 
     pub async fn gc(&self) -> Result<Collected> {

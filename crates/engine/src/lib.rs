@@ -8,6 +8,7 @@ mod budget;
 mod check;
 mod fault;
 mod function;
+mod inspect;
 mod language;
 mod python;
 mod sample;
@@ -17,4 +18,5 @@ mod task;
 
 pub use fault::Fault;
 pub use function::{Batches, Call, Function, Input, Printer};
+pub use inspect::inspect;
 pub use slot::{CHECKPOINT_INTERVAL, run, serve};

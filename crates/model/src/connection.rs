@@ -56,6 +56,28 @@ pub struct StoreAccess {
     pub other_endpoints: Vec<String>,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyPair {
+    pub access_key: String,
+    pub secret_key: Secret,
+    pub session_token: Option<Secret>,
+}
+
+impl KeyPair {
+    /// That bucket, with these keys and no other credentials.
+    pub fn to(&self, bucket: &StoreAccess) -> StoreAccess {
+        let Self { access_key, secret_key, session_token } = self.clone();
+        StoreAccess { access_key, secret_key, session_token, credentials: None, ..bucket.clone() }
+    }
+}
+
+impl From<StoreAccess> for KeyPair {
+    fn from(StoreAccess { access_key, secret_key, session_token, .. }: StoreAccess) -> Self {
+        Self { access_key, secret_key, session_token }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Connection {
     /// Base URLs of every scheduler and catalog, standbys included.

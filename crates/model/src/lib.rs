@@ -12,6 +12,8 @@ pub mod digest;
 pub mod error;
 pub mod format;
 pub mod ids;
+pub mod inspection;
+pub mod inspection_link;
 pub mod job;
 pub mod layout;
 pub mod plan;

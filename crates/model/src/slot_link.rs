@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::connection::StoreAccess;
+use crate::inspection_link::Encoded;
 use crate::plan::{Function, Language, RunPlan, Splitting};
 use crate::schema::Column;
 use crate::table::{SourceFile, TablePin};
@@ -48,6 +49,8 @@ pub enum ToSlot {
     Check(Box<Check>),
     /// The answer is [`FromSlot::Hashes`].
     Hashes(Box<Hashes>),
+    /// The answer is [`FromSlot::Inspected`].
+    Inspect(Encoded),
     Plan(Arc<RunPlan>),
     /// Tasks run in order. One that waits may have its first bytes fetched meanwhile.
     Run(Task),
@@ -67,6 +70,9 @@ pub enum FromSlot {
     Sources(Result<Vec<TableName>, Problem>),
     Checked(Result<Checked, Problem>),
     Hashes(Result<(), Problem>),
+    /// Sent every [`INSPECTION_PULSE`] until the answer.
+    Inspecting,
+    Inspected(Result<Encoded, Problem>),
     Report(Report),
     /// Sent when a task starts, and a few times a second while it runs.
     Progress {
@@ -76,6 +82,8 @@ pub enum FromSlot {
         pulse: u64,
     },
 }
+
+pub const INSPECTION_PULSE: Duration = Duration::from_secs(1);
 
 /// How long a check waits for its sample. A function that is slower may still be computing after
 /// the answer, so the parent ends a slot whose check took this long.

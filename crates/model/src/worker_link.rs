@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::digest::{DigestKey, RowDigest};
+use crate::inspection_link::{InspectJob, Inspected};
 use crate::job::DataFile;
 use crate::plan::RunPlan;
 use crate::table::SourceFile;
@@ -74,6 +75,10 @@ pub enum ToWorker {
     },
     /// The run needs no more work: drop its plan and its child processes.
     Forget(RunId),
+    /// The answer is [`ToScheduler::Inspected`], unless the connection closes or the worker drains.
+    Inspect(TaskId, InspectJob),
+    /// There is no answer.
+    StopInspecting(TaskId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +86,7 @@ pub enum ToScheduler {
     Hello(Hello),
     Heartbeat(Vec<Progress>),
     Report(Report),
+    Inspected(TaskId, Inspected),
     /// Lease nothing more: this worker is about to stop.
     Draining,
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rebundle_model::api::runs::{FunctionRun, RunStatus, Submit};
 use rebundle_model::catalog_link::{Redoing, Reply, Request};
+use rebundle_model::inspection_link::{InspectReply, InspectRequest};
 use rebundle_model::slot_link::Checked;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::{Listing, TablePin, TableVersion};
@@ -54,6 +55,9 @@ pub enum Event {
     CatalogUp,
     CatalogDown,
     FromCatalog(Reply),
+    Inspect(InspectRequest),
+    /// The catalog will ask again for all that it still wants.
+    InspectionLinkClosed,
 }
 
 #[derive(Clone, Debug)]
@@ -80,6 +84,7 @@ pub enum Action {
     /// A worker that still lives will connect again, and say what it holds.
     CloseLink(LinkId),
     ToCatalog(Request),
+    Inspected(InspectReply),
     Answer {
         call: CallId,
         answer: Result<Answer, Problem>,

@@ -43,7 +43,7 @@ use outbox::{Outbox, Then};
 use run::Run;
 use runs::{Calls, RecentWrites};
 use stored::Header;
-use work::{Arrivals, Fleet, Heat, Scans, Sources};
+use work::{Arrivals, Fleet, Heat, Inspections, Scans, Sources};
 
 /// The longest that a running scheduler goes without an event.
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
@@ -78,6 +78,7 @@ pub struct Scheduler {
     scans: Scans,
     arrivals: Arrivals,
     fleet: Fleet,
+    inspections: Inspections,
     catalog: CatalogLink,
 }
 
@@ -125,6 +126,8 @@ impl Scheduler {
             Event::CatalogUp => self.on_catalog_up(),
             Event::CatalogDown => self.on_catalog_down(),
             Event::FromCatalog(reply) => self.on_reply(reply),
+            Event::Inspect(request) => self.on_inspect_request(request),
+            Event::InspectionLinkClosed => self.on_inspection_link_closed(),
         }
     }
 
@@ -155,6 +158,7 @@ impl Scheduler {
         if self.now.tick >= self.next_sweep {
             self.next_sweep = self.now.tick + SWEEP_EVERY;
             self.sweep_workers();
+            self.sweep_inspections();
             self.expire_ended_runs();
             self.expire_describes();
             self.save_costs();
@@ -163,6 +167,7 @@ impl Scheduler {
         self.review_queue();
         self.regroup();
         self.dispatch();
+        self.dispatch_inspections();
         self.rebalance();
         self.talk_to_catalog();
     }

@@ -11,7 +11,7 @@ use crate::outbox::Outbox;
 use crate::run::{Phase, Run};
 use crate::runs::{Calls, RecentWrites};
 use crate::stored::{self, Corrupt, Header};
-use crate::work::{Arrivals, Fleet, Heat, Scans, Sources};
+use crate::work::{Arrivals, Fleet, Heat, Inspections, Scans, Sources};
 use crate::{Config, Rare, Scheduler};
 
 impl Scheduler {
@@ -43,6 +43,7 @@ impl Scheduler {
             scans: Scans::default(),
             arrivals: Arrivals::default(),
             fleet: Fleet::expecting(stored::decode_under(stored::WORKERS, live)?, config.lease),
+            inspections: Inspections::default(),
             catalog: CatalogLink::new(now.tick),
             config,
         };

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rebundle_model::api::runs::{FunctionRun, RunStatus};
 use rebundle_model::catalog_link::{Redoing, Request};
+use rebundle_model::inspection_link::InspectReply;
 use rebundle_model::state::Record;
 use rebundle_model::time::Now;
 use rebundle_model::worker_link::ToWorker;
@@ -42,6 +43,7 @@ pub enum Input {
     Event(Event),
     WorkerUp(LinkId, Sender<ToWorker>),
     CatalogUp(Sender<Request>),
+    InspectionLinkUp(Sender<InspectReply>),
     Call(Command, oneshot::Sender<Result<Answer, Problem>>),
     Query(Query),
 }
@@ -73,6 +75,7 @@ impl Core {
             runtime: Handle::current(),
             workers: HashMap::new(),
             catalog: None,
+            inspections: None,
             calls: HashMap::new(),
             last_call: 0,
         };
@@ -168,6 +171,7 @@ struct Driver {
     runtime: Handle,
     workers: HashMap<LinkId, Sender<ToWorker>>,
     catalog: Option<Sender<Request>>,
+    inspections: Option<Sender<InspectReply>>,
     calls: HashMap<CallId, oneshot::Sender<Result<Answer, Problem>>>,
     last_call: u64,
 }
@@ -213,6 +217,7 @@ impl Driver {
                 self.catalog = Some(sender);
                 events.push(Event::CatalogUp);
             }
+            Input::InspectionLinkUp(sender) => self.inspections = Some(sender),
             Input::Call(command, reply) => {
                 self.last_call += 1;
                 let call = CallId(self.last_call);
@@ -258,6 +263,11 @@ impl Driver {
                     && catalog.waiting() < MAX_WAITING_REQUESTS
                 {
                     catalog.send(request);
+                }
+            }
+            Action::Inspected(reply) => {
+                if let Some(catalog) = &self.inspections {
+                    catalog.send(reply);
                 }
             }
             Action::Answer { call, answer } => {

@@ -11,7 +11,7 @@ use axum::routing::get;
 use rebundle_model::catalog_link::{JobAnswer, Reply, ReplyBody, Request};
 use rebundle_model::job::Outcome;
 use rebundle_model::worker_link::{Ending, Report, ToScheduler, ToWorker};
-use rebundle_node::link::{Dialer, Link, Upgrade, WORKER_PATH};
+use rebundle_node::link::{Dialer, INSPECTIONS_PATH, Link, Upgrade, WORKER_PATH};
 use rebundle_node::{ApiError, Caller, Halt};
 use rebundle_scheduler_core::{Event, LinkId};
 
@@ -57,6 +57,22 @@ pub async fn stay_with_catalog(mut dialer: Dialer, core: Core) -> Halt {
     }
 }
 
+/// The same, for the link on which the catalog asks for inspections.
+pub async fn serve_inspections(dialer: Dialer, core: Core) -> Halt {
+    let mut dialer = dialer.at(INSPECTIONS_PATH);
+    loop {
+        let Link { tx, mut rx } = match dialer.connect().await {
+            Ok(link) => link,
+            Err(halt) => return halt,
+        };
+        core.post(Input::InspectionLinkUp(tx)).await;
+        while let Some(request) = rx.recv().await {
+            core.event(Event::Inspect(request)).await;
+        }
+        core.event(Event::InspectionLinkClosed).await;
+    }
+}
+
 fn log_worker(message: &ToScheduler) {
     match message {
         ToScheduler::Hello(hello) => {
@@ -67,7 +83,10 @@ fn log_worker(message: &ToScheduler) {
             let (job, task) = (&attempt.job, attempt.task);
             tracing::warn!(run = %job.run, %job, %task, cause = failure.cause, "an attempt failed");
         }
-        ToScheduler::Heartbeat(_) | ToScheduler::Report(_) | ToScheduler::Draining => {}
+        ToScheduler::Heartbeat(_)
+        | ToScheduler::Report(_)
+        | ToScheduler::Inspected(..)
+        | ToScheduler::Draining => {}
     }
 }
 

@@ -68,6 +68,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     Err(tokio::select! {
         ended = state.ended() => ended,
+        halt = links::serve_inspections(dialer.clone(), core.clone()) => halt.into(),
         halt = links::stay_with_catalog(dialer, core) => halt.into(),
         _ = core_stopped => anyhow!("the scheduler stopped on a contradiction in its own state"),
     })

@@ -42,9 +42,9 @@ fn is_inherited(name: &OsStr) -> bool {
 /// Starts slots that all have the same setup.
 #[derive(Clone, Debug)]
 pub struct Launcher {
-    store: StoreAccess,
+    pub(crate) store: StoreAccess,
     authority: Option<String>,
-    memory: u64,
+    pub(crate) memory: u64,
     scratch: PathBuf,
     scratch_limit: u64,
     python: PythonSetup,

@@ -5,6 +5,7 @@
 //! nor its scratch folder outlast the handle.
 
 mod exit;
+mod inspect;
 mod launch;
 mod scratch;
 mod supervise;

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::future::pending;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -21,7 +20,10 @@ use crate::exit::full_disk;
 use crate::scratch::Scratch;
 use crate::{Exit, ExitCause, watchdog};
 
-const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// A message may take this part of the slot's memory, and so grows with an inspection's allowance.
+const MEMORY_PER_MESSAGE_BYTE: u64 = 4;
+/// Within these bytes. A link carries no more than the upper one.
+const MAX_MESSAGE_BYTES: (u64, u64) = (64 << 20, 1000 << 20);
 /// Messages read ahead of the parent. Past this the slot waits.
 const MESSAGES_AHEAD: usize = 64;
 const STDERR_BYTES_KEPT: usize = 4096;
@@ -100,7 +102,7 @@ async fn watch(
     let pid = child.id().expect("not waited for yet").cast_signed();
     let mut stdin = child.stdin.take().expect("piped");
     let stdout = child.stdout.take().expect("piped");
-    let mut reader = tokio::spawn(read(stdout, tell.clone(), pid, setup.scratch.clone()));
+    let mut reader = tokio::spawn(read(stdout, tell.clone(), pid, setup.clone()));
     let stderr = tokio::spawn(tail(child.stderr.take().expect("piped")));
     let mut output_ended = false;
     let garbled = async {
@@ -164,9 +166,11 @@ async fn read(
     stdout: ChildStdout,
     tell: mpsc::Sender<Result<FromSlot, Exit>>,
     pid: i32,
-    scratch: PathBuf,
+    SlotSetup { scratch, memory, .. }: SlotSetup,
 ) -> Result<(), String> {
-    let mut lines = FramedRead::new(stdout, LinesCodec::new_with_max_length(MAX_MESSAGE_BYTES));
+    let longest =
+        (memory / MEMORY_PER_MESSAGE_BYTE).clamp(MAX_MESSAGE_BYTES.0, MAX_MESSAGE_BYTES.1);
+    let mut lines = FramedRead::new(stdout, LinesCodec::new_with_max_length(longest as usize));
     while let Some(line) = lines.next().await {
         match serde_json::from_str(&line.map_err(|error| error.to_string())?) {
             Ok(mut message) => {

@@ -1,17 +1,16 @@
-//! Checks every file of a target against what its job recorded.
+//! Has the cluster check every file of a target against what its job recorded.
 
-use std::sync::Arc;
-
-use object_store::ObjectStore;
+use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_client::Client;
-use rebundle_columnar::Footer;
-use rebundle_model::api::tables::{Partition, TableContent, TableFiles};
-use rebundle_model::job::DataFile;
-use rebundle_model::{JobId, Problem, ProblemKind, RunId, TableId, TableName, layout};
+use rebundle_model::api::tables::{DamagedFile, Partition, TableContent, TableFiles, Verify};
+use rebundle_model::{BlockRange, JobId, RunId, TableName};
 use serde::Serialize;
 
-use crate::steps::{Progress, for_each_file};
-use crate::stores::{Content, read_problem};
+use crate::steps::Progress;
+
+/// One request, which is all that a takeover of the catalog costs.
+const BUNDLES_PER_REQUEST: usize = 500;
+const REQUESTS_AT_ONCE: usize = 8;
 
 #[derive(Debug, Serialize)]
 pub struct Verified {
@@ -38,31 +37,25 @@ pub async fn verify(
     table: &TableName,
     progress: &dyn Progress,
 ) -> anyhow::Result<Verified> {
-    let store: Arc<dyn ObjectStore> = Arc::new(rebundle_s3::connect(&client.connection().store)?);
-    let (id, checked) = partitions(client, table).await?;
-    let files: Vec<_> = (checked.iter())
-        .flat_map(|partition| partition.files.iter().map(|file| (&partition.job, file.clone())))
-        .collect();
-    let metadata_mended = client.mend_metadata(table).await?;
+    let checked = partitions(client, table).await?;
     let mut verified = Verified {
         bundles: checked.len(),
-        files: files.len(),
+        files: checked.iter().map(|partition| partition.files.len()).sum(),
         damaged: Vec::new(),
-        metadata_mended,
+        metadata_mended: client.mend_metadata(table).await?,
     };
-    let damaged = for_each_file("verifying", files, progress, |(job, file)| {
-        let (store, job) = (store.clone(), job.clone());
-        async move {
-            Ok(fault(&store, id, &file).await?.map(|cause| Damage {
-                first_block: job.bundle.first_block(),
-                made_by: job.run.clone(),
-                job,
-                file: file.key,
-                cause,
-            }))
-        }
+    progress.begin("verifying", verified.files);
+    let pages = stream::iter(checked.chunks(BUNDLES_PER_REQUEST)).map(|page| async move {
+        let blocks = |place: usize| page[place].job.bundle.blocks();
+        let (start, end) = (blocks(0).start, blocks(page.len() - 1).end);
+        let damaged = client.verify(table, BlockRange { start, end }).await;
+        page.iter().flat_map(|partition| &partition.files).for_each(|_| progress.file_done());
+        damaged
     });
-    verified.damaged = damaged.await?.into_iter().flatten().collect();
+    for DamagedFile { job, file, cause } in pages.buffered(REQUESTS_AT_ONCE).try_concat().await? {
+        let (first_block, made_by) = (job.bundle.first_block(), job.run.clone());
+        verified.damaged.push(Damage { first_block, job, made_by, file, cause });
+    }
     if !verified.damaged.is_empty() {
         // A bundle that was replaced meanwhile may have lost its old files to collection.
         let written = client.table(table).await?.written;
@@ -70,7 +63,7 @@ pub async fn verify(
             let place = written.partition_point(|it| it.blocks.end <= damage.first_block);
             damage.made_by = written.get(place).map_or(&damage.job.run, |it| &it.run).clone();
         }
-        let (_, current) = partitions(client, table).await?;
+        let current = partitions(client, table).await?;
         verified.damaged.retain(|damage| {
             let place = current.binary_search_by_key(&damage.job.bundle, |held| held.job.bundle);
             // A rerun or a rollback can keep the file under a new job.
@@ -80,41 +73,10 @@ pub async fn verify(
     Ok(verified)
 }
 
-async fn partitions(
-    client: &Client,
-    table: &TableName,
-) -> anyhow::Result<(TableId, Vec<Partition>)> {
-    let TableFiles { pin, content } = client.table_files(table).await?;
+async fn partitions(client: &Client, table: &TableName) -> anyhow::Result<Vec<Partition>> {
+    let TableFiles { content, .. } = client.table_files(table).await?;
     match content {
-        TableContent::Target(partitions) => Ok((pin.id, partitions)),
-        TableContent::Imported(_) => {
-            Err(Problem::invalid(format!("`{table}` is an imported source, which no job wrote"))
-                .hint("a run checks what it reads of a source, and importing again mends an upload")
-                .into())
-        }
+        TableContent::Target(partitions) => Ok(partitions),
+        TableContent::Imported(_) => Err(Verify::of_a_source(table).into()),
     }
-}
-
-/// What is wrong with a file. A store that does not answer is an error, not damage.
-async fn fault(
-    store: &Arc<dyn ObjectStore>,
-    table: TableId,
-    file: &DataFile,
-) -> anyhow::Result<Option<String>> {
-    // The catalog has just made sure of it.
-    let witness = format!("{}/{}", layout::metadata(table), layout::VERSION_HINT);
-    let check = async {
-        let content = Content::read_beside(store, &file.key, None, &witness).await?;
-        if let Some(difference) = content.difference(file) {
-            return Ok(Some(difference));
-        }
-        let etag = content.etag.as_ref().unwrap_or(&file.etag);
-        let footer = Footer::read(store, &file.key, file.bytes, etag).await;
-        let rows = footer.map_err(read_problem)?.rows();
-        Ok((rows != file.rows).then(|| format!("{} has {rows} rows, not {}", file.key, file.rows)))
-    };
-    check.await.or_else(|error: anyhow::Error| match error.downcast_ref::<Problem>() {
-        Some(problem) if problem.kind == ProblemKind::Conflict => Ok(Some(problem.message.clone())),
-        _ => Err(error),
-    })
 }

@@ -1,16 +1,19 @@
 //! Connects the state machine to the scheduler's link, the slots' pipes, the clock and the signals.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::Context;
-use rebundle_model::WorkerId;
 use rebundle_model::api::nodes::Role;
+use rebundle_model::inspection_link::{InspectJob, Inspected};
 use rebundle_model::worker_link::{Ending, Report, ToScheduler, ToWorker};
+use rebundle_model::{TaskId, WorkerId};
 use rebundle_node::link::{Dialer, Link, Sender};
 use rebundle_node::{NodeArgs, checks, host_name, logs, now};
 use rebundle_slot::{Launcher, SlotControl};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use uuid::Uuid;
 
@@ -31,6 +34,7 @@ enum Input {
     Event(Event),
     Connected(Sender<ToScheduler>),
     SlotIsDue(usize),
+    Inspected(TaskId, Inspected),
     Fatal(anyhow::Error),
 }
 
@@ -54,6 +58,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         slots: vec![None; identity.slots as usize],
         state: WorkerState::new(identity),
         launcher: Launcher::from_settings(&settings)?,
+        inspections: HashMap::new(),
         scheduler: None,
         post: post.clone(),
         drained: false,
@@ -82,6 +87,7 @@ struct Worker {
     state: WorkerState,
     launcher: Launcher,
     slots: Vec<Option<SlotControl>>,
+    inspections: HashMap<TaskId, AbortHandle>,
     scheduler: Option<Sender<ToScheduler>>,
     post: mpsc::Sender<Input>,
     drained: bool,
@@ -97,6 +103,10 @@ impl Worker {
             }
             Input::SlotIsDue(_) if self.state.is_draining() => {}
             Input::SlotIsDue(slot) => self.start_slot(slot)?,
+            Input::Inspected(task, inspected) => {
+                self.inspections.remove(&task);
+                self.step(Event::Inspected(task, inspected));
+            }
             Input::Fatal(error) => return Err(error),
         }
         Ok(())
@@ -111,9 +121,25 @@ impl Worker {
                 }
                 Action::ToSlot(slot, message) => self.slot(slot).send(message),
                 Action::Kill(slot) => self.slot(slot).kill(),
+                Action::Inspect(task, job) => self.inspect(task, job),
+                Action::StopInspecting(task) => {
+                    self.inspections.remove(&task).expect("it was started").abort();
+                }
                 Action::Stop => self.drained = true,
             }
         }
+    }
+
+    fn inspect(&mut self, task: TaskId, job: InspectJob) {
+        let (id, launcher, post) = (job.id, self.launcher.clone(), self.post.clone());
+        let inspection = tokio::spawn(async move {
+            let inspected = launcher.inspect(job).await;
+            if let Inspected::Crashed(problem) = &inspected {
+                tracing::warn!(inspection = %id, %task, %problem, "an inspection failed");
+            }
+            post.send(Input::Inspected(task, inspected)).await
+        });
+        self.inspections.insert(task, inspection.abort_handle());
     }
 
     fn slot(&self, slot: usize) -> &SlotControl {

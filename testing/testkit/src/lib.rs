@@ -21,6 +21,7 @@ mod proxy;
 mod shell;
 mod signed;
 mod supervisor;
+mod workers;
 
 use std::fmt::Debug;
 use std::fs;

@@ -13,12 +13,13 @@ use rebundle_model::catalog_link::{
     RequestId,
 };
 use rebundle_model::connection::StoreAccess;
+use rebundle_model::inspection_link::{InspectJob, InspectReply, InspectRequest};
 use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::plan::Meanings;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::{BundleId, Epoch, JobId, Problem, TableId, layout};
 use rebundle_node::init::{self, NewCluster};
-use rebundle_node::link::Dialer;
+use rebundle_node::link::{Dialer, INSPECTIONS_PATH};
 use rebundle_node::{Link, Node, Settings};
 use uuid::Uuid;
 
@@ -27,6 +28,18 @@ const DEADLINE: Duration = Duration::from_secs(120);
 
 pub fn id<T: FromStr<Err = Problem>>(text: &str) -> T {
     text.parse().unwrap()
+}
+
+async fn answer_inspections(dialer: Dialer, store: StoreAccess) {
+    let Link { tx, mut rx } = dialer.at(INSPECTIONS_PATH).connect().await.unwrap();
+    while let Some(request) = rx.recv().await {
+        if let InspectRequest::Ask(InspectJob { id, keys, question, .. }) = request {
+            let (tx, store) = (tx.clone(), keys.map_or(store.clone(), |keys| keys.to(&store)));
+            tokio::spawn(async move {
+                tx.send(InspectReply { id, facts: rebundle_engine::inspect(store, question).await })
+            });
+        }
+    }
 }
 
 pub struct Cluster {
@@ -73,6 +86,7 @@ impl Cluster {
             link = tokio::time::timeout(DEADLINE, dialer.connect()) => link.unwrap().unwrap(),
             ended = serving => panic!("the catalog did not start: {ended:?}"),
         };
+        tokio::spawn(answer_inspections(dialer, node.settings().store.clone()));
         Self {
             link,
             client: Client::new(identity.connection(&urls, &urls)).unwrap(),

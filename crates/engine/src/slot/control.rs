@@ -47,6 +47,7 @@ impl Board {
             ToSlot::Sources(function) => Request::Sources(function),
             ToSlot::Check(check) => Request::Check(check),
             ToSlot::Hashes(question) => Request::Hashes(question),
+            ToSlot::Inspect(question) => Request::Inspect(question),
             ToSlot::Plan(plan) => Request::Plan(plan),
             ToSlot::Forget(run) => Request::Forget(run),
             ToSlot::Run(task) => {

@@ -5,6 +5,7 @@
 //! nor a transfer.
 
 mod control;
+mod inspecting;
 mod outbox;
 mod queue;
 

@@ -8,13 +8,14 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::FutureExt;
 use rebundle_columnar::Io;
+use rebundle_model::inspection_link::Encoded;
 use rebundle_model::plan::{self, RunPlan};
 use rebundle_model::slot_link::{Check, FromSlot, Hashes, SlotSetup};
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{Problem, RunId};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
-use super::Outbox;
+use super::{Outbox, inspecting};
 use crate::Fault;
 use crate::language::Languages;
 use crate::task::{LeasedTask, Loaded, Runner, ending};
@@ -23,6 +24,7 @@ pub enum Request {
     Sources(plan::Function),
     Check(Box<Check>),
     Hashes(Box<Hashes>),
+    Inspect(Encoded),
     Plan(Arc<RunPlan>),
     Forget(RunId),
     Run(Arc<LeasedTask>),
@@ -37,7 +39,7 @@ pub async fn work(
     checkpoint_interval: Duration,
     io: Io,
 ) -> anyhow::Result<()> {
-    let languages = Languages::new(&setup)?;
+    let (languages, store) = (Languages::new(&setup)?, setup.store.clone());
     let runner = Runner::new(setup, checkpoint_interval, io);
     // `Runner::prepare` waits for memory, which bounds this queue.
     let (ready, mut waiting) = mpsc::unbounded_channel();
@@ -58,6 +60,9 @@ pub async fn work(
                 Request::Hashes(question) => {
                     let checked = planning(languages.check_hashes(&question, runner.stores()));
                     outbox.send(&FromSlot::Hashes(checked.await));
+                }
+                Request::Inspect(question) => {
+                    inspecting::answer(store.clone(), question, &outbox).await?;
                 }
                 Request::Plan(plan) => runs.add(plan),
                 Request::Forget(run) => drop(runs.0.remove(&run)),

@@ -8,6 +8,7 @@
 //! | `GET /api/v1/tables/{table}/coverage` | | [`crate::Coverage`] |
 //! | `PUT /api/v1/tables/{table}/import` | [`Import`], with [`ImportFlags`] | [`TableSummary`] |
 //! | `POST /api/v1/tables/{table}/publish` | [`Publish`] | [`TableSummary`] |
+//! | `POST /api/v1/tables/{table}/verify` | [`Verify`] | a list of [`DamagedFile`] |
 //! | `DELETE /api/v1/tables/{table}` | | the dropped [`TableSummary`] |
 //! | `POST /api/v1/uploads` | [`UploadRequest`] | a list of [`Upload`] |
 //! | `GET /api/v1/jobs/{job}` | | [`JobStatus`] |
@@ -171,6 +172,29 @@ pub struct Publish {
     /// Go ahead though the table lacks bundles of the one that it replaces, or nine tenths of its rows.
     #[serde(default)]
     pub allow_shrink: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Verify {
+    /// Every bundle that overlaps these is read whole.
+    pub blocks: BlockRange,
+}
+
+impl Verify {
+    pub fn of_a_source(name: &TableName) -> Problem {
+        Problem::invalid(format!("`{name}` is an imported source, which no job wrote"))
+            .hint("a run checks what it reads of a source, and importing again mends an upload")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DamagedFile {
+    /// The job that holds its bundle.
+    pub job: JobId,
+    /// The key in the data bucket.
+    pub file: String,
+    pub cause: String,
 }
 
 /// Asks where to put local files, so that an analyst needs no key that can write.

@@ -97,6 +97,13 @@ impl Dialer {
         Ok(Self { peer, addresses, authorization, connector, witness, not_before })
     }
 
+    /// For another link to the same nodes.
+    #[must_use]
+    pub fn at(mut self, path: &str) -> Self {
+        self.addresses.iter_mut().for_each(|address| address.set_path(path));
+        self
+    }
+
     /// Waits for as long as it takes. Fails only if the active node refuses this one's token.
     pub async fn connect<Out, In>(&mut self) -> Result<Link<Out, In>, Halt>
     where

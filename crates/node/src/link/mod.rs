@@ -22,6 +22,8 @@ use crate::witness::Witness;
 
 /// Where the catalog accepts the scheduler.
 pub const CATALOG_PATH: &str = "/link/v1/catalog";
+/// Where it accepts the scheduler's second link, on which it asks for inspections.
+pub const INSPECTIONS_PATH: &str = "/link/v1/inspections";
 /// Where the scheduler asks the catalog for a list of files, which may be too large for a link.
 pub const LISTINGS_PATH: &str = "/link/v1/listings";
 /// With a target's name, and the versions of a run's sources as the body: where it could lose rows.

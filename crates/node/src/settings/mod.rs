@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
+pub use rebundle_model::connection::KeyPair;
 use rebundle_model::connection::{Secret, StoreAccess};
 use rebundle_model::digest::Comparing;
 use serde::{Deserialize, Serialize};
@@ -76,28 +77,6 @@ fn any_loopback_port() -> SocketAddr {
 /// A saved file leaves defaults out, since some depend on the machine that reads it.
 fn is_default<T: Default + PartialEq>(section: &T) -> bool {
     *section == T::default()
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct KeyPair {
-    pub access_key: String,
-    pub secret_key: Secret,
-    pub session_token: Option<Secret>,
-}
-
-impl KeyPair {
-    /// That bucket, with these keys and no other credentials.
-    pub(crate) fn to(&self, bucket: &StoreAccess) -> StoreAccess {
-        let Self { access_key, secret_key, session_token } = self.clone();
-        StoreAccess { access_key, secret_key, session_token, credentials: None, ..bucket.clone() }
-    }
-}
-
-impl From<StoreAccess> for KeyPair {
-    fn from(StoreAccess { access_key, secret_key, session_token, .. }: StoreAccess) -> Self {
-        Self { access_key, secret_key, session_token }
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use rebundle_model::schema::Columns;
 use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, RunId, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
 
+use super::waiting::on_workers;
 use crate::blocks::parse_bounds;
 use crate::exit::{Code, Exit, unless_interrupted};
 use crate::global::Global;
@@ -146,13 +147,9 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
     };
     let options =
         ImportOptions { location, block_column, only, blocks, flags, little_endian, raw_bytes };
-    let imported = rebundle_tables::import(
-        &global.client()?.with_live_store().await?,
-        &name,
-        &options,
-        &Bar::new(),
-    )
-    .await?;
+    let client = global.client()?.with_live_store().await?;
+    let imported =
+        on_workers(&client, rebundle_tables::import(&client, &name, &options, &Bar::new())).await?;
     if let Some(first) = imported.unplaced.first() {
         let files = counted(imported.unplaced.len() as u64, "file");
         let first = printable(first);
@@ -197,8 +194,9 @@ pub async fn export(global: &Global, args: ExportArgs) -> anyhow::Result<()> {
 }
 
 pub async fn verify(global: &Global, table: &TableName) -> anyhow::Result<()> {
-    let client = global.client()?.with_live_store().await?;
-    let verified = rebundle_tables::verify(&client, table, &Bar::new()).await?;
+    let client = global.client()?;
+    let verified =
+        on_workers(&client, rebundle_tables::verify(&client, table, &Bar::new())).await?;
     if verified.metadata_mended {
         note(format_args!(
             "The Iceberg metadata of {table} was damaged, and has been written anew"

@@ -10,3 +10,4 @@ pub mod submit;
 pub mod tables;
 pub mod tokens;
 pub mod users;
+mod waiting;

@@ -27,7 +27,7 @@ fn dry_run(cluster: &Cluster, sql: &str) -> DryRun {
 
 #[test]
 fn a_join_shows_rows_from_the_few_bundles_that_give_some() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     import(&cluster, "a", |bundle| bundle != 3);
     import(&cluster, "z", |bundle| bundle == 3 || bundle == 13);
     for (from, block) in [
@@ -42,7 +42,7 @@ fn a_join_shows_rows_from_the_few_bundles_that_give_some() {
 
 #[test]
 fn bytes_are_hex_in_the_plan_and_in_the_rows() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     import(&cluster, "a", |_| true);
     let sql = "SELECT block_number, [tag] AS tags, 0x00ff AS k FROM a WHERE tag = 0xab01";
     let dry = dry_run(&cluster, sql);

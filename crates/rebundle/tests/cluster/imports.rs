@@ -164,7 +164,7 @@ fn an_empty_file_empties_its_bundle_and_an_absent_one_is_a_gap() {
 
 #[test]
 fn a_folder_named_for_a_time_turns_no_gap_into_an_empty_bundle() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     write_parquet(&cluster.path("logs/1700000000000/0.parquet"), &blocks([Some(5000)]));
     assert_eq!(cluster.json::<TableSummary>("import logs logs").bundles, 1);
 }

@@ -8,7 +8,7 @@ use rebundle_testkit::{Cluster, Output, python, write_parquet};
 /// Blocks of 100 logs, in transactions of 4. Address 777 has a log in a thousand, and -1 has
 /// only one, which lies beyond a bundle's first rows.
 fn with_logs() -> Cluster {
-    let cluster = Cluster::start(&format!("--python {} --workers 0", python()));
+    let cluster = Cluster::start(&format!("--python {} --workers 1 --slots 1", python()));
     let column = |value: fn(i64) -> i64| {
         Arc::new(Int64Array::from_iter_values((0..12_000).map(value))) as ArrayRef
     };

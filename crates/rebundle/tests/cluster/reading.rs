@@ -72,7 +72,7 @@ fn an_answer_keeps_its_values_apart_and_shows_no_error_as_one() {
 
 #[test]
 fn a_query_reads_each_row_once_when_a_hot_file_is_shared_out() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let mut rows = 0;
     for (block, count) in [(0, 3), (1000, 700_001), (2000, 1), (3000, 50_000)] {
         let blocks: ArrayRef = Arc::new(Int64Array::from_value(block, count as usize));

@@ -42,6 +42,7 @@ impl Scheduler {
                 self.out.count(Rare::WorkerDrained);
                 self.fleet.change(id, |worker| worker.draining = true);
             }
+            ToScheduler::Inspected(task, inspected) => self.on_inspected(link, task, inspected),
             ToScheduler::Report(Report::Result(result)) => self.on_result(id, result),
             ToScheduler::Report(Report::Shrunk { task, end }) => self.on_shrunk(id, task, end),
             ToScheduler::Report(Report::Uploading { task }) => {

@@ -22,6 +22,8 @@ impl WorkerState {
             ToWorker::Ack { attempt, start } => self
                 .unacknowledged
                 .retain(|result| result.span.start != start || result.attempt != attempt),
+            ToWorker::Inspect(task, job) => self.inspect(task, job),
+            ToWorker::StopInspecting(task) => self.stop_inspecting(task),
             ToWorker::Forget(run) => {
                 self.forgotten.insert(run);
             }

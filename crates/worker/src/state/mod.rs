@@ -8,6 +8,7 @@
 //! - no task waits while a slot is idle;
 //! - a slot's death is blamed only on a function that was alone in it.
 
+mod inspections;
 mod leases;
 mod placement;
 mod slots;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rebundle_model::inspection_link::{InspectJob, Inspected};
 use rebundle_model::plan::RunPlan;
 use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{
@@ -57,6 +59,7 @@ pub enum Event {
     SlotDied(usize, Option<Failure>),
     /// It died of something that is wrong with this machine.
     SlotUnfit(usize, Failure),
+    Inspected(TaskId, Inspected),
     Tick,
     Drain,
 }
@@ -67,6 +70,9 @@ pub enum Action {
     ToSlot(usize, ToSlot),
     /// The answer is [`Event::SlotDied`].
     Kill(usize),
+    /// The answer is [`Event::Inspected`].
+    Inspect(TaskId, InspectJob),
+    StopInspecting(TaskId),
     /// The drain is over.
     Stop,
 }
@@ -97,6 +103,7 @@ pub struct WorkerState {
     held: BTreeMap<TaskId, Held>,
     queue: VecDeque<TaskId>,
     slots: Vec<SlotState>,
+    inspecting: BTreeSet<TaskId>,
     /// How often a task has been handed to a slot.
     handed: u64,
     unacknowledged: Vec<SpanResult>,
@@ -119,6 +126,7 @@ impl WorkerState {
             forgotten: BTreeSet::new(),
             held: BTreeMap::new(),
             queue: VecDeque::new(),
+            inspecting: BTreeSet::new(),
             handed: 0,
             unacknowledged: Vec::new(),
             last_tick: None,
@@ -132,12 +140,16 @@ impl WorkerState {
     pub fn step(&mut self, now: Tick, event: Event) -> Vec<Action> {
         match event {
             Event::Connected => self.greet(),
-            Event::Disconnected => self.connected = false,
+            Event::Disconnected => {
+                self.connected = false;
+                self.stop_all_inspections();
+            }
             Event::FromScheduler(message) => self.hear_scheduler(message),
             Event::SlotStarted(slot) => self.slot_started(slot),
             Event::FromSlot(slot, message) => self.hear_slot(slot, message),
             Event::SlotDied(slot, failure) => self.slot_died(slot, failure.map(Ending::Failed)),
             Event::SlotUnfit(slot, failure) => self.slot_died(slot, Some(Ending::Unfit(failure))),
+            Event::Inspected(task, inspected) => self.inspected(task, inspected),
             Event::Tick => self.tick(now),
             Event::Drain => self.drain(),
         }
@@ -199,6 +211,7 @@ impl WorkerState {
             return;
         }
         self.draining_for = Some(Duration::ZERO);
+        self.stop_all_inspections();
         self.tell(ToScheduler::Draining);
         for slot in 0..self.slots.len() {
             if self.slots[slot].is_usable() {

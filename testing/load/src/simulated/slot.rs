@@ -84,7 +84,11 @@ impl Slot {
                     self.end(AttemptId { task: id, job }, None);
                 }
             }
-            ToSlot::Sources(_) | ToSlot::Check(_) | ToSlot::Hashes(_) | ToSlot::Drain => {
+            ToSlot::Sources(_)
+            | ToSlot::Check(_)
+            | ToSlot::Hashes(_)
+            | ToSlot::Inspect(_)
+            | ToSlot::Drain => {
                 unreachable!("a worker that never drains does not send {message:?}")
             }
         }

@@ -166,6 +166,7 @@ async fn work(dialer: Dialer, mut slot: Slot) {
                 }
                 Action::ToSlot(_, message) => slot.hear(message),
                 Action::Kill(_) | Action::Stop => unreachable!("the slot neither hangs nor drains"),
+                Action::Inspect(..) | Action::StopInspecting(_) => unreachable!("no file is kept"),
             }
         }
         event = tokio::select! {

@@ -189,6 +189,7 @@ impl Server {
                 }
             }
             Action::Answer { call, answer } => self.answered(env, call, answer)?,
+            Action::Inspected(_) => unreachable!("none is asked"),
             Action::Ended(_) => {}
             Action::Alarm(alarm) => ensure!(false, Promise::Assertion, "an alarm: {alarm}"),
         }

@@ -119,7 +119,7 @@ impl Slot {
                 self.release(|_| true);
                 self.exit = Some(Exit::Drained);
             }
-            ToSlot::Sources(_) | ToSlot::Check(_) | ToSlot::Hashes(_) => {
+            ToSlot::Sources(_) | ToSlot::Check(_) | ToSlot::Hashes(_) | ToSlot::Inspect(_) => {
                 unreachable!("a worker checks no submit")
             }
         }

@@ -190,6 +190,7 @@ impl Server {
                     env.hit(Seen::SlotKilled);
                     self.end_slot(env, place, Some(CRASHED));
                 }
+                Action::Inspect(..) | Action::StopInspecting(_) => unreachable!("none is asked"),
                 Action::Stop => env.exit(self.pid),
             }
         }

@@ -186,6 +186,6 @@ fn check_shards(cluster: &Cluster, seed: u64) {
 
 #[test]
 fn no_unsorted_export_is_refused_unless_it_lacks_a_shard_or_overlaps_another() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     (0..16).for_each(|seed| check_shards(&cluster, seed));
 }

@@ -24,7 +24,7 @@ pub fn refused(cluster: &Cluster, folder: &str, cause: &str) {
 
 #[test]
 fn one_doubled_log_among_millions_is_refused() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..10_000, 200);
     for part in 0..4 {
         write_logs(&cluster, &format!("sound/{part}"), &shard(&all, part, 4), &[INDEX]);
@@ -40,7 +40,7 @@ fn one_doubled_log_among_millions_is_refused() {
 
 #[test]
 fn a_copy_is_found_in_a_later_pass() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     // Two rows for each log, so that whole rows are compared, and more than one pass holds.
     let (all, ledger): (_, [Column; 2]) =
         (logs(0..18_000, 200), [("log_index", |_, index| index / 2), N]);
@@ -51,7 +51,7 @@ fn a_copy_is_found_in_a_later_pass() {
 
 #[test]
 fn a_restart_a_repeat_or_a_corrected_column_hides_no_copy() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let file =
         |name: &str, rows: &[_], columns: &[Column]| write_logs(&cluster, name, rows, columns);
     let (busy, all) = (logs(0..3, 500), logs(0..1000, 2));
@@ -82,7 +82,7 @@ fn a_restart_a_repeat_or_a_corrected_column_hides_no_copy() {
 
 #[test]
 fn another_spelling_or_a_null_in_a_logs_key_hides_no_copy() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for (folder, second) in [("bare", Some("abc")), ("capitals", Some("0xABC")), ("null", None)] {
         for (file, start, hash) in [("a", 0, Some("0xabc")), ("b", 900, second)] {
             let columns: [(_, ArrayRef); 3] = [
@@ -99,7 +99,7 @@ fn another_spelling_or_a_null_in_a_logs_key_hides_no_copy() {
 
 #[test]
 fn rows_that_were_dealt_in_turn_and_uncles_are_no_copies() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let traces: [Column; 2] = [("transaction_index", |_, index| index / 3), N];
     for part in 0..4 {
         write_logs(
@@ -123,7 +123,7 @@ fn rows_that_were_dealt_in_turn_and_uncles_are_no_copies() {
 
 #[test]
 fn two_names_for_one_range_are_refused_also_across_an_append() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..1000, 2);
     write_logs(&cluster, "first/txs__0_to_999", &all, &[N]);
     cluster.ok("import txs first");
@@ -145,7 +145,7 @@ fn two_names_for_one_range_are_refused_also_across_an_append() {
 
 #[test]
 fn a_block_has_one_hash() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let old: [Column; 3] = [INDEX, ("tx_hash", N.1), ("block_hash", |block, _| block)];
     let new: [Column; 3] =
         [INDEX, ("tx_hash", |_, index| -1 - index), ("block_hash", |block, _| -block)];
@@ -170,7 +170,7 @@ fn a_block_has_one_hash() {
 
 #[test]
 fn unsorted_exports_without_a_key_that_share_a_few_blocks_are_refused() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for (folder, start) in [("shared", 990), ("sound", 1000)] {
         for (day, rows) in [("mon", logs(0..1000, 7)), ("tue", logs(start..2000, 7))] {
             for part in 0..4 {
@@ -185,7 +185,7 @@ fn unsorted_exports_without_a_key_that_share_a_few_blocks_are_refused() {
 
 #[test]
 fn a_block_or_a_trace_is_not_doubled_by_a_column_that_differs() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let blocks: [Column; 2] = [("hash", |block, _| block + 1), ("parent_hash", |block, _| block)];
     let traces: [Column; 2] =
         [("transaction_index", |_, index| index / 3), ("trace_address", |_, index| index % 3)];
@@ -207,7 +207,7 @@ fn a_block_or_a_trace_is_not_doubled_by_a_column_that_differs() {
 
 #[test]
 fn bare_numbers_after_a_range_are_parts_if_they_start_at_zero() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for (folder, suffix, first) in [("bare", "", 0), ("batch", "batch", 0), ("copies", "", 1)] {
         for part in 0..3 {
             let file = format!("{folder}/0_to_999_{suffix}{}", first + part);
@@ -221,7 +221,7 @@ fn bare_numbers_after_a_range_are_parts_if_they_start_at_zero() {
 
 #[test]
 fn a_few_doubled_rows_without_a_key_are_refused() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for (day, blocks) in [("monday", 0..1002), ("tuesday", 1000..2000)] {
         for part in 0..2 {
             let rows = shard(&logs(blocks.clone(), 4), part, 2);
@@ -240,7 +240,7 @@ fn a_few_doubled_rows_without_a_key_are_refused() {
 
 #[test]
 fn rows_that_repeat_in_a_block_do_not_hide_an_overlap() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     // One export deals the two equal rows of each block to one shard, and the other to both.
     let columns: [[Column; 1]; 2] = [
         [("token", |_, index| if index == 2 { 0 } else { index - i64::from(index > 2) })],
@@ -257,7 +257,7 @@ fn rows_that_repeat_in_a_block_do_not_hide_an_overlap() {
 
 #[test]
 fn another_spelling_of_a_traces_address_hides_no_copy() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let write = |file: String, start: i64, addresses: [Option<&str>; 3]| {
         let rows = logs(start..start + 100, 3);
         let addresses = rows.iter().map(|it| addresses[it.1 as usize]);
@@ -281,7 +281,7 @@ fn another_spelling_of_a_traces_address_hides_no_copy() {
 
 #[test]
 fn small_shards_of_a_table_with_several_rows_for_a_transaction_are_no_copies() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let columns: [Column; 2] = [("transaction_hash", |block, _| block + 1), N];
     write_logs(&cluster, "in/0", &[(1, 0), (1, 1), (5, 0), (6, 0), (9, 0)], &columns);
     write_logs(&cluster, "in/1", &[(5, 1), (6, 1)], &columns);
@@ -294,7 +294,7 @@ fn small_shards_of_a_table_with_several_rows_for_a_transaction_are_no_copies() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_shards_whose_rows_are_mostly_equal_by_chance_are_no_copies() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let token: Column = ("token", |block, index| if block % 4 == 0 { index } else { 0 });
     for part in 0..2 {
         write_logs(
@@ -313,7 +313,7 @@ const REPEATING: Column =
 
 #[test]
 fn one_row_that_is_on_both_sides_of_a_seam_is_refused() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..1000, 2);
     write_logs(&cluster, "in/part-0", &all[..1000], &[REPEATING]);
     write_logs(&cluster, "in/part-1", &all[999..], &[REPEATING]);
@@ -324,7 +324,7 @@ fn one_row_that_is_on_both_sides_of_a_seam_is_refused() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_sorted_export_may_be_cut_between_two_equal_rows() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..1000, 2);
     write_logs(&cluster, "in/part-0", &all[..607], &[REPEATING]);
     write_logs(&cluster, "in/part-1", &all[607..], &[REPEATING]);
@@ -333,7 +333,7 @@ fn known_issue_a_sorted_export_may_be_cut_between_two_equal_rows() {
 
 #[test]
 fn a_row_that_one_file_holds_twice_is_refused_if_its_key_names_it() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let raw = [INDEX, ("topic0", N.1), ("data", N.1)];
     let by_transaction: [Column; 2] = [("log_index", |_, it| it % 2), ("tx_hash", |_, it| it / 2)];
     let blocks: [Column; 2] = [("hash", |block, _| block + 1), ("parent_hash", |block, _| block)];
@@ -355,7 +355,7 @@ fn a_row_that_one_file_holds_twice_is_refused_if_its_key_names_it() {
 
 #[test]
 fn rows_of_one_file_may_share_a_key_that_names_none() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     // Each log is a batch of three transfers, of which two are equal.
     let batches: [Column; 2] = [("log_index", |_, it| it / 3), ("amount", |_, it| it % 3 / 2)];
     write_logs(&cluster, "batches/a", &logs(0..1000, 6), &batches);

@@ -213,7 +213,7 @@ fn an_http_import_is_unsure_of_what_its_files_do_not_vouch_for() {
 
 #[test]
 fn new_rows_make_up_for_no_lost_ones() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
     let all = logs(0..2000, 1);
     let more = |step: usize| -> Vec<_> {

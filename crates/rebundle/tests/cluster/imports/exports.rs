@@ -12,7 +12,7 @@ const PRICES: [Column; 2] = [("price", |_, _| 1), ("price", |_, _| 2)];
 
 #[test]
 fn a_few_doubled_rows_inside_unrelated_files_are_refused() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..1000, 4);
     write_logs(&cluster, "in/a", &shard(&all, 0, 2), &[N]);
     let doubled = shard(&logs(500..502, 4), 0, 2);
@@ -24,7 +24,7 @@ fn a_few_doubled_rows_inside_unrelated_files_are_refused() {
 
 #[test]
 fn doubled_rows_that_differ_in_a_column_are_refused() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for (place, names) in [
         ["a", "b"],
         ["mon/data_0", "tue/data_0"],
@@ -49,7 +49,7 @@ fn doubled_rows_that_differ_in_a_column_are_refused() {
 
 #[test]
 fn a_key_that_rows_share_or_lack_hides_no_second_export() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let calls: Column = (TRANSACTION.0, |_, index| index / 3);
     let (first, second): (Vec<_>, Vec<_>) = logs(0..1000, 6).into_iter().partition(|it| it.1 < 3);
     for (file, rows, columns) in [
@@ -72,7 +72,7 @@ fn a_key_that_rows_share_or_lack_hides_no_second_export() {
 
 #[test]
 fn a_manifest_or_partitions_make_files_of_any_names_one_export() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let write = |file, part| write_logs(&cluster, file, &shard(&logs(0..1000, 6), part, 3), &[N]);
     write("listed/a", 0);
     write("listed/b", 1);
@@ -89,7 +89,7 @@ fn a_manifest_or_partitions_make_files_of_any_names_one_export() {
 
 #[test]
 fn an_append_is_another_export_and_what_was_accepted_stays_so() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let write = |file, part| write_logs(&cluster, file, &shard(&logs(0..1000, 6), part, 3), &[N]);
     let import = |options: &str, code| {
         for (way, location) in both_ways(&cluster, "in").iter().enumerate() {

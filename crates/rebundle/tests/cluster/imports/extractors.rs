@@ -13,7 +13,7 @@ use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_log
 
 #[test]
 fn each_contract_may_have_its_own_file_for_a_range() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for (place, (form, columns)) in [
         ("eth__logs__0_to_999__0xabcde#_to_0xabcde#", &raw_with(N)[..]),
         ("eth__balances__0xabcde#_to_0xabcde#__0_to_999", &[N]),
@@ -40,7 +40,7 @@ fn each_contract_may_have_its_own_file_for_a_range() {
 
 #[test]
 fn a_block_hash_of_zeros_names_no_fork() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let (hash, zeros) = (format!("0x{}", "ab".repeat(32)), format!("0x{}", "00".repeat(32)));
     let text = |none: &str| Arc::new(StringArray::from(vec![&*hash, none])) as ArrayRef;
     let bytes = arrow::array::BinaryArray::from_iter_values([[0xab; 32], [0; 32]]);
@@ -85,7 +85,7 @@ fn a_decimal_block_column_reads_as_an_integer_unless_it_has_a_fraction() {
 
 #[test]
 fn the_hint_offers_no_hash_and_no_other_chains_height_as_the_block_column() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for (numbers, hint) in [
         (&["l1_block_number", "number"][..], "`--block-column number`"),
         (&["execution_payload_block_number", "slot"], "`--block-column slot`"),
@@ -102,7 +102,7 @@ fn the_hint_offers_no_hash_and_no_other_chains_height_as_the_block_column() {
 
 #[test]
 fn a_partition_may_lack_the_file_of_a_thread_that_wrote_to_others() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..2000, 16);
     for (file, part, of) in [("a/data_0", 0, 4), ("a/data_1", 1, 4), ("a/data_2", 2, 4)] {
         for folder in ["sound", "lost"] {
@@ -119,7 +119,7 @@ fn a_partition_may_lack_the_file_of_a_thread_that_wrote_to_others() {
 
 #[test]
 fn partitions_by_chain_share_no_log_and_no_block() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let hashes: [Column; 2] = [("block_hash", |it, _| it + 1), ("block_hash", |it, _| -it - 1)];
     let write = |file, hash| write_logs(&cluster, file, &logs(0..1000, 2), &[INDEX, hash]);
     write("in/chain=base/day=1/data_0", hashes[0]);
@@ -131,7 +131,7 @@ fn partitions_by_chain_share_no_log_and_no_block() {
 
 #[test]
 fn a_chunk_of_sqd_covers_its_last_block_whatever_its_number_and_hash() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for (first, last, hash, blocks) in [
         (0, 1000, "32ee9457", 0..990),
         (1001, 2499, "Gh7Zq", 0..0),
@@ -149,7 +149,7 @@ fn a_chunk_of_sqd_covers_its_last_block_whatever_its_number_and_hash() {
 
 #[test]
 fn a_count_or_a_manifest_shows_that_filtered_logs_lack_no_shard() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let mut rows = logs(0..1000, 20);
     rows.retain(|(_, index)| index % 5 != 4);
     for part in 0..4 {

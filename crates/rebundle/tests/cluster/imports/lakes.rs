@@ -9,7 +9,7 @@ use super::source_versions::both_ways;
 
 #[test]
 fn no_part_of_a_table_is_imported_unless_it_was_only_appended_to() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for (table, part, log, removal) in [
         ("delta", "chain=eth", "_delta_log/0.json", Some(r#"{"remove": {"path": "b"}}"#)),
         ("hudi", "2024/01", ".hoodie/0.commit", None),

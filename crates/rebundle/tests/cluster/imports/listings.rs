@@ -14,7 +14,7 @@ use super::upload_folder;
 
 /// With what a sound import of three bundles said.
 fn cluster() -> (Cluster, Import) {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     cluster.import_numbers("numbers", 0..3);
     let files = cluster.block_on(cluster.client().table_files(&"numbers".parse().unwrap()));
     (cluster, files.unwrap().try_into().unwrap())

@@ -10,7 +10,7 @@ use super::source_versions::{INDEX, both_ways, logs, write_logs};
 use super::upload_folder;
 
 fn with_files() -> Cluster {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let mut write = python_script(include_str!("meanings.py"));
     write.current_dir(cluster.path(""));
     assert!(write.status().unwrap().success());
@@ -124,7 +124,7 @@ fn the_catalog_refuses_what_the_command_does() {
 
 #[test]
 fn a_file_that_is_nested_too_deeply_is_refused() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     // In Thrift: a version, a schema of 5,003 elements, no rows and no row groups.
     let footer = [
         &b"\x15\x02\x19\xfc\x8b\x27\x48\x04root\x15\x04\0"[..],

@@ -28,7 +28,7 @@ pub fn refused(cluster: &Cluster, folder: &str, name: &str, cause: &str) {
 
 #[test]
 fn a_hole_in_the_numbers_of_parts_is_refused() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..2000, 11);
     let export = |name: &dyn Fn(usize) -> String, lost, columns: &[Column]| {
         for part in (0..5).filter(|part| *part != lost) {
@@ -51,7 +51,7 @@ fn a_hole_in_the_numbers_of_parts_is_refused() {
 
 #[test]
 fn a_missing_shard_is_seen_whatever_else_the_names_hold_and_wherever_it_was() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..2000, 11);
     let raw: &[Column] = &[INDEX, ("topic0", N.1), ("data", N.1)];
     for (folder, form, lost, columns, name) in [
@@ -101,7 +101,7 @@ fn a_missing_shard_is_seen_whatever_else_the_names_hold_and_wherever_it_was() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_last_shard_that_nothing_counts_is_missed() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for part in 0..3 {
         write_logs(&cluster, &format!("in/data_{part}"), &shard(&logs(0..2000, 11), part, 4), &[N]);
     }
@@ -114,7 +114,7 @@ fn known_issue_a_last_shard_that_nothing_counts_is_missed() {
 
 #[test]
 fn a_whole_export_can_be_the_same_bytes_as_one_that_lacks_a_shard() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..1000, 12);
     let filtered: Vec<_> = all.iter().copied().filter(|(_, index)| index % 4 != 3).collect();
     for part in 0..3 {
@@ -128,7 +128,7 @@ fn a_whole_export_can_be_the_same_bytes_as_one_that_lacks_a_shard() {
 
 #[test]
 fn numbers_that_were_skipped_or_left_out_need_no_flag() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..2000, 11);
     let filtered: Vec<_> = all.iter().copied().filter(|(_, index)| index % 3 == 1).collect();
     for (place, part) in [0, 1, 3].into_iter().enumerate() {
@@ -153,7 +153,7 @@ fn numbers_that_were_skipped_or_left_out_need_no_flag() {
 
 #[test]
 fn a_file_that_a_manifest_lists_must_be_there() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..2000, 3);
     let names = ["a.parquet", "b.parquet", "c.parquet"];
     let urls = names.map(|name| format!("s3://elsewhere/export/{name}"));
@@ -189,7 +189,7 @@ pq.write_metadata(table.drop_columns('key').schema, sys.argv[1] + '/_metadata', 
 
 #[test]
 fn an_append_of_one_file_is_checked_too() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     write_logs(&cluster, "old/logs", &logs(0..1000, 3), &[N]);
     cluster.ok("import logs old");
     write_logs(&cluster, "new/logs-00000-of-00002", &shard(&logs(1000..2000, 3), 0, 2), &[N]);
@@ -213,7 +213,7 @@ fn an_append_of_one_file_is_checked_too() {
 
 #[test]
 fn raw_logs_show_a_missing_last_shard_whatever_else_their_folder_holds() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let raw: &[Column] = &[INDEX, ("topic0", N.1), ("data", N.1)];
     let export = |prefix: &str, start: i64, parts, of| {
         for part in 0..parts {
@@ -258,7 +258,7 @@ fn raw_logs_show_a_missing_last_shard_whatever_else_their_folder_holds() {
 
 #[test]
 fn the_ids_of_chains_count_no_parts() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let ids: [fn(i64, i64) -> i64; 4] = [|_, _| 1, |_, _| 2, |_, _| 3, |_, _| 5];
     for id in ids {
         let file = format!("in/chain_{}", id(0, 0));
@@ -269,7 +269,7 @@ fn the_ids_of_chains_count_no_parts() {
 
 #[test]
 fn raw_logs_that_count_from_one_or_lack_less_than_a_shard_are_whole() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..1000, 20);
     let from_one: Vec<_> = all.iter().map(|(block, index)| (*block, index + 1)).collect();
     let no_spam: Vec<_> = all.into_iter().filter(|(_, index)| *index != 7).collect();
@@ -296,7 +296,7 @@ pub fn write_raw(cluster: &Cluster, parts: usize, chain: Column, name: impl Fn(u
 
 #[test]
 fn another_chain_does_not_hide_a_missing_shard() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let (one, ten): (Column, Column) = (("chain_id", |_, _| 1), ("chain_id", |_, _| 10));
     let (ours, theirs): (Column, Column) = (("tx_hash", |_, _| 1), ("tx_hash", |_, _| 2));
     for (folder, whole, short) in [
@@ -325,7 +325,7 @@ fn another_chain_does_not_hide_a_missing_shard() {
 
 #[test]
 fn what_is_left_out_or_is_no_shard_is_not_missing() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let chain: Column = ("chain_id", |_, _| 1);
     write_raw(&cluster, 4, chain, |part| format!("in/shard_{part}/data"));
     write_raw(&cluster, 3, chain, |part| format!("ercs/erc{}/data", [20, 721, 1155][part]));
@@ -350,7 +350,7 @@ fn what_is_left_out_or_is_no_shard_is_not_missing() {
 
 #[test]
 fn a_shards_folder_is_missed_as_its_file_would_be() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..1000, 11);
     let export = |form: &str, parts: &[usize], columns: &[Column]| {
         for (part, piece) in parts.iter().flat_map(|part| [(*part, 0), (*part, 1)]) {
@@ -388,7 +388,7 @@ fn a_shards_folder_is_missed_as_its_file_would_be() {
 
 #[test]
 fn raw_logs_show_one_shard_of_two_and_a_small_rest_after_full_files() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let (all, raw) = (logs(0..1030, 12), raw_with(N));
     let mut shuffled = all.clone();
     shuffled.shuffle(&mut ChaCha8Rng::seed_from_u64(1));
@@ -412,7 +412,7 @@ fn raw_logs_show_one_shard_of_two_and_a_small_rest_after_full_files() {
 
 #[test]
 fn a_partition_without_rows_and_a_shard_that_is_left_out_are_not_missing() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..1000, 11);
     for kind in [0, 1, 2, 4] {
         write_logs(
@@ -432,7 +432,7 @@ fn a_partition_without_rows_and_a_shard_that_is_left_out_are_not_missing() {
 
 #[test]
 fn a_chain_column_with_nulls_neither_hides_a_shard_nor_makes_one_missing() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(0..1000, 33);
     for (folder, parts) in [("whole", 16), ("short", 15)] {
         for part in 0..parts {

@@ -19,7 +19,7 @@ pub fn imported(cluster: &Cluster, folder: &str, options: &str) {
 
 #[test]
 fn a_chain_in_a_plain_folder_does_not_hide_a_missing_shard() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let forms = ["@/part-#", "@/shard=#/data", "@/#/data", "shard=#/@", "@-#", "@/day=1/part-#"];
     for (place, form) in forms.into_iter().enumerate() {
         for (case, parts) in [("first", [3, 4]), ("second", [4, 3]), ("whole", [4, 4])] {
@@ -51,7 +51,7 @@ fn a_chain_in_a_plain_folder_does_not_hide_a_missing_shard() {
 
 #[test]
 fn indexes_that_repeat_within_a_chain_do_not_split_it() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     // Each transaction counts its own logs.
     let counted: Column = ("log_index", |_, index| index % 10);
     let columns = [counted, ("tx_hash", |_, index| index / 10), ("topic0", N.1), ("data", N.1)];
@@ -83,7 +83,7 @@ fn write_loads(cluster: &Cluster, loads: &[(u32, Range<i64>)], lead: i64, column
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_loads_of_two_chains_may_skip_a_number() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let loads = [(0, 0..1000), (1, 1000..2000), (3, 2000..3000), (4, 3000..4000)];
     write_loads(&cluster, &loads, 100_000, &[N]);
     assert_eq!(cluster.run("import logs in").code, 0, "known issue: a load seems to be missing");
@@ -91,7 +91,7 @@ fn known_issue_loads_of_two_chains_may_skip_a_number() {
 
 #[test]
 fn a_lost_load_of_two_chains_at_near_heights_is_refused() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let chain: Column = ("chain_id", |_, index| index / 100);
     let index: Column = ("log_index", |_, index| index % 100);
     let columns = [index, ("topic0", N.1), ("data", N.1), chain];
@@ -107,7 +107,7 @@ fn a_lost_load_of_two_chains_at_near_heights_is_refused() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_lost_load_among_uneven_ones_of_two_chains_is_refused() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let loads = [(0, 0..1000), (2, 1010..2000), (3, 2000..3000), (4, 3000..6000)];
     write_loads(&cluster, &loads, 500, &[INDEX, ("topic0", N.1), ("data", N.1)]);
     assert_eq!(cluster.run("import logs in").code, 2, "known issue: the other chain hides it");
@@ -116,7 +116,7 @@ fn known_issue_a_lost_load_among_uneven_ones_of_two_chains_is_refused() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_partition_that_only_leaves_out_is_not_missing() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for (contract, name) in (0..).zip(["dai", "link", "uni", "usdc", "weth"]) {
         let mut rows = logs(0..1000, 41);
         rows.retain(|(block, index)| (block + index) % 5 == contract);
@@ -133,7 +133,7 @@ fn known_issue_a_partition_that_only_leaves_out_is_not_missing() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_raw_logs_whose_filter_leaves_out_just_a_shards_share_are_whole() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let mut rows = logs(0..1000, 20);
     rows.retain(|(_, index)| index % 5 != 4);
     for part in 0..4 {
@@ -146,7 +146,7 @@ fn known_issue_raw_logs_whose_filter_leaves_out_just_a_shards_share_are_whole() 
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_chain_whose_files_are_named_alike_does_not_hide_a_missing_shard() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     write_raw(&cluster, 4, HASHES[0], |part| format!("in/part-{part}"));
     write_raw(&cluster, 3, HASHES[1], |part| format!("in/part-{}", part + 4));
     assert_eq!(cluster.run("import logs in").code, 2, "known issue: the other fills the holes");

@@ -47,7 +47,7 @@ pub fn both_ways(cluster: &Cluster, folder: &str) -> [String; 2] {
 
 #[test]
 fn a_version_with_fewer_blocks_or_rows_needs_replace_even_if_it_gains_others() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let (old, longer) = (logs(0..2000, 4), logs(0..4000, 4));
     for part in 0..4 {
         write_logs(&cluster, &format!("old/{part}"), &shard(&old, part, 4), &[INDEX]);
@@ -113,7 +113,7 @@ fn appending_adds_only_what_is_new() {
 
 #[test]
 fn the_same_rows_in_two_files_are_refused_and_shards_are_not() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let (all, busy) = (logs(0..1000, 3), logs(0..20, 500));
     let file =
         |name: &str, rows: &[_], columns: &[Column]| write_logs(&cluster, name, rows, columns);
@@ -154,7 +154,7 @@ fn the_same_rows_in_two_files_are_refused_and_shards_are_not() {
 
 #[test]
 fn a_column_that_some_files_spell_differently_is_refused_and_an_added_one_is_not() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let (first, second) = (logs(0..1000, 1), logs(1000..2000, 1));
     write_logs(&cluster, "first/a", &first, &[("tx_value", N.1)]);
     cluster.ok("import logs first");
@@ -204,7 +204,7 @@ fn a_source_and_a_target_of_format_1_take_the_same_files_and_new_ones() {
 
 #[test]
 fn files_that_begin_in_one_block_keep_the_order_of_their_names() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     let all = logs(5..6, 78);
     for part in 1..=12 {
         write_logs(
@@ -224,7 +224,7 @@ fn files_that_begin_in_one_block_keep_the_order_of_their_names() {
 
 #[test]
 fn an_import_is_not_undone_if_its_earlier_files_are_gone() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     for blocks in [0..1000, 0..2000] {
         write(&cluster, "logs/part", blocks);
         upload_folder(&cluster, "logs");
@@ -236,7 +236,7 @@ fn an_import_is_not_undone_if_its_earlier_files_are_gone() {
 
 #[test]
 fn two_equal_files_can_both_be_meant() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     ["logs/a", "logs/b"].into_iter().for_each(|file| write(&cluster, file, 0..1000));
     let first: TableSummary = cluster.json("import logs logs --allow-duplicates");
     assert_eq!(first.rows, 2000);
@@ -245,7 +245,7 @@ fn two_equal_files_can_both_be_meant() {
 
 #[test]
 fn importing_again_mends_a_lost_or_damaged_upload() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1 --slots 1");
     cluster.import_numbers("numbers", 0..2);
     for (option, is_lost) in [("", false), ("--append", false), ("--append", true)] {
         let files = cluster.block_on(cluster.client().table_files(&"numbers".parse().unwrap()));

@@ -348,6 +348,7 @@ impl World {
             }
             Action::Answer { call, answer } => assert!(self.answers.insert(call, answer).is_none()),
             Action::Ended(_) => {}
+            Action::Inspected(_) => unreachable!("none is asked"),
             Action::Alarm(alarm) => self.alarms.push(alarm),
         }
     }

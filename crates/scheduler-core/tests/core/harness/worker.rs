@@ -128,6 +128,7 @@ impl Worker {
     pub fn receive(&mut self, message: ToWorker) {
         match message {
             ToWorker::Welcome { .. } | ToWorker::Pace(_) | ToWorker::Forget(_) => {}
+            ToWorker::Inspect(..) | ToWorker::StopInspecting(_) => unreachable!("none is asked"),
             ToWorker::Plan(plan) => drop(self.plans.insert(plan.run.clone(), plan)),
             ToWorker::Lease(task) => {
                 let splitting = self.plans[&task.jobs[0].run].splitting;

@@ -44,6 +44,9 @@ fn crash() -> Option<Failure> {
 
 fn line(action: Action) -> Option<String> {
     Some(match action {
+        Action::ToScheduler(ToScheduler::Inspected(..))
+        | Action::Inspect(..)
+        | Action::StopInspecting(_) => unreachable!("none is leased"),
         Action::ToScheduler(ToScheduler::Report(report)) => match report {
             Report::Result(result) => format!("result {} {}", name(&result.attempt), result.span),
             Report::Shrunk { task, end } => format!("shrunk {} to {end}", task.serial),

@@ -33,6 +33,7 @@ impl World {
                     assert!(self.live.remove(&attempt), "{attempt:?} ended twice");
                 }
                 Action::ToScheduler(_) | Action::Kill(_) | Action::Stop => {}
+                Action::Inspect(..) | Action::StopInspecting(_) => unreachable!("none is leased"),
             }
         }
     }

@@ -1,64 +1,71 @@
-//! Looks files up in the data bucket, and reads those whose size and ETag are no proof.
+//! Looks files up in the data bucket, and has workers read those whose size and ETag are no proof.
 //!
 //! A look outlasts the request that began it, and what it finds is kept until its job can be
 //! decided. So however slow the store is, each try of a commit gets further than the last.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, lazy};
+use itertools::Itertools;
 use moka::future::Cache;
 use object_store::{GetOptions, ObjectStore};
 
-use rebundle_catalog_core::{Lookup, Sighting};
+use rebundle_catalog_core::{Lookup, Result, Sighting};
+use rebundle_model::JobId;
+use rebundle_model::inspection::{CheckFiles, Condition};
+use rebundle_model::inspection_link::Asker;
 use rebundle_model::job::DataFile;
-use rebundle_model::{JobId, Problem, ProblemKind};
 use rebundle_s3::{ErrorKind, Missing};
-use rebundle_sources::stores::{Content, WITNESS};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
+use crate::inspector::{Inspector, batches};
+
 /// At 25 ms each, this allows 20,000 a second.
 pub const LOOKUPS_AT_ONCE: usize = 512;
-pub const READS_AT_ONCE: usize = 32;
 /// A look that takes longer leaves its job open, so that the rest of its request is answered.
 const ROUND: Duration = Duration::from_secs(5);
 /// A result that nobody has asked for in this long is dropped.
 const KEPT_FOR: Duration = Duration::from_hours(1);
 
-pub struct Lookups {
+/// One inspection of several files. It is asked for when the first of them turns out to need it.
+type Reading = Shared<BoxFuture<'static, Result<Arc<[Condition]>>>>;
+
+pub struct FileChecks {
     store: Arc<dyn ObjectStore>,
     lookups: Semaphore,
-    reads: Semaphore,
+    inspector: Inspector,
     /// By job and key. Each job has its files looked at anew.
     begun: Cache<(JobId, String), Shared<BoxFuture<'static, Sighting>>>,
 }
 
-impl Lookups {
-    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+impl FileChecks {
+    pub fn new(store: Arc<dyn ObjectStore>, inspector: Inspector) -> Self {
         Self {
             store,
             lookups: Semaphore::new(LOOKUPS_AT_ONCE),
-            reads: Semaphore::new(READS_AT_ONCE),
+            inspector,
             begun: Cache::builder().time_to_idle(KEPT_FOR).build(),
         }
     }
 
     /// One sighting for each file, in order.
     pub async fn for_commits(self: Arc<Self>, lookups: Vec<Lookup>) -> Vec<Sighting> {
-        let subject = |lookup: &Lookup| (lookup.job.clone(), lookup.file.key.clone());
         let (deadline, mut looks) = (Instant::now() + ROUND, Vec::new());
+        let mut readings = self.readings(&lookups);
         for lookup in &lookups {
-            let (this, Lookup { file, is_read, .. }) = (self.clone(), lookup.clone());
+            let (this, file) = (self.clone(), lookup.file.clone());
+            let reading = readings.remove(&subject(lookup));
             let begin = lazy(|_| {
-                let look = tokio::spawn(async move { this.examine(&file, is_read).await });
+                let look = tokio::spawn(async move { this.examine(&file, reading).await });
                 look.map(|it| it.unwrap_or(Sighting::StoreError)).boxed().shared()
             });
             looks.push(timeout_at(deadline, self.begun.get_with(subject(lookup), begin).await));
         }
-        let found: Vec<_> = join_all(looks).await.into_iter().map(Result::ok).collect();
+        let found: Vec<_> = join_all(looks).await.into_iter().map(|it| it.ok()).collect();
         let is_final = |it: &Sighting| matches!(it, Sighting::Found { .. } | Sighting::Damaged(_));
         let unknown = lookups.iter().zip(&found).filter(|it| !it.1.as_ref().is_some_and(is_final));
         let undecided: HashSet<_> = unknown.map(|(lookup, _)| &lookup.job).collect();
@@ -70,20 +77,48 @@ impl Lookups {
         found.into_iter().map(|it| it.unwrap_or(Sighting::StoreError)).collect()
     }
 
+    /// For each file that has to be read, its inspection and its place in that. Runs share none,
+    /// so that one table's slow or lost file does not delay the answer about another's.
+    fn readings(&self, lookups: &[Lookup]) -> HashMap<(JobId, String), (Reading, usize)> {
+        let due = lookups.iter().filter(|it| it.is_read && !self.begun.contains_key(&subject(it)));
+        let by_run = due.into_group_map_by(|lookup| &lookup.job.run).into_values();
+        let places = |batch: Vec<&Lookup>| {
+            let reading = self.reading(batch.iter().map(|lookup| lookup.file.clone()).collect());
+            let places = batch.into_iter().zip(0..);
+            places.map(|(lookup, place)| (subject(lookup), (reading.clone(), place))).collect_vec()
+        };
+        by_run.flat_map(|due| batches(due, |it| it.file.bytes)).flat_map(places).collect()
+    }
+
+    fn reading(&self, files: Vec<DataFile>) -> Reading {
+        let (inspector, question) =
+            (self.inspector.clone(), CheckFiles { files, counts_rows: false });
+        async move { Ok(inspector.ask(Asker::Commits, question).await?.into()) }.boxed().shared()
+    }
+
     /// Right bytes are reported under the recorded ETag, whatever ETag they have now.
-    pub async fn examine(&self, file: &DataFile, is_read: bool) -> Sighting {
-        let is_recorded = |etag: &str| etag.trim_matches('"') == file.etag.trim_matches('"');
+    async fn examine(&self, file: &DataFile, reading: Option<(Reading, usize)>) -> Sighting {
         match self.sight(&file.key).await {
             Sighting::Found { bytes, etag }
-                if bytes == file.bytes && (is_read || !is_recorded(&etag)) =>
-            {
-                self.read(file, &etag).await
+                if bytes == file.bytes && (reading.is_some() || !has_etag(file, &etag)) => {}
+            sighting => return sighting,
+        }
+        let (reading, place) = reading.unwrap_or_else(|| (self.reading(vec![file.clone()]), 0));
+        match reading.await.map(|conditions| conditions[place].clone()) {
+            Ok(Condition::Sound) => Sighting::Found { bytes: file.bytes, etag: file.etag.clone() },
+            Ok(Condition::Damaged(cause)) => Sighting::Damaged(cause),
+            // A rerun has the rows to upload in its place.
+            Ok(Condition::Refused(problem)) => {
+                Sighting::Damaged(format!("{} cannot be read: {problem}", file.key))
             }
-            sighting => sighting,
+            Err(problem) => {
+                tracing::warn!(key = file.key, %problem, "cannot read a file to check it");
+                Sighting::StoreError
+            }
         }
     }
 
-    async fn sight(&self, key: &str) -> Sighting {
+    pub async fn sight(&self, key: &str) -> Sighting {
         let _turn = self.lookups.acquire().await;
         let head = GetOptions::new().with_head(true);
         let error = match rebundle_s3::get(&self.store, &key.into(), head).await {
@@ -106,29 +141,14 @@ impl Lookups {
         tracing::warn!(key, cause, hint, "the store refuses to show a file");
         Sighting::Refused(format!("{cause}; {hint}"))
     }
+}
 
-    async fn read(&self, file: &DataFile, etag: &str) -> Sighting {
-        let (_turn, key) = (self.reads.acquire().await, &file.key);
-        match Content::read_beside(&self.store, key, Some(etag), WITNESS).await {
-            Ok(content) if content.difference(file).is_some() => {
-                Sighting::Damaged(format!("{key} has changed since it was uploaded"))
-            }
-            Ok(_) => Sighting::Found { bytes: file.bytes, etag: file.etag.clone() },
-            Err(error) => match error.downcast_ref() {
-                Some(Problem { kind: ProblemKind::Conflict, message, .. }) => {
-                    Sighting::Damaged(message.clone())
-                }
-                // Such as one in cold storage. A rerun has the rows to upload in its place.
-                Some(Problem { kind: ProblemKind::Invalid, .. }) => {
-                    Sighting::Damaged(format!("{key} cannot be read: {error}"))
-                }
-                Some(_) | None => {
-                    tracing::warn!(key, %error, "cannot read a file to check it");
-                    Sighting::StoreError
-                }
-            },
-        }
-    }
+fn subject(lookup: &Lookup) -> (JobId, String) {
+    (lookup.job.clone(), lookup.file.key.clone())
+}
+
+pub fn has_etag(file: &DataFile, etag: &str) -> bool {
+    etag.trim_matches('"') == file.etag.trim_matches('"')
 }
 
 #[cfg(test)]
@@ -141,7 +161,7 @@ mod tests {
     use super::*;
 
     /// One job's files, in a store that takes this long over each lookup, one at a time.
-    async fn staged(files: usize, seconds: u64) -> (Arc<Lookups>, Vec<Lookup>) {
+    async fn staged(files: usize, seconds: u64) -> (Arc<FileChecks>, Vec<Lookup>) {
         let wait_get_per_call = Duration::from_secs(seconds);
         let slow = ThrottleConfig { wait_get_per_call, ..ThrottleConfig::default() };
         let store = LimitStore::new(ThrottledStore::new(InMemory::new(), slow), 1);
@@ -153,7 +173,7 @@ mod tests {
                 DataFile { key, bytes: 1, rows: 1, checksum, etag, footer_crc: None, blocks };
             lookups.push(Lookup { file, job: job.clone(), is_read: false });
         }
-        (Arc::new(Lookups::new(Arc::new(store))), lookups)
+        (Arc::new(FileChecks::new(Arc::new(store), Inspector::default())), lookups)
     }
 
     #[tokio::test(start_paused = true)]

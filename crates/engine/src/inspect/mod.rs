@@ -1,0 +1,27 @@
+//! Answers the questions of [`rebundle_model::inspection`], with one file for each kind.
+
+mod files;
+mod import;
+
+use rebundle_model::Problem;
+use rebundle_model::connection::StoreAccess;
+use rebundle_model::inspection::{Inspection, Question};
+use rebundle_model::inspection_link::Encoded;
+
+/// The facts that `question` asks for, read with no more rights than `store` has.
+pub async fn inspect(store: StoreAccess, question: Encoded) -> Result<Encoded, Problem> {
+    match question.decode()? {
+        Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
+        Inspection::CheckFiles(it) => answer(it, |it| files::check(&store, it)).await,
+    }
+}
+
+async fn answer<Q: Question, F: Future<Output = anyhow::Result<Q::Facts>>>(
+    question: Q,
+    find: impl FnOnce(Q) -> F,
+) -> Result<Encoded, Problem> {
+    let facts = find(question).await.map_err(|error| {
+        error.downcast().unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
+    })?;
+    Ok(Encoded::new(&facts))
+}

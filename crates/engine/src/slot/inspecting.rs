@@ -1,0 +1,28 @@
+//! Runs an inspection on threads of its own, and shows the parent meanwhile that the slot lives.
+
+use rebundle_model::Problem;
+use rebundle_model::connection::StoreAccess;
+use rebundle_model::inspection_link::Encoded;
+use rebundle_model::slot_link::{FromSlot, INSPECTION_PULSE};
+use tokio::runtime::Builder;
+use tokio::time::timeout;
+
+use super::Outbox;
+
+/// An import's checks compare its files with each other, so they cannot be shared between workers.
+const THREADS: usize = 4;
+
+pub async fn answer(store: StoreAccess, question: Encoded, outbox: &Outbox) -> anyhow::Result<()> {
+    let threads = Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+    let mut inspection = threads.spawn(crate::inspect(store, question));
+    let outcome = loop {
+        match timeout(INSPECTION_PULSE, &mut inspection).await {
+            Ok(outcome) => break outcome,
+            Err(_) => outbox.send(&FromSlot::Inspecting),
+        }
+    };
+    let panicked = |panic| Err(Problem::unavailable(format!("cannot check the files: {panic}")));
+    outbox.send(&FromSlot::Inspected(outcome.unwrap_or_else(panicked)));
+    threads.shutdown_background();
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! Questions about files, which the catalog asks and workers answer. They write nothing, so any of
+//! them can be asked again.
+//!
+//! Each kind is a [`Question`], a variant of [`Inspection`], and an arm in the engine's `inspect`.
+
+use derive_more::From;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Problem;
+use crate::api::tables::{Import, ImportFlags};
+use crate::job::DataFile;
+
+pub trait Question: Into<Inspection> + Send + 'static {
+    type Facts: Serialize + DeserializeOwned + Send + 'static;
+}
+
+#[derive(Clone, Debug, From, Serialize, Deserialize)]
+pub enum Inspection {
+    #[from(CheckImport)]
+    CheckImport(Box<CheckImport>),
+    #[from]
+    CheckFiles(CheckFiles),
+}
+
+/// Makes every check of a source's next version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckImport {
+    pub import: Import,
+    pub previous: Option<Import>,
+    pub flags: ImportFlags,
+}
+
+impl Question for CheckImport {
+    /// The version as it is to be recorded.
+    type Facts = Import;
+}
+
+/// Reads files of a target whole, and compares each with what its job recorded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckFiles {
+    pub files: Vec<DataFile>,
+    /// Also compare the rows that each footer counts, which takes one more request.
+    pub counts_rows: bool,
+}
+
+impl Question for CheckFiles {
+    /// One for each file, in order.
+    type Facts = Vec<Condition>;
+}
+
+/// A store that does not answer says nothing of a file, and fails the whole inspection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Sound,
+    /// Missing, lost or changed, with a cause that names it.
+    Damaged(String),
+    /// The store will not give it, as when it is in cold storage.
+    Refused(Problem),
+}

@@ -1,0 +1,39 @@
+//! Says why a command that needs a worker is not getting on.
+
+use std::time::Duration;
+
+use rebundle_client::{Client, Error};
+use tokio::time::sleep;
+
+use crate::output::note;
+
+/// It doubles, since a large cluster's list of workers is long.
+const PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(16));
+
+/// Awaits a command for which workers check files.
+pub async fn on_workers<T>(client: &Client, command: impl Future<Output = T>) -> T {
+    let watch = async {
+        let ((mut pause, longest), mut said) = (PAUSES, None);
+        loop {
+            sleep(pause).await;
+            pause = longest.min(pause * 2);
+            let lacking = match client.workers().await {
+                Ok(workers) if !workers.iter().any(|worker| worker.active) => {
+                    Some("Waiting for a worker to check the files: none is connected")
+                }
+                Err(Error::Unreachable { .. }) => {
+                    Some("Waiting for a worker to check the files: no scheduler is active")
+                }
+                Ok(_) | Err(_) => None,
+            };
+            if let Some(news) = lacking.filter(|_| lacking != said) {
+                note(news);
+            }
+            said = lacking;
+        }
+    };
+    tokio::select! {
+        outcome = command => outcome,
+        never = watch => never,
+    }
+}

@@ -1,0 +1,191 @@
+//! Which worker answers which of the catalog's questions about files.
+//!
+//! Inspections have places of their own on each worker, beside its slots. So runs and inspections
+//! never wait for each other, and a commit's check cannot be stuck behind the run that needs it.
+//!
+//! Nothing here is stored. A lease lasts as long as the connection that it was given on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rebundle_model::inspection_link::{
+    Asker, InspectJob, InspectReply, InspectRequest, Inspected, InspectionId,
+};
+use rebundle_model::worker_link::ToWorker;
+use rebundle_model::{ProblemKind, TaskId, WorkerId};
+
+use super::fleet::Worker;
+use crate::{Action, LinkId, Scheduler};
+
+/// A worker has a place for every so many slots, since an inspection uses as many threads.
+const SLOTS_PER_PLACE: u32 = 4;
+/// So that one long import holds up nobody, even on the smallest cluster.
+const LEAST_PLACES: u32 = 2;
+/// How often an inspection may crash, or find the store down, before that is its answer.
+const MAX_FAILURES: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct Inspections {
+    jobs: BTreeMap<InspectionId, Job>,
+    /// The jobs that have no lease, by their turn. No asker's set is empty.
+    waiting: BTreeMap<Asker, BTreeSet<(u64, InspectionId)>>,
+    leases: BTreeMap<TaskId, Lease>,
+    /// Something has happened that may allow another lease.
+    has_changed: bool,
+}
+
+struct Job {
+    asked: InspectJob,
+    turn: u64,
+    /// Once for each failure.
+    failed_on: Vec<WorkerId>,
+}
+
+struct Lease {
+    job: InspectionId,
+    link: LinkId,
+}
+
+impl Inspections {
+    fn enqueue(&mut self, id: InspectionId) {
+        let Job { asked, turn, .. } = &self.jobs[&id];
+        self.waiting.entry(asked.asker.clone()).or_default().insert((*turn, id));
+    }
+
+    fn dequeue(&mut self, id: InspectionId) {
+        let Some(Job { asked, turn, .. }) = self.jobs.get(&id) else { return };
+        let Some(queue) = self.waiting.get_mut(&asked.asker) else { return };
+        queue.remove(&(*turn, id));
+        if queue.is_empty() {
+            self.waiting.remove(&asked.asker);
+        }
+    }
+}
+
+impl Worker {
+    /// For commits, and as many again for all other askers.
+    fn inspection_places(&self) -> usize {
+        let places = (self.slots / SLOTS_PER_PLACE).max(LEAST_PLACES);
+        if self.silent || self.draining { 0 } else { places as usize }
+    }
+}
+
+impl Scheduler {
+    pub(crate) fn on_inspect_request(&mut self, request: InspectRequest) {
+        self.inspections.has_changed = true;
+        match request {
+            InspectRequest::Ask(asked) if self.inspections.jobs.contains_key(&asked.id) => {}
+            InspectRequest::Ask(asked) => {
+                let (id, turn) = (asked.id, self.next_serial());
+                self.inspections.jobs.insert(id, Job { asked, turn, failed_on: Vec::new() });
+                self.inspections.enqueue(id);
+            }
+            InspectRequest::Withdraw(id) => {
+                self.inspections.dequeue(id);
+                self.inspections.jobs.remove(&id);
+                self.revoke_unwanted_inspections();
+            }
+        }
+    }
+
+    pub(crate) fn on_inspection_link_closed(&mut self) {
+        self.inspections.jobs.clear();
+        self.inspections.waiting.clear();
+        self.revoke_unwanted_inspections();
+    }
+
+    fn revoke_unwanted_inspections(&mut self) {
+        let Inspections { jobs, leases, .. } = &mut self.inspections;
+        for (task, Lease { link, .. }) in leases.extract_if(.., |_, it| !jobs.contains_key(&it.job))
+        {
+            self.out.act(Action::ToWorker { link, message: ToWorker::StopInspecting(task) });
+        }
+    }
+
+    pub(super) fn on_inspected(&mut self, link: LinkId, task: TaskId, inspected: Inspected) {
+        let mut own = self.inspections.leases.extract_if(task..=task, |_, it| it.link == link);
+        let Some((_, Lease { job: id, .. })) = own.next() else { return };
+        drop(own);
+        self.inspections.has_changed = true;
+        let Job { failed_on, .. } = self.inspections.jobs.get_mut(&id).expect("it has a lease");
+        let (facts, is_worth_a_retry) = match inspected {
+            Inspected::Crashed(problem) => {
+                failed_on.push(self.fleet.links[&link]);
+                (Err(problem), true)
+            }
+            // The worker has tried for long. But it may be the only one that is cut off.
+            Inspected::Answered(Err(problem)) if problem.kind == ProblemKind::Unavailable => {
+                failed_on.push(self.fleet.links[&link]);
+                (Err(problem), self.fleet.links.values().any(|it| !failed_on.contains(it)))
+            }
+            Inspected::Answered(facts) => (facts, false),
+        };
+        if is_worth_a_retry && failed_on.len() < MAX_FAILURES {
+            self.inspections.enqueue(id);
+        } else {
+            self.inspections.jobs.remove(&id);
+            self.out.act(Action::Inspected(InspectReply { id, facts }));
+        }
+    }
+
+    /// Takes back the leases of workers that have gone or are leaving. That uses up no retry.
+    pub(crate) fn sweep_inspections(&mut self) {
+        let fleet = &self.fleet;
+        let is_lost = |_: &TaskId, lease: &mut Lease| {
+            fleet.worker_on(lease.link).is_none_or(|worker| fleet.workers[&worker].draining)
+        };
+        for (_, lease) in Vec::from_iter(self.inspections.leases.extract_if(.., is_lost)) {
+            self.inspections.enqueue(lease.job);
+        }
+        // A worker may have come, too.
+        self.inspections.has_changed = true;
+    }
+
+    pub(crate) fn dispatch_inspections(&mut self) {
+        if !std::mem::take(&mut self.inspections.has_changed) {
+            return;
+        }
+        for of_commits in [true, false] {
+            while let Some(lease) = self.next_inspection(of_commits) {
+                let task = TaskId { epoch: self.epoch, serial: self.next_serial() };
+                let job = self.inspections.jobs[&lease.job].asked.clone();
+                let message = ToWorker::Inspect(task, job);
+                self.out.act(Action::ToWorker { link: lease.link, message });
+                self.inspections.dequeue(lease.job);
+                self.inspections.leases.insert(task, lease);
+            }
+        }
+    }
+
+    /// The oldest job of the asker who has the fewest leases, on the least busy worker.
+    fn next_inspection(&self, of_commits: bool) -> Option<Lease> {
+        let Inspections { jobs, waiting, leases, .. } = &self.inspections;
+        let competes = |asker: &Asker| (*asker == Asker::Commits) == of_commits;
+        let mut askers = Vec::from_iter(waiting.iter().filter(|(asker, _)| competes(asker)));
+        if askers.is_empty() {
+            return None;
+        }
+        let (mut by_asker, mut by_link) = (BTreeMap::<_, usize>::new(), BTreeMap::new());
+        for Lease { job, link } in leases.values() {
+            let asker = &jobs[job].asked.asker;
+            if competes(asker) {
+                *by_asker.entry(asker).or_default() += 1;
+                *by_link.entry(*link).or_default() += 1;
+            }
+        }
+        let with_room = self.fleet.workers.iter().filter_map(|(id, worker)| {
+            let link = worker.link?;
+            let taken = by_link.get(&link).copied().unwrap_or(0);
+            let free = worker.inspection_places().saturating_sub(taken);
+            (free > 0).then_some((id, link, free, (taken, worker.computing())))
+        });
+        let free: usize = with_room.clone().take(2).map(|(_, _, free, _)| free).sum();
+        // The last place is kept for somebody who has none.
+        askers.retain(|(asker, _)| free > usize::from(!of_commits && by_asker.contains_key(asker)));
+        let (_, queue) =
+            askers.into_iter().min_by_key(|(asker, queue)| (by_asker.get(asker), queue.first()))?;
+        let &(_, job) = queue.first()?;
+        let (_, link, ..) =
+            with_room.min_by_key(|(id, .., load)| (jobs[&job].failed_on.contains(id), *load))?;
+        Some(Lease { job, link })
+    }
+}
