@@ -5,12 +5,20 @@
 use std::fmt;
 
 use serde::Deserialize;
-use serde::de::value::MapAccessDeserializer;
-use serde::de::{Deserializer, Error, MapAccess, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, Deserializer, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::Value;
 
 use crate::signature::Kind;
 use crate::solidity::signatures;
+
+/// What compilers, nodes and explorers call an ABI, in lower case.
+const ABI_KEYS: [&str; 5] = ["abi", "abidefinition", "entrys", "interface", "jsoninterface"];
+/// The types of the items that no decoding takes.
+const OTHER_ITEMS: [&str; 4] = ["constructor", "error", "fallback", "receive"];
+/// `solc --abi` prints this line above each contract's.
+const SOLC_HEADING: &str = "Contract JSON ABI";
+/// No ABI lies deeper in its file, whereas an artifact's syntax tree has any depth.
+const MAX_DEPTH: usize = 8;
 
 /// An event or a function.
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -18,8 +26,8 @@ pub struct Item {
     /// `None` for a signature that does not say which it is.
     pub kind: Option<Kind>,
     pub name: String,
-    /// In Solidity's syntax.
-    pub signature: String,
+    /// In Solidity's syntax, or why it has none.
+    pub signature: Result<String, String>,
 }
 
 pub fn read(text: &str) -> Result<Vec<Item>, String> {
@@ -27,13 +35,22 @@ pub fn read(text: &str) -> Result<Vec<Item>, String> {
     match text.trim_start().chars().next() {
         None => Err("it is empty".into()),
         Some('[' | '{' | '"') => {
-            serde_json::from_str(text).map(|Items(items)| items).map_err(|e| e.to_string())
+            let values = serde_json::Deserializer::from_str(text).into_iter();
+            joined(values.map(|it| it.map(|Items(items)| items).map_err(|e| e.to_string())))
+        }
+        Some('=') if text.contains(SOLC_HEADING) => {
+            let abis = text.split(SOLC_HEADING).skip(1).filter_map(|it| it.trim().lines().next());
+            joined(abis.map(read))
         }
         Some(_) => signatures(text),
     }
 }
 
-/// The items in a JSON value of any kind.
+fn joined(parts: impl Iterator<Item = Result<Vec<Item>, String>>) -> Result<Vec<Item>, String> {
+    Ok(parts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
+}
+
+/// Those of an item, a list of them, or an object that holds such lists.
 struct Items(Vec<Item>);
 
 impl<'de> Deserialize<'de> for Items {
@@ -60,62 +77,136 @@ impl<'de> Visitor<'de> for Items {
         Ok(self)
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Self, A::Error> {
-        let object = Object::deserialize(MapAccessDeserializer::new(map))?;
-        object.items().map(Self).map_err(A::Error::custom)
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self, A::Error> {
+        let (mut entry, mut own, mut reply) = (Entry::default(), None, None::<Value>);
+        let mut search = Search::within(MAX_DEPTH);
+        while let Some(key) = map.next_key::<String>()? {
+            match key.as_str() {
+                // Read in place, so that a mistake has its line.
+                "abi" => own = map.next_value()?,
+                // An explorer's reply has the ABI there, or says why not.
+                "result" => reply = map.next_value()?,
+                "type" => entry.kind = map.next_value()?,
+                "name" => entry.name = map.next_value()?,
+                "inputs" => entry.inputs = map.next_value()?,
+                "anonymous" => entry.anonymous = map.next_value()?,
+                _ => search.next_value(&key, &mut map)?,
+            }
+        }
+        let mut abis = search.found();
+        abis.extend(reply.filter(|_| abis.is_empty()));
+        let within = |abi| Self::deserialize(abi).map(|it| it.0).map_err(|e| format!("{e}"));
+        let items = match own {
+            Some(Self(items)) => Ok(items),
+            None if abis.is_empty() => entry.item().map(Vec::from_iter),
+            None => joined(abis.iter().map(within)),
+        };
+        items.map(Self).map_err(A::Error::custom)
     }
 }
 
-/// An item, or something that holds an ABI.
-#[derive(Deserialize)]
-struct Object {
-    #[serde(alias = "ABI")]
-    abi: Option<Items>,
-    /// Etherscan's replies.
-    result: Option<Value>,
-    /// solc's metadata.
-    output: Option<Value>,
-    /// solc's standard and combined JSON.
-    contracts: Option<Value>,
-    #[serde(rename = "type")]
+/// Finds the outermost values that are called an ABI.
+struct Search {
+    levels: usize,
+    /// In the object at hand, for each of [`ABI_KEYS`].
+    own: [Option<Value>; ABI_KEYS.len()],
+    deeper: Vec<Value>,
+}
+
+impl Search {
+    fn within(levels: usize) -> Self {
+        Self { levels, own: Default::default(), deeper: Vec::new() }
+    }
+
+    fn next_value<'de, A: MapAccess<'de>>(
+        &mut self,
+        key: &str,
+        map: &mut A,
+    ) -> Result<(), A::Error> {
+        match ABI_KEYS.iter().position(|it| key.eq_ignore_ascii_case(it)) {
+            Some(at) => self.own[at] = map.next_value()?,
+            None => self.deeper.extend(map.next_value_seed(Self::within(self.levels - 1))?),
+        }
+        Ok(())
+    }
+
+    fn found(self) -> Vec<Value> {
+        self.own.into_iter().flatten().next().map_or(self.deeper, |abi| vec![abi])
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Search {
+    type Value = Vec<Value>;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Vec<Value>, D::Error> {
+        match self.levels {
+            0 => IgnoredAny::deserialize(deserializer).map(|_| Vec::new()),
+            _ => deserializer.deserialize_any(self),
+        }
+    }
+}
+
+macro_rules! hold_none {
+    ($($visit:ident($($ty:ty)?)),*) => {$(
+        fn $visit<E>(self $(, _: $ty)?) -> Result<Vec<Value>, E> {
+            Ok(Vec::new())
+        }
+    )*};
+}
+
+impl<'de> Visitor<'de> for Search {
+    type Value = Vec<Value>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("JSON")
+    }
+
+    hold_none!(visit_unit(), visit_bool(bool), visit_str(&str));
+    hold_none!(visit_i64(i64), visit_u64(u64), visit_f64(f64));
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut list: A) -> Result<Vec<Value>, A::Error> {
+        while let Some(abis) = list.next_element_seed(Self::within(self.levels - 1))? {
+            self.deeper.extend(abis);
+        }
+        Ok(self.found())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Vec<Value>, A::Error> {
+        while let Some(key) = map.next_key::<String>()? {
+            self.next_value(&key, &mut map)?;
+        }
+        Ok(self.found())
+    }
+}
+
+#[derive(Default)]
+struct Entry {
     kind: Option<String>,
     name: Option<String>,
     inputs: Option<Vec<Input>>,
     anonymous: Option<bool>,
 }
 
-impl Object {
-    fn items(self) -> Result<Vec<Item>, String> {
-        let within =
-            |value: &Value| Items::deserialize(value).map(|it| it.0).map_err(|e| e.to_string());
-        if let Some(Items(items)) = self.abi {
-            return Ok(items);
-        }
-        if let Some(holder) = self.result.as_ref().or(self.output.as_ref()) {
-            return within(holder);
-        }
-        if let Some(contracts) = &self.contracts {
-            let abis = abi_keys(contracts).into_iter().map(within);
-            return Ok(abis.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect());
-        }
-        let kind = match (self.kind.as_deref(), &self.inputs) {
-            (Some("event"), _) => Kind::Event,
-            (Some("function"), _) | (None, Some(_)) => Kind::Call,
-            (Some(_), _) => return Ok(Vec::new()),
-            (None, None) => return Err("an object has no `abi`, `type` or `inputs`".into()),
+impl Entry {
+    fn item(self) -> Result<Option<Item>, String> {
+        let kind = match self.kind.map(|it| it.to_lowercase()).as_deref() {
+            Some("event") => Kind::Event,
+            None if self.inputs.is_none() => {
+                return Err("an object has no `abi`, `type` or `inputs`".into());
+            }
+            Some("function") | None => Kind::Call,
+            Some(other) if OTHER_ITEMS.contains(&other) => return Ok(None),
+            Some(other) => {
+                let signature = Err(format!("its type is `{other:.80}`, not event or function"));
+                return Ok(self.name.map(|name| Item { kind: None, name, signature }));
+            }
         };
         let name = self.name.ok_or("an event or function has no name")?;
         let inputs = parameters(&self.inputs.unwrap_or_default(), kind == Kind::Event);
         let anonymous = kind == Kind::Event && self.anonymous == Some(true);
-        let signature = format!("{name}{inputs}{}", if anonymous { " anonymous" } else { "" });
-        Ok(vec![Item { kind: Some(kind), name, signature }])
-    }
-}
-
-fn abi_keys(value: &Value) -> Vec<&Value> {
-    match value.get("abi") {
-        Some(abi) => vec![abi],
-        None => value.as_object().into_iter().flatten().flat_map(|(_, it)| abi_keys(it)).collect(),
+        let signature =
+            inputs.map(|it| format!("{name}{it}{}", if anonymous { " anonymous" } else { "" }));
+        Ok(Some(Item { kind: Some(kind), name, signature }))
     }
 }
 
@@ -128,10 +219,16 @@ struct Input {
     components: Option<Vec<Input>>,
 }
 
-fn parameters(inputs: &[Input], of_event: bool) -> String {
+fn parameters(inputs: &[Input], of_event: bool) -> Result<String, String> {
     let parameter = |input: &Input| {
         let mut text = match (input.ty.strip_prefix("tuple"), &input.components) {
-            (Some(lengths), Some(members)) => parameters(members, false) + lengths,
+            (Some(lengths), Some(members)) => parameters(members, false)? + lengths,
+            // Tron's nodes do not keep them.
+            (Some(_), None) => {
+                return Err(
+                    "the file leaves out a tuple's `components`; use the compiler's ABI".to_owned()
+                );
+            }
             _ => input.ty.clone(),
         };
         if of_event && input.indexed == Some(true) {
@@ -139,7 +236,7 @@ fn parameters(inputs: &[Input], of_event: bool) -> String {
         }
         // No keyword starts with an underscore, and a field's name drops it.
         let name = input.name.as_deref().unwrap_or_default();
-        format!("{text} _{}", name.replace(|c: char| !c.is_ascii_alphanumeric(), "_"))
+        Ok(format!("{text} _{}", name.replace(|c: char| !c.is_ascii_alphanumeric(), "_")))
     };
-    format!("({})", inputs.iter().map(parameter).collect::<Vec<_>>().join(", "))
+    Ok(format!("({})", inputs.iter().map(parameter).collect::<Result<Vec<_>, _>>()?.join(", ")))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use alloy_dyn_abi::Specifier;
+use alloy_dyn_abi::DynSolType;
 use alloy_json_abi::{Event, Function, Param};
 use rebundle_model::Problem;
 
@@ -144,7 +144,7 @@ fn pick(
     let items = items.iter().filter(|item| item.kind.is_none_or(|it| it == kind));
     let named = items.clone().filter(|item| item.name == head(typed));
     let mut found = Vec::<Result<Parsed, String>>::new();
-    for item in named.map(|item| parse(kind, &item.signature)) {
+    for item in named.map(|item| parse(kind, &item.signature.clone()?)) {
         let is_repeat = |it: &Parsed| found.iter().flatten().any(|seen| seen.decoder == it.decoder);
         if !item.as_ref().is_ok_and(is_repeat) {
             found.push(item);
@@ -204,6 +204,11 @@ fn cause(error: impl ToString) -> String {
     }
 }
 
+/// Tron's `trcToken` is encoded as a `uint256`, and hashed under its own name.
+fn resolve(ty: &str, components: &[Param]) -> Result<Type, String> {
+    Type::new(&DynSolType::parse(&ty.replace("trcToken", "uint256")).map_err(cause)?, components, 0)
+}
+
 fn event(event: &Event) -> Result<Decoder, String> {
     if event.num_topics() > 4 {
         return Err("a log has room for 3 indexed arguments, or 4 if it is anonymous".into());
@@ -211,7 +216,7 @@ fn event(event: &Event) -> Result<Decoder, String> {
     let names = field_names(event.inputs.iter().map(|param| param.name.as_str()));
     let mut topics = usize::from(!event.anonymous)..;
     let arguments = event.inputs.iter().zip(names).map(|(param, name)| {
-        let ty = Type::new(&param.resolve().map_err(cause)?, &param.components, 0)?;
+        let ty = resolve(&param.selector_type(), &param.components)?;
         Ok(match param.indexed.then(|| topics.next()).flatten() {
             None => Argument { name, ty, source: Source::Data },
             Some(topic) => {
@@ -230,7 +235,7 @@ fn event(event: &Event) -> Result<Decoder, String> {
 fn parameters(function: &Function, framing: Framing) -> Result<Decoder, String> {
     let names = field_names(function.inputs.iter().map(|param| param.name.as_str()));
     let argument = |(param, name): (&Param, String)| {
-        let ty = Type::new(&param.resolve().map_err(cause)?, &param.components, 0)?;
+        let ty = resolve(&param.selector_type(), &param.components)?;
         Ok(Argument { name, ty, source: Source::Data })
     };
     let arguments = function.inputs.iter().zip(names).map(argument);

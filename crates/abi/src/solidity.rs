@@ -32,7 +32,7 @@ pub fn signatures(text: &str) -> Result<Vec<Item>, String> {
         if first_word(container) != "library" || item.kind == Some(Kind::Event) {
             let contract = introduced(container).map_or("", |it| it.1);
             item.signature =
-                types.write_out(&item.signature, contract, 0).unwrap_or(item.signature);
+                item.signature.map(|it| types.write_out(&it, contract, 0).unwrap_or(it));
         }
         items.push(item);
     }
@@ -147,7 +147,7 @@ fn signature(text: &str) -> Result<Option<Item>, String> {
         _ => return Err(format!("`{text:.80}` is neither JSON nor a signature")),
     };
     let text = if kind == Some(Kind::Call) { up_to_parameters(text) } else { text };
-    Ok(Some(Item { kind, name: name.into(), signature: text.into() }))
+    Ok(Some(Item { kind, name: name.into(), signature: Ok(text.into()) }))
 }
 
 /// Of all that a file's types are written out to. A struct may hold itself, or double at each level.

@@ -36,7 +36,19 @@ async fn every_saved_form_decodes_alike() {
         event("value", false),
     ]);
     let signature = format!("event {}", TRANSFER.trim_matches('\''));
+    let tron = abi.to_string().replace(r#":"event""#, r#":"Event""#).replace(":\"con", ":\"Con");
+    let tron = json!({"entrys": serde_json::from_str::<Value>(&tron).unwrap()});
+    let syntax_tree = (0..200).fold(json!(1.5), |inner, _| json!({"left": inner}));
     let files = [
+        tron.clone(),
+        tron["entrys"].clone(),
+        json!({"runtimecode": "60", "smart_contract": {"name": "Token", "abi": tron}}),
+        json!({"success": true, "data": [{"type": "Contract", "abi": tron.to_string()}]}),
+        json!({"token.vy": {"abi": abi, "interface": "# Events"}, "version": "0.4.0"}),
+        json!({"manifest": "ethpm/3", "contractTypes": {"Token": {"abi": abi}}}),
+        json!({"contracts": {":Token": {"interface": abi.to_string()}}}),
+        json!({"code": "0x60", "info": {"abiDefinition": abi}}),
+        json!({"ast": syntax_tree, "abi": abi}),
         abi.clone(),
         json!(abi.to_string()),
         event("value", false),
@@ -56,9 +68,11 @@ async fn every_saved_form_decodes_alike() {
         "// Events\r\n{};\r\n\r\nfunction f() external;\r\n",
         signature.replace(", ", ",\r\n  ")
     );
-    for file in
-        files.iter().map(|file| format!("{file:#}")).chain([lines, TRANSFER.replace('\'', "")])
-    {
+    let solc = format!(
+        "\n=== A.sol:A ===\nContract JSON ABI\n[]\n\n=== A.sol:B ===\nContract JSON ABI \n{abi}\n"
+    );
+    let texts = [lines, TRANSFER.replace('\'', ""), solc, format!("[]\n{abi}\n")];
+    for file in files.iter().map(|file| format!("{file:#}")).chain(texts) {
         assert_eq!(
             rows(&with_file(&file), &select("Transfer", "value")).await,
             ["3", "null"],
@@ -166,6 +180,27 @@ async fn a_size_with_a_leading_zero_gives_no_selector() {
     for types in ["uint08", "bytes04", "(bool, int016)"] {
         let refusal = refusal(&session(), &format!("SELECT call_selector('f0({types})')")).await;
         assert!(refusal.contains("not a valid signature"), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn trons_token_type_is_a_number_that_keeps_its_name_in_the_hash() {
+    let hash = const_hex::encode(&topic("pay(trcToken)")[..4]);
+    let file =
+        json!({"type": "Function", "name": "pay", "inputs": [{"name": "id", "type": "trcToken"}]});
+    let sql = format!("SELECT decode_call('token.pay', 0x{hash}{:064x})['id']::INT", 7);
+    assert_eq!(rows(&with_file(&file.to_string()), &sql).await, ["7"]);
+}
+
+#[tokio::test]
+async fn an_item_that_cannot_be_decoded_says_why() {
+    let file = json!([
+        {"type": "Event", "name": "Cut", "inputs": [{"name": "order", "type": "tuple[]"}]},
+        {"type": "l1_handler", "name": "Other", "inputs": []},
+    ]);
+    for (item, cause) in [("Cut", "leaves out a tuple's"), ("Other", "its type is `l1_handler`")] {
+        let refusal = refusal(&with_file(&file.to_string()), &select(item, "x")).await;
+        assert!(refusal.contains(cause), "{refusal}");
     }
 }
 
