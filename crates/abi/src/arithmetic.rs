@@ -3,23 +3,20 @@
 use std::sync::Arc;
 
 use alloy_primitives::U256;
-use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, Decimal256Array, Int32Array, StringViewArray,
-};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal256Type, Field, FieldRef, Float64Type, i256};
-use datafusion::common::{exec_datafusion_err, exec_err};
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray, Decimal256Array, Int32Array};
+use arrow::datatypes::{DataType, Decimal256Type, Field, FieldRef, i256};
+use datafusion::common::exec_datafusion_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature,
 };
 
-use crate::bytes::{self, after_prefix, holds_bytes, is_bytes, is_hex, is_text};
+use crate::bytes::holds_bytes;
 use crate::decode::any_arguments;
 use crate::integer::{Integer, type_name};
+use crate::reading::{Form, Reader};
 use crate::refusal;
-use crate::types::WORD;
 
 /// Holds half a word, and leaves `sum` room for any number of rows.
 const HALF: DataType = DataType::Decimal256(39, 0);
@@ -86,6 +83,8 @@ pub struct Arithmetic {
     operands: [bool; 2],
     /// Whether the result is.
     pub signed: bool,
+    /// Of an operand that is no 256-bit number yet.
+    form: Form,
     name: String,
     signature: Signature,
 }
@@ -99,7 +98,11 @@ impl Arithmetic {
             Operation::Binary(_) => format!("{}[{left},{right}]", operation.name()),
             _ => format!("{}[{left}]", operation.name()),
         };
-        Self { operation, operands, signed, name, signature: any_arguments() }
+        Self { operation, operands, signed, form: Form::Unknown, name, signature: any_arguments() }
+    }
+
+    pub fn with_form(self, form: Form) -> Self {
+        Self { form, ..self }
     }
 
     pub fn read(signed: bool) -> Self {
@@ -116,7 +119,8 @@ impl Arithmetic {
     }
 
     fn evaluate(&self, columns: &[ArrayRef]) -> Result<ArrayRef> {
-        let operand = |at: usize| integers(&columns[at], self.operands[at]);
+        let reader = |at: usize| Reader { signed: self.operands[at], form: self.form };
+        let operand = |at: usize| reader(at).integers(&columns[at]);
         let each = || operand(0).map(Vec::into_iter);
         match self.operation {
             Operation::Read => self.words(each()?, Some, |value| value.to_string()),
@@ -140,7 +144,7 @@ impl Arithmetic {
                     |it: Integer| if it.is_negative() { -1 } else { i32::from(!it.is_zero()) };
                 Ok(Arc::new(each()?.map(|value| value.map(sign)).collect::<Int32Array>()))
             }
-            Operation::SortKey => sort_keys(&columns[0], self.operands[0]),
+            Operation::SortKey => reader(0).sort_keys(&columns[0]),
             Operation::HighHalf | Operation::LowHalf => {
                 let half = |value: Integer| {
                     let (low, high) = i256::from_be_bytes(value.bits()).to_parts();
@@ -159,7 +163,7 @@ impl Arithmetic {
                 let sums = high.iter().zip(low).map(|(high, low)| high.zip(low));
                 self.words(sums, |(high, low)| total(high, low), |_| "a sum".into())
             }
-            Operation::Digits => decimal_digits(&columns[0]),
+            Operation::Digits => self.form.decimal_digits(&columns[0]),
         }
     }
 
@@ -196,134 +200,6 @@ fn total(high: i256, low: i256) -> Option<Integer> {
     let (low, carry) = low.to_parts();
     let high = Integer::from_word(&high.checked_add(i256::from_i128(carry))?.to_be_bytes(), true);
     high.times(Integer::new(false, U256::ONE << 128))?.plus(Integer::new(false, U256::from(low)))
-}
-
-/// Bytes that are no number, being empty or longer than a word, give null.
-fn integers(column: &dyn Array, signed: bool) -> Result<Vec<Option<Integer>>> {
-    if is_bytes(column.data_type()) {
-        let words = bytes::convert(column, Some(bytes::UNFIT))?;
-        return Ok(words.iter().map(|word| Integer::from_bytes(word?, signed)).collect());
-    }
-    let parse = |text: Option<&str>| {
-        let Some(text) = text.filter(|text| !text.is_empty()) else { return Ok(None) };
-        let number = match hex_number(text).map(|digits| (digits, const_hex::decode(digits))) {
-            // Fewer digits are a quantity, as nodes write it, which has no sign.
-            Some((_, Ok(bytes))) if !(1..WORD).contains(&bytes.len()) => {
-                return Ok(Integer::from_bytes(&bytes, signed));
-            }
-            Some((digits, _)) => Integer::parse(&format!("0x{digits}")),
-            None => Integer::parse(decimal_number(text, column)?),
-        };
-        let unread = || exec_datafusion_err!("'{text:.100}' is not a whole number of 256 bits");
-        number.ok_or_else(unread).map(Some)
-    };
-    texts(column)?.iter().map(parse).collect()
-}
-
-/// Each text, in decimal if it is a hex number.
-pub fn decimal_digits(column: &ArrayRef) -> Result<ArrayRef> {
-    let texts = texts(column)?;
-    let digits = texts.iter().map(|text| {
-        let number = hex_number(text?).and_then(|digits| Integer::parse(&format!("0x{digits}")));
-        Some(number.map_or(text?.into(), |it| std::borrow::Cow::from(it.to_string())))
-    });
-    Ok(Arc::new(digits.collect::<StringViewArray>()))
-}
-
-/// Its digits, if `text` is hex: it says so, or is made of words that no decimal number looks like.
-fn hex_number(text: &str) -> Option<&str> {
-    let text = text.trim();
-    let is_bare = !text.is_empty()
-        && text.len().is_multiple_of(2 * WORD)
-        && (text.starts_with('0') || text.len() > 2 * WORD || text.contains(char::is_alphabetic));
-    after_prefix(text).or(is_bare.then_some(text)).filter(|digits| is_hex(digits))
-}
-
-/// Fails on what may as well be hex that was cut from a word, such as `00000010`, `12e00005` or `1e05`.
-fn decimal_number<'a>(text: &'a str, column: &dyn Array) -> Result<&'a str> {
-    let is_cut = (8..2 * WORD).contains(&text.len()) && text.len().is_multiple_of(2);
-    let is_odd =
-        || text.starts_with('0') || text.contains(['e', 'E']) && text.parse::<f64>().is_ok();
-    // Programs that pad an exponent also give it a sign.
-    let is_padded =
-        || text.split_once(['e', 'E']).is_some_and(|(_, it)| it.len() > 1 && it.starts_with('0'));
-    if is_text(column.data_type()) && is_hex(text) && (is_cut || is_padded()) && is_odd() {
-        return two_bases(text);
-    }
-    Ok(text)
-}
-
-/// Fails where a word of bare hex stands beside one that would be read as a decimal number. That no
-/// decimal number stands there shows nothing, since a batch may be a single row.
-fn check_one_base(texts: &StringViewArray) -> Result<()> {
-    let is_word = |text: &&str| text.len() == 2 * WORD && is_hex(text);
-    let words = || texts.iter().flatten().map(str::trim).filter(is_word);
-    match words().find(|it| hex_number(it).is_none()) {
-        Some(text) if words().any(|it| hex_number(it).is_some()) => two_bases(text),
-        _ => Ok(()),
-    }
-}
-
-fn two_bases<T>(text: &str) -> Result<T> {
-    exec_err!(
-        "the text '{text}' may be a decimal or a hex number\n\
-         hint: write `'0x' || x` for hex, or `'+' || x` for a decimal number without a sign"
-    )
-}
-
-/// Numbers as the text of their values.
-fn texts(column: &dyn Array) -> Result<StringViewArray> {
-    if !column.data_type().is_floating() {
-        let texts = cast(column, &DataType::Utf8View)?.as_string_view().clone();
-        if is_text(column.data_type()) {
-            check_one_base(&texts)?;
-        }
-        return Ok(texts);
-    }
-    let doubles = cast(column, &DataType::Float64)?;
-    Ok(doubles.as_primitive::<Float64Type>().iter().map(|it| it.map(double_text)).collect())
-}
-
-/// A large double counts by its bits, so `power(2, 96)` is exact. No double is 10^30, so one that is
-/// a rounder number in decimal than in binary counts by those digits.
-fn double_text(value: f64) -> String {
-    let shortest = value.to_string();
-    let digits = shortest.trim_matches(['-', '0']).len() as u32;
-    let bits =
-        f64::MANTISSA_DIGITS - value.to_bits().trailing_zeros().min(f64::MANTISSA_DIGITS - 1);
-    let is_decimal = digits <= f64::DIGITS && 10_u64.pow(digits) < 1 << bits;
-    if value.fract() != 0.0 || is_decimal { shortest } else { format!("{value:.0}") }
-}
-
-fn sort_keys(column: &dyn Array, signed: bool) -> Result<ArrayRef> {
-    let key = |value: Integer| {
-        let mut key = [1 + u8::from(!value.is_negative()); 1 + WORD];
-        key[1..].copy_from_slice(&value.bits());
-        key
-    };
-    if is_bytes(column.data_type()) {
-        let keys = integers(column, signed)?.into_iter().map(|value| value.map(key));
-        return Ok(Arc::new(keys.collect::<BinaryViewArray>()));
-    }
-    let floor = |text: &str| -> Result<_> {
-        Ok(match hex_number(text) {
-            Some(digits) => Integer::floor(&format!("0x{digits}")),
-            None => Integer::floor(decimal_number(text, column)?),
-        })
-    };
-    let key = |text: &str| match floor(text)? {
-        Some((value, fraction)) => Ok([&key(value)[..], &fraction].concat()),
-        None => match text.parse::<f64>() {
-            Ok(beyond) if beyond < 0.0 => {
-                Ok([&[0][..], &(!beyond.to_bits()).to_be_bytes()].concat())
-            }
-            Ok(beyond) => Ok([&[3][..], &beyond.abs().to_bits().to_be_bytes()].concat()),
-            Err(_) => Err(exec_datafusion_err!("the text '{text:.100}' is not a number")),
-        },
-    };
-    let texts = texts(column)?;
-    let keys = texts.iter().map(|text| text.map(key).transpose());
-    Ok(Arc::new(keys.collect::<Result<BinaryViewArray>>()?))
 }
 
 impl ScalarUDFImpl for Arithmetic {

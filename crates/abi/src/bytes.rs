@@ -157,7 +157,11 @@ fn parse_each<'a>(
     let (mut offsets, mut valid) = (vec![0], NullBufferBuilder::new(texts.len()));
     offsets.extend(texts.map(|text| {
         let length = text.and_then(|text| {
-            let digits = after_prefix(text).unwrap_or(text);
+            let digits = match after_prefix(text) {
+                // A node's quantity, which no decoding takes.
+                Some(odd) if odd.len() % 2 == 1 && invalid.is_none() => &format!("0{odd}"),
+                digits => digits.unwrap_or(text),
+            };
             match const_hex::decode_to_slice(digits, &mut bytes[end..][..digits.len() / 2]) {
                 Ok(()) => Some(digits.len() / 2),
                 Err(_) => invalid

@@ -19,6 +19,7 @@ mod leaves;
 mod mixed;
 mod numbers;
 mod planner;
+mod reading;
 mod rewrite;
 mod rows;
 mod signature;
@@ -45,7 +46,7 @@ pub use leaves::Leaves;
 pub use planner::PICKING;
 pub use rewrite::can_overflow;
 pub use spelling::CANONICAL_HEX;
-pub use typing::{ORDER_GUARD, OutputKinds, Targets};
+pub use typing::{ORDER_GUARD, OutputKinds, TableColumns};
 
 /// Adds every function to `context`. `abis` maps a name to the text of an ABI JSON file.
 ///
@@ -74,12 +75,12 @@ pub fn register(context: &SessionContext, abis: &BTreeMap<String, String>) -> Re
 pub async fn plan(
     session: &SessionState,
     mut statement: Statement,
-    targets: Targets<'_>,
+    tables: TableColumns<'_>,
 ) -> Result<(LogicalPlan, OutputKinds)> {
     planner::mark(&mut statement);
     let plan = session.statement_to_plan(statement).await?;
     mixed::refuse_mixed_unions(&plan)?;
-    typing::resolve(plan, targets)
+    typing::resolve(plan, tables)
 }
 
 fn refuse(problem: Problem) -> DataFusionError {

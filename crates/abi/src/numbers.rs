@@ -1,6 +1,6 @@
-//! From 32-byte big-endian words to text, decimals and doubles.
+//! From big-endian numbers of up to 32 bytes to text, decimals and doubles.
 //!
-//! Text and decimals are exact, and doubles are correctly rounded. Anything that is not a word,
+//! Text and decimals are exact, and doubles are correctly rounded. Anything that is no such number,
 //! or does not fit the result, gives null.
 
 use std::sync::Arc;
@@ -20,6 +20,7 @@ use crate::bytes::ByteColumn;
 use crate::decode::any_arguments;
 use crate::fit::Word;
 use crate::integer::{Integer, is_whole};
+use crate::reading::{Form, Reader};
 use crate::rows::Rows;
 use crate::types::WORD;
 use crate::words::{to_decimal, to_doubles, write_text};
@@ -33,7 +34,12 @@ pub fn functions() -> impl Iterator<Item = ScalarUDF> {
     targets.into_iter().flat_map(|target| [false, true].map(|signed| conversion(signed, target)))
 }
 
+/// Of words. Fewer bytes are a word that was cut short, and give null.
 pub fn conversion(signed: bool, target: Target) -> ScalarUDF {
+    conversion_from(Form::Width(WORD), signed, target)
+}
+
+pub fn conversion_from(form: Form, signed: bool, target: Target) -> ScalarUDF {
     let name = match (signed, target) {
         (false, Target::Text) => "uint256_to_text",
         (true, Target::Text) => "int256_to_text",
@@ -42,7 +48,7 @@ pub fn conversion(signed: bool, target: Target) -> ScalarUDF {
         (false, Target::Double) => "uint256_to_double",
         (true, Target::Double) => "int256_to_double",
     };
-    Convert { name, signed, target, is_dense: false, signature: any_arguments() }.into()
+    Convert { name, signed, target, form, is_dense: false, signature: any_arguments() }.into()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +63,7 @@ pub struct Convert {
     name: &'static str,
     pub signed: bool,
     pub target: Target,
+    form: Form,
     is_dense: bool,
     signature: Signature,
 }
@@ -66,6 +73,25 @@ impl Convert {
     pub fn dense(&self) -> Option<ScalarUDF> {
         let dense = || Self { is_dense: true, signature: any_arguments(), ..*self }.into();
         (self.target == Target::Text).then(dense)
+    }
+
+    /// Whether some bytes make it fail.
+    pub fn may_fail(&self) -> bool {
+        self.signed && self.form != Form::Width(WORD)
+    }
+
+    /// The argument, in which each number has become a word.
+    fn words(&self, values: &ArrayRef) -> Result<ByteColumn> {
+        let column = ByteColumn::to_decode(values, None)?;
+        let short = || Rows::all(values.len()).with_len(&column, |len| (1..WORD).contains(&len));
+        // Decimal text can pass for hex of up to 39 bytes.
+        let uneven = || Rows::all(values.len()).with_len(&column, |len| !len.is_multiple_of(WORD));
+        let others = || if bytes::is_text(values.data_type()) { uneven() } else { short() };
+        if self.form == Form::Width(WORD) || others().into_mask().count_set_bits() == 0 {
+            return Ok(column);
+        }
+        let numbers = Reader { signed: self.signed, form: self.form }.quantities(values)?;
+        Ok(ByteColumn::Views(numbers.into_iter().map(|it| it.map(Integer::bits)).collect()))
     }
 
     fn result_type(&self, args: &ReturnFieldArgs) -> Result<DataType, Problem> {
@@ -151,7 +177,7 @@ impl ScalarUDFImpl for Convert {
     }
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let column = ByteColumn::to_decode(&args.args[0].to_array(args.number_rows)?, None)?;
+        let column = self.words(&args.args[0].to_array(args.number_rows)?)?;
         let rows = Rows::all(args.number_rows).with_len(&column, |len| len == WORD);
         let words = column.words(&rows);
         let (ty @ DataType::Decimal128(_, digits), [_, scales, _]) =

@@ -1,8 +1,7 @@
 //! One spelling for each address and hash, so that a comparison finds it however it was written.
 //!
-//! An address is the same in a word as alone. Hex text is the same in any case, an address or a hash
-//! is the same without its `0x`, and `0x0` is the zero address. Any other value is its own only
-//! spelling.
+//! An address is the same in a word as alone. Hex text is the same in any case, and an address or a
+//! hash is the same without its `0x` or its leading zeros. Any other value is its own only spelling.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -77,15 +76,18 @@ fn canonical_text(text: &str) -> Cow<'_, str> {
     let Some(digits) = hex_digits(text) else {
         return if is_hex_piece(text) { text.to_ascii_lowercase().into() } else { text.into() };
     };
-    if digits == "0" {
-        return format!("0x{}", "00".repeat(ADDRESS)).into();
-    }
-    let (padding, address) = digits.split_at(digits.len().saturating_sub(2 * ADDRESS));
-    let is_padded = digits.len() == 2 * WORD && padding.bytes().all(|digit| digit == b'0');
-    if !is_padded && text.starts_with("0x") && !text.bytes().any(|it| it.is_ascii_uppercase()) {
+    // Zeros before fewer digits than an address has are part of the value, as in a selector.
+    let is_number = (2 * ADDRESS..=2 * WORD).contains(&digits.len())
+        || digits == "0"
+        || digits.starts_with(|it| it != '0');
+    let number = if is_number { digits.trim_start_matches('0') } else { digits };
+    let mut widths = [2 * ADDRESS, 2 * WORD].into_iter().filter(|_| is_number);
+    let width = widths.find(|width| *width >= number.len()).unwrap_or(number.len());
+    let is_lower = || text.starts_with("0x") && !text.bytes().any(|it| it.is_ascii_uppercase());
+    if width == digits.len() && is_lower() {
         return text.into();
     }
-    format!("0x{}", if is_padded { address } else { digits }).to_ascii_lowercase().into()
+    format!("0x{number:0>width$}").to_ascii_lowercase().into()
 }
 
 fn respell(values: &dyn Array) -> Result<ArrayRef> {

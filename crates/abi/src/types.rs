@@ -10,6 +10,9 @@ use heck::ToSnakeCase;
 /// The ABI's unit, in bytes.
 pub const WORD: usize = 32;
 
+/// A selector's length, in bytes.
+pub const SELECTOR: usize = 4;
+
 /// An address's length, in bytes.
 pub const ADDRESS: usize = 20;
 

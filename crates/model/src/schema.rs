@@ -58,25 +58,35 @@ pub struct Column {
     pub name: String,
     #[serde(rename = "type")]
     pub ty: ColumnType,
-    /// Set while every run into this binary column has given numbers of that type.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub number: Option<Number>,
+    /// Set while every run with rows in this column has given values of that kind.
+    #[serde(rename = "number", default, skip_serializing_if = "Option::is_none")]
+    pub kind: Option<ColumnKind>,
 }
 
 impl Column {
     pub fn new(name: impl Into<String>, ty: ColumnType) -> Self {
-        Self { id: 0, name: name.into(), ty, number: None }
+        Self { id: 0, name: name.into(), ty, kind: None }
     }
 }
 
-/// A type of number that Iceberg lacks, stored as a big-endian word of 32 bytes.
+/// Whether and how a column of bytes or text holds numbers, which its type does not say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
-pub enum Number {
+pub enum ColumnKind {
+    /// A big-endian word of 32 bytes.
     Uint256,
+    /// The same, in two's complement.
     Int256,
+    /// No number: a hash, or a decoded `bytes32`.
+    Bytes,
+    /// Text whose digits are never hex.
+    DecimalText,
 }
+
+/// The type of a source's column whose files have little-endian integers. Functions get them as
+/// big-endian bytes, like the chain's own words.
+pub const LITTLE_ENDIAN: &str = "LittleEndian";
 
 /// A column of an imported source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -89,11 +99,14 @@ pub struct SourceColumn {
     /// Its bytes are meant as they are stored, though they may look like text or integers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub raw_bytes: bool,
+    /// What all of its values show it to be. The import finds that out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kind: Option<ColumnKind>,
 }
 
 impl SourceColumn {
     pub fn new(name: impl Into<String>, ty: impl Into<String>) -> Self {
-        Self { name: name.into(), ty: ty.into(), raw_bytes: false }
+        Self { name: name.into(), ty: ty.into(), raw_bytes: false, kind: None }
     }
 }
 

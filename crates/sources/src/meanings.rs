@@ -80,7 +80,7 @@ fn is_decided(
     File { name: file, .. }: &File,
     field: &Field,
     content: Content,
-    SourceColumn { name, ty, raw_bytes }: &SourceColumn,
+    SourceColumn { name, ty, raw_bytes, .. }: &SourceColumn,
     before: &[SourceColumn],
 ) -> Result<bool, Problem> {
     use DataType::{Decimal256, FixedSizeBinary, Null};

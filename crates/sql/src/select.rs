@@ -139,7 +139,7 @@ impl Select {
         session: &SessionState,
         tables: &BTreeMap<TableName, Table>,
     ) -> Result<(LogicalPlan, OutputKinds), Problem> {
-        let mut targets = rebundle_abi::Targets::new();
+        let mut columns = rebundle_abi::TableColumns::new();
         let catalog = Arc::new(MemoryCatalogProvider::new());
         for (written, name) in &self.tables {
             let table = tables.get(name).ok_or_else(|| {
@@ -148,9 +148,7 @@ impl Select {
                     .suggest(&name.to_string(), tables.keys().map(TableName::to_string))
             })?;
             register(&catalog, written, &table.rows).map_err(problem)?;
-            if let Columns::Target(columns) = &table.columns {
-                targets.insert(written, columns);
-            }
+            columns.insert(written, &table.columns);
         }
         let catalogs = Arc::new(MemoryCatalogProviderList::new());
         catalogs.register_catalog(CATALOG.into(), catalog);
@@ -163,7 +161,7 @@ impl Select {
             exact::mark_joins(&mut query);
         }
         let (plan, kinds) =
-            rebundle_abi::plan(&session, statement_of(&query), targets).await.map_err(problem)?;
+            rebundle_abi::plan(&session, statement_of(&query), columns).await.map_err(problem)?;
         // No allowed syntax writes, but this does not depend on that list.
         SQLOptions::new()
             .with_allow_ddl(false)

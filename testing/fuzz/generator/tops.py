@@ -7,6 +7,7 @@ rows that tie on the key could differ.
 from random import Random
 
 from forms import FIRST_WIDE_SEED, INT
+from merged_keys import FIRST_KEY_SEED, MergedKeys
 from queries import Queries
 from scope import Column, Relation, Scope
 from tree import NOTHING, Sql, sql
@@ -52,6 +53,8 @@ LIMITS = ["LIMIT 1", "LIMIT 2", "LIMIT 2 OFFSET 1"]
 
 def generate(seed: int, number: int) -> Relation:
     rng = Random(f"query {seed} {number}")
+    if seed >= FIRST_KEY_SEED and rng.random() < 0.25:
+        return MergedKeys(rng).whole()
     kind = Tops if seed >= FIRST_TOP_SEED and rng.random() < 0.2 else Queries
     return kind(rng, seed >= FIRST_WIDE_SEED).whole()
 

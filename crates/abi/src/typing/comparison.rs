@@ -13,15 +13,13 @@ use super::scope::{constant_bytes, constant_text};
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{after_prefix, has_leaf, is_bytes, is_text, list_item};
 use crate::integer::is_whole;
+use crate::reading::{Form, is_plain_decimal};
 use crate::refusal;
 use crate::spelling::{
     canonical, first_spelt_as_in, hex_digits, is_hex_piece, spelt_as_in, unpadded,
 };
-use crate::types::{ADDRESS, WORD};
+use crate::types::{ADDRESS, SELECTOR, WORD};
 
-/// A constant that is shorter than a selector is no slip of the hand. It says that a column's name
-/// misleads.
-const SELECTOR: usize = 4;
 /// A longer constant is more likely an address or a hash that lost some digits than a number.
 const MAX_NUMBER: usize = 16;
 
@@ -95,22 +93,27 @@ fn align(operands: &mut [Operand], test: Test) -> Result<()> {
                 && operand.ty == DataType::Float64
                 && constant_text(&cast.expr).is_some()
             {
-                *operand.expr = (*cast.expr).clone();
+                (*operand.expr, operand.kind) = ((*cast.expr).clone(), Kind::DecimalText);
             }
             operand.make_sort_key(false);
         }
     } else if operands.iter().any(|it| it.ty.is_numeric()) {
-        operands.iter_mut().filter(|it| is_text(&it.ty)).for_each(|it| as_digits(it.expr));
+        operands
+            .iter_mut()
+            .filter(|it| is_text(&it.ty))
+            .for_each(|it| as_digits(it.expr, it.kind.form()));
     } else if test == Test::Equality {
         hex_text::check_constants(operands)?;
     }
     Ok(())
 }
 
-/// Takes text that is about to be cast to a number, which knows no hex.
-pub fn as_digits(text: &mut Expr) {
-    if constant_text(text).is_none_or(|it| after_prefix(it.trim()).or(hex_digits(it)).is_some()) {
-        let digits = Arithmetic::new(Operation::Digits, [false; 2], false);
+/// Takes text that is about to be cast to a number, which knows no hex. A cast of digits in quotes is
+/// how a wide number is written.
+pub fn as_digits(text: &mut Expr, form: Form) {
+    let may_be_hex = |it: &str| after_prefix(it.trim()).or(hex_digits(it)).is_some();
+    if constant_text(text).is_none_or(|it| may_be_hex(it) && !is_plain_decimal(it)) {
+        let digits = Arithmetic::new(Operation::Digits, [false; 2], false).with_form(form);
         *text = digits.call(vec![std::mem::take(text)]);
     }
 }
@@ -172,6 +175,9 @@ fn compare_numbers(operands: &mut [Operand], test: Test) -> Result<()> {
             if !plain || operand.kind == Kind::Mixed {
                 return operand.not_a_number();
             }
+            if test == Test::Equality {
+                operand.widen(signed)?;
+            }
         }
         match word(operand) {
             Some(word) if plain => operand.set_bytes(&word),
@@ -207,6 +213,14 @@ pub fn search(mut operands: [Operand; 2], gives_items: bool) -> Result<()> {
         Some(signed) if is_flat && wanted.is_number() => return wanted.convert(signed),
         _ if is_flat && !wanted.kind.has_sign() => fit(among, wanted, Test::Equality)?,
         _ => check_nested_signs(&operands)?,
+    }
+    match operands.each_ref().map(|it| it.kind.sign()) {
+        [Some(signed), None] => operands[1].widen(signed)?,
+        [None, Some(signed)] if !gives_items => operands[0].widen(signed)?,
+        [None, Some(_)] if matches!(operands[0].kind, Kind::Untyped { stored: true, .. }) => {
+            return operands[0].not_a_number();
+        }
+        _ => {}
     }
     if may_differ_in_spelling(&operands) {
         let [among, wanted] = &mut operands;
@@ -253,11 +267,13 @@ fn fit(value: &Operand, other: &mut Operand, test: Test) -> Result<()> {
     }
     let is_short = bytes.len() < WORD && bytes.len() != ADDRESS;
     let may_be_number = match value.kind {
-        Kind::Untyped { .. } | Kind::Mixed | Kind::Fixed(WORD) | Kind::CutWord => true,
+        Kind::Untyped { .. } | Kind::Mixed | Kind::Bytes | Kind::Fixed(WORD) | Kind::Cut(WORD) => {
+            true
+        }
         Kind::Named(_) => test == Test::Order,
         _ => false,
     };
-    if may_be_number && is_short && (test == Test::Order || bytes.iter().all(|byte| *byte == 0)) {
+    if may_be_number && is_short && (test == Test::Order || is_zero(&bytes)) {
         let (name, constant) = (value.shown(), other.shown());
         return refusal(
             format!("`{name}` would be compared with `{constant}` as bytes, and not as a number"),
@@ -279,7 +295,6 @@ fn fit(value: &Operand, other: &mut Operand, test: Test) -> Result<()> {
 
 /// The same address or number, as a value of `kind` holds it, if that is another way.
 fn refitted(kind: &Kind, bytes: &[u8]) -> Option<Vec<u8>> {
-    let is_zero = |bytes: &[u8]| bytes.iter().all(|byte| *byte == 0);
     match (kind, bytes.len()) {
         (_, 0) => None,
         (Kind::Address | Kind::Named(Convention::Address), len) => match len {
@@ -292,6 +307,10 @@ fn refitted(kind: &Kind, bytes: &[u8]) -> Option<Vec<u8>> {
     }
 }
 
+fn is_zero(bytes: &[u8]) -> bool {
+    bytes.iter().all(|byte| *byte == 0)
+}
+
 fn padded(bytes: &[u8]) -> Vec<u8> {
     [&[0; WORD][bytes.len()..], bytes].concat()
 }
@@ -300,22 +319,30 @@ fn padded(bytes: &[u8]) -> Vec<u8> {
 /// whose width is not certain, so the constant as it was written is among them.
 pub fn spellings(value: &Operand, constant: &Operand) -> Result<Option<Vec<Expr>>> {
     let Some(bytes) = constant_bytes(constant.expr) else { return Ok(None) };
-    let other = match value.kind {
+    let others: Vec<_> = match value.kind {
         _ if constant.odd && bytes.len() >= SELECTOR => return constant.odd_digits(),
-        Kind::Untyped { .. } | Kind::Mixed => match bytes.len() {
-            1..=MAX_NUMBER | ADDRESS => Some(padded(bytes)),
-            _ => unpadded(bytes).map(<[u8]>::to_vec),
+        Kind::Untyped { .. } | Kind::Mixed | Kind::Bytes => match bytes.len() {
+            1..=MAX_NUMBER => {
+                let widths =
+                    [WORD, MAX_NUMBER].into_iter().chain(is_zero(bytes).then_some(ADDRESS));
+                let wider = widths.filter(|width| *width > bytes.len());
+                wider.map(|width| padded(bytes).split_off(WORD - width)).collect()
+            }
+            ADDRESS => vec![padded(bytes)],
+            _ => Vec::from_iter(unpadded(bytes).map(<[u8]>::to_vec)),
         },
-        _ => refitted(&value.kind, bytes),
+        _ => Vec::from_iter(refitted(&value.kind, bytes)),
     };
-    Ok(other.map(|other| vec![binary(bytes), binary(&other)]))
+    let all = [bytes].into_iter().chain(others.iter().map(Vec::as_slice));
+    Ok((!others.is_empty()).then(|| all.map(binary).collect()))
 }
 
 fn check_widths(a: &Operand, b: &Operand) -> Result<()> {
     let (Some(a_width), Some(b_width)) = (a.kind.width(), b.kind.width()) else { return Ok(()) };
     let name_misleads = |named: &Kind, other: &Kind| match (named, other) {
-        (Kind::Named(Convention::Address), Kind::Fixed(WORD) | Kind::CutWord) => true,
-        (Kind::Named(_), Kind::Fixed(len)) => *len < SELECTOR,
+        (Kind::Named(Convention::Address), Kind::Fixed(WORD) | Kind::Cut(WORD)) => true,
+        // What is shorter than a selector is no slip of the hand.
+        (Kind::Named(_), Kind::Fixed(len) | Kind::Cut(len)) => *len < SELECTOR,
         _ => false,
     };
     if a_width == b_width

@@ -18,12 +18,12 @@ use super::order_guard::guard;
 use super::scope::{Scope, constant_bytes, constant_text};
 use super::{hex_text, project};
 use crate::Leaves;
-use crate::arithmetic::decimal_digits;
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{after_prefix, has_leaf, is_bytes, is_hex, is_text, list_item};
 use crate::mixed::HEX_HINT;
-use crate::numbers::{Convert, Target, conversion};
+use crate::numbers::{Convert, Target, conversion, conversion_from};
 use crate::planner::{FINDING, PICKING, Pending, UNIFYING, Untyped};
+use crate::reading::Form;
 use crate::refusal;
 use crate::rewrite::call_of;
 use crate::slices::Slice;
@@ -150,7 +150,8 @@ pub fn sort(keys: &mut [SortExpr], scope: &Scope) -> Result<()> {
 /// A longer list, if a constant in this one has several spellings.
 fn equal_to_any(value: &mut Expr, list: &mut [Expr], scope: &Scope) -> Result<Option<Vec<Expr>>> {
     let mut all = operands([value].into_iter().chain(list), scope);
-    let is_unsure = matches!(all[0].kind, Kind::Named(_) | Kind::Untyped { .. } | Kind::Mixed);
+    let is_unsure =
+        matches!(all[0].kind, Kind::Named(_) | Kind::Untyped { .. } | Kind::Mixed | Kind::Bytes);
     let is_constant = |it: &Operand| constant_bytes(it.expr).is_some() || it.ty.is_null();
     if !(is_unsure && is_bytes(&all[0].ty) && all[1..].iter().all(is_constant)) {
         return compare(&mut all, Test::Equality).map(|()| None);
@@ -228,7 +229,7 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
         return if is_plain_text { Ok(()) } else { refusal(cause, hint) };
     }
     if is_text(&from) && to.is_numeric() {
-        as_digits(value);
+        as_digits(value, scope.kind(value).form());
         return Ok(());
     }
     if has_leaf(&from, is_bytes) && (to.is_numeric() || has_leaf(to, is_text)) {
@@ -246,14 +247,18 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
         }
     }
     let applies = |from: &DataType, to: &DataType| is_text(from) && to.is_numeric();
-    let digits = Leaves { name: "digits", applies, convert: decimal_digits };
+    let convert: fn(&_) -> _ = match from.is_nested() && scope.kind(value) == Kind::DecimalText {
+        true => |it| Form::Decimal.decimal_digits(it),
+        false => |it| Form::Unknown.decimal_digits(it),
+    };
+    let digits = Leaves { name: "digits", applies, convert };
     digits.before_cast(value, &from, to).map(drop)
 }
 
 /// A table's binary may be addresses under any name. A `CAST` then fails, but this would give nulls.
 fn check_try_cast(value: &Expr, to: &DataType, scope: &Scope) -> Result<()> {
     let is_meant = matches!(value, Expr::ScalarFunction(call) if call.name() == "unhex");
-    if is_meant || !garbles(&scope.kind(value), &scope.data_type(value), to, Kind::may_hide_sign) {
+    if is_meant || !garbles(&scope.kind(value), &scope.data_type(value), to, Kind::may_be_words) {
         return Ok(());
     }
     refusal(
@@ -318,22 +323,33 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
         && let [value] = &mut call.args[..]
     {
         let value = Operand::new(value, scope);
-        if let Some(from) = value.kind.sign().filter(|_| is_bytes(&value.ty)) {
-            call.func = Arc::new(Arithmetic::new(Operation::Read, [from; 2], read.signed).into());
-        }
+        let from = value.kind.sign().filter(|_| is_bytes(&value.ty)).unwrap_or(read.signed);
+        let read = Arithmetic::new(Operation::Read, [from; 2], read.signed);
+        call.func = Arc::new(read.with_form(value.kind.form()).into());
         return Ok(None);
     }
     if let Some(convert) = function.inner().downcast_ref::<Convert>()
-        && let Some(word) = call.args.first()
+        && let Some(word) = call.args.first_mut()
     {
         match scope.kind(word) {
             Kind::Number { signed } => call.func = Arc::new(conversion(signed, convert.target)),
-            kind @ (Kind::Address | Kind::Fixed(_)) if kind.width() != Some(WORD) => {
-                let cause =
-                    format!("`{}` takes 32 bytes, which `{}` has not", call.name(), shown(word));
+            Kind::DecimalText => {
+                let read = Arithmetic::read(convert.signed).with_form(Form::Decimal);
+                *word = read.call(vec![std::mem::take(word)]);
+            }
+            kind @ (Kind::Address | Kind::Fixed(_) | Kind::Cut(_))
+                if kind.width() != Some(WORD) =>
+            {
+                let cause = format!(
+                    "`{}` takes 32 bytes, which `{}` has not",
+                    function.name(),
+                    shown(word)
+                );
                 return refusal(cause, "put it in `to_uint256(...)`, which reads fewer");
             }
-            _ => {}
+            kind => {
+                call.func = Arc::new(conversion_from(kind.form(), convert.signed, convert.target))
+            }
         }
         return Ok(None);
     }
@@ -342,7 +358,10 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
             let (value, mut other) = (Operand::new(value, scope), Operand::new(other, scope));
             match value.kind.sign().filter(|_| is_bytes(&value.ty) && other.is_number()) {
                 Some(signed) => other.convert(signed)?,
-                None if is_bytes(&other.ty) && other.kind.sign().is_some() => {
+                None if is_bytes(&other.ty)
+                    && other.kind.sign().is_some()
+                    && !matches!(value.kind, Kind::Untyped { stored: true, .. }) =>
+                {
                     unify(&mut [value, other])?;
                 }
                 None if is_bytes(&other.ty) && value.ty.is_numeric() => other.not_a_number()?,

@@ -21,6 +21,11 @@ fn digits(text: &str) -> Option<&str> {
     after_prefix(text).filter(|digits| is_hex(digits))
 }
 
+/// Starknet, Aptos and others drop a word's leading zeros, by the digit or by the byte.
+fn is_unpadded_word(digits: &str) -> bool {
+    matches!(digits.len(), 62 | 63) && !digits.starts_with(&"00"[digits.len() % 2..])
+}
+
 /// Refuses an address or a hash that was pasted badly.
 pub fn check_constant(text: &str) -> Result<()> {
     let near = |digits: &str| LENGTHS.iter().find(|(_, near)| near.contains(&digits.len()));
@@ -28,7 +33,7 @@ pub fn check_constant(text: &str) -> Result<()> {
     let fault = match (digits(rest), near(rest).filter(|_| is_hex(rest))) {
         (Some(_), _) => "has `0x` twice".into(),
         (_, Some(_)) if text != text.trim() => "has a space around it".into(),
-        (_, Some((len, _))) if *len != rest.len() => {
+        (_, Some((len, _))) if *len != rest.len() && !is_unpadded_word(rest) => {
             format!("has {} hex digits, not {len}", rest.len())
         }
         _ => return Ok(()),

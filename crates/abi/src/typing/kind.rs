@@ -1,6 +1,7 @@
 //! What is known of a value beyond its SQL type. A list has the kind of its items.
 
 use crate::bytes::is_bytes;
+use crate::reading::Form;
 use crate::types::{ADDRESS, Scalar, Type, WORD};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,17 +23,25 @@ pub enum Kind {
     Fixed(usize),
     /// A table's column whose name says what it holds on an EVM chain.
     Named(Convention),
-    /// 32 bytes that were cut from untyped ones.
-    CutWord,
+    /// So many bytes, cut from untyped ones.
+    Cut(usize),
+    /// 64 digits that were cut from text, with or without `0x` before them.
+    CutText,
+    /// A table's bytes that are no numbers, of a width that is not known.
+    Bytes,
     /// Bytes that may be numbers.
     Untyped {
         /// They come from a table, whose writer may have meant signed numbers.
         stored: bool,
+        /// Their width, where it is known that those under 32 bytes all have one.
+        narrow: Option<usize>,
     },
     /// Signed numbers in some rows, and something else in others.
     Mixed,
     /// Text that `hex` made, so it starts with `0x`.
     HexText,
+    /// The text of numbers, none of which is bare hex.
+    DecimalText,
     /// Also a map, whose fields are `key` and `value`.
     Struct(Vec<(String, Kind)>),
 }
@@ -46,6 +55,10 @@ pub enum Convention {
 }
 
 impl Kind {
+    pub fn untyped(stored: bool) -> Self {
+        Self::Untyped { stored, narrow: None }
+    }
+
     pub fn decoded(ty: &Type) -> Self {
         match ty {
             Type::Scalar(Scalar::Address) => Self::Address,
@@ -95,15 +108,48 @@ impl Kind {
 
     /// Whether it may hold signed numbers, though nothing says so.
     pub fn may_hide_sign(&self) -> bool {
-        self.has(|it| matches!(it, Self::Untyped { stored: true } | Self::Named(_) | Self::CutWord))
+        use Convention::{Address, Topic};
+        self.has(|it| {
+            matches!(
+                it,
+                Self::Untyped { stored: true, .. } | Self::Named(Address | Topic) | Self::Cut(_)
+            )
+        })
+    }
+
+    /// Whether it may hold a table's addresses, hashes or words.
+    pub fn may_be_words(&self) -> bool {
+        self.has(|it| {
+            matches!(
+                it,
+                Self::Untyped { stored: true, .. } | Self::Named(_) | Self::Cut(WORD) | Self::Bytes
+            )
+        })
+    }
+
+    /// Whether it is known to be no number.
+    pub fn is_plain_bytes(&self) -> bool {
+        matches!(self, Self::Address | Self::Fixed(_) | Self::Named(Convention::Hash) | Self::Bytes)
+    }
+
+    /// How it is read as a number.
+    pub fn form(&self) -> Form {
+        match self {
+            Self::DecimalText => Form::Decimal,
+            Self::Number { .. } | Self::CutText => Form::Width(WORD),
+            Self::Fixed(len) | Self::Cut(len) | Self::Untyped { narrow: Some(len), .. } => {
+                Form::Width(*len)
+            }
+            _ => Form::Unknown,
+        }
     }
 
     pub fn width(&self) -> Option<usize> {
         match self {
-            Self::Number { .. } | Self::CutWord => Some(WORD),
+            Self::Number { .. } => Some(WORD),
             Self::Named(Convention::Hash | Convention::Topic) => Some(WORD),
             Self::Address | Self::Named(Convention::Address) => Some(ADDRESS),
-            Self::Fixed(len) => Some(*len),
+            Self::Fixed(len) | Self::Cut(len) => Some(*len),
             _ => None,
         }
     }
@@ -126,15 +172,20 @@ impl Kind {
             }
             (a, b) if a.has_sign() || b.has_sign() => Mixed,
             (Number { .. } | Untyped { .. }, _) | (_, Number { .. } | Untyped { .. }) => {
-                Untyped { stored }
+                Self::untyped(stored)
             }
             (a, b) if a.width().is_none() || a.width() != b.width() => {
-                if stored {
-                    Untyped { stored }
+                if stored || a.may_be_words() || b.may_be_words() {
+                    if a.is_plain_bytes() && b.is_plain_bytes() {
+                        Bytes
+                    } else {
+                        Self::untyped(true)
+                    }
                 } else {
                     Unknown
                 }
             }
+            (Cut(_), Named(Convention::Hash)) | (Named(Convention::Hash), Cut(_)) => Cut(WORD),
             (Named(_), Named(_)) => Named(Convention::Topic),
             (kind @ Named(_), _) | (_, kind @ Named(_)) | (Fixed(_), kind) | (kind, _) => kind,
         }

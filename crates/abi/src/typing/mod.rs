@@ -28,7 +28,7 @@ use datafusion::logical_expr::{
     Distinct, Expr, JoinConstraint, LogicalPlan, MaterializedCteId, MaterializedCtePlan,
     Projection, Union, Values,
 };
-use rebundle_model::schema;
+use rebundle_model::schema::Columns;
 
 use self::comparison::{Test, compare};
 use self::kind::Kind;
@@ -40,20 +40,20 @@ use crate::bytes::{is_bytes, is_text};
 use crate::refusal;
 use crate::types::ADDRESS;
 
-/// The columns of the targets that a query reads, by the names that it gives those tables.
-pub type Targets<'a> = HashMap<&'a TableReference, &'a [schema::Column]>;
+/// The columns of the tables that a query reads, by the names that it gives them.
+pub type TableColumns<'a> = HashMap<&'a TableReference, &'a Columns>;
 
 /// Takes a plan that has not been analysed.
-pub fn resolve(plan: LogicalPlan, targets: Targets) -> Result<(LogicalPlan, OutputKinds)> {
+pub fn resolve(plan: LogicalPlan, tables: TableColumns) -> Result<(LogicalPlan, OutputKinds)> {
     let (materialized, recursive) = Default::default();
-    let (plan, kinds) = Resolver { targets, materialized, recursive, ties: 0.. }.plan(plan, &[])?;
+    let (plan, kinds) = Resolver { tables, materialized, recursive, ties: 0.. }.plan(plan, &[])?;
     let names = plan.schema().fields().iter().map(|field| field.name().clone());
     let output = OutputKinds(Kind::Struct(names.zip(kinds).collect()));
     Ok((plan, output))
 }
 
 struct Resolver<'a> {
-    targets: Targets<'a>,
+    tables: TableColumns<'a>,
     materialized: HashMap<MaterializedCteId, Vec<Kind>>,
     /// The recursive queries that are being resolved, and the kinds of their first terms.
     recursive: Vec<(String, Vec<Kind>)>,
@@ -160,8 +160,8 @@ impl Resolver<'_> {
                 match self.recursive.iter().rfind(|(name, _)| name == scan.table_name.table()) {
                     Some((_, kinds)) => kinds.iter().map(lasting).collect(),
                     None => {
-                        let columns = self.targets.get(&scan.table_name).copied();
-                        let kind = |field: &FieldRef| stored::kind(field, columns.unwrap_or(&[]));
+                        let columns = self.tables.get(&scan.table_name).copied();
+                        let kind = |field: &FieldRef| stored::column_kind(field, columns);
                         schema.fields().iter().map(kind).collect()
                     }
                 }
@@ -247,10 +247,10 @@ fn resolve_keys(plan: &mut LogicalPlan, scope: &Scope) -> Result<()> {
         if !is_text_pair && !operands.iter().any(|it| is_bytes(&it.ty) || it.ty.is_nested()) {
             continue;
         }
-        let has_number = operands.iter().any(|it| it.kind.sign().is_some());
+        let are_numbers = operands.iter().all(Operand::is_number);
         compare(&mut operands, Test::Equality)?;
         if keys != [left.clone(), right.clone()] {
-            if has_number {
+            if are_numbers {
                 let cause = format!("the two sides of `{}` differ in type", shown(left));
                 return refusal(cause, "join with ON, or apply `to_int256(x)` to both");
             }

@@ -11,9 +11,13 @@ use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{describe, is_bytes};
 use crate::integer::{Integer, is_whole, type_name};
 use crate::planner::{Pending, Untyped};
-use crate::refusal;
+use crate::reading::{Form, Reader};
 use crate::rewrite::call_of;
 use crate::types::WORD;
+use crate::{Leaves, refusal};
+
+/// How the name of the function that [`Operand::widen`] calls starts.
+pub const WIDENED: &str = "widened";
 
 pub struct Operand<'a> {
     pub expr: &'a mut Expr,
@@ -102,7 +106,22 @@ impl<'a> Operand<'a> {
 
     pub fn make_sort_key(&mut self, signed: bool) {
         let signed = self.kind.sign().unwrap_or(signed && self.kind == Kind::Fixed(WORD));
-        self.wrap(|it| Arithmetic::new(Operation::SortKey, [signed; 2], signed).call(vec![it]));
+        let key =
+            Arithmetic::new(Operation::SortKey, [signed; 2], signed).with_form(self.kind.form());
+        self.wrap(|it| key.call(vec![it]));
+    }
+
+    /// If it is bytes of no known width, makes a word of each value that is a shorter number.
+    pub fn widen(&mut self, signed: bool) -> Result<()> {
+        if self.kind.width().is_some() || self.kind.has_number() || self.kind == Kind::Null {
+            return Ok(());
+        }
+        let (name, applies) = (WIDENED, |ty: &DataType, _: &DataType| is_bytes(ty));
+        let convert: fn(&_) -> _ = match signed {
+            true => |it| Reader { signed: true, form: Form::Unknown }.widened(it),
+            false => |it| Reader { signed: false, form: Form::Unknown }.widened(it),
+        };
+        Leaves { name, applies, convert }.before_cast(self.expr, &self.ty, &self.ty).map(drop)
     }
 
     pub fn not_a_number<T>(&self) -> Result<T> {

@@ -1,7 +1,6 @@
 //! Fails an order by bytes that may not be the order of the numbers that they hold.
 //!
-//! The two agree among values of one width, of which none is negative. No column's name is trusted
-//! to say so.
+//! The two agree among values of one width, whose top bits are equal.
 
 use std::hash::{Hash, Hasher};
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -15,12 +14,11 @@ use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
-use super::kind::Kind;
 use super::operand::Operand;
 use super::scope::constant_bytes;
 use crate::bytes::{self, is_bytes};
 use crate::decode::any_arguments;
-use crate::types::{ADDRESS, WORD};
+use crate::types::{ADDRESS, SELECTOR, WORD};
 
 /// The name of the function, which gives its argument.
 pub const ORDER_GUARD: &str = "clear_order";
@@ -30,8 +28,8 @@ const ADVICE: &str = "order by `to_int256(x)` or `to_uint256(x)`, or by `hex(x)`
 pub struct OrderGuard {
     /// All that is ordered together, so that the optimiser merges only the guards of one order.
     shown: String,
-    /// Whether no name says that these are hashes or topics, among which any word may occur.
-    may_be_amounts: bool,
+    /// The width and the top bits of what it is ordered against, and does not watch.
+    given: (Option<usize>, u8),
     met: Met,
     signature: Signature,
 }
@@ -43,13 +41,16 @@ struct Met(Vec<Field>);
 #[derive(Debug)]
 struct Field {
     first_width: OnceLock<usize>,
-    /// [`SMALL`] and [`TOP_BIT`], once such a word has been met.
-    words: AtomicU8,
+    /// Has [`CLEAR`] and [`SET`] once a value with such a top bit has been met.
+    top_bits: AtomicU8,
 }
 
-/// Not zero, yet with six zeros first, as hardly any hash has. It shows that the others are numbers.
-const SMALL: u8 = 1;
-const TOP_BIT: u8 = 2;
+const CLEAR: u8 = 1;
+const SET: u8 = 2;
+
+fn top_bit(value: &[u8]) -> u8 {
+    value.first().map_or(0, |byte| if *byte < 0x80 { CLEAR } else { SET })
+}
 
 /// What a guard has met is no part of the plan.
 impl PartialEq for Met {
@@ -76,11 +77,18 @@ pub fn guard(operands: &mut [Operand]) {
     let known = operands.iter().filter(|it| !is_unclear(it)).filter_map(width);
     let first = known.filter(|it| [ADDRESS, WORD].contains(it)).max();
     let first = first.map_or_else(OnceLock::new, OnceLock::from);
-    let field = |_| Field { first_width: first.clone(), words: AtomicU8::new(0) };
+    // Whatever a typed number is, its place beside a word with the top bit may depend on that sign.
+    let given =
+        operands.iter().filter(|it| !is_unclear(it)).map(|it| match constant_bytes(it.expr) {
+            Some(bytes) => top_bit(bytes),
+            _ if it.ty.is_null() => 0,
+            _ => CLEAR,
+        });
+    let given = given.fold(0, |all, bit| all | bit);
+    let field = |_| Field { first_width: first.clone(), top_bits: AtomicU8::new(given) };
     let met = Met((0..fields).map(field).collect());
-    let is_named = |it: &Operand| it.is_hash() || it.kind.has(|it| matches!(it, Kind::Named(_)));
-    let (may_be_amounts, signature) = (!unclear().any(is_named), any_arguments());
-    let guard = ScalarUDF::from(OrderGuard { shown, may_be_amounts, met, signature });
+    let given = (first.get().copied(), given);
+    let guard = ScalarUDF::from(OrderGuard { shown, given, met, signature: any_arguments() });
     for operand in operands.iter_mut().filter(|it| is_unclear(it)) {
         operand.wrap(|value| guard.call(vec![value]));
     }
@@ -94,28 +102,7 @@ fn binary_fields(ty: &DataType) -> usize {
     }
 }
 
-/// Half of all hashes have the top bit, and one in 2^48 passes this. So does every word from
-/// -2^208 to -1, and every round one below, such as the least. Nobody keeps a number in 20 bytes,
-/// and an address may be all `ff`.
-fn looks_negative(value: &[u8]) -> bool {
-    let is_filler = |byte: &&u8| matches!(byte, 0 | 0xff);
-    value.len() != ADDRESS
-        && value[0] >= 0x80
-        && (value.starts_with(&[0xff; 6]) || value.iter().filter(is_filler).count() >= WORD / 2)
-}
-
 impl OrderGuard {
-    /// Notes `value`. Whether there are now both small numbers and words that may be negative.
-    fn mixes_signs(&self, value: &[u8], field: &Field) -> bool {
-        let word = match value {
-            _ if !self.may_be_amounts || value.len() != WORD => return false,
-            [0x80..=0xff, ..] => TOP_BIT,
-            [0, 0, 0, 0, 0, 0, rest @ ..] if rest.iter().any(|byte| *byte != 0) => SMALL,
-            _ => return false,
-        };
-        field.words.fetch_or(word, Ordering::Relaxed) | word == SMALL | TOP_BIT
-    }
-
     fn check(&self, values: &dyn Array, fields: &mut std::slice::Iter<Field>) -> Result<()> {
         if !is_bytes(values.data_type()) {
             let data = values.to_data();
@@ -127,23 +114,20 @@ impl OrderGuard {
         // Other lengths are no numbers, and so have only the order of their bytes.
         for value in values.iter().flatten().filter(|it| (1..=WORD).contains(&it.len())) {
             let (len, first) = (value.len(), *field.first_width.get_or_init(|| value.len()));
-            if looks_negative(value) {
-                let value = const_hex::encode_prefixed(value);
-                return exec_err!(
-                    "the order of `{shown}` is unclear: its table does not say whether {value} is \
-                     negative; {ADVICE}"
-                );
-            }
-            if self.mixes_signs(value, field) {
-                return exec_err!(
-                    "the order of `{shown}` is unclear: it has small numbers, and its table does not \
-                     say whether those with the top bit are negative; {ADVICE}"
-                );
-            }
             if len != first {
                 return exec_err!(
                     "the order of `{shown}` is unclear: values of {first} and of {len} bytes sort \
                      one way as bytes and another as numbers; {ADVICE}"
+                );
+            }
+            let bit = top_bit(value);
+            // Those widths are kept for what is no number.
+            if ![SELECTOR, ADDRESS].contains(&len)
+                && field.top_bits.fetch_or(bit, Ordering::Relaxed) | bit == CLEAR | SET
+            {
+                return exec_err!(
+                    "the order of `{shown}` is unclear: its table does not say whether values with \
+                     the top bit are negative; {ADVICE}"
                 );
             }
         }

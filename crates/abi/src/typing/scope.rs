@@ -10,8 +10,10 @@ use super::order_guard::OrderGuard;
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{is_bytes, is_text};
 use crate::decode::Decode;
+use crate::numbers::{Convert, Target};
 use crate::rewrite::call_of;
 use crate::slices::{Slice, Slicer};
+use crate::types::ADDRESS;
 
 /// Functions that give one of their arguments, or items of them. So do those named `array_...`.
 const PASSING: [&str; 14] = [
@@ -87,6 +89,9 @@ impl Scope<'_> {
             }
             Expr::Literal(value, _) if value.is_null() => Kind::Null,
             Expr::Literal(..) if let Some(bytes) = constant_bytes(expr) => Kind::Fixed(bytes.len()),
+            Expr::Literal(..) if constant_text(expr).is_some_and(is_small_number) => {
+                Kind::DecimalText
+            }
             Expr::Cast(cast) => self.cast(&cast.expr, cast.field.data_type()),
             Expr::TryCast(cast) => self.cast(&cast.expr, cast.field.data_type()),
             Expr::Case(case) => {
@@ -101,15 +106,25 @@ impl Scope<'_> {
             {
                 Kind::any_of([self.kind(&it.left), self.kind(&it.right)])
             }
-            Expr::BinaryExpr(_) if is_bytes(&self.data_type(expr)) => {
-                Kind::Untyped { stored: true }
+            Expr::BinaryExpr(it)
+                if it.op == Operator::StringConcat && self.is_cut_text(&it.left, &it.right) =>
+            {
+                Kind::CutText
             }
+            Expr::BinaryExpr(_) if is_bytes(&self.data_type(expr)) => Kind::untyped(true),
             _ => Kind::Unknown,
         }
     }
 
+    fn is_cut_text(&self, prefix: &Expr, digits: &Expr) -> bool {
+        constant_text(prefix) == Some("0x") && self.kind(digits) == Kind::CutText
+    }
+
     fn cast(&self, value: &Expr, to: &DataType) -> Kind {
         let from = self.data_type(value);
+        if from.is_numeric() && is_text(to) {
+            return Kind::DecimalText;
+        }
         let same = |test: fn(&DataType) -> bool| test(&from) && test(to);
         let keeps = from.is_null() || same(is_bytes) || same(is_text) || same(DataType::is_nested);
         if keeps { self.kind(value) } else { Kind::Unknown }
@@ -126,6 +141,9 @@ impl Scope<'_> {
                 _ => Kind::Number { signed: arithmetic.signed },
             };
         }
+        if call_of::<Convert>(expr).is_some_and(|it| it.0.target == Target::Text) {
+            return Kind::DecimalText;
+        }
         if let Some((_, [value])) = call_of::<OrderGuard>(expr) {
             return self.kind(value);
         }
@@ -139,9 +157,11 @@ impl Scope<'_> {
                     let kind = self.kind(whole);
                     let stored = kind.may_hide_sign() || kind == Kind::Unknown;
                     match place.get(1).and_then(Expr::as_literal) {
-                        Some(ScalarValue::Int64(Some(32))) if stored => Kind::CutWord,
-                        Some(ScalarValue::Int64(Some(len @ 1..=32))) => Kind::Fixed(*len as usize),
-                        _ => Kind::Untyped { stored },
+                        Some(ScalarValue::Int64(Some(len @ 1..=32))) => match *len as usize {
+                            len if stored && len != ADDRESS => Kind::Cut(len),
+                            len => Kind::Fixed(len),
+                        },
+                        _ => Kind::untyped(stored),
                     }
                 }
                 _ => Kind::Unknown,
@@ -185,8 +205,15 @@ impl Scope<'_> {
             ),
             ("hex", _) => Kind::HexText,
             ("lower" | "btrim" | "ltrim" | "rtrim", [text]) => self.kind(text),
+            ("substr", [_, _, len]) | ("left" | "right", [_, len])
+                if len.as_literal() == Some(&64_i64.into()) =>
+            {
+                Kind::CutText
+            }
+            ("concat", [prefix, digits]) if self.is_cut_text(prefix, digits) => Kind::CutText,
+            ("sha224" | "sha256" | "sha384" | "sha512" | "digest", _) => Kind::Bytes,
             ("keccak256" | "event_topic", _) => Kind::Named(Convention::Hash),
-            ("unhex" | "decode", _) => Kind::Untyped { stored: true },
+            ("unhex" | "decode", _) => Kind::untyped(true),
             ("call_selector", _) => Kind::Fixed(4),
             (name, arguments) => self.passed(name, arguments),
         }
@@ -212,6 +239,11 @@ impl Scope<'_> {
             _ => Kind::Unknown,
         }
     }
+}
+
+/// Such as the `'0'` that stands in for a null amount.
+fn is_small_number(text: &str) -> bool {
+    text.parse::<i128>().is_ok_and(|number| number.to_string() == text)
 }
 
 fn constant(expr: &Expr, of_type: fn(&DataType) -> bool) -> Option<&ScalarValue> {

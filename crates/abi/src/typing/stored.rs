@@ -1,25 +1,32 @@
-//! Carries the types of 256-bit numbers into a table's columns, and out of them again.
+//! Carries what is known of bytes and digits into a table's columns, and out of them again.
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::utils::base_type;
-use rebundle_model::schema::{Column, ColumnType, Number};
+use rebundle_model::schema::{Column, ColumnKind, ColumnType, Columns, LITTLE_ENDIAN};
 
 use super::kind::{Convention, Kind};
 use crate::bytes::is_bytes;
+use crate::types::{ADDRESS, WORD};
 
 /// What is known of a query's output columns, by name.
 #[derive(Clone, Debug)]
 pub struct OutputKinds(pub(super) Kind);
 
 impl OutputKinds {
-    /// Says which of the columns that store the output hold numbers.
+    /// Records it in the columns that store the output.
     pub fn mark(&self, columns: &mut [Column]) {
         mark_fields(&self.0, columns);
     }
 }
 
 fn mark_fields(kind: &Kind, columns: &mut [Column]) {
-    columns.iter_mut().for_each(|column| mark(&kind.field(&column.name), column));
+    for column in columns {
+        let kind = kind.field(&column.name);
+        // Its name says as much, whichever function writes it next.
+        if !(kind.is_plain_bytes() && by_name(&column.name).is_plain_bytes()) {
+            mark(&kind, column);
+        }
+    }
 }
 
 fn mark(kind: &Kind, column: &mut Column) {
@@ -27,21 +34,55 @@ fn mark(kind: &Kind, column: &mut Column) {
         ColumnType::List(item) => mark(kind, item),
         ColumnType::Struct(fields) => mark_fields(kind, fields),
         ColumnType::Binary | ColumnType::Fixed(_) => {
-            let number = |signed| if signed { Number::Int256 } else { Number::Uint256 };
-            column.number = kind.sign().map(number);
+            column.kind = match kind {
+                Kind::Number { signed: true } => Some(ColumnKind::Int256),
+                Kind::Number { signed: false } => Some(ColumnKind::Uint256),
+                // Their width shows that these are no numbers.
+                Kind::Address | Kind::Fixed(ADDRESS) => None,
+                _ => kind.is_plain_bytes().then_some(ColumnKind::Bytes),
+            };
+        }
+        ColumnType::String => {
+            column.kind = (*kind == Kind::DecimalText).then_some(ColumnKind::DecimalText);
         }
         _ => {}
     }
 }
 
-/// Of a table's `field`. Only a target has `columns`.
-pub fn kind(field: &Field, columns: &[Column]) -> Kind {
+impl From<ColumnKind> for Kind {
+    fn from(stored: ColumnKind) -> Self {
+        match stored {
+            ColumnKind::Uint256 => Self::Number { signed: false },
+            ColumnKind::Int256 => Self::Number { signed: true },
+            ColumnKind::Bytes => Self::Bytes,
+            ColumnKind::DecimalText => Self::DecimalText,
+        }
+    }
+}
+
+/// Of `field`, in a table that has these `columns`.
+pub fn column_kind(field: &Field, columns: Option<&Columns>) -> Kind {
+    let imported = match columns {
+        Some(Columns::Target(columns)) => return kind(field, columns),
+        Some(Columns::Imported(columns)) => columns.iter().find(|it| it.name == *field.name()),
+        None => None,
+    };
+    match imported {
+        Some(column) if let Some(kind) = column.kind => kind.into(),
+        Some(column) if column.ty == LITTLE_ENDIAN => {
+            Kind::Untyped { stored: true, narrow: Some(WORD / 2) }
+        }
+        _ => kind(field, &[]),
+    }
+}
+
+fn kind(field: &Field, columns: &[Column]) -> Kind {
     let mut column = columns.iter().find(|column| column.name == *field.name());
     while let Some(ColumnType::List(item)) = column.map(|it| &it.ty) {
         column = Some(item);
     }
-    if let Some(number) = column.and_then(|it| it.number) {
-        return Kind::Number { signed: number == Number::Int256 };
+    if let Some(kind) = column.and_then(|it| it.kind) {
+        return kind.into();
     }
     match base_type(field.data_type()) {
         DataType::Struct(fields) => {
@@ -52,7 +93,7 @@ pub fn kind(field: &Field, columns: &[Column]) -> Kind {
             Kind::Struct(fields.iter().map(|it| (it.name().clone(), kind(it, columns))).collect())
         }
         DataType::Map(entries, _) => map_kind(&entries),
-        ty if is_bytes(&ty) => by_name(&field.name().to_lowercase()),
+        ty if is_bytes(&ty) => by_name(field.name()),
         _ => Kind::Unknown,
     }
 }
@@ -64,11 +105,16 @@ fn map_kind(entries: &Field) -> Kind {
     Kind::Struct(names.into_iter().zip(parts.into_iter().map(|part| part.1)).collect())
 }
 
+/// How the names of a chain's own hashes end, without underscores.
+const HASHES: [&str; 5] = ["blockhash", "parenthash", "transactionhash", "txhash", "txnhash"];
+
 fn by_name(name: &str) -> Kind {
+    let name = &*name.to_lowercase();
     match name {
         "topic1" | "topic2" | "topic3" | "topics" => Kind::Named(Convention::Topic),
         "topic0" | "hash" | "block_hash" | "transaction_hash" => Kind::Named(Convention::Hash),
         _ if name == "address" || name.ends_with("_address") => Kind::Named(Convention::Address),
-        _ => Kind::Untyped { stored: true },
+        _ if HASHES.iter().any(|it| name.replace('_', "").ends_with(it)) => Kind::Bytes,
+        _ => Kind::untyped(true),
     }
 }

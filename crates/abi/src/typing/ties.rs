@@ -9,9 +9,10 @@ use datafusion::logical_expr::{
     BinaryExpr, Expr, Filter, LogicalPlan, Operator, Projection, ident,
 };
 
+use super::operand::WIDENED;
 use crate::spelling::CANONICAL_HEX;
 
-/// Where `plan` tests `canonical_hex(column) = outer`, computes the left side below it. Each such
+/// Where `plan` tests a respelt column against an outer value, computes that below it. Each such
 /// column takes one of `numbers` into its name.
 pub fn by_columns(plan: LogicalPlan, numbers: &mut RangeFrom<usize>) -> Result<LogicalPlan> {
     let LogicalPlan::Filter(filter) = &plan else { return Ok(plan) };
@@ -20,7 +21,8 @@ pub fn by_columns(plan: LogicalPlan, numbers: &mut RangeFrom<usize>) -> Result<L
     }
     let is_tie = |inner: &Expr, outer: &Expr| {
         matches!(inner, Expr::ScalarFunction(call)
-            if call.name() == CANONICAL_HEX && call.args[0].try_as_col().is_some())
+            if (call.name() == CANONICAL_HEX || call.name().starts_with(WIDENED))
+                && call.args[0].try_as_col().is_some())
             && outer.contains_outer()
             && !outer.any_column_refs()
     };

@@ -39,7 +39,7 @@ async fn doubles_are_what_parsing_the_exact_text_gives() {
 async fn decimals_are_exact_or_null() {
     let most = 10_u128.pow(38) - 1;
     let session =
-        with_data(&[word(1_500_000), word(most), word(most + 1), vec![0xff; 32], vec![1; 31]]);
+        with_data(&[word(1_500_000), word(most), word(most + 1), vec![0xff; 32], vec![1; 33]]);
     let sql =
         "SELECT uint256_to_decimal(data, 6), int256_to_decimal(data), int256_to_text(data) FROM t";
     let nines = "9".repeat(38);

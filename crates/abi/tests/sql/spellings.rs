@@ -26,10 +26,7 @@ async fn table() -> SessionContext {
 async fn answer(session: &SessionContext, sql: &str) -> String {
     let sql = sql.replace("$low", LOWER).replace("$mixed", CHECKSUMMED).replace("$long", PADDED);
     let sql = sql.replace("$digits", &CHECKSUMMED[2..]);
-    match async { frame(session, &sql).await?.collect().await }.await {
-        Ok(_) => rows(session, &sql).await.join(" "),
-        Err(error) => error.to_string(),
-    }
+    outcome(session, &sql).await
 }
 
 /// Takes expressions over the table, and a part of each one's value or error.
@@ -143,7 +140,7 @@ async fn hex_text_is_read_as_its_number() {
         (&format!("to_uint256({bare})::TEXT"), "485"),
         (&format!("{bare}::BIGINT"), "485"),
         (&format!("{bare} || substr(label, 9) = 485"), "true"),
-        ("to_uint256('1' || repeat('0', 63))::TEXT = '1' || repeat('0', 63)", "true"),
+        ("to_uint256('+1' || repeat('0', 63))::TEXT = '1' || repeat('0', 63)", "true"),
         ("to_uint256(substr(long, 3, 6) || '10')", "a decimal or a hex"),
         ("to_uint256('01e00005' || substr(label, 9))", "a decimal or a hex"),
         ("'12e00005' || substr(label, 9) > n", "a decimal or a hex"),
@@ -246,16 +243,29 @@ async fn decimal_digits_among_words_of_bare_hex_are_not_read_as_decimal() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_bare_hex_of_decimal_digits_alone_is_read_as_decimal() {
-    assert_ne!(read_bare("$least").await, "false", "known issue: the least word is not negative");
-}
-
-#[tokio::test]
-async fn a_decimal_number_of_64_digits_needs_no_shorter_one_in_its_batch() {
-    assert!(read_bare("'1e05'").await.contains("a decimal or a hex"));
-    for decimal in ["$least", "'12', $least", "'+' || $least", "'1e+05'", "'1e5'"] {
+async fn sixty_four_digits_are_read_only_if_their_base_is_known() {
+    for unclear in ["'1e05'", "$least", "'12', $least"] {
+        assert!(read_bare(unclear).await.contains("a decimal or a hex"), "{unclear}");
+    }
+    let made = "to_uint256('+' || $least)::TEXT";
+    let patched = format!("coalesce({made}, '0'), 7::TEXT");
+    for decimal in [made, &patched, "'+' || $least", "'1e+05'", "'1e5'"] {
         assert!(read_bare(decimal).await.split(' ').all(|it| it == "false"), "{decimal}");
+    }
+    assert_eq!(read_bare("substr('0xa9059cbb' || $least, 11, 64)").await, "true");
+    let text = "rpad('8', n - 936, '0')";
+    let made = format!("uint256_to_text(to_uint256('+' || {text}))");
+    for form in [
+        "#::DOUBLE > 7e63",
+        "TRY_CAST(# AS DOUBLE) < 9e63",
+        "([#]::DOUBLE[])[1] < 9e63",
+        "# < 9e63",
+    ] {
+        expect(&[
+            (&form.replace('#', text), "a decimal or a hex"),
+            (&form.replace('#', &made), "true"),
+        ])
+        .await;
     }
     let digits = format!("{:0<64}", 8);
     expect(&[
@@ -284,8 +294,67 @@ async fn the_zero_address_may_be_written_short() {
         &format!("{zero} IN ('0x0', '$low')"),
         &format!("array_has([low, {zero}], '0x0')"),
         "low <> '0x0'",
+        &format!("unhex({zero}) = 0x0 AND unhex({zero}) IN (0x00, $low) AND short <> 0x0"),
     ])
     .await;
+}
+
+#[tokio::test]
+async fn a_word_equals_itself_without_its_leading_zeros() {
+    for digits in [63, 62, 61, 50] {
+        let digits = format!("{:c<digits$}", 4);
+        let (short, padded) = (format!("'0x{digits}'"), format!("'0x{digits:0>64}'"));
+        let stored = |text: &str| format!("({text} || substr(label, 9))");
+        expect_true(&[
+            &format!("{0} = {short} AND {0} = {padded}", stored(&short)),
+            &format!("{} IN ({}, '$low')", stored(&padded), short.replace('c', "C")),
+            &format!("hex(unhex({})) = {padded}", stored(&short)),
+            &format!("{} <> {}", stored(&padded), short.replace('4', "5")),
+        ])
+        .await;
+    }
+    expect(&[(&format!("long = '{}'", &PADDED[..65]), "63 hex digits")]).await;
+}
+
+#[tokio::test]
+async fn a_quantity_is_read_in_any_width() {
+    let text = |digits: &str| format!("('{digits}' || substr(label, 9))");
+    let node = text("0xde0b6b3a7640000");
+    let sixteen = format!("unhex({})", text("00000000000000000de0b6b3a7640000"));
+    for ether in [&node, &format!("unhex({node})"), &sixteen, "(n * 1000000000000000)::TEXT"] {
+        expect(&[
+            (&format!("uint256_to_decimal({ether}, 18)"), "1.000000000000000000"),
+            (&format!("int256_to_text({ether})"), "1000000000000000000"),
+            (&format!("uint256_to_double({ether})"), "1e18"),
+        ])
+        .await;
+    }
+    let (byte, number) = (format!("unhex({})", text("c8")), "to_uint256(n / 5)");
+    let two_signs = "a positive or a negative";
+    expect(&[
+        (&format!("{sixteen} = 0x0de0b6b3a7640000 AND {sixteen} = to_uint256(1e18)"), "true"),
+        (&format!("{byte} IN ({number}) AND ones || ones <> {number}"), "true"),
+        (&format!("array_has([{byte}], {number}) AND array_has([{number}], {byte})"), "true"),
+        (&format!("to_int256({byte})"), two_signs),
+        (&format!("int256_to_double({byte})"), two_signs),
+        (&format!("{byte} = s.less"), two_signs),
+        (&format!("to_int256(to_uint256({byte}))::TEXT"), "200"),
+        (&format!("to_int256(substr({byte}, 1, 1))::TEXT"), "-56"),
+        (&format!("uint256_to_text({})", text("1000")), "a decimal or a hex"),
+        (&format!("uint256_to_text({})", text("none")), "null"),
+        // A word that ends early is no quantity.
+        ("uint256_to_text(substr(ones, 5, 32))", "null"),
+        ("uint256_to_text('0x' || substr(long, 11, 64))", "null"),
+    ])
+    .await;
+    let (a, b) =
+        (format!("(SELECT {byte} AS k FROM t) a"), format!("(SELECT {number} AS k FROM t) b"));
+    for from in [
+        format!("{a} JOIN {b} USING (k)"),
+        format!("{b} WHERE (SELECT count(*) FROM {a} WHERE a.k = b.k) = 1"),
+    ] {
+        assert_eq!(answer(&table().await, &format!("SELECT count(*) FROM {from}")).await, "1");
+    }
 }
 
 #[tokio::test]

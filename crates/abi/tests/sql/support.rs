@@ -103,6 +103,14 @@ pub async fn rows(session: &SessionContext, sql: &str) -> Vec<String> {
     (0..batch.num_rows()).map(row).collect()
 }
 
+/// The rows, with spaces between them, or the error.
+pub async fn outcome(session: &SessionContext, sql: &str) -> String {
+    match async { frame(session, sql).await?.collect().await }.await {
+        Ok(_) => rows(session, sql).await.join(" "),
+        Err(error) => error.to_string(),
+    }
+}
+
 /// A session whose table `t` has `values` in its column `data`.
 pub fn with_data(values: &[Vec<u8>]) -> SessionContext {
     let column: ArrayRef = Arc::new(BinaryViewArray::from_iter_values(values));

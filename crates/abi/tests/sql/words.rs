@@ -263,8 +263,8 @@ async fn what_has_no_known_type_is_refused() {
 }
 
 #[tokio::test]
-async fn no_name_lets_untyped_numbers_be_ordered_as_bytes() {
-    let names = ["data", "input", "output", "hash", "x_hash", "topic2", "address", "amount"];
+async fn no_name_but_a_hashs_lets_untyped_numbers_be_ordered_as_bytes() {
+    let names = ["data", "input", "output", "x_hash", "topic2", "address", "amount"];
     let unclear = [[word(4), vec![0xff; 32]], [vec![9], vec![1, 0]], [vec![0; 16], vec![0xff; 16]]];
     let table = |name: &str, values: &[Vec<u8>]| {
         let column = std::sync::Arc::new(arrow::array::BinaryViewArray::from_iter_values(values));
@@ -311,23 +311,40 @@ async fn an_address_is_not_ordered_against_words() {
     assert!(refusal(&with_data(&[word(1)]), &sql).await.contains("ordered against 20"));
 }
 
-/// The greatest of `other` and a negative word that looks like a hash, or the error.
-async fn greatest_beside_a_huge_negative(other: Vec<u8>) -> String {
-    let session = with_data(&[other, vec![0x9c; 32]]);
-    match frame(&session, "SELECT max(data) FROM t").await.unwrap().collect().await {
-        Ok(_) => rows(&session, "SELECT max(data) FROM t").await.remove(0),
-        Err(error) => error.to_string(),
+#[tokio::test]
+async fn untyped_words_are_ordered_only_while_their_top_bits_agree() {
+    let (low, high) = (vec![0x1c; 32], vec![0x9c; 32]);
+    let constant = |word: &[u8]| format!("data < {}", const_hex::encode_prefixed(word));
+    for (values, expr, expected) in [
+        ([&word(3), &high], "max(data)".into(), "is unclear"),
+        ([&low, &high], "max(data)".into(), "is unclear"),
+        ([&low, &high], "max(substr(data, 17, 16))".into(), "is unclear"),
+        ([&low, &high], "max(coalesce(substr(data, 1, 32), keccak256(data)))".into(), "is unclear"),
+        ([&low, &low], constant(&high), "is unclear"),
+        ([&high, &high], constant(&low), "is unclear"),
+        ([&high, &high], format!("({}) = ({})", constant(&high), constant(&low)), "is unclear"),
+        ([&high, &high], "data > to_uint256(5)".into(), "is unclear"),
+        ([&high, &vec![0xff; 32]], "min(data)".into(), "9c9c"),
+        ([&word(3), &low], constant(&low), "true false"),
+        ([&low, &high], "max(substr(data, 1, 4))".into(), "9c9c9c9c"),
+        ([&low, &high], "max(decode_abi('bytes32 id', data)['id'])".into(), "9c9c"),
+    ] {
+        let session = with_data(&values.map(Vec::clone));
+        let got = outcome(&session, &format!("SELECT {expr} FROM t")).await;
+        assert!(
+            got.starts_with(expected) || got.contains("is unclear") && expected == "is unclear",
+            "{expr}: {got}"
+        );
     }
 }
 
 #[tokio::test]
-async fn a_small_number_shows_that_an_untyped_word_may_be_negative() {
-    assert!(greatest_beside_a_huge_negative(word(3)).await.contains("is unclear"));
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_untyped_words_that_all_look_like_hashes_sort_as_bytes() {
-    let greatest = greatest_beside_a_huge_negative(vec![0x1c; 32]).await;
-    assert_ne!(greatest, "9c".repeat(32), "known issue: a negative word is the greatest");
+async fn a_chains_own_hashes_are_ordered_as_bytes() {
+    for name in ["hash", "topic0", "transaction_hash", "evt_tx_hash", "\"parentHash\""] {
+        let session = with_data(&[vec![0x9c; 32], vec![0x1c; 32]]);
+        let named = query(&session, &format!("SELECT data AS {name} FROM t")).await;
+        session.register_batch("u", named).unwrap();
+        let sorted = rows(&session, &format!("SELECT * FROM u ORDER BY {name}")).await;
+        assert_eq!(sorted, ["1c".repeat(32), "9c".repeat(32)]);
+    }
 }

@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use rebundle_model::schema::{Column, ColumnType, Number};
+use rebundle_model::schema::{Column, ColumnKind, ColumnType};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunId, list_ranges};
 
@@ -60,9 +60,9 @@ pub(crate) fn fit(
     for column in &mut written {
         let own = columns::named(output, &column.name).expect("the output has every column");
         let mut numbers = Vec::new();
-        visit(&mut own.clone(), &mut |field| numbers.push(field.number));
+        visit(&mut own.clone(), &mut |field| numbers.push(field.kind));
         let mut numbers = numbers.into_iter();
-        visit(column, &mut |field| field.number = numbers.next().flatten());
+        visit(column, &mut |field| field.kind = numbers.next().flatten());
     }
     Ok(written)
 }
@@ -135,7 +135,12 @@ impl Makers {
     pub fn differ_in_type(&self, records: &dyn Records, both: [&Content; 2]) -> Result<bool> {
         let [a, b] = both.map(|it| self.columns(records, it).map(|columns| numbers(&columns)));
         let (a, b) = (a?, b?);
-        let differ = a.iter().any(|(id, number)| b.get(id).is_some_and(|other| other != number));
+        // The other kinds only spare a reader a failure.
+        let number = |kind: &Option<_>| {
+            kind.filter(|it| matches!(it, ColumnKind::Uint256 | ColumnKind::Int256))
+        };
+        let differ =
+            a.iter().any(|(id, kind)| b.get(id).is_some_and(|it| number(it) != number(kind)));
         Ok(differ && both[0].rows() > 0)
     }
 
@@ -204,17 +209,17 @@ fn target_of(table: &mut Table) -> &mut Target {
 }
 
 /// By field ID, at every depth.
-fn numbers(columns: &[Column]) -> BTreeMap<i32, Option<Number>> {
+fn numbers(columns: &[Column]) -> BTreeMap<i32, Option<ColumnKind>> {
     let mut numbers = BTreeMap::new();
     for mut column in columns.iter().cloned() {
-        visit(&mut column, &mut |field| _ = numbers.insert(field.id, field.number));
+        visit(&mut column, &mut |field| _ = numbers.insert(field.id, field.kind));
     }
     numbers
 }
 
-fn retype(table: &mut Table, number: impl Fn(i32, Option<Number>) -> Option<Number>) {
+fn retype(table: &mut Table, number: impl Fn(i32, Option<ColumnKind>) -> Option<ColumnKind>) {
     for column in &mut target_of(table).schemas.last_mut().expect("a target has a schema").columns {
-        visit(column, &mut |field| field.number = number(field.id, field.number));
+        visit(column, &mut |field| field.kind = number(field.id, field.kind));
     }
 }
 

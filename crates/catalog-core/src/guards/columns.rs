@@ -131,7 +131,7 @@ pub fn keep_shared_numbers(target: &mut [Column], output: &[Column]) {
 
 fn keep_shared_number(column: &mut Column, new: Option<&Column>) {
     use ColumnType::{List, Struct};
-    column.number = column.number.filter(|_| new.is_some_and(|new| new.number == column.number));
+    column.kind = column.kind.filter(|_| new.is_some_and(|new| new.kind == column.kind));
     match (&mut column.ty, new.map(|new| &new.ty)) {
         (List(item), Some(List(new))) => keep_shared_number(item, Some(new)),
         (List(item), _) => keep_shared_number(item, None),

@@ -4,13 +4,13 @@ use rebundle_model::catalog_link::{Commit, OpenKind, Opened};
 use rebundle_model::digest::RowDigest;
 use rebundle_model::job::Manifest;
 use rebundle_model::layout::Digest;
-use rebundle_model::schema::{Column, ColumnType, Columns, Number};
+use rebundle_model::schema::{Column, ColumnKind, ColumnType, Columns};
 
 use crate::harness::{Harness, column, columns, committed, id};
 use crate::opens::evolving;
 use crate::rollback::assert_conflict;
 
-const UNSIGNED: Option<Number> = Some(Number::Uint256);
+const UNSIGNED: Option<ColumnKind> = Some(ColumnKind::Uint256);
 
 impl Harness {
     fn open_with(&mut self, run: &str, bundles: Range<u64>, more: &[Column]) -> Opened {
@@ -31,15 +31,15 @@ impl Harness {
     }
 
     /// The type of both columns of [`words`].
-    fn number(&self) -> Option<Number> {
+    fn number(&self) -> Option<ColumnKind> {
         let [word, Column { ty: ColumnType::List(item), .. }] = &self.more()[..] else { panic!() };
-        assert_eq!(word.number, item.number);
-        word.number
+        assert_eq!(word.kind, item.kind);
+        word.kind
     }
 }
 
-fn words(number: Option<Number>) -> [Column; 2] {
-    let word = |name| Column { number, ..column(name, ColumnType::Binary) };
+fn words(number: Option<ColumnKind>) -> [Column; 2] {
+    let word = |name| Column { kind: number, ..column(name, ColumnType::Binary) };
     [word("value"), column("values", ColumnType::List(Box::new(word("element"))))]
 }
 
@@ -96,8 +96,8 @@ fn a_column_has_a_number_type_just_while_all_its_rows_do() {
     catalog.roll_back("bytes");
     assert_eq!(catalog.number(), UNSIGNED);
 
-    catalog.write_with("signed", 0..2, &words(Some(Number::Int256)));
-    assert_eq!(catalog.number(), Some(Number::Int256));
+    catalog.write_with("signed", 0..2, &words(Some(ColumnKind::Int256)));
+    assert_eq!(catalog.number(), Some(ColumnKind::Int256));
     catalog.open_rollback("undo", "signed").unwrap();
     assert_eq!(catalog.restore("undo.0.0"), committed(7));
     assert_eq!(catalog.number(), None);
@@ -131,7 +131,7 @@ fn an_undo_takes_back_the_columns_that_no_bundle_has_and_its_own_undo_returns_th
 
 #[test]
 fn the_same_bytes_as_other_numbers_are_changed_rows() {
-    for (number, stale) in [(UNSIGNED, 0), (Some(Number::Int256), 1)] {
+    for (number, stale) in [(UNSIGNED, 0), (Some(ColumnKind::Int256), 1)] {
         let mut catalog = Harness::new();
         for (run, number) in [("first", UNSIGNED), ("again", number)] {
             catalog.open_with(run, 0..1, &words(number));

@@ -17,9 +17,8 @@ use super::cast::{Loss, used_values};
 use super::{cast_exact, scan_type};
 use crate::{Error, Footer, Input, Scan, ScanOptions};
 
-/// The type of a source's column whose files have little-endian integers. Functions get them as
-/// big-endian bytes, like the chain's own words.
-pub const LITTLE_ENDIAN: &str = "LittleEndian";
+pub use rebundle_model::schema::LITTLE_ENDIAN;
+
 /// The type of one whose files call integers of 256 bits decimals. Functions get such words too.
 pub const WORD: &str = "Word";
 /// Some writers cut a bound short after this many bytes, and raise the last.

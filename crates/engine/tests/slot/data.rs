@@ -6,6 +6,9 @@ use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch, StringArray, 
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rebundle_model::schema::{ColumnKind, Columns};
+
+use crate::harness::Table;
 
 pub struct Shape {
     pub seed: u64,
@@ -49,4 +52,13 @@ pub fn logs(shape: &Shape) -> RecordBatch {
         ("data", Arc::new(data)),
     ])
     .unwrap()
+}
+
+impl Table {
+    /// Says that its random `data` holds no numbers, so that it has an order at any width.
+    pub fn with_plain_data(mut self) -> Self {
+        let Columns::Imported(columns) = &mut self.pin.columns else { panic!("it is a target") };
+        columns.iter_mut().find(|it| it.name == "data").unwrap().kind = Some(ColumnKind::Bytes);
+        self
+    }
 }

@@ -116,7 +116,7 @@ fn state_that_cannot_spill_is_unshared_and_then_fails_with_a_hint() {
 pub fn assert_spills(rows: usize, width: usize, texts: &[&str]) -> Vec<bool> {
     let world = World::new();
     let batch = logs(&Shape { rows, width, ..Shape::default() });
-    let table = world.table("logs", std::slice::from_ref(&batch), 20_000);
+    let table = world.table("logs", std::slice::from_ref(&batch), 20_000).with_plain_data();
     let mut slot = world.slot_with(world.access(), 160 << 20, rebundle_engine::CHECKPOINT_INTERVAL);
     let mut in_order = Vec::new();
     for text in texts {

@@ -33,7 +33,7 @@ fn over(functions: &str, window: &str) -> String {
 fn assert_as_datafusion(rows: usize, memory: u64, texts: impl IntoIterator<Item = String>) {
     let world = World::new();
     let batch = logs(&Shape { rows, blocks: 1000..1020, sorted: false, ..Shape::default() });
-    let table = world.table("logs", std::slice::from_ref(&batch), 5000);
+    let table = world.table("logs", std::slice::from_ref(&batch), 5000).with_plain_data();
     let mut slot = world.slot_with(world.access(), memory, rebundle_engine::CHECKPOINT_INTERVAL);
     for text in texts {
         let run = slot.submit(&text, &[&table]);

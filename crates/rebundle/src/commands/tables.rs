@@ -119,8 +119,8 @@ fn describe(detail: &TableDetail) -> String {
             columns.iter().map(|column| [column.name.clone(), column.ty.clone()]).collect()
         }
         Columns::Target(columns) => {
-            let row = |column: &Column| match column.number {
-                Some(number) => [column.name.clone(), format!("{} ({number})", column.ty)],
+            let row = |column: &Column| match column.kind {
+                Some(kind) => [column.name.clone(), format!("{} ({kind})", column.ty)],
                 None => [column.name.clone(), column.ty.to_string()],
             };
             columns.iter().map(row).collect()

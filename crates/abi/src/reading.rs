@@ -1,0 +1,216 @@
+//! Reads bytes and text as whole numbers. A value with two readings fails, unless its form is known.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Float64Type};
+use datafusion::common::{exec_datafusion_err, exec_err};
+use datafusion::error::Result;
+
+use crate::bytes::{self, after_prefix, is_bytes, is_hex, is_text};
+use crate::integer::Integer;
+use crate::types::WORD;
+
+/// What the plan knows of how a number is written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Form {
+    Unknown,
+    /// Text without `0x` is decimal.
+    Decimal,
+    /// A whole value has this many bytes, or twice as many hex digits. So its top bit can be a sign.
+    Width(usize),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Reader {
+    pub signed: bool,
+    pub form: Form,
+}
+
+impl Reader {
+    /// Bytes that are no number, being empty or longer than a word, give null.
+    pub fn integers(self, column: &dyn Array) -> Result<Vec<Option<Integer>>> {
+        if is_bytes(column.data_type()) {
+            let values = bytes::convert(column, None)?;
+            return values.iter().map(|it| self.bytes(it.unwrap_or_default())).collect();
+        }
+        let form = self.form.of(column);
+        let parse = |text: Option<&str>| {
+            let Some(text) = text.filter(|text| !text.is_empty()) else { return Ok(None) };
+            let unread = || exec_datafusion_err!("'{text:.100}' is not a whole number of 256 bits");
+            match form.hex_digits(text)? {
+                Some(digits) if digits.len().is_multiple_of(2) => Ok(self.hex(digits)),
+                Some(digits) => self.hex(digits).ok_or_else(unread).map(Some),
+                None => Integer::parse(text).ok_or_else(unread).map(Some),
+            }
+        };
+        texts(column)?.iter().map(parse).collect()
+    }
+
+    /// As [`Self::integers`], for an argument whose text stands for bytes. Other text gives null,
+    /// unless it is a decimal number.
+    pub fn quantities(self, column: &dyn Array) -> Result<Vec<Option<Integer>>> {
+        if !is_text(column.data_type()) {
+            return self.integers(column);
+        }
+        let parse = |text: &str| match after_prefix(text) {
+            Some(digits) => Ok(self.hex(digits)),
+            None if text.len().is_multiple_of(2 * WORD) && is_hex(text) => Ok(self.hex(text)),
+            None if Integer::floor(text).is_some() => two_bases(text, "to_uint256(x)"),
+            None => Ok(self.hex(text)),
+        };
+        texts(column)?.iter().map(|text| parse(text.unwrap_or_default())).collect()
+    }
+
+    /// A quantity in as few bytes as hold it has the top bit as often as a narrow signed integer.
+    fn bytes(self, bytes: &[u8]) -> Result<Option<Integer>> {
+        let (value, len) = (Integer::from_bytes(bytes, self.signed), bytes.len());
+        if len < WORD && self.form != Form::Width(len) && value.is_some_and(Integer::is_negative) {
+            return exec_err!(
+                "{} has fewer than 32 bytes, and may be a positive or a negative number\n\
+                 hint: write `to_int256(to_uint256(x))` for a quantity without a sign, or \
+                 `to_int256(substr(x, 1, {len}))` for a signed integer of that width",
+                const_hex::encode_prefixed(bytes)
+            );
+        }
+        Ok(value)
+    }
+
+    /// Fewer digits than a word's are a quantity, as nodes write it, which has no sign.
+    fn hex(self, digits: &str) -> Option<Integer> {
+        match const_hex::decode_to_array(digits) {
+            _ if digits.len() > 2 * WORD => None,
+            Ok(word) => Some(Integer::from_word(&word, self.signed)),
+            Err(_) => Integer::parse(&format!("0x{digits}")),
+        }
+    }
+
+    /// Bytes that sort as the numbers do, which need not be whole or fit a word.
+    pub fn sort_keys(self, column: &dyn Array) -> Result<ArrayRef> {
+        let key = |value: Integer| {
+            let mut key = [1 + u8::from(!value.is_negative()); 1 + WORD];
+            key[1..].copy_from_slice(&value.bits());
+            key
+        };
+        if is_bytes(column.data_type()) {
+            let keys = self.integers(column)?.into_iter().map(|value| value.map(key));
+            return Ok(Arc::new(keys.collect::<BinaryViewArray>()));
+        }
+        let form = self.form.of(column);
+        let floor = |text: &str| -> Result<_> {
+            Ok(match form.hex_digits(text)? {
+                Some(digits) => Integer::floor(&format!("0x{digits}")),
+                None => Integer::floor(text),
+            })
+        };
+        let key = |text: &str| match floor(text)? {
+            Some((value, fraction)) => Ok([&key(value)[..], &fraction].concat()),
+            None => match text.parse::<f64>() {
+                Ok(beyond) if beyond < 0.0 => {
+                    Ok([&[0][..], &(!beyond.to_bits()).to_be_bytes()].concat())
+                }
+                Ok(beyond) => Ok([&[3][..], &beyond.abs().to_bits().to_be_bytes()].concat()),
+                Err(_) => Err(exec_datafusion_err!("the text '{text:.100}' is not a number")),
+            },
+        };
+        let texts = texts(column)?;
+        let keys = texts.iter().map(|text| text.map(key).transpose());
+        Ok(Arc::new(keys.collect::<Result<BinaryViewArray>>()?))
+    }
+
+    /// Bytes as a word if they are a number, and otherwise as they are.
+    pub fn widened(self, column: &ArrayRef) -> Result<ArrayRef> {
+        let values = bytes::convert(column, None)?;
+        let widened = values.iter().map(|value| {
+            let Some(short) = value.filter(|it| it.len() < WORD) else {
+                return Ok(value.map(Cow::from));
+            };
+            Ok(Some(self.bytes(short)?.map_or(short.into(), |it| it.bits().to_vec().into())))
+        });
+        Ok(Arc::new(widened.collect::<Result<BinaryViewArray>>()?))
+    }
+}
+
+impl Form {
+    fn of(self, column: &dyn Array) -> Self {
+        if is_text(column.data_type()) { self } else { Self::Decimal }
+    }
+
+    /// Each text, in decimal if it is a hex number.
+    pub fn decimal_digits(self, column: &ArrayRef) -> Result<ArrayRef> {
+        let texts = texts(column)?;
+        let digits = texts.iter().map(|text| {
+            let hex = self.hex_number(text.unwrap_or_default())?;
+            let number = hex.and_then(|digits| Integer::parse(&format!("0x{digits}")));
+            Ok(number.map(|it| Cow::from(it.to_string())).or(text.map(Cow::from)))
+        });
+        Ok(Arc::new(digits.collect::<Result<StringViewArray>>()?))
+    }
+
+    /// Its digits, if `text` is hex: it says so, or is made of words that no decimal number looks like.
+    fn hex_number(self, text: &str) -> Result<Option<&str>> {
+        let text = text.trim();
+        let is_words = !text.is_empty() && text.len().is_multiple_of(2 * WORD) && is_hex(text);
+        if !is_words || self == Self::Decimal {
+            return Ok(after_prefix(text).filter(|digits| is_hex(digits)));
+        }
+        if self == Self::Unknown && text.len() == 2 * WORD && is_plain_decimal(text) {
+            return two_bases(text, WITH_A_SIGN);
+        }
+        Ok(Some(text))
+    }
+
+    /// The same, but fails on what may as well be hex that was cut from a word, such as `00000010`,
+    /// `12e00005` or `1e05`.
+    fn hex_digits(self, text: &str) -> Result<Option<&str>> {
+        let hex = self.hex_number(text)?;
+        let is_cut = (8..2 * WORD).contains(&text.len()) && text.len().is_multiple_of(2);
+        let is_odd =
+            || text.starts_with('0') || text.contains(['e', 'E']) && text.parse::<f64>().is_ok();
+        // Programs that pad an exponent also give it a sign.
+        let is_padded = || {
+            text.split_once(['e', 'E']).is_some_and(|(_, it)| it.len() > 1 && it.starts_with('0'))
+        };
+        let is_open = hex.is_none() && self != Self::Decimal;
+        if is_open && is_hex(text) && (is_cut || is_padded()) && is_odd() {
+            return two_bases(text, WITH_A_SIGN);
+        }
+        Ok(hex)
+    }
+}
+
+const WITH_A_SIGN: &str = "'+' || x";
+
+/// Whether it is only decimal digits, with no zero before them.
+pub fn is_plain_decimal(text: &str) -> bool {
+    !text.starts_with('0') && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn two_bases<T>(text: &str, as_decimal: &str) -> Result<T> {
+    exec_err!(
+        "the text '{text:.100}' may be a decimal or a hex number\n\
+         hint: write `'0x' || x` for hex, or `{as_decimal}` for a decimal number without a sign"
+    )
+}
+
+/// Numbers as the text of their values.
+fn texts(column: &dyn Array) -> Result<StringViewArray> {
+    if !column.data_type().is_floating() {
+        return Ok(cast(column, &DataType::Utf8View)?.as_string_view().clone());
+    }
+    let doubles = cast(column, &DataType::Float64)?;
+    Ok(doubles.as_primitive::<Float64Type>().iter().map(|it| it.map(double_text)).collect())
+}
+
+/// A large double counts by its bits, so `power(2, 96)` is exact. No double is 10^30, so one that is
+/// a rounder number in decimal than in binary counts by those digits.
+fn double_text(value: f64) -> String {
+    let shortest = value.to_string();
+    let digits = shortest.trim_matches(['-', '0']).len() as u32;
+    let bits =
+        f64::MANTISSA_DIGITS - value.to_bits().trailing_zeros().min(f64::MANTISSA_DIGITS - 1);
+    let is_decimal = digits <= f64::DIGITS && 10_u64.pow(digits) < 1 << bits;
+    if value.fract() != 0.0 || is_decimal { shortest } else { format!("{value:.0}") }
+}
