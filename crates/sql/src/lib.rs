@@ -10,6 +10,7 @@ mod patch;
 mod select;
 mod size;
 mod spill;
+mod visit;
 mod walk;
 
 pub use errors::{duplicate, problem};

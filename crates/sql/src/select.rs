@@ -24,6 +24,7 @@ use rebundle_model::{Problem, TableName, UnixMillis};
 
 use crate::errors::{FILES_HINT, only_select, problem};
 use crate::patch::{Patch, Patches};
+use crate::visit::visit_expressions_mut;
 use crate::{allowed, exact, size};
 
 const CATALOG: &str = "rebundle";
@@ -75,7 +76,7 @@ impl Select {
         };
         size::check(&mut query)?;
         let functions = allowed::check_syntax(&query)?;
-        let _ = ast::visit_expressions_mut(&mut query, rebundle_abi::keep_wide_numbers);
+        let _ = visit_expressions_mut(&mut query, rebundle_abi::keep_wide_numbers);
         exact::text(&mut query, &patches)?;
         let (references, _) =
             resolve_table_references(&statement_of(&query), true).map_err(problem)?;

@@ -12,11 +12,12 @@ use datafusion::error::DataFusionError;
 use datafusion::logical_expr::{self, Projection};
 use datafusion::sql::sqlparser::ast::BinaryOperator::{And, Gt, GtEq, Lt, LtEq, Or};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Query, Select, SetExpr, Statement, TableFactor, Value, VisitMut,
-    VisitorMut,
+    BinaryOperator, Expr, Query, Select, SetExpr, Statement, TableFactor, Value, VisitorMut,
 };
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use rebundle_model::Problem;
+
+use crate::visit::change;
 
 const MAX_TOKENS: usize = 1_000_000;
 /// Planning grows with the cube of it: 250 additions in a row take two seconds.
@@ -67,7 +68,7 @@ pub fn parsing<T: Send>(
 
 /// Also regroups long chains of `AND` and `OR`, which keeps the order of their terms.
 pub fn check(query: &mut Statement) -> Result<(), Problem> {
-    query.visit(&mut Measure::default()).break_value().map_or(Ok(()), Err)
+    change(query, &mut Measure::default()).break_value().map_or(Ok(()), Err)
 }
 
 /// A condition that moves below `projection` has each column replaced by what that is made of. So

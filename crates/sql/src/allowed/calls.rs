@@ -7,13 +7,14 @@ use datafusion::execution::SessionState;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
-    FunctionArgumentList, FunctionArguments, Statement, Value, visit_expressions,
+    FunctionArgumentList, FunctionArguments, Statement, Value,
 };
 use rebundle_model::Problem;
 
 use super::functions::is_in;
 use super::syntax::unlisted;
 use crate::errors::refuse_if;
+use crate::visit::visit_expressions;
 
 /// The planner itself knows them.
 const PLANNED: &str = "make_map unnest unnest_outer";

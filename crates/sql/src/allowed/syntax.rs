@@ -11,12 +11,13 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Cte, Expr, GroupByExpr, Join, JoinConstraint, JoinOperator, LimitClause,
     OrderBy, OrderByExpr, PipeOperator, Query, Select, SelectFlavor, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, Statement, TableAlias, TableFactor, TableWithJoins,
-    UnaryOperator, Value, Visit, Visitor, WildcardAdditionalOptions, visit_expressions,
+    UnaryOperator, Value, Visitor, WildcardAdditionalOptions,
 };
 use rebundle_model::Problem;
 
 use super::functions::{is_in, is_table_function};
 use crate::errors::{FILES_HINT, MANUAL_HINT, only_select, refuse_if};
+use crate::visit::{read, visit_expressions};
 
 /// Other dialects have them before `JOIN`. Here each would be an alias, and the join a plain one.
 const KINDS_OF_JOIN: &str = "all any asof paste positional";
@@ -27,7 +28,7 @@ const ALLOWED: Verdict = ControlFlow::Continue(());
 /// Gives the names in `FROM name(...)`.
 pub fn check_syntax(statement: &Statement) -> Result<BTreeSet<String>, Problem> {
     let mut syntax = Syntax { table_functions: BTreeSet::new() };
-    statement.visit(&mut syntax).break_value().map_or(Ok(syntax.table_functions), Err)
+    read(statement, &mut syntax).break_value().map_or(Ok(syntax.table_functions), Err)
 }
 
 /// Refuses what is on no list, by quoting it.

@@ -9,7 +9,7 @@ use std::ops::ControlFlow::{self, Continue};
 
 use datafusion::sql::sqlparser::ast::{
     Expr, JoinConstraint, JoinOperator, OrderBy, OrderByKind, Select, SelectItem, TableFactor,
-    TableWithJoins, VisitMut,
+    TableWithJoins,
 };
 
 use super::inputs::Marker;
@@ -17,6 +17,7 @@ use super::qualifiers::{add_name, normal};
 use super::sort_inputs::{hiding, name_tables, spelling};
 use super::sort_names::column_name;
 use super::using::{Mentions, merging};
+use crate::visit::change;
 
 /// The keys of one join that the query names both bare and on its right side.
 pub struct Keys {
@@ -44,15 +45,15 @@ impl Keys {
     pub fn mark(&self, select: &mut Select) -> ControlFlow<Infallible, bool> {
         let marker = &mut self.marker();
         if !self.is_inner {
-            select.group_by.visit(marker)?;
-            select.having.visit(marker)?;
-            select.qualify.visit(marker)?;
-            select.named_window.visit(marker)?;
+            change(&mut select.group_by, marker)?;
+            change(&mut select.having, marker)?;
+            change(&mut select.qualify, marker)?;
+            change(&mut select.named_window, marker)?;
         }
         let was_unclear = marker.marked > 0 && self.is_an_output(select);
-        select.from.visit(marker)?;
-        select.selection.visit(marker)?;
-        select.projection.visit(marker)?;
+        change(&mut select.from, marker)?;
+        change(&mut select.selection, marker)?;
+        change(&mut select.projection, marker)?;
         Continue(was_unclear)
     }
 
@@ -67,7 +68,7 @@ impl Keys {
         {
             let mut keys =
                 keys.iter_mut().filter(|it| !matches!(spelling(&it.expr), Expr::Identifier(_)));
-            keys.try_for_each(|key| key.visit(marker))?;
+            keys.try_for_each(|key| change(key, marker))?;
         }
         Continue(marker.marked > 0 && self.is_an_output(select))
     }

@@ -10,12 +10,10 @@ use std::ops::ControlFlow;
 
 use datafusion::functions_aggregate::all_default_aggregate_functions;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
-use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CaseWhen, CastKind, Expr, Statement, Value, visit_expressions,
-    visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, CaseWhen, CastKind, Expr, Statement, Value};
 
 use super::unnest_names::{is_subquery, is_unnest};
+use crate::visit::{visit_expressions, visit_expressions_mut};
 
 const GO_ON: ControlFlow<()> = ControlFlow::Continue(());
 

@@ -6,10 +6,12 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, Statement, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, Statement, VisitorMut};
+
+use crate::visit::change;
 
 pub fn keys_as_sets(query: &mut Statement) {
-    let ControlFlow::Continue(()) = query.visit(&mut KeysAsSets);
+    let ControlFlow::Continue(()) = change(query, &mut KeysAsSets);
 }
 
 struct KeysAsSets;

@@ -108,6 +108,7 @@ use self::unordered::UnorderedJoins;
 pub use self::using::{mark_joins, merging};
 use crate::errors::{problem, unsupported};
 use crate::patch::{Patch, Patches};
+use crate::visit::visit_expressions_mut;
 
 pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem> {
     // The next one reads positions inside the sets that this one makes.
@@ -126,13 +127,13 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
         outer_sorts::settle(query)?;
     }
     if patches.has(Patch::FieldNames) {
-        let _ = ast::visit_expressions_mut(query, quote_field_names);
+        let _ = visit_expressions_mut(query, quote_field_names);
     }
     if patches.has(Patch::LongNumbers) {
-        let _ = ast::visit_expressions_mut(query, keep_long_numbers);
+        let _ = visit_expressions_mut(query, keep_long_numbers);
     }
     if patches.has(Patch::Lookups) {
-        let _ = ast::visit_expressions_mut(query, lookups::name_value);
+        let _ = visit_expressions_mut(query, lookups::name_value);
     }
     if patches.has(Patch::CastNames) {
         cast_names::name_casts(query);
@@ -145,7 +146,7 @@ pub fn text(query: &mut ast::Statement, patches: &Patches) -> Result<(), Problem
         unnest_names::defer_shadowing(query);
     }
     if patches.has(Patch::SpelledComparisons) {
-        ast::visit_expressions_mut(query, spell_out).break_value().map_or(Ok(()), Err)?;
+        visit_expressions_mut(query, spell_out).break_value().map_or(Ok(()), Err)?;
     }
     if patches.has(Patch::TwinSubqueries) {
         twins::name_series(query);

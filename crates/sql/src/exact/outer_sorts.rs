@@ -6,15 +6,16 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, VisitMut, VisitorMut,
+    Expr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement, VisitorMut,
 };
 use rebundle_model::Problem;
 
 use super::sort_inputs::{has_outside_calls, hiding, outputs, sole_select, spelling};
 use crate::errors::unsupported;
+use crate::visit::change;
 
 pub fn settle(query: &mut Statement) -> Result<(), Problem> {
-    query.visit(&mut OuterSorts).break_value().map_or(Ok(()), Err)
+    change(query, &mut OuterSorts).break_value().map_or(Ok(()), Err)
 }
 
 struct OuterSorts;

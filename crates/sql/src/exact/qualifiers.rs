@@ -9,14 +9,15 @@ use std::ops::ControlFlow;
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, Expr, Ident, Query, Select, SetExpr, Statement, TableFactor, TableWithJoins,
-    VisitMut, VisitorMut,
+    VisitorMut,
 };
 use rebundle_model::{Problem, TableName};
 
 use crate::errors::refuse_if;
+use crate::visit::change;
 
 pub fn keep_apart(query: &mut Statement) -> Result<(), Problem> {
-    query.visit(&mut Scopes(Vec::new())).break_value().map_or(Ok(()), Err)
+    change(query, &mut Scopes(Vec::new())).break_value().map_or(Ok(()), Err)
 }
 
 /// What a `FROM` calls one of its tables: a namespace, if it writes one, and a name.
@@ -65,7 +66,7 @@ impl VisitorMut for Scopes {
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Problem> {
         if let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &mut query.order_by) {
             self.pre_visit_select(select)?;
-            order.visit(self)?;
+            change(order, self)?;
             self.0.pop();
         }
         ControlFlow::Continue(())

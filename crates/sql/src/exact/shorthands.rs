@@ -9,15 +9,16 @@ use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, CaseWhen, DataType, Distinct, ExactNumberInfo, ExcludeSelectItem, Expr,
     FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments, GroupByExpr, Ident,
     JoinOperator, NullTreatment, ObjectNamePart, ReplaceSelectElement, Select, SelectFlavor,
-    SelectItem, SelectItemQualifiedWildcardKind, Statement, TypedString, Value, VisitMut,
-    VisitorMut, WildcardAdditionalOptions,
+    SelectItem, SelectItemQualifiedWildcardKind, Statement, TypedString, Value, VisitorMut,
+    WildcardAdditionalOptions,
 };
 use rebundle_model::Problem;
 
 use crate::errors::unsupported;
+use crate::visit::change;
 
 pub fn write_out(query: &mut Statement) -> Result<(), Problem> {
-    query.visit(&mut Shorthands).break_value().map_or(Ok(()), Err)
+    change(query, &mut Shorthands).break_value().map_or(Ok(()), Err)
 }
 
 struct Shorthands;

@@ -10,7 +10,6 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Ident, ObjectNamePart, OrderBy, OrderByKind, Query, Select,
     SelectItem, SetExpr, Statement, TableAlias, TableFactor, Value, Visit, VisitMut, VisitorMut,
-    visit_expressions, visit_expressions_mut,
 };
 use itertools::Itertools;
 
@@ -18,11 +17,12 @@ use super::cast_names::{disguise, outline, spans_rows};
 use super::inputs::Marker;
 use super::shorthands::fold_case;
 use super::sort_names::column_name;
+use crate::visit::{change, visit_expressions, visit_expressions_mut};
 
 const GO_ON: ControlFlow<Infallible> = ControlFlow::Continue(());
 
 pub fn mark_inputs(query: &mut Statement) {
-    let ControlFlow::Continue(()) = VisitMut::visit(query, &mut SortInputs);
+    let ControlFlow::Continue(()) = change(query, &mut SortInputs);
 }
 
 struct SortInputs;
@@ -47,7 +47,7 @@ impl VisitorMut for SortInputs {
                 continue;
             }
             disguise_parts(key, &over_keys);
-            VisitMut::visit(key, &mut marker)?;
+            change(key, &mut marker)?;
             // DataFusion does not see this for itself after `DISTINCT` or `GROUP BY ALL`.
             if marker.marked > marked
                 && let Some((name, _)) = outputs.iter().find(|(_, it)| spelling(it) == written)

@@ -10,19 +10,19 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use datafusion::sql::sqlparser::ast::{
     CastKind, Expr, GroupByExpr, Ident, OrderBy, OrderByExpr, OrderByKind, Query, Select,
-    SelectItem, Statement, Visit, VisitMut, Visitor, VisitorMut, visit_expressions,
-    visit_expressions_mut,
+    SelectItem, Statement, Visitor, VisitorMut,
 };
 use itertools::Itertools;
 
 use super::cast_names::{disguise, drop_qualifiers, outline, spans_rows};
 use super::sort_inputs::{is_grouped, outputs, sole_select, spelling};
 use super::unnest_names::is_subquery;
+use crate::visit::{change, read, visit_expressions, visit_expressions_mut};
 
 /// Gives whether there was one.
 pub fn disguise_lookalikes(query: &mut Statement) -> bool {
     let mut sorts = Sorts { disguised: false };
-    let Continue(()) = VisitMut::visit(query, &mut sorts);
+    let Continue(()) = change(query, &mut sorts);
     sorts.disguised
 }
 
@@ -151,7 +151,7 @@ impl Parts {
 /// The expressions right below this one.
 fn operands(expr: &Expr) -> Vec<Expr> {
     let mut operands = Operands::default();
-    let Continue(()) = Visit::visit(expr, &mut operands);
+    let Continue(()) = read(expr, &mut operands);
     operands.found
 }
 

@@ -7,14 +7,15 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Query, SelectItem, SetExpr, Statement, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    Expr, Query, SelectItem, SetExpr, Statement, TableFactor, TableWithJoins, VisitorMut,
 };
 
 use super::cast_names::disguise;
 use super::sort_inputs::is_grouped;
+use crate::visit::change;
 
 pub fn disguise_shadowed(query: &mut Statement) {
-    let ControlFlow::Continue(()) = query.visit(&mut Sorted);
+    let ControlFlow::Continue(()) = change(query, &mut Sorted);
 }
 
 struct Sorted;

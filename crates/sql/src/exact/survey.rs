@@ -4,14 +4,15 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, JoinConstraint, JoinOperator, SelectItem, SetExpr, SetOperator,
-    SetQuantifier, TableFactor, Visit, Visitor,
+    SetQuantifier, TableFactor, Visitor,
 };
 use rebundle_model::Problem;
 
 use crate::errors::refuse_if;
+use crate::visit::read;
 
 pub fn survey(statement: &ast::Statement) -> Result<(), Problem> {
-    statement.visit(&mut Survey).break_value().map_or(Ok(()), Err)
+    read(statement, &mut Survey).break_value().map_or(Ok(()), Err)
 }
 
 struct Survey;

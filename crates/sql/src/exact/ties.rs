@@ -17,10 +17,11 @@ use datafusion::logical_expr::utils::{
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig};
 use datafusion::sql::planner::IdentNormalizer;
-use datafusion::sql::sqlparser::ast::{self, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{self, Visitor};
 
 use super::refuse;
 use super::rule::Rule;
+use crate::visit::read;
 
 const TIE: &str = "__tie";
 
@@ -127,7 +128,7 @@ fn copy_tied(
 /// Takes a plan that has not been analysed, and the text that it was made from.
 pub fn check_outer_columns(plan: &LogicalPlan, text: &ast::Statement) -> Result<()> {
     let mut bare = BareNames::default();
-    let _ = text.visit(&mut bare);
+    let _ = read(text, &mut bare);
     plan.apply_with_subqueries(|node| {
         let input = merge_schema(&node.inputs());
         for column in outer_columns(node) {

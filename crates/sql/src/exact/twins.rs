@@ -7,14 +7,16 @@ use std::mem;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Ident, SetExpr, Statement, TableAlias, TableFactor, VisitMut, VisitorMut,
+    Ident, SetExpr, Statement, TableAlias, TableFactor, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
+use crate::visit::change;
+
 /// Makes `range(3) t` into `(SELECT * FROM range(3) AS "range(3)") t`.
 pub fn name_series(query: &mut Statement) {
-    let _ = query.visit(&mut Series);
+    let _ = change(query, &mut Series);
 }
 
 struct Series;

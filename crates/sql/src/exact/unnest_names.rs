@@ -8,15 +8,15 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, GroupByExpr, Select, SelectItem, Statement, Value, VisitMut, VisitorMut,
-    visit_expressions,
+    BinaryOperator, Expr, GroupByExpr, Select, SelectItem, Statement, Value, VisitorMut,
 };
 
 use super::cast_names::only_when;
 use super::sort_names::{column_name, has_cast};
+use crate::visit::{change, visit_expressions};
 
 pub fn defer_shadowing(query: &mut Statement) {
-    let ControlFlow::Continue(()) = query.visit(&mut Lists);
+    let ControlFlow::Continue(()) = change(query, &mut Lists);
 }
 
 struct Lists;

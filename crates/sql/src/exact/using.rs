@@ -20,13 +20,14 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
     self, AccessExpr, Ident, Join, JoinConstraint, JoinOperator, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, Statement, TableAlias, TableAliasColumnDef,
-    TableFactor, TableWithJoins, Visit, VisitMut, Visitor, VisitorMut,
+    TableFactor, TableWithJoins, Visitor, VisitorMut,
 };
 use itertools::Itertools;
 
 use super::bare_keys::{Keys, may_be_key};
 use super::qualifiers::normal;
 use super::refuse;
+use crate::visit::{change, read};
 
 /// The alias of the brackets around such a join. Its columns are the query's [`Mentions`].
 const MARK: &str = "USING join";
@@ -35,7 +36,7 @@ const MARK: &str = "USING join";
 /// have been taken for an output.
 pub fn mark_joins(query: &mut Statement) -> bool {
     let mut joins = Joins::default();
-    let Continue(()) = VisitMut::visit(query, &mut joins);
+    let Continue(()) = change(query, &mut joins);
     joins.was_unclear
 }
 
@@ -51,7 +52,7 @@ impl VisitorMut for Joins {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
         let mut mentions = Mentions::default();
-        Visit::visit(&query.order_by, &mut mentions)?;
+        read(&query.order_by, &mut mentions)?;
         self.sorts.push((mentions, Vec::new()));
         Continue(())
     }
@@ -69,7 +70,7 @@ impl VisitorMut for Joins {
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
         let (sorted, joins) = self.sorts.last_mut().expect("a SELECT is in a query");
         let mut mentions = sorted.clone();
-        Visit::visit(&*select, &mut mentions)?;
+        read(&*select, &mut mentions)?;
         if select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_))) {
             mentions.paths.insert("*".into());
         }
