@@ -131,6 +131,7 @@ fn after_a_restore_a_run_gets_its_own_listing_again() {
         cluster.ok("cancel r");
         cluster.run("wait r").exits(1);
         cluster.ok("close r");
+        cluster.node("worker-1").start();
         cluster.import_numbers("numbers", 3..4);
         cluster.ok("gc");
     });

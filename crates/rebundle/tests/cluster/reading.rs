@@ -172,10 +172,11 @@ fn keys_that_the_store_refuses_are_named_and_are_no_outage() {
     let mut connection = cluster.connection();
     connection.store.secret_key = "expired".to_owned().into();
     cluster.write("old.json", serde_json::to_string(&connection).unwrap());
-    for line in ["query 'select sum(n) from t'", "export t out", "verify t", "import l numbers"] {
+    for line in ["query 'select sum(n) from t'", "export t out", "import l numbers"] {
         let refusal = cluster.run(&format!("{line} --cluster old.json")).exits(2);
         refusal.says("the store refused the connection file's keys");
     }
+    cluster.ok("verify t --cluster old.json").says("Verified 5 files");
 }
 
 #[test]
