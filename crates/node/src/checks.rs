@@ -1,6 +1,6 @@
 //! What a node checks of a store before it trusts it.
 //!
-//! Only a definite answer halts a node. A store that is down, slow or full delays it.
+//! Only a definite answer, given more than once, halts a node. A store that is down, slow or full delays it.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use object_store::{
-    Attribute, Attributes, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
+    Attribute, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
 };
 use rebundle_model::FORMAT_VERSION;
 use rebundle_model::connection::StoreAccess;
@@ -27,13 +27,17 @@ const IDENTITY_REGISTER: &str = "identity";
 /// How long that object may take before the register is asked as well.
 const IDENTITY_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// How often the store must say that it has no such bucket.
-const LOOKS_BEFORE_NO_BUCKET: u32 = 3;
+/// How often the store must refuse, or say that it has no such bucket.
+const LOOKS_BEFORE_A_VERDICT: u32 = 3;
 /// The same for any other 404, which a machine of a store gives for a while after its restart.
 const LOOKS_BEFORE_NO_STORE: u32 = 60;
 const RACERS: usize = 8;
 const RACES: usize = 3;
-const SEVERAL_WINNERS: &str = "its conditional PUT let several writers create one object";
+/// The fresh probes in which a flaw may show again. One that takes a race shows in only some.
+const SECOND_LOOKS: usize = 30;
+
+/// What one probe has found wrong with a store.
+type Flaw = Option<&'static str>;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Identity {
@@ -200,27 +204,30 @@ impl<'a> Bucket<'a> {
 
     /// Tries what fencing, and writing a file only once, rest on.
     pub async fn can_fence(&self) -> Result<(), Halt> {
-        for _ in 0..RACES {
-            let path = probe();
-            let flaw = self.find_flaw(&path).await?;
-            let deleted = self.patiently(|| self.store.delete(&path)).await;
-            if let Some(flaw) = flaw {
-                return Err(self.cannot_fence(flaw));
-            }
-            deleted?;
-        }
-        Ok(())
+        self.halt_if_repeated(|| self.patiently(|| self.probe_metadata())).await?;
+        self.still_excludes().await?;
+        self.halt_if_repeated(|| self.probe_stale_update()).await
     }
 
     /// The part of that which a store can lose while it runs, as MinIO does with a second pool.
     pub(crate) async fn still_excludes(&self) -> Result<(), Halt> {
-        let race = async |_| {
-            let path = probe();
-            let has_one_winner = self.has_one_winner(&path).await?;
-            let _litter_at_worst = self.store.delete(&path).await;
-            if has_one_winner { Ok(()) } else { Err(self.cannot_fence(SEVERAL_WINNERS)) }
-        };
-        try_join_all((0..RACES).map(race)).await.map(drop)
+        self.halt_if_repeated(|| self.probe_race()).await
+    }
+
+    /// A probe whose own write was cut off can find its object gone, and so a condition that passes.
+    async fn halt_if_repeated<F>(&self, probe: impl Fn() -> F) -> Result<(), Halt>
+    where
+        F: Future<Output = Result<Flaw, Halt>>,
+    {
+        let first = try_join_all((0..RACES).map(|_| probe())).await?;
+        let Some(flaw) = first.into_iter().flatten().next() else { return Ok(()) };
+        for _ in 0..SECOND_LOOKS {
+            if probe().await?.is_some() {
+                return Err(self.cannot_fence(flaw));
+            }
+        }
+        tracing::warn!("{} failed one probe, and passed the next {SECOND_LOOKS}: {flaw}", self.name);
+        Ok(())
     }
 
     fn cannot_fence(&self, flaw: &str) -> Halt {
@@ -231,36 +238,40 @@ impl<'a> Bucket<'a> {
         )
     }
 
-    async fn has_one_winner(&self, path: &Path) -> Result<bool, Halt> {
-        let racer = |_| self.patiently(|| create(self.store, path, "raced".into()));
-        let outcomes = try_join_all((0..RACERS).map(racer)).await?;
-        Ok(outcomes.iter().filter(|it| !matches!(it, Creation::Taken)).count() <= 1)
+    async fn probe_metadata(&self) -> object_store::Result<Flaw> {
+        let path = probe();
+        let _marked_either_way = create(self.store, &path, "marked".into()).await?;
+        let found = self.store.get(&path).await;
+        let _litter_at_worst = self.store.delete(&path).await;
+        let is_kept = found?.attributes.iter().any(|(key, _)| matches!(key, Attribute::Metadata(_)));
+        Ok((!is_kept).then_some("it drops objects' user metadata"))
     }
 
-    /// Each request is retried alone, so this also gets through a store that fails many of them.
-    async fn find_flaw(&self, path: &Path) -> Result<Option<&'static str>, Halt> {
-        let store = self.store;
-        if !self.has_one_winner(path).await? {
-            return Ok(Some(SEVERAL_WINNERS));
-        }
+    async fn probe_race(&self) -> Result<Flaw, Halt> {
+        let path = probe();
+        let racer = |_| self.patiently(|| create(self.store, &path, "raced".into()));
+        let outcomes = try_join_all((0..RACERS).map(racer)).await?;
+        let _litter_at_worst = self.store.delete(&path).await;
+        let winners = outcomes.iter().filter(|it| !matches!(it, Creation::Taken)).count();
+        Ok((winners > 1).then_some("its conditional PUT let several writers create one object"))
+    }
 
-        let raced = self.patiently(|| store.head(path)).await?;
-        let key = Attribute::Metadata("probe".into());
-        let marked = Attributes::from_iter([(key.clone(), "kept")]);
-        self.patiently(|| store.put_opts(path, "replaced".into(), marked.clone().into())).await?;
-        if self.patiently(|| store.get(path)).await?.attributes.get(&key).is_none() {
-            return Ok(Some("it drops objects' user metadata"));
-        }
-
-        let stale = PutMode::Update(UpdateVersion { e_tag: raced.e_tag, version: raced.version });
-        let overwrite = || async {
-            match store.put_opts(path, "stale".into(), stale.clone().into()).await {
+    /// The stale version is another object's, since an overwrite that is cut off can destroy one.
+    async fn probe_stale_update(&self) -> Result<Flaw, Halt> {
+        let (store, other, path) = (self.store, probe(), probe());
+        let stale = self.patiently(|| store.put(&other, "earlier".into())).await?;
+        let _there = self.patiently(|| create(store, &path, "later".into())).await?;
+        let stale = PutMode::Update(stale.into());
+        let update = || async {
+            match store.put_opts(&path, "stale".into(), stale.clone().into()).await {
                 Ok(_) => Ok(Some("its conditional PUT replaced an object that had changed")),
                 Err(Error::Precondition { .. }) => Ok(None),
                 Err(error) => Err(error),
             }
         };
-        self.patiently(overwrite).await
+        let flaw = self.patiently(update).await?;
+        try_join_all([&other, &path].map(|path| self.patiently(|| store.delete(path)))).await?;
+        Ok(flaw)
     }
 
     /// Repeats `attempt` until the store either does it or definitely refuses.
@@ -269,7 +280,7 @@ impl<'a> Bucket<'a> {
         F: Future<Output = object_store::Result<T>>,
     {
         let name = &self.name;
-        let mut not_found = 0;
+        let (mut refusals, mut not_found) = (0, 0);
         loop {
             let mut outcome = std::pin::pin!(attempt());
             // The client retries for a long time in silence, and the operator is watching.
@@ -284,6 +295,7 @@ impl<'a> Bucket<'a> {
                 Err(error) => error,
             };
             match ErrorKind::of(&error) {
+                ErrorKind::Refused(_) if refusals < LOOKS_BEFORE_A_VERDICT => refusals += 1,
                 ErrorKind::Refused(refusal) => {
                     tracing::error!(cause = rebundle_s3::cause(&error), "cannot use {name}");
                     let message = match refusal {
@@ -297,7 +309,7 @@ impl<'a> Bucket<'a> {
                 }
                 ErrorKind::Missing(missing) => {
                     let looks = match missing {
-                        Missing::Bucket => LOOKS_BEFORE_NO_BUCKET,
+                        Missing::Bucket => LOOKS_BEFORE_A_VERDICT,
                         Missing::Object => LOOKS_BEFORE_NO_STORE,
                     };
                     if not_found >= looks {

@@ -86,6 +86,16 @@ async fn the_checks_pass_on_a_store_that_loses_replies() {
     soon(Bucket::new(&*store, &access).can_fence()).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_single_odd_answer_halts_a_node() {
+    let (sound, access) = in_memory(Fault::None);
+    Bucket::new(&*sound, &access).can_fence().await.unwrap();
+    for fault in (0..sound.puts()).map(Fault::IgnoresConditionAt).chain([Fault::RefusesOnce]) {
+        let verdict = Bucket::new(&*in_memory(fault).0, &access).can_fence().await;
+        assert!(verdict.is_ok(), "{fault:?}: {verdict:?}");
+    }
+}
+
 #[tokio::test]
 async fn an_empty_store_is_not_a_new_cluster() {
     let (store, _dir) = empty_store().await;

@@ -50,6 +50,10 @@ pub enum Fault {
     IgnoreIfAbsent,
     IgnoreIfMatch,
     DropMetadata,
+    /// The PUT with this number is let through, whatever its condition.
+    IgnoresConditionAt(u64),
+    /// The next PUT is refused, as by a machine that has yet to load its keys.
+    RefusesOnce,
 }
 
 impl Fault {
@@ -191,6 +195,11 @@ impl ObjectStore for Faulty {
             (Fault::IgnoreIfAbsent, PutMode::Create)
             | (Fault::IgnoreIfMatch, PutMode::Update(_)) => {
                 opts.mode = PutMode::Overwrite;
+            }
+            (Fault::IgnoresConditionAt(lax), _) if serial == lax => opts.mode = PutMode::Overwrite,
+            (Fault::RefusesOnce, _) => {
+                self.set(Fault::None);
+                return Err(Error::PermissionDenied { path: path.to_string(), source: "403".into() });
             }
             (Fault::DropMetadata, _) => opts.attributes = Attributes::new(),
             _ => {}
