@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 /// The least that S3 takes.
-pub(crate) const MIN_PART_BYTES: usize = 5 << 20;
+const MIN_PART_BYTES: usize = 5 << 20;
 /// S3 limits requests and not bytes, but one connection takes 0.2 s for this much.
 const FULL_PART_BYTES: usize = 16 << 20;
 
@@ -143,13 +143,18 @@ impl Io {
         pool.part_bytes() * if pool.uploads == Speed::Fast { 5 } else { 2 }
     }
 
-    /// Waits until this much buffered output should go as a part.
+    /// The size of every part of a file whose writer has this much memory, in which to gather one.
+    pub(crate) fn part_bytes(&self, writer_memory: usize) -> usize {
+        (writer_memory / 2).clamp(MIN_PART_BYTES, self.pool.borrow().part_bytes())
+    }
+
+    /// Waits until a file with this much buffered output should go in parts.
     ///
-    /// A first part turns one request into four, so it is put off for longer.
-    pub(crate) async fn part_is_due(&self, bytes: usize, is_first: bool) {
+    /// That turns one request into four, so it is put off while there is room.
+    pub(crate) async fn parts_are_due(&self, bytes: usize) {
         let is_due = |pool: &Pool| match pool.pressure() {
             Pressure::Full => true,
-            _ if is_first && pool.uploads == Speed::Fast => bytes >= pool.part_bytes() * 3 / 2,
+            _ if pool.uploads == Speed::Fast => bytes >= pool.part_bytes() * 3 / 2,
             Pressure::Tight => true,
             Pressure::Low => bytes >= pool.part_bytes(),
         };

@@ -1,10 +1,12 @@
 //! Sends one object to the store, from a task of its own. The writer waits only for memory.
 //!
-//! A small object takes one PUT. A larger one goes in parts, and is aborted if dropped.
+//! A small object takes one PUT. A larger one goes in parts of one size, as Cloudflare R2 demands,
+//! and is aborted if dropped.
 //! Either way it counts only once the store has acknowledged it. A PUT whose reply is lost is made
 //! again under a new key. A part or completion whose reply is lost fails the object, and so does a part
 //! that cannot be read back.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,7 +20,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::io::{Credit, MIN_PART_BYTES, Use};
+use crate::io::{Credit, Use};
 use crate::{Error, Io, Limits};
 
 /// S3's limit.
@@ -30,10 +32,13 @@ pub(super) struct Upload {
     path: Path,
     io: Io,
     /// What has not been handed to the sender.
-    unsent: Vec<Bytes>,
+    unsent: VecDeque<Bytes>,
     unsent_bytes: usize,
     /// For that, and the open row group.
     credit: Credit,
+    memory: usize,
+    /// Fixed once there is a sender.
+    part_bytes: usize,
     sender: Option<Link>,
     bytes: u64,
     checksum: Box<Xxh3Default>,
@@ -47,11 +52,15 @@ struct Link {
     _abandon: DropGuard,
 }
 
-/// Each but the last is enough for a part, so whatever a sender holds it can get rid of.
+/// Holds only whole parts, so whatever a sender holds it can get rid of.
 struct Batch {
+    parts: Vec<Part>,
+    is_last: bool,
+}
+
+struct Part {
     pieces: Vec<Bytes>,
     credit: Credit,
-    is_last: bool,
 }
 
 struct Stored {
@@ -74,9 +83,11 @@ impl Upload {
         Ok(Self {
             store,
             path: Path::parse(key).map_err(|error| Error::store(key, error))?,
-            unsent: Vec::new(),
+            unsent: VecDeque::new(),
             unsent_bytes: 0,
             credit: io.credit(Use::Encoding, 0),
+            memory,
+            part_bytes: io.part_bytes(memory),
             sender: None,
             bytes: 0,
             checksum: Box::default(),
@@ -97,7 +108,7 @@ impl Upload {
         self.checksum.update(&bytes);
         self.bytes += bytes.len() as u64;
         self.unsent_bytes += bytes.len();
-        self.unsent.push(bytes);
+        self.unsent.push_back(bytes);
     }
 
     /// These wait for enough to follow that they make a part.
@@ -107,7 +118,10 @@ impl Upload {
 
     /// Passes on what makes a part, and waits while too much is not stored yet.
     pub async fn send(&mut self, open_group_bytes: usize) -> Result<(), Error> {
-        if self.unsent_bytes >= MIN_PART_BYTES {
+        if self.sender.is_none() {
+            self.part_bytes = self.io.part_bytes(self.memory);
+        }
+        if self.unsent_bytes >= self.part_bytes {
             self.hand_over(false);
         }
         self.credit.resize(open_group_bytes + self.unsent_bytes);
@@ -123,7 +137,24 @@ impl Upload {
         Ok(())
     }
 
+    fn cut_part(&mut self) -> Part {
+        let bytes = self.unsent_bytes.min(self.part_bytes);
+        let (mut pieces, mut wanted) = (Vec::new(), bytes);
+        while let Some(piece) = self.unsent.pop_front_if(|piece| piece.len() <= wanted) {
+            wanted -= piece.len();
+            pieces.push(piece);
+        }
+        pieces.extend(self.unsent.front_mut().map(|piece| piece.split_to(wanted)));
+        self.unsent_bytes -= bytes;
+        Part { pieces, credit: self.io.credit(Use::Buffered, bytes) }
+    }
+
     fn hand_over(&mut self, is_last: bool) {
+        self.credit.resize(0);
+        let mut parts = Vec::new();
+        while self.unsent_bytes >= if is_last { 1 } else { self.part_bytes } {
+            parts.push(self.cut_part());
+        }
         let link = self.sender.get_or_insert_with(|| {
             let (batches, received) = mpsc::unbounded_channel();
             let ((stored, stored_bytes), abandoned) = (watch::channel(0), CancellationToken::new());
@@ -132,11 +163,8 @@ impl Upload {
             let object = self.io.spawn(sender.run(received, abandoned.clone()));
             Link { batches, stored_bytes, object, _abandon: abandoned.drop_guard() }
         });
-        self.credit.resize(0);
-        let credit = self.io.credit(Use::Buffered, std::mem::take(&mut self.unsent_bytes));
-        let pieces = std::mem::take(&mut self.unsent);
         // If the sender has failed, its outcome says why.
-        let _ = link.batches.send(Batch { pieces, credit, is_last });
+        let _ = link.batches.send(Batch { parts, is_last });
     }
 
     async fn outcome(&mut self) -> Result<Stored, Error> {
@@ -186,11 +214,11 @@ impl Sender {
     ) -> Result<Option<Stored>, Error> {
         let (io, path) = (self.io.clone(), self.path.clone());
         let failed = |error| Error::store(&path, error);
-        let (mut held, mut is_whole) = (Vec::<Batch>::new(), false);
+        let (mut held, mut is_whole) = (Vec::<Part>::new(), false);
         let (mut part_starts, mut end) = (Vec::new(), 0);
         let mut in_flight = FuturesUnordered::new();
         while !is_whole || !in_flight.is_empty() {
-            let bytes: usize = held.iter().map(|batch| batch.credit.bytes()).sum();
+            let bytes: usize = held.iter().map(|part| part.credit.bytes()).sum();
             tokio::select! {
                 biased;
                 Some(sent) = in_flight.next() => {
@@ -201,25 +229,21 @@ impl Sender {
                 }
                 Some(batch) = batches.recv(), if !is_whole => {
                     is_whole = batch.is_last;
-                    held.push(batch);
-                    if !is_whole {
+                    held.extend(batch.parts);
+                    if !is_whole && self.multipart.is_none() {
                         continue;
                     }
                 }
-                () = io.part_is_due(bytes, part_starts.is_empty()), if bytes > 0 => {}
+                () = io.parts_are_due(bytes), if bytes > 0 => {}
                 else => std::future::pending().await,
             }
-            let (payload, credits) = join(std::mem::take(&mut held));
-            let bytes = payload.content_length();
             if is_whole && self.multipart.is_none() {
+                let (payload, _credits) = join(held);
                 let created = rebundle_s3::create_anew(&*self.store, keys(&path), payload);
                 let (path, put) = io.timed(Use::Sending, bytes, created).await.map_err(failed)?;
                 return Ok(put.e_tag.map(|etag| Stored { path, etag }));
             }
-            // An empty last part has no byte to read.
-            part_starts.push(if bytes == 0 { 0 } else { end });
-            end += bytes as u64;
-            if part_starts.len() > MAX_PARTS {
+            if part_starts.len() + held.len() > MAX_PARTS {
                 let gigabytes = *self.stored.borrow() / 1_000_000_000;
                 let message = format!("one file of output is over {gigabytes} GB");
                 let hint =
@@ -230,11 +254,17 @@ impl Sender {
                 Some(multipart) => multipart,
                 empty => empty.insert(begin(&*self.store, &path).await.map_err(failed)?),
             };
-            let (part, io) = (multipart.put_part(payload), &io);
-            in_flight.push(async move {
-                let _credits = credits;
-                io.timed(Use::Sending, bytes, part).await.map(|()| bytes)
-            });
+            for part in held.drain(..) {
+                let (payload, credits) = join(vec![part]);
+                let bytes = payload.content_length();
+                part_starts.push(end);
+                end += bytes as u64;
+                let (part, io) = (multipart.put_part(payload), &io);
+                in_flight.push(async move {
+                    let _credits = credits;
+                    io.timed(Use::Sending, bytes, part).await.map(|()| bytes)
+                });
+            }
         }
         let multipart = self.multipart.as_mut().expect("parts were sent");
         let stored = multipart.complete().await.map_err(failed)?;
@@ -269,8 +299,8 @@ fn keys(path: &Path) -> impl Iterator<Item = Path> + use<> {
 }
 
 /// The body of one request, and the credit to give back once it has been sent.
-fn join(mut batches: Vec<Batch>) -> (PutPayload, Vec<Credit>) {
-    batches.iter_mut().for_each(|batch| batch.credit.start_sending());
-    let payload = batches.iter_mut().flat_map(|batch| batch.pieces.drain(..)).collect();
-    (payload, batches.into_iter().map(|batch| batch.credit).collect())
+fn join(mut parts: Vec<Part>) -> (PutPayload, Vec<Credit>) {
+    parts.iter_mut().for_each(|part| part.credit.start_sending());
+    let payload = parts.iter_mut().flat_map(|part| part.pieces.drain(..)).collect();
+    (payload, parts.into_iter().map(|part| part.credit).collect())
 }

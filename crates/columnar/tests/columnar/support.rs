@@ -40,6 +40,7 @@ pub struct Watched {
     /// Of an upload in parts, only the first part can be read.
     pub loses_parts: bool,
     pub aborted: Arc<AtomicBool>,
+    pub part_sizes: Arc<std::sync::Mutex<Vec<usize>>>,
 }
 
 impl Watched {
@@ -98,7 +99,7 @@ impl ObjectStore for Watched {
         let inner = self.inner.put_multipart_opts(path, options).await?;
         let (latency, aborted, down) =
             (self.latency, self.aborted.clone(), self.down.load(Relaxed));
-        Ok(Box::new(Discarding { inner, latency, aborted, down }))
+        Ok(Box::new(Discarding { inner, latency, aborted, down, sizes: self.part_sizes.clone() }))
     }
 
     fn delete_stream(
@@ -127,11 +128,13 @@ struct Discarding {
     latency: Duration,
     aborted: Arc<AtomicBool>,
     down: bool,
+    sizes: Arc<std::sync::Mutex<Vec<usize>>>,
 }
 
 #[async_trait]
 impl MultipartUpload for Discarding {
     fn put_part(&mut self, part: PutPayload) -> UploadPart {
+        self.sizes.lock().unwrap().push(part.content_length());
         let (sent, down) = (tokio::time::sleep(self.latency), self.down);
         async move {
             sent.await;

@@ -238,3 +238,21 @@ async fn a_file_that_the_store_completes_without_one_of_its_parts_fails() {
     writer.write(&batch).await.unwrap();
     assert!(matches!(writer.finish().await, Err(Error::Store { .. })));
 }
+
+#[tokio::test(start_paused = true)]
+async fn all_parts_of_a_file_but_the_last_have_one_size() {
+    for memory in [8 << 20, 32 << 20] {
+        let (batch, store) = (hashes(400_000), Watched::with_latency(Duration::from_millis(50)));
+        let options = write_options(&batch, memory);
+        let mut writer = FileWriter::new(store.clone(), "file".into(), &options).unwrap();
+        for _ in 0..4 {
+            writer.write(&batch).await.unwrap();
+        }
+        let file = writer.finish().await.unwrap().unwrap();
+        let sizes = store.part_sizes.lock().unwrap();
+        let (last, others) = sizes.split_last().unwrap();
+        assert!(others.len() > 1 && others.iter().all(|size| *size == sizes[0]), "{sizes:?}");
+        assert!(sizes[0] >= 5 << 20 && (1..=sizes[0]).contains(last), "{sizes:?}");
+        assert_eq!(sizes.iter().sum::<usize>() as u64, file.bytes);
+    }
+}
