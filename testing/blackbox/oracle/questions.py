@@ -33,6 +33,8 @@ CONSTANTS = {
 }
 KEYS = ["address", "topic0", "memo", "kind", "extra", "flag", "amount", "price"]
 VALUES = [*KEYS, "topic1", "topic3", "data", "hex_data"]
+# Untyped words have no order, so their place in `min` and `max` goes to a column that has one.
+ORDERED = {"topic1": "address", "topic3": "topic0", "data": "hex_data"}
 LABELS = "'$RUN' AS run, edition AS input"
 UNIQUE = "block_number, log_index"
 
@@ -120,7 +122,8 @@ def window(rng: Random) -> Question:
         total = rng.choice(
             ["sum(amount)", "sum(kind)", "sum(price)", f"count({value})", "count(*)"]
         )
-        whole = rng.choice([f"min({value})", f"max({value})", "avg(price)"])
+        ordered = ORDERED.get(value, value)
+        whole = rng.choice([f"min({ordered})", f"max({ordered})", "avg(price)"])
         return rng.choice(
             [
                 f"row_number() OVER ({strict})",
@@ -146,7 +149,8 @@ def window(rng: Random) -> Question:
 def aggregate(rng: Random) -> Question:
     keys = some(rng, ["block_number"], 0, 1) + some(rng, KEYS, 1, 2)
     value = rng.choice(VALUES)
-    totals = ["count(*)", "sum(amount)", "avg(price)", f"count(DISTINCT {value})", f"max({value})"]
+    totals = ["count(*)", "sum(amount)", "avg(price)", f"count(DISTINCT {value})"]
+    totals += [f"max({ORDERED.get(value, value)})"]
     totals += [f"count({value})", f"count(*) FILTER (WHERE {comparison(rng)})"]
     columns = named(keys + some(rng, totals, 1, 4))
     inner = f"SELECT min(block_number) AS b, {columns}, min(edition) AS edition FROM {source(rng)}"
