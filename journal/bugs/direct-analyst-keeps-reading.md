@@ -1,10 +1,10 @@
-# A revoked direct analyst keeps reading (open)
+# A revoked direct analyst kept reading
 
 - **Found by:** The project's own list of limits.
 - **How it shows:** An analyst who was added by an earlier release, or with `--direct`, reads every table after
   `user revoke`.
 - **Cause:** She holds the store's own read-only key.
-- **Why rebundle cannot end it:** Her requests go to the store, which decides by her key and the object. No node sees
+- **Why rebundle cannot end it on an outside store:** Her requests go to the store, which decides by her key and the object. No node sees
   them, so one of those two would have to change.
 
   | Change | Why not |
@@ -15,5 +15,8 @@
   | Encrypt them with a key that she lacks | Outside engines could not read them, which is what `--direct` is for |
   | Never give the key out | [Done](../access.md) by default. It cannot take back what an earlier release gave |
 
-  So `user revoke` names the step that the store's operator must take.
-- **Test:** `revoking_a_direct_analyst_ends_her_reads`, which is expected to fail.
+- **Fix:** The stand-in that `up` runs reads the cluster's tokens as a catalog does, so there each direct analyst has keys of
+  her own. Pushing keys to the store would have made a second record to keep right through restores. For a shared key,
+  `user revoke` ends the token, tries the key, and exits 1 unless the store refuses it. It used to warn and exit 0.
+- **Tests:** `revoking_a_direct_analyst_of_a_local_cluster_ends_her_reads_and_no_others` and
+  `revoking_an_analyst_who_has_the_stores_shared_key_ends_her_token_and_fails`.

@@ -47,7 +47,7 @@ pub struct Cluster {
 
 /// Sets up a cluster in buckets that hold none.
 pub async fn create(new: NewCluster) -> Result<Cluster, Halt> {
-    let cluster = Cluster::new(new, Secrets::generate());
+    let cluster = Cluster::generate(new);
     cluster.settings(Role::Catalog, &[], &[]).validate()?;
     set_up(&cluster).await?;
     Ok(cluster)
@@ -74,7 +74,7 @@ impl Secrets {
 }
 
 /// Safe to repeat.
-async fn set_up(cluster: &Cluster) -> Result<(), Halt> {
+pub async fn set_up(cluster: &Cluster) -> Result<(), Halt> {
     let settings = cluster.settings(Role::Catalog, &[], &[]);
     let data_store = Arc::new(rebundle_s3::connect(&settings.store)?);
     let state_store = Arc::new(rebundle_s3::connect(settings.state_access())?);
@@ -111,6 +111,11 @@ async fn require_isolation(settings: &Settings) -> Result<(), Halt> {
 }
 
 impl Cluster {
+    /// A new identity and tokens, which [`set_up`] has yet to store.
+    pub fn generate(new: NewCluster) -> Self {
+        Self::new(new, Secrets::generate())
+    }
+
     pub fn token_mut(&mut self, holder: Holder) -> &mut Secret {
         match holder {
             Holder::Operator => &mut self.operator_token,

@@ -75,7 +75,7 @@ impl Isolation {
     }
 }
 
-fn is_allowed<T>(outcome: Result<T>) -> Result<bool> {
+pub(crate) fn is_allowed<T>(outcome: Result<T>) -> Result<bool> {
     match outcome {
         Ok(_) => Ok(true),
         Err(error) if ErrorKind::of(&error) == ErrorKind::Refused(Refusal::Keys) => Ok(false),

@@ -59,7 +59,7 @@ struct Inner {
     state_store: Arc<AmazonS3>,
     home: Home,
     notes: Notes,
-    directory: Directory,
+    directory: Arc<Directory>,
     witness: Arc<Witness>,
     routes: OnceLock<Router>,
     activated: CancellationToken,
@@ -101,12 +101,12 @@ impl Node {
             store: store.clone(),
             state_store: state_store.clone(),
             home: Home::new(state_store.clone(), settings.cluster, role),
-            directory: Directory::new(
+            directory: Arc::new(Directory::new(
                 state_store.clone(),
                 Arc::new(store.clone()),
                 notes.clone(),
                 settings.cluster,
-            ),
+            )),
             notes,
             settings,
             witness: Arc::default(),
@@ -333,7 +333,7 @@ impl Node {
         &self.0.notes
     }
 
-    pub(crate) fn directory(&self) -> &Directory {
+    pub(crate) fn directory(&self) -> &Arc<Directory> {
         &self.0.directory
     }
 

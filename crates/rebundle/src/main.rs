@@ -4,6 +4,7 @@ mod blocks;
 mod commands;
 mod demo;
 mod exit;
+mod first_process;
 mod global;
 mod output;
 mod runtime;
@@ -223,7 +224,7 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Init(args) => setup::init(global, args).await.map_err(exit::without_halting),
         Command::Store(args) => {
             rebundle_node::logs::init(&Default::default());
-            rebundle_store::run(args).await
+            rebundle_store::run(args, rebundle_node::users::AnalystKeys::of_cluster).await
         }
         Command::Catalog(args) => rebundle_catalog::run(args).await,
         Command::Slot => unreachable!("a slot has a runtime of its own"),
@@ -257,6 +258,9 @@ fn execute(cli: Cli) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    if std::process::id() == 1 {
+        return first_process::run().unwrap_or_else(|error| exit::report(Err(error.into())));
+    }
     match Cli::try_parse() {
         Ok(Cli { command: Command::Slot, .. }) => {
             let _tether = rebundle_slot::tether();

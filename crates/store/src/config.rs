@@ -25,6 +25,8 @@ pub struct Config {
     pub secret_key: Secret,
     pub read_only_access_key: String,
     pub read_only_secret_key: Secret,
+    /// This cluster's analysts may read with their own keys. Its state is in the private bucket.
+    pub analysts_of: Option<Uuid>,
     /// The stand-in has no TLS, so it listens beyond loopback only when told to.
     #[serde(default)]
     pub allow_plaintext: bool,
@@ -53,6 +55,7 @@ impl Config {
             secret_key: key().into(),
             read_only_access_key: key(),
             read_only_secret_key: key().into(),
+            analysts_of: None,
             allow_plaintext: false,
             delay: Duration::ZERO,
             emulation: Emulation::default(),

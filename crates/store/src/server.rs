@@ -19,7 +19,8 @@ use rebundle_model::api::nodes::{NodeStatus, Role};
 use rebundle_model::connection::StoreAccess;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use s3s::access::{S3Access, S3AccessContext};
-use s3s::auth::SimpleAuth;
+use s3s::auth::{S3Auth, SecretKey, SimpleAuth};
+use uuid::Uuid;
 use s3s::service::S3ServiceBuilder;
 use s3s::{S3Result, s3_error};
 use tokio::net::TcpListener;
@@ -38,18 +39,27 @@ pub struct Args {
 }
 
 /// Serves until the process is ended, which is safe at any moment.
-pub async fn run(args: Args) -> anyhow::Result<()> {
+///
+/// `analysts` gives the keys of a cluster's analysts, from its data bucket and its state's.
+pub async fn run<Keys: S3Auth>(
+    args: Args,
+    analysts: impl FnOnce(Uuid, &StoreAccess, &StoreAccess) -> anyhow::Result<Keys>,
+) -> anyhow::Result<()> {
     let path = args.config.display();
     let text = fs::read_to_string(&args.config).with_context(|| format!("cannot read {path}"))?;
     // The parser's full message quotes the line, which may hold a key.
-    let config = toml::from_str(&text)
+    let config: Config = toml::from_str(&text)
         .map_err(|error| anyhow::anyhow!("{path} is not valid: {}", error.message()))?;
     // Each connection and each object that is being read takes a file.
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    let mut server = Server::start(config).await?;
+    let readers: Box<dyn S3Auth> = match config.analysts_of.zip(config.private_access()) {
+        Some((cluster, state)) => Box::new(analysts(cluster, &config.access(), &state)?),
+        None => Box::new(SimpleAuth::new()),
+    };
+    let mut server = Server::start_for(config, readers).await?;
     tracing::info!(address = %server.config.listen, "the store is serving");
     Ok((&mut server.serving).await??)
 }
@@ -62,7 +72,11 @@ pub struct Server {
 }
 
 impl Server {
-    pub async fn start(mut config: Config) -> anyhow::Result<Self> {
+    pub async fn start(config: Config) -> anyhow::Result<Self> {
+        Self::start_for(config, Box::new(SimpleAuth::new())).await
+    }
+
+    async fn start_for(mut config: Config, readers: Box<dyn S3Auth>) -> anyhow::Result<Self> {
         ensure!(
             config.listen.ip().is_loopback() || config.allow_plaintext,
             "the stand-in has no TLS; to listen on {}, set `allow_plaintext = true`",
@@ -87,7 +101,7 @@ impl Server {
             // It fails only on a socket that has closed already.
             let _ = socket.set_nodelay(true);
         });
-        let serving = tokio::spawn(axum::serve(listener, routes(&config, backend)).into_future());
+        let serving = tokio::spawn(axum::serve(listener, routes(&config, backend, readers)).into_future());
         Ok(Self { config, serving, _dir_lock: dir_lock })
     }
 
@@ -141,7 +155,7 @@ fn open(config: &Config) -> anyhow::Result<(File, Backend)> {
     Ok((dir_lock, backend))
 }
 
-fn routes(config: &Config, backend: Backend) -> Router {
+fn routes(config: &Config, backend: Backend, readers: Box<dyn S3Auth>) -> Router {
     let (requests, writes): (Counter, Counter) = Default::default();
     let emulator = Arc::new(Emulator::new(config.emulation.clone(), config.delay));
     let mut metrics = Registry::with_prefix("rebundle_store");
@@ -159,7 +173,7 @@ fn routes(config: &Config, backend: Backend) -> Router {
         keys.register(private.access_key.clone(), private.secret_key.expose().into());
     }
     let mut s3 = S3ServiceBuilder::new(backend);
-    s3.set_auth(keys);
+    s3.set_auth(Keys { own: keys, readers });
     s3.set_access(Rights { writer: config.access_key.clone(), private });
     let s3 = s3.build();
 
@@ -197,6 +211,22 @@ fn routes(config: &Config, backend: Backend) -> Router {
         .route("/api/v1/node", get(move || async move { Json(status) }))
         .route("/_/metrics", get(encode_metrics))
         .fallback(serve_s3)
+}
+
+/// Those in the settings, and others that can only read.
+struct Keys {
+    own: SimpleAuth,
+    readers: Box<dyn S3Auth>,
+}
+
+#[async_trait::async_trait]
+impl S3Auth for Keys {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        match self.own.lookup(access_key) {
+            Some(secret) => Ok(secret.clone()),
+            None => self.readers.get_secret_key(access_key).await,
+        }
+    }
 }
 
 /// The private key has the private bucket to itself. Of the others, all may read and one may write.

@@ -29,9 +29,10 @@ pub struct NewUser {
 #[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct NewUserFlags {
-    /// Gives them the store's shared read key, so that their reads do not pass through a catalog and
-    /// go on while the cluster is down. It is off because revoking them does not end that key. Turn
-    /// it on for an engine that reads more than a catalog can pass on. See `journal/access.md`.
+    /// Has their reads go to the store itself, so that they do not pass through a catalog and go on
+    /// while the cluster is down. It is off because, except under `up`, they get the store's shared
+    /// key, which revoking them does not end. Turn it on for an engine that reads more than a catalog
+    /// can pass on. See `journal/access.md`.
     #[serde(default)]
     pub direct: bool,
 }
@@ -42,8 +43,10 @@ pub struct User {
     #[schema(value_type = Vec<String>)]
     pub writable: Vec<TablePattern>,
     pub created: UnixMillis,
-    /// They hold the store's shared read key, which outlasts their token.
+    /// Their reads do not pass through a catalog.
     pub direct: bool,
+    /// They can read with the store's shared key, which outlasts their token.
+    pub shared_key: bool,
 }
 
 /// The answer to the scheduler's `POST /api/v1/sessions`: what a browser sends in place of a token.

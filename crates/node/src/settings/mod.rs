@@ -56,6 +56,10 @@ pub struct Settings {
     pub notes_dir: Option<PathBuf>,
     /// The keys to `store` that analysts receive.
     pub read_only_store: Option<KeyPair>,
+    /// Gives direct analysts keys of their own, which end with their tokens. It is off because only
+    /// the stand-in that `up` runs can check those, so only `up` turns it on. See `journal/access.md`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub store_knows_analysts: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub tls: Tls,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -225,6 +229,7 @@ impl Settings {
             accept_older_state: 0,
             notes_dir: None,
             read_only_store: None,
+            store_knows_analysts: false,
             tls: Tls::default(),
             log: Log::default(),
             scheduler: Scheduler::default(),

@@ -3,6 +3,7 @@
 //! Each analyst signs with keys of their own, which end with their token. The catalog sends the
 //! request on with `read_only_store`. It needs no state for that, so a standby serves too.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -17,7 +18,9 @@ use axum::http::{Extensions, HeaderMap, Method, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
-use object_store::aws::{AwsAuthorizer, AwsCredential};
+use object_store::GetOptions;
+use object_store::aws::{AmazonS3, AwsAuthorizer, AwsCredential};
+use object_store::path::Path;
 use object_store::client::{HttpRequest, HttpRequestBody};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::{Problem, UserName};
@@ -25,7 +28,9 @@ use s3s::auth::{S3Auth, SecretKey};
 use s3s::route::S3Route;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use uuid::Uuid;
 
+use super::Directory;
 use crate::http::peer::only;
 use crate::settings::KeyPair;
 use crate::{FairSemaphore, Node};
@@ -38,6 +43,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub(crate) struct Gateway {
     signatures: S3Service,
     store: StoreAccess,
+    /// The data bucket, with the same keys.
+    bucket: AmazonS3,
     http: reqwest::Client,
     reads: FairSemaphore,
 }
@@ -46,11 +53,12 @@ impl Gateway {
     pub fn new(node: &Node, keys: &KeyPair) -> Result<Self, Problem> {
         let store = keys.to(&node.settings().store);
         let mut signatures = S3ServiceBuilder::new(NoOperations);
-        signatures.set_auth(Analysts(node.clone()));
-        signatures.set_route(Analysts(node.clone()));
+        signatures.set_auth(AnalystKeys(node.directory().clone()));
+        signatures.set_route(AnalystKeys(node.directory().clone()));
         Ok(Self {
             signatures: signatures.build(),
             http: rebundle_client::http_client(&store.endpoint, rebundle_s3::trusted().as_deref())?,
+            bucket: rebundle_s3::connect(&store)?,
             store,
             reads: FairSemaphore::new("the store", READS_AT_ONCE.0, READS_AT_ONCE.1),
         })
@@ -83,7 +91,7 @@ impl Gateway {
         };
         let turn = self.reads.acquire_within(analyst, 1, PATIENCE).await;
         let turn = turn.map_err(|problem| s3_error!(SlowDown, "{problem}"))?;
-        let answer = self.ask_store(&head).await.map_err(|error| {
+        let answer = self.ask_until_sure(&head).await.map_err(|error| {
             tracing::warn!(%error, "cannot pass an analyst's read on to the store");
             s3_error!(ServiceUnavailable, "this catalog cannot reach the store")
         })?;
@@ -94,6 +102,22 @@ impl Gateway {
             let _held_to_the_end = &turn;
         });
         Ok((status, headers, Body::from_stream(body)).into_response())
+    }
+
+    /// Other engines believe one 404, which a store can give for a while after a restart.
+    async fn ask_until_sure(&self, head: &Parts) -> anyhow::Result<reqwest::Response> {
+        let answer = self.ask_store(head).await?;
+        let is_denial = |answer: &reqwest::Response| answer.status() == StatusCode::NOT_FOUND;
+        let key = head.uri.path().strip_prefix(&format!("/{}/", self.store.bucket));
+        let denied = key.filter(|_| is_denial(&answer)).map(Path::from_url_path);
+        let Some(Ok(path)) = denied else { return Ok(answer) };
+        match rebundle_s3::get(&self.bucket, &path, GetOptions::new().with_head(true)).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(answer),
+            found => found?,
+        };
+        let answer = self.ask_store(head).await?;
+        anyhow::ensure!(!is_denial(&answer), "the store both has and denies {path}");
+        Ok(answer)
     }
 
     async fn ask_store(&self, head: &Parts) -> anyhow::Result<reqwest::Response> {
@@ -123,11 +147,17 @@ struct NoOperations;
 
 impl S3 for NoOperations {}
 
-struct Analysts(Node);
+/// The keys that analysts have of their own, as the cluster's tokens now stand.
+pub struct AnalystKeys(Arc<Directory>);
 
-impl Analysts {
+impl AnalystKeys {
+    /// For a store that checks those keys itself.
+    pub fn of_cluster(cluster: Uuid, data: &StoreAccess, state: &StoreAccess) -> anyhow::Result<Self> {
+        Ok(Self(Arc::new(Directory::connect(cluster, data, state)?)))
+    }
+
     async fn holder(&self, access_key: &str) -> S3Result<(UserName, KeyPair)> {
-        let holder = self.0.directory().holder_of_keys(access_key).await;
+        let holder = self.0.holder_of_keys(access_key).await;
         let holder = holder.map_err(|problem| s3_error!(ServiceUnavailable, "{problem}"))?;
         holder.ok_or_else(unknown_keys)
     }
@@ -138,14 +168,14 @@ fn unknown_keys() -> S3Error {
 }
 
 #[async_trait::async_trait]
-impl S3Auth for Analysts {
+impl S3Auth for AnalystKeys {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
         Ok(self.holder(access_key).await?.1.secret_key.expose().into())
     }
 }
 
 #[async_trait::async_trait]
-impl S3Route for Analysts {
+impl S3Route for AnalystKeys {
     fn is_match(&self, _: &Method, _: &Uri, _: &HeaderMap, _: &mut Extensions) -> bool {
         true
     }

@@ -15,9 +15,10 @@ use rebundle_model::{Problem, ProblemKind, TableName, UserName};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::directory::{Directory, new_token};
+use self::directory::Account;
+pub use self::gateway::AnalystKeys;
 pub(crate) use self::gateway::Gateway;
 pub use self::routes::{Description, routes};
-use crate::settings::KeyPair;
 use crate::{ApiError, Node};
 
 /// The owner of a request's bearer token. As an extractor, it answers 401 to anyone else.
@@ -125,15 +126,15 @@ impl<S: Send + Sync> FromRequestParts<S> for Bearer {
 pub struct ReadAccess(pub Option<StoreAccess>);
 
 impl ReadAccess {
-    /// With keys of their own, which only a catalog knows, or else with the store's.
-    fn new(node: &Node, catalog: &str, own_keys: Option<KeyPair>) -> Self {
-        let settings = node.settings();
-        Self(node.analysts_keys().map(|shared| match own_keys {
-            Some(keys) => StoreAccess {
-                endpoint: catalog.trim_end_matches('/').into(),
-                ..keys.to(&settings.store)
-            },
-            None => shared.to(&settings.store),
+    /// With keys of their own, or else with the store's shared one.
+    fn new(node: &Node, catalog: &str, account: &Account, token: &str) -> Self {
+        Self(node.analysts_keys().map(|shared| {
+            let own = account.own_keys(token);
+            let mut access = own.as_ref().unwrap_or(shared).to(&node.settings().store);
+            if account.reads_through_catalog {
+                access.endpoint = catalog.trim_end_matches('/').into();
+            }
+            access
         }))
     }
 }
@@ -145,7 +146,7 @@ impl<S: Send + Sync> FromRequestParts<S> for ReadAccess {
         let (node, token) = (Node::of(parts), token(parts)?);
         let account = node.directory().account(token).await?.ok_or_else(unknown_token)?;
         account.caller.require_user()?;
-        Ok(Self::new(node, node.url(), account.own_keys(token)))
+        Ok(Self::new(node, node.url(), &account, token))
     }
 }
 

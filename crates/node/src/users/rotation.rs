@@ -3,15 +3,12 @@
 //! It takes the keys to the stores, and no token. So a lost token can be replaced, and whoever
 //! has stolen one cannot make another.
 
-use std::sync::Arc;
-
 use rebundle_model::Problem;
 use rebundle_model::connection::Secret;
 
 use super::{Caller, Directory};
 use crate::Settings;
 use crate::checks::Bucket;
-use crate::notes::Notes;
 
 /// The first format whose nodes read the tokens where this release writes them.
 pub(crate) const REGISTER_SINCE: u32 = 3;
@@ -75,7 +72,5 @@ async fn directory(settings: &Settings) -> anyhow::Result<Directory> {
 }
 
 fn connect(settings: &Settings) -> anyhow::Result<Directory> {
-    let store = Arc::new(rebundle_s3::connect(settings.state_access())?);
-    let data = Arc::new(rebundle_s3::connect(&settings.store)?);
-    Ok(Directory::new(store, data, Notes::default(), settings.cluster))
+    Ok(Directory::connect(settings.cluster, &settings.store, settings.state_access())?)
 }

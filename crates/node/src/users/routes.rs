@@ -1,5 +1,9 @@
 //! The operator's routes to add, list and revoke analysts.
 
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use tokio::time::timeout;
 use axum::Router;
 use axum::extract::State;
 use axum::routing::{delete, get};
@@ -10,8 +14,11 @@ use rebundle_model::{Problem, UserName};
 
 use super::{Bearer, ReadAccess};
 use crate::http::{Json, Path, Query, Revision};
-use crate::isolation::Isolation;
+use crate::checks::IDENTITY;
+use crate::isolation::{Isolation, is_allowed};
 use crate::{ApiResult, Caller, Node};
+
+const TRIAL_TIME: Duration = Duration::from_secs(3);
 
 /// The OpenAPI description of [`routes`].
 #[derive(utoipa::OpenApi)]
@@ -74,8 +81,8 @@ async fn add(
     let name = user.name.clone();
     node.analysts_keys().ok_or_else(no_keys)?;
     bearer.caller().await?;
-    let (token, own_keys) = node.directory().add(user, direct, seen).await?;
-    let store = ReadAccess::new(&node, &catalogs[0], own_keys).0.ok_or_else(no_keys)?;
+    let (token, account) = node.directory().add(user, direct, settings.store_knows_analysts, seen).await?;
+    let store = ReadAccess::new(&node, &catalogs[0], &account, token.expose()).0.ok_or_else(no_keys)?;
     tracing::info!(user = %name, "added an analyst");
     let connection = crate::init::connection(&settings.schedulers, catalogs, token, store);
     Ok(Json(Connection { ca_certificate, ..connection }))
@@ -95,5 +102,14 @@ async fn revoke(
     let seen = revision.require(&Collection::Users.source())?;
     let user = node.directory().revoke(&name, seen).await?;
     tracing::info!(user = %name, "revoked an analyst");
-    Ok(Json(user))
+    let shared_key = user.shared_key && !has_shared_key_ended(&node).await;
+    Ok(Json(User { shared_key, ..user }))
+}
+
+/// Only the store's refusal shows that.
+async fn has_shared_key_ended(node: &Node) -> bool {
+    let access = node.analysts_keys().map(|keys| keys.to(&node.settings().store));
+    let Some(Ok(store)) = access.as_ref().map(rebundle_s3::connect) else { return false };
+    let read = timeout(TRIAL_TIME, store.get(&IDENTITY.into())).await;
+    matches!(read.map(is_allowed), Ok(Ok(false)))
 }

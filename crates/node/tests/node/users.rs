@@ -157,6 +157,30 @@ async fn an_analyst_reads_through_a_catalog_whose_authority_is_private() {
 }
 
 #[tokio::test]
+async fn a_catalog_tells_an_analyst_that_an_object_is_missing_only_if_it_is() {
+    let fixture = Fixture::new().await;
+    let (settings, to_data) = fixture.with_a_link_to_data(Role::Catalog).await;
+    let node = Node::start(Role::Catalog, settings).await.unwrap();
+    let _state = crate::cluster::activate(&node).await;
+    let ada = add(&node, &fixture.cluster.operator_token, "ada").await;
+    let hers = rebundle_s3::connect(&ada.json::<Connection>().await.unwrap().store).unwrap();
+    let path = object_store::path::Path::parse("day=1 (é)/denied.parquet").unwrap();
+    rebundle_s3::connect(&fixture.store.access()).unwrap().put(&path, "rows".into()).await.unwrap();
+
+    to_data.set(Condition::Refuses(("GET", "denied.parquet "), ("404 Not Found", "NoSuchKey")));
+    let heal = async {
+        while to_data.spoiled() == 0 {
+            tokio::task::yield_now().await;
+        }
+        to_data.set(Condition::Healthy);
+    };
+    let (found, ()) = tokio::join!(hers.get(&path), soon(heal));
+    assert_eq!(found.unwrap().bytes().await.unwrap(), "rows");
+    let absent = hers.get(&"absent.parquet".into()).await;
+    assert!(matches!(absent, Err(object_store::Error::NotFound { .. })));
+}
+
+#[tokio::test]
 async fn a_direct_analyst_gets_just_the_read_only_keys() {
     let fixture = Fixture::new().await;
     let (node, _state) = fixture.active(Role::Catalog).await;

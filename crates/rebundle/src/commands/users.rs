@@ -8,7 +8,7 @@ use rebundle_model::api::users::{NewUser, NewUserFlags, TablePattern, User};
 use rebundle_model::{Problem, UserName};
 use serde_json::json;
 
-use crate::exit::Exit;
+use crate::exit::{Code, Exit};
 use crate::global::Global;
 use crate::output;
 use crate::up::write_private;
@@ -29,7 +29,7 @@ pub enum Command {
         /// Where to write the file, which holds their token [default: NAME.json]
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
-        /// Give them the store's shared read key, so that their reads bypass the catalogs. Revoking them does not end it
+        /// Let their reads bypass the catalogs. Except under `up`, they get the store's shared key, which revoking does not end
         #[arg(long)]
         direct: bool,
     },
@@ -65,13 +65,14 @@ pub async fn run(global: &Global, command: Command) -> anyhow::Result<()> {
         }),
         Command::Revoke { name } => {
             let user = client.revoke_user(&name).await.map_err(unknown)?;
-            if user.direct {
-                output::note(format_args!(
-                    "warning: {name} can still read every table with the store's shared key. \
-                     Replace `read_only_store`, in the store and in the catalogs' settings"
-                ));
+            global.show(&user, |_| format!("Revoked {name}"))?;
+            if !user.shared_key {
+                return Ok(());
             }
-            global.show(&user, |_| format!("Revoked {name}"))
+            let message = format!("{name} can still read every table with the store's shared key");
+            let hint = "replace `read_only_store`, in the store and in the catalogs' settings. Under \
+                        `up`, change `read_only_secret_key` in up.json while it is stopped";
+            Err(Exit::new(Code::Failed, message, hint).into())
         }
     }
 }
@@ -85,6 +86,10 @@ fn claim(path: &Path) -> Result<File, Problem> {
 
 fn row(user: &User) -> [String; 4] {
     let writable: Vec<_> = user.writable.iter().map(ToString::to_string).collect();
-    let reads = if user.direct { "directly" } else { "through a catalog" };
+    let reads = match (user.direct, user.shared_key) {
+        (_, true) => "with the shared key",
+        (true, false) => "directly",
+        (false, false) => "through a catalog",
+    };
     [user.name.to_string(), output::local_time(user.created), reads.into(), writable.join(" ")]
 }

@@ -13,7 +13,7 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use rebundle_model::Problem;
@@ -46,6 +46,19 @@ pub struct Saved {
     /// Those of the folder that this one was copied from, which its connection files name.
     #[serde(default)]
     pub originals_ports: BTreeSet<u16>,
+    /// What `ports` was when the folder was last taken for a copy. `--moved` brings them back.
+    #[serde(default)]
+    former_ports: BTreeMap<String, u16>,
+    /// Of the folder in which this was last used.
+    #[serde(default)]
+    identity: Option<Identity>,
+}
+
+/// What a folder keeps when it is renamed, and its copy lacks. A device's number can change at boot.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Identity {
+    inode: u64,
+    born: Option<SystemTime>,
 }
 
 pub struct Folder {
@@ -109,7 +122,7 @@ impl Folder {
     }
 
     /// Removes the old connection file too, whose presence says that the cluster is ready.
-    pub fn load(&self) -> anyhow::Result<Saved> {
+    pub fn load(&self, was_moved: bool) -> anyhow::Result<Saved> {
         let (path, store) = (self.root.join(SAVED_FILE), self.root.join("store"));
         let mut saved: Saved = match fs::read(&path) {
             Ok(bytes) => serde_json::from_slice(&bytes).map_err(|error| {
@@ -122,12 +135,21 @@ impl Folder {
             // A first start was cut short. No token ever left it, so the store holds nobody's data.
             fs::remove_dir_all(&store)?;
         }
-        if let Some(original) = self.original(&saved) {
+        let own = fs::metadata(&self.root)?;
+        let identity = Identity { inode: own.ino(), born: own.created().ok() };
+        let is_renamed = saved.identity.replace(identity) == Some(identity);
+        let last_root = saved.store.dir.parent().unwrap_or(&self.root);
+        if was_moved {
+            saved.originals_ports.retain(|port| !saved.former_ports.values().any(|it| it == port));
+            saved.ports.append(&mut saved.former_ports);
+        } else if !is_renamed && !self.is_at(last_root) {
             note(format_args!(
-                "This is a copy of {}, so it gets ports of its own. Analysts' files still name that one's.",
-                original.display()
+                "This is a copy of {}, so it gets ports of its own. Analysts' files still name that \
+                 one's. If that folder is gone for good, `up --moved` takes its ports.",
+                last_root.display()
             ));
-            saved.originals_ports.extend(std::mem::take(&mut saved.ports).into_values());
+            saved.former_ports = std::mem::take(&mut saved.ports);
+            saved.originals_ports.extend(saved.former_ports.values());
         }
         if !saved.originals_ports.is_empty() {
             self.remove_settings()?;
@@ -158,14 +180,6 @@ impl Folder {
         Ok(())
     }
 
-    /// The folder in which `saved` was last used, if that is another and still holds the cluster.
-    fn original(&self, saved: &Saved) -> Option<PathBuf> {
-        let root = saved.store.dir.parent()?;
-        let theirs: Saved = serde_json::from_slice(&fs::read(root.join(SAVED_FILE)).ok()?).ok()?;
-        let is_original = theirs.cluster?.id == saved.cluster.as_ref()?.id && !self.is_at(root);
-        is_original.then(|| root.to_owned())
-    }
-
     fn first_start(&self, store: &Path) -> Result<Saved, Problem> {
         if let Some(foreign) = [store, &self.connection_file()].iter().find(|path| path.exists()) {
             let message =
@@ -180,6 +194,8 @@ impl Folder {
             ports: BTreeMap::new(),
             options: Options::default(),
             originals_ports: BTreeSet::new(),
+            former_ports: BTreeMap::new(),
+            identity: None,
         })
     }
 
@@ -294,7 +310,7 @@ mod tests {
     async fn a_token_that_is_made_while_up_starts_is_kept() {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::hold(dir.path()).await.unwrap();
-        let mut saved = folder.load().unwrap();
+        let mut saved = folder.load(false).unwrap();
         let cluster = serde_json::json!({
             "id": "00000000-0000-0000-0000-000000000001",
             "store": saved.store.access(),
@@ -307,6 +323,6 @@ mod tests {
 
         remember_token(&config, Holder::Worker, &"new".to_owned().into()).unwrap();
         folder.save(&saved).unwrap();
-        assert_eq!(folder.load().unwrap().cluster.unwrap().worker_token.expose(), "new");
+        assert_eq!(folder.load(false).unwrap().cluster.unwrap().worker_token.expose(), "new");
     }
 }

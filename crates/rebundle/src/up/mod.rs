@@ -42,6 +42,9 @@ pub struct Args {
     /// Where the cluster keeps its tables, state and logs
     #[arg(long, value_name = "D")]
     dir: PathBuf,
+    /// Keep the ports of the folder that this was copied or restored from, which is gone for good
+    #[arg(long)]
+    moved: bool,
     /// Add this to each request to the store, to play a distant one. It is not remembered
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     store_delay: Option<Duration>,
@@ -55,7 +58,7 @@ pub async fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let folder = Folder::hold(&args.dir).await?;
-    let mut saved = folder.load()?;
+    let mut saved = folder.load(args.moved)?;
     saved.store.delay = args.store_delay.unwrap_or_default();
     saved.store.emulation = args.emulation;
     let folder = Arc::new(folder);
@@ -129,29 +132,33 @@ impl LocalCluster {
     /// Sets the cluster up in the store, the first time.
     async fn start_store(&mut self) -> anyhow::Result<Cluster> {
         self.saved.store.listen = self.reserve_port("store")?.address;
+        let (store, state_store) = (self.saved.store.access(), self.saved.store.private_access());
+        let read_only_store = Some(self.saved.store.read_only_access().into());
+        let cluster = match self.saved.cluster.clone() {
+            Some(known) => Cluster { store, state_store, read_only_store, ..known },
+            None => Cluster::generate(NewCluster { store, state_store, read_only_store }),
+        };
+        self.saved.store.analysts_of = Some(cluster.id);
         self.folder.save(&self.saved)?;
         let settings = self.folder.path("nodes", "store.toml")?;
         write_private(&settings, &toml::to_string(&self.saved.store)?)?;
         self.supervisor.add(Role::Store, "store", &settings)?;
 
-        let (store, read_only) = (self.saved.store.access(), self.saved.store.read_only_access());
-        let state_store = self.saved.store.private_access();
-        let known = self.saved.cluster.clone();
         let set_up = async {
-            let http = http_client(&store.endpoint, None)?;
-            while http.get(format!("{}/api/v1/node", store.endpoint)).send().await.is_err() {
+            let endpoint = &cluster.store.endpoint;
+            let http = http_client(endpoint, None)?;
+            while http.get(format!("{endpoint}/api/v1/node")).send().await.is_err() {
                 sleep(READY_CHECK).await;
             }
-            let read_only_store = Some(read_only.into());
-            anyhow::Ok(match known {
-                Some(cluster) => Cluster { store, state_store, read_only_store, ..cluster },
-                None => init::create(NewCluster { store, state_store, read_only_store }).await?,
-            })
+            if self.saved.cluster.is_none() {
+                init::set_up(&cluster).await?;
+            }
+            anyhow::Ok(())
         };
-        let cluster = tokio::select! {
-            cluster = set_up => cluster?,
+        tokio::select! {
+            done = set_up => done?,
             error = self.supervisor.watch() => return Err(error),
-        };
+        }
         self.saved.cluster = Some(cluster.clone());
         self.folder.save(&self.saved)?;
         Ok(cluster)
@@ -206,6 +213,7 @@ impl LocalCluster {
             }
             let mut settings = cluster.settings(role, &schedulers, &catalogs);
             self.options.apply(&mut settings);
+            settings.store_knows_analysts = role == Role::Catalog;
             settings.listen = listen.unwrap_or(settings.listen);
             settings.worker.scratch = self.folder.path("scratch", &name)?;
             settings.python.cache = Some(self.folder.path("scratch", "python")?);

@@ -86,7 +86,9 @@ fn a_load_needs_a_token_and_gives_out_only_keys_that_cannot_write() {
 
     cluster.ok("user add spark --direct");
     let spark = std::fs::read(cluster.path("spark.json")).unwrap();
-    let shared = serde_json::from_slice::<Connection>(&spark).unwrap().store;
+    let spark: Connection = serde_json::from_slice(&spark).unwrap();
+    let store = std::fs::read_to_string(cluster.path("cluster/nodes/store.toml")).unwrap();
+    let shared = toml::from_str::<rebundle_store::Config>(&store).unwrap().read_only_access();
     let own = StoreAccess { endpoint: active, ..ada.store };
 
     for catalog in &operator.catalogs {
@@ -95,7 +97,7 @@ fn a_load_needs_a_token_and_gives_out_only_keys_that_cannot_write() {
         assert_eq!((status, &body["error"]["type"]), (401, &json!("NotAuthorizedException")));
         assert_eq!(request(&cluster, Method::DELETE, &url, operator.token.expose()).0, 403);
 
-        for (token, keys) in [(&operator.iceberg_token, &shared), (&ada.iceberg_token, &own)] {
+        for (token, keys) in [(&operator.iceberg_token, &shared), (&ada.iceberg_token, &own), (&spark.iceberg_token, &spark.store)] {
             let (_, loaded) = request(&cluster, Method::GET, &url, token.expose());
             let setting = |name: &str| loaded["config"][name].as_str().unwrap().to_owned();
             let given = StoreAccess {

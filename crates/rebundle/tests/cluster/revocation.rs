@@ -141,20 +141,55 @@ print(len(files.get_file_info(pyarrow.fs.FileSelector(store['bucket'] + '/their 
 }
 
 #[test]
-fn revoking_an_analyst_who_has_the_stores_own_key_says_so() {
-    let cluster = with_analysts("");
+fn revoking_a_direct_analyst_of_a_local_cluster_ends_her_reads_and_no_others() {
+    let mut cluster = with_analysts("");
+    let [spark, trino] = ["spark", "trino"].map(|name| {
+        cluster.ok(&format!("user add {name} --direct"));
+        read_json(&cluster, &format!("{name}.json")).store
+    });
+    assert_eq!(spark.endpoint, cluster.connection().store.endpoint);
+    read(&cluster, &spark).unwrap();
+    let (hers, file) = (rebundle_s3::connect(&spark).unwrap(), file_of(&cluster, "first.0.0"));
+    assert!(is_refused(cluster.block_on(hers.put(&file, "other".into()))));
+    let state = rebundle_s3::connect_bucket(&spark, "rebundle-state").unwrap();
+    assert!(is_refused(cluster.block_on(state.get(&"identity.json".into()))));
+
+    assert_eq!(cluster.ok("user revoke spark").stderr, "");
+    eventually("her keys end", || is_refused(read(&cluster, &spark)).then_some(()).ok_or(()));
+    read(&cluster, &trino).unwrap();
+    cluster.kill();
+    cluster.up("");
+    let endpoint = cluster.connection().store.endpoint;
+    assert!(is_refused(read(&cluster, &StoreAccess { endpoint: endpoint.clone(), ..spark })));
+    read(&cluster, &StoreAccess { endpoint, ..trino }).unwrap();
+}
+
+/// As on any store but that of `up`.
+fn with_a_shared_key() -> Cluster {
+    let shell = Shell::default().env("REBUNDLE_STORE_KNOWS_ANALYSTS", "false");
+    let cluster = Cluster::start_in(shell, "");
+    cluster.import_numbers("numbers", 0..1);
+    cluster.write("copy.sql", "select block_number, n from numbers");
+    cluster.ok("run copy.sql --into t --id first");
+    cluster.ok("user add ann");
     cluster.ok("user add spark --direct");
+    cluster
+}
+
+#[test]
+fn revoking_an_analyst_who_has_the_stores_shared_key_ends_her_token_and_fails() {
+    let cluster = with_a_shared_key();
     let spark = read_json(&cluster, "spark.json").store;
     assert_eq!(spark.endpoint, cluster.connection().store.endpoint);
     read(&cluster, &spark).unwrap();
-    cluster.ok("user revoke spark").says("can still read every table");
+    cluster.run("user revoke spark").exits(1).says("can still read every table");
+    cluster.run("tables --cluster spark.json").exits(2).says("revoked");
     assert_eq!(cluster.ok("user revoke ann").stderr, "");
 }
 
 #[test]
 fn the_shared_key_of_a_local_cluster_is_replaced_without_touching_analysts_files() {
-    let mut cluster = with_analysts("");
-    cluster.ok("user add spark --direct");
+    let mut cluster = with_a_shared_key();
     let spark = read_json(&cluster, "spark.json").store;
     cluster.kill();
     let saved = fs::read_to_string(cluster.path("cluster/up.json")).unwrap();

@@ -219,3 +219,47 @@ fn flags_override_the_environment_and_are_remembered_exactly() {
     let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/worker-1.toml"));
     assert_eq!(settings.unwrap().worker.slot_memory.as_u64(), 1070 << 20);
 }
+
+#[test]
+fn a_copy_whose_original_has_been_moved_gets_ports_of_its_own_until_it_is_said_to_have_moved() {
+    let mut cluster = Cluster::start("--workers 0");
+    cluster.kill();
+    let originals = cluster.connection().catalogs;
+    rebundle_testkit::copy_folder(&cluster.path("cluster"), &cluster.path("copy"));
+    fs::rename(cluster.path("cluster"), cluster.path("renamed")).unwrap();
+    let asks_for_the_originals = |folder: &str, flag: &str| {
+        let up = cluster.spawn(&format!("up --dir {folder} {flag}"));
+        up.until_it_says("Ready in");
+        let ours = crate::revocation::read_json(&cluster, &format!("{folder}/cluster.json"));
+        // Another test may have taken it.
+        let port = originals[0].rsplit(':').next().unwrap();
+        let is_taken = up.stop(Signal::TERM).stderr.contains(&format!("port {port} is taken"));
+        ours.catalogs == originals || is_taken
+    };
+    assert!(!asks_for_the_originals("copy", ""));
+    assert!(asks_for_the_originals("copy", "--moved"));
+    // A backup that is restored in place.
+    rebundle_testkit::copy_folder(&cluster.path("renamed"), &cluster.path("cluster"));
+    assert!(asks_for_the_originals("cluster", ""));
+    assert!(asks_for_the_originals("renamed", ""));
+}
+
+#[test]
+fn every_node_ends_on_sigterm_as_a_containers_first_process() {
+    let layout = rebundle_testkit::Layout::default();
+    let cluster = rebundle_testkit::Deployment::set_up(Shell::default(), layout, |_| {});
+    // So the worker is still at its start, where it does not drain.
+    cluster.node("store").kill();
+    let container = Shell::with_binary("unshare");
+    for role in [Role::Catalog, Role::Scheduler, Role::Worker, Role::Store] {
+        let node = container.spawn(&format!(
+            "--user --map-root-user --pid --kill-child --mount-proc '{}' {role} --config '{}'",
+            env!("CARGO_BIN_EXE_rebundle"),
+            cluster.of(role).next().unwrap().config.display()
+        ));
+        node.until_it_says(if role == Role::Store { "is serving" } else { "waiting for" });
+        let first = rebundle_testkit::processes::family(node.pid())[1];
+        rebundle_testkit::processes::signal(first, Signal::TERM);
+        node.finish().exits(143);
+    }
+}

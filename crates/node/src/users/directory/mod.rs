@@ -17,7 +17,7 @@ use object_store::ObjectStore;
 use object_store::path::Path;
 use rebundle_model::api::revisions::{Collection, ERA};
 use rebundle_model::api::users::{NewUser, User};
-use rebundle_model::connection::Secret;
+use rebundle_model::connection::{Secret, StoreAccess};
 use rebundle_model::{Problem, UnixMillis, UserName};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -55,23 +55,30 @@ type Accounts = BTreeMap<String, Account>;
 pub(super) struct Account {
     pub caller: Caller,
     created: UnixMillis,
-    /// False if the holder has the store's own keys, as every analyst from before 0.3.0 has.
     #[serde(default)]
-    reads_through_catalog: bool,
+    pub reads_through_catalog: bool,
+    /// The store itself knows the holder's keys. With neither, the holder has its shared key.
+    #[serde(default)]
+    is_known_to_store: bool,
 }
 
 impl Account {
     fn of_role(caller: Caller, created: UnixMillis) -> Self {
-        Self { caller, created, reads_through_catalog: false }
+        Self { caller, created, reads_through_catalog: false, is_known_to_store: false }
+    }
+
+    fn has_own_keys(&self) -> bool {
+        self.reads_through_catalog || self.is_known_to_store
     }
 
     pub fn own_keys(&self, token: &str) -> Option<KeyPair> {
-        self.reads_through_catalog.then(|| keys_from(&hash(token)))
+        self.has_own_keys().then(|| keys_from(&hash(token)))
     }
 
     fn user(&self) -> Option<User> {
         let Caller::Analyst { name, writable } = self.caller.clone() else { return None };
-        Some(User { name, writable, created: self.created, direct: !self.reads_through_catalog })
+        let (direct, shared_key) = (!self.reads_through_catalog, !self.has_own_keys());
+        Some(User { name, writable, created: self.created, direct, shared_key })
     }
 }
 
@@ -176,6 +183,12 @@ impl Directory {
         }
     }
 
+    /// For a process that keeps no notes.
+    pub fn connect(cluster: Uuid, data: &StoreAccess, state: &StoreAccess) -> Result<Self, Problem> {
+        let (store, data) = (rebundle_s3::connect(state)?, rebundle_s3::connect(data)?);
+        Ok(Self::new(Arc::new(store), Arc::new(data), Notes::default(), cluster))
+    }
+
     fn register(&self) -> Register<'_> {
         Register::new(&*self.store, self.folder.clone().join("tokens"))
     }
@@ -203,7 +216,7 @@ impl Directory {
     ) -> Result<Option<(UserName, KeyPair)>, Problem> {
         let found = self.find(|accounts| {
             let first = accounts.range(access_key.to_owned()..).next();
-            first.filter(|(hash, account)| id(hash) == access_key && account.reads_through_catalog)
+            first.filter(|(hash, account)| id(hash) == access_key && account.has_own_keys())
         });
         Ok(found.await?.map(|(hash, account)| (account.caller.name(), keys_from(&hash))))
     }
@@ -347,13 +360,14 @@ impl Directory {
         Ok(self.read().await?.stored.serial)
     }
 
-    /// Returns the analyst's token, and their own store keys if they get any.
-    pub async fn add(
+    /// Returns the analyst's token and account.
+    pub(super) async fn add(
         &self,
         NewUser { name, writable }: NewUser,
         direct: bool,
+        is_known_to_store: bool,
         seen: u64,
-    ) -> Result<(Secret, Option<KeyPair>), Problem> {
+    ) -> Result<(Secret, Account), Problem> {
         if writable.len() > MAX_PATTERNS {
             return Err(Problem::invalid(format!("a user has at most {MAX_PATTERNS} patterns"))
                 .hint("one pattern can cover many tables, as `team.*` does"));
@@ -362,7 +376,7 @@ impl Directory {
         let hash = hash(token.expose());
         let caller = Caller::Analyst { name: name.clone(), writable };
         let account =
-            Account { caller, created: crate::now().wall, reads_through_catalog: !direct };
+            Account { caller, created: crate::now().wall, reads_through_catalog: !direct, is_known_to_store };
         self.update(|stored| {
             if stored.accounts.contains_key(&hash) {
                 return Ok(());
@@ -388,8 +402,7 @@ impl Directory {
             Ok(())
         })
         .await?;
-        let keys = account.own_keys(token.expose());
-        Ok((token, keys))
+        Ok((token, account))
     }
 
     pub async fn revoke(&self, name: &UserName, seen: u64) -> Result<User, Problem> {
