@@ -51,15 +51,8 @@ impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let connect =
             |wait| ReqwestConnector::default().connect(&options.clone().with_read_timeout(wait));
-        Ok(HttpClient::new(Transport {
-            small_reads: connect(SILENCE)?,
-            large_reads: connect(SILENCE)?,
-            uploads: connect(LONGEST_UPLOAD)?,
-            latency: Latency::default(),
-            hedging: Arc::default(),
-            upload_hedges: Semaphore::new(1),
-            throttle: Throttle::default(),
-        }))
+        let clients = [connect(SILENCE)?, connect(SILENCE)?, connect(LONGEST_UPLOAD)?];
+        Ok(HttpClient::new(Transport::new(clients)))
     }
 }
 
@@ -111,6 +104,18 @@ impl HttpService for Transport {
 }
 
 impl Transport {
+    fn new([small_reads, large_reads, uploads]: [HttpClient; 3]) -> Self {
+        Self {
+            small_reads,
+            large_reads,
+            uploads,
+            latency: Latency::default(),
+            hedging: Arc::default(),
+            upload_hedges: Semaphore::new(1),
+            throttle: Throttle::default(),
+        }
+    }
+
     async fn send_hedged(&self, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
         let bytes = request.body().content_length();
         let sending = Duration::from_secs((bytes / SLOWEST_UPLOAD) as u64);
@@ -214,6 +219,9 @@ fn range_bytes(request: &HttpRequest) -> Option<u64> {
     let (first, last) = range.split_once('-')?;
     (last.parse::<u64>().ok()? + 1).checked_sub(first.parse().ok()?)
 }
+
+#[cfg(test)]
+mod timing_tests;
 
 #[cfg(test)]
 mod tests {

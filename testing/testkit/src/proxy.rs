@@ -74,6 +74,9 @@ struct Link {
     spoiled: AtomicU64,
     answered_too_late: AtomicU64,
     half_kept: parking_lot::Mutex<Vec<String>>,
+    /// The head of each stalled request whose client is still waiting for it.
+    stalled: parking_lot::Mutex<Vec<Vec<u8>>>,
+    hedges: AtomicU64,
 }
 
 impl Proxy {
@@ -91,6 +94,8 @@ impl Proxy {
             spoiled: 0.into(),
             answered_too_late: 0.into(),
             half_kept: Vec::new().into(),
+            stalled: Vec::new().into(),
+            hedges: 0.into(),
         });
         let serving = link.clone();
         tokio::spawn(async move {
@@ -134,6 +139,11 @@ impl Proxy {
         self.link.spoiled.load(Relaxed)
     }
 
+    /// How many copies of stalled requests came before their client had given the original up.
+    pub fn hedges(&self) -> u64 {
+        self.link.hedges.load(Relaxed)
+    }
+
     /// The key of each object that [`Condition::HalfKeeps`] has struck since the last call.
     pub fn half_kept(&self) -> Vec<String> {
         std::mem::take(&mut self.link.half_kept.lock())
@@ -175,8 +185,12 @@ impl Link {
     }
 }
 
+fn head(request: &[u8]) -> Option<&[u8]> {
+    Some(&request[..request.windows(4).position(|bytes| bytes == b"\r\n\r\n")?])
+}
+
 fn lacks_body(request: &[u8]) -> bool {
-    let Some(end) = request.windows(4).position(|bytes| bytes == b"\r\n\r\n") else { return true };
+    let Some(end) = head(request).map(<[u8]>::len) else { return true };
     let head = String::from_utf8_lossy(&request[..end]).to_lowercase();
     let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
     request.len() - end - 4 < length.unwrap_or(0)
@@ -220,6 +234,8 @@ impl Connection<'_> {
                 }
             }
             self.link.gets.fetch_add(request.starts_with(b"GET ").into(), Relaxed);
+            let is_hedge = self.link.stalled.lock().iter().any(|head| request.starts_with(head));
+            self.link.hedges.fetch_add(is_hedge.into(), Relaxed);
             let is_put = request.starts_with(b"PUT ");
             match self.link.now() {
                 _ if length == 0 => return server.shutdown().await,
@@ -257,7 +273,10 @@ impl Connection<'_> {
                     if request.starts_with(start.as_bytes()) && self.link.strikes(one_in) =>
                 {
                     self.link.spoiled.fetch_add(1, Relaxed);
+                    let head = head(request).unwrap_or(request);
+                    self.link.stalled.lock().push(head.into());
                     let _closed_or_reset = client.read_to_end(&mut Vec::new()).await;
+                    self.link.stalled.lock().retain(|other| other != head);
                     return server.shutdown().await;
                 }
                 stranding @ Condition::Strands(method, one_in)

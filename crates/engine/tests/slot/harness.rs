@@ -21,7 +21,7 @@ use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
 use rebundle_model::*;
 use rebundle_store::{Config, Server};
-use rebundle_testkit::{Condition, Proxy};
+use rebundle_testkit::{Condition, Gate, Proxy};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use uuid::Uuid;
@@ -107,6 +107,10 @@ impl World {
         let proxy = self.runtime.block_on(Proxy::start(store));
         proxy.set(condition);
         (StoreAccess { endpoint: proxy.url(), ..self.access() }, proxy)
+    }
+
+    pub fn gate(&self) -> Gate {
+        Gate::under(self.dir.path())
     }
 
     pub fn slot(&self) -> Slot {

@@ -9,6 +9,7 @@ use rebundle_model::Span;
 use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{Report, SpanResult};
+use rebundle_testkit::GATE;
 use uuid::Uuid;
 
 use crate::data::{Shape, logs};
@@ -215,15 +216,15 @@ fn a_stateless_function_hands_over_half_of_a_costly_bundle() {
     let world = World::new();
     let table = world.table("logs", &[logs(&Shape::default())], 500);
     let mut slot = world.slot();
-    let run = unchecked(&mut slot, STATELESS, &for_each_row("", "time.sleep(0.002) or 0"), &table);
-    let (task, mut asked, mut end) = (slot.start(&[&run], run.all()), false, 1000);
-    let head = slot.follow(&task, |slot, message| match message {
-        FromSlot::Progress { progress, .. } if progress.position > 0 && !asked => {
-            asked = true;
-            slot.send(ToSlot::Split(task.id));
+    let costly = for_each_row(GATE, "(b == 1100 and gate()) or time.sleep(0.002) or 0");
+    let run = unchecked(&mut slot, STATELESS, &costly, &table);
+    let (task, mut end, mut _open) = (slot.start(&[&run], run.all()), 1000, None);
+    world.gate().until_one_waits();
+    slot.send(ToSlot::Split(task.id));
+    let head = slot.follow(&task, |_, message| {
+        if let FromSlot::Report(Report::Shrunk { end: shrunk, .. }) = message {
+            (end, _open) = (*shrunk, Some(world.gate().open()));
         }
-        FromSlot::Report(Report::Shrunk { end: shrunk, .. }) => end = *shrunk,
-        _ => {}
     });
     assert!(end < 900 && head[0].tiles_from(0) == end, "{end}");
     let results = [head[0].results.clone(), in_spans(&mut slot, &run, &[end, 1000])].concat();

@@ -1,4 +1,4 @@
-//! How soon a standby takes over, by whether the holder answers on its port. The clock is real.
+//! How soon a standby takes over, by whether the holder answers on its port.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -7,10 +7,10 @@ use std::time::Duration;
 use rebundle_model::api::nodes::Role;
 use rebundle_testkit::{Condition, Proxy};
 use tokio::net::TcpListener;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::cluster::{Fixture, soon};
-use crate::faulty::Fault;
+use crate::faulty::{Fault, Faulty};
 use crate::state::World;
 
 /// A port whose process hangs up on every caller until it is paused.
@@ -28,33 +28,55 @@ async fn port() -> (String, Arc<AtomicBool>) {
     (url, is_paused)
 }
 
+/// What a holder writes each second.
+const RENEWAL: &str = "lease.json";
+/// What a standby writes at each poll, two a second, from the third that shows no renewal.
+const SUSPICION: &str = "probe";
+
+fn writes(store: &Faulty, name: &str) -> usize {
+    store.replacing_writes().iter().filter(|path| path.filename() == Some(name)).count()
+}
+
+async fn until_it_writes(store: &Faulty, more: usize, name: &str) {
+    let due = writes(store, name) + more;
+    soon(async {
+        while writes(store, name) < due {
+            sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_paused_holder_is_replaced_in_seconds_but_not_one_whose_renewal_is_only_late() {
     let (world, (url, is_paused)) = (World::new().await, port().await);
     let (store, state) = world.active(&url).await;
-    let (_, standby) = world.standby("b", Fault::None);
-    sleep(Duration::from_secs(2)).await;
+    let (standbys_store, standby) = world.standby("b", Fault::None);
+    until_it_writes(&store, 2, RENEWAL).await;
 
     store.set(Fault::HANG);
-    sleep(Duration::from_secs(5)).await;
+    until_it_writes(&standbys_store, 9, SUSPICION).await;
     store.set(Fault::None);
     state.confirm().await.unwrap();
-    sleep(Duration::from_secs(2)).await;
+    until_it_writes(&store, 2, RENEWAL).await;
 
     // Nor one that is only cut off from the standby.
     is_paused.store(true, Ordering::Relaxed);
-    sleep(Duration::from_secs(4)).await;
+    until_it_writes(&store, 4, RENEWAL).await;
     assert!(!standby.is_finished());
 
-    let paused = Instant::now();
+    let before = writes(&standbys_store, SUSPICION);
     store.set(Fault::HANG);
     standby.await.unwrap().unwrap();
-    // Without the probe it takes 7 s at least.
-    assert!(paused.elapsed() < Duration::from_secs(6), "{:?}", paused.elapsed());
+    // Silence alone takes 13.
+    assert_eq!(writes(&standbys_store, SUSPICION) - before, 2);
 }
 
 #[tokio::test]
 async fn a_quiet_link_is_left_as_soon_as_another_node_is_active() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let logger = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
+    let _logging = tracing::subscriber::set_default(logger);
     let fixture = Fixture::new().await;
     let (node, _state) = fixture.active(Role::Scheduler).await;
     let address = node.url().trim_start_matches("http://").parse().unwrap();
@@ -63,10 +85,9 @@ async fn a_quiet_link_is_left_as_soon_as_another_node_is_active() {
     let mut dialer = fixture.worker_dialer(&[&first.url(), &second.url()]);
     let mut link = soon(dialer.connect::<String, String>()).await.unwrap();
 
-    let cut = Instant::now();
     first.set(Condition::Cut);
     second.set(Condition::Healthy);
     assert_eq!(soon(link.rx.recv()).await, None);
-    // Silence alone closes it after 6 s at least.
-    assert!(cut.elapsed() < Duration::from_millis(5500), "{:?}", cut.elapsed());
+    let log = std::fs::read_to_string(log).unwrap();
+    assert!(log.contains("a link closed: another node has taken over"), "{log}");
 }

@@ -2,7 +2,7 @@
 
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{RunState, RunStatus};
-use rebundle_testkit::{Cluster, Signal, numbers};
+use rebundle_testkit::{Cluster, GATE, Gate, Signal, numbers};
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
@@ -76,15 +76,23 @@ fn a_late_run_is_judged_only_by_the_bundles_that_are_left_to_it() {
 #[test]
 fn the_guard_outlasts_a_cancel_a_takeover_and_a_resume() {
     let cluster = start("--workers 1 --slots 1 --schedulers 2 --lease 2s");
-    let slow = "import time\nBATCH_ROWS = 16384\ndef transform(batch):\n    time.sleep(0.2)\n    return batch.slice(0, 0)\n";
-    cluster.write("slow.py", slow);
+    let slow = "BATCH_ROWS = 16384\ndef transform(batch):\n    gate()\n    return batch.slice(0, 0)\n";
+    cluster.write("slow.py", format!("{GATE}{slow}"));
+    let gate = Gate::under(&cluster.path("cluster/scratch/worker-1"));
+    let _checks_pass =
+        [1, 2].map(|n| Gate::under(&cluster.path(&format!("cluster/scratch/scheduler-{n}"))).open());
     cluster.ok("run slow.py --from numbers --into t --id typo --detach");
+    for _ in 0..3 {
+        gate.until_one_waits();
+        gate.admit();
+    }
     cluster.until("typo", "some bundles are held back", |status| status.held_back >= 2);
     cluster.with_workers_paused(|| cluster.ok("cancel typo"));
     cluster.run("wait typo").exits(1).says("was cancelled");
     cluster.ok("resume typo");
     cluster.signal(cluster.active(Role::Scheduler), Signal::KILL);
 
+    let _open = gate.open();
     let status: RunStatus = cluster.run("wait typo --json").exits(1).json();
     assert_eq!((status.state, status.rows_refused), (RunState::Failed, Some(0)));
     assert_eq!(cluster.numbers("t"), numbers(0..20, |n| n));

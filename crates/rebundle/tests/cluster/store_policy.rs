@@ -5,8 +5,6 @@ mod cut_off;
 mod integrity;
 mod lookups;
 
-use std::time::{Duration, Instant};
-
 use rebundle_model::api::runs::RunStatus;
 use rebundle_testkit::{Condition, Deployment, Layout, Shell, numbers};
 
@@ -67,11 +65,11 @@ fn a_stalled_read_upload_or_write_of_the_state_does_not_wait_for_the_timeout() {
         ("scheduler-1", log("scheduler")),
     ] {
         let link = cluster.links.iter().find(|it| it.from == node && it.to == "store").unwrap();
-        let (before, began) = (link.proxy.spoiled(), Instant::now());
+        let (before, hedges) = (link.proxy.spoiled(), link.proxy.hedges());
         link.proxy.strike_next(Condition::Stalls(request, u64::MAX));
         cluster.ok("run f.sql --into t");
         assert_eq!(link.proxy.spoiled(), before + 1, "{request}");
-        assert!(began.elapsed() < Duration::from_secs(15), "{request} took {:?}", began.elapsed());
+        assert!(link.proxy.hedges() > hedges, "{request} was not hedged");
     }
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
     assert!(cluster.nodes.iter().all(|node| node.exits().is_empty()));

@@ -1,7 +1,7 @@
 //! A submit that was sent before another began never overwrites it.
 
 use rebundle_model::api::runs::RunStatus;
-use rebundle_testkit::{Cluster, Running, Signal, eventually, numbers};
+use rebundle_testkit::{Cluster, GATE, Gate, Running, Signal, eventually, numbers};
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
@@ -14,23 +14,24 @@ fn start() -> Cluster {
     cluster
 }
 
-/// Starts a run that negates `n`, and returns once its check, of some seconds, has begun.
-fn submit_slowly(cluster: &Cluster) -> Running {
-    let function = "import time\nimport pyarrow.compute as pc\n\ntime.sleep(3)\n\n\
+/// Starts a run that negates `n`, and returns once its check is held at the gate.
+fn submit_slowly(cluster: &Cluster) -> (Running, Gate) {
+    let function = "import pyarrow.compute as pc\n\ngate()\n\n\
         def transform(batch):\n    return batch.set_column(1, 'n', pc.negate(batch['n']))\n";
-    cluster.write("bug.py", function);
+    cluster.write("bug.py", format!("{GATE}{function}"));
     let running = cluster.spawn("run bug.py --from numbers --into t --id bug");
-    eventually("its check has begun", || {
-        cluster.log("scheduler-1").contains("trying a function").then_some(()).ok_or("not yet")
-    });
-    running
+    let gate = Gate::under(&cluster.path("cluster/scratch"));
+    gate.until_one_waits();
+    (running, gate)
 }
 
 #[test]
 fn an_interrupted_submit_that_is_checked_slowly_spares_its_fix() {
     let cluster = start();
-    submit_slowly(&cluster).stop(Signal::INT).exits(130).says("rebundle cancel bug");
+    let (running, gate) = submit_slowly(&cluster);
+    running.stop(Signal::INT).exits(130).says("rebundle cancel bug");
     cluster.ok("run fix.sql --into t --blocks :2000");
+    let _open = gate.open();
     eventually("it is accepted", || {
         (cluster.run("status bug").code == 0).then_some(()).ok_or("no")
     });
@@ -42,9 +43,10 @@ fn an_interrupted_submit_that_is_checked_slowly_spares_its_fix() {
 #[test]
 fn a_cancel_withdraws_a_submit_that_is_being_checked_and_leaves_its_id_free() {
     let cluster = start();
-    let running = submit_slowly(&cluster);
+    let (running, gate) = submit_slowly(&cluster);
     cluster.run("cancel bog").exits(2).says("there is no run `bog`");
     assert_eq!(cluster.json::<Value>("cancel bug"), json!({"withdrawn": true}));
+    let _open = gate.open();
     running.finish().exits(2).says("was cancelled before it was accepted");
     cluster.run("table t").exits(2);
 

@@ -76,10 +76,8 @@ async fn a_read_that_stalls_after_the_time_for_retries_is_resumed() {
         (StatusCode::PARTIAL_CONTENT, FOUND, head, body)
     };
     let store = mock(Router::new().fallback(answer)).await;
-    let began = std::time::Instant::now();
     let (bytes, _) = rebundle_s3::read_range(&store, &"key".into(), "1", 0..320).await.unwrap();
     assert_eq!(bytes, "a".repeat(310) + &"b".repeat(10));
-    assert!(began.elapsed() < Duration::from_secs(31 + 25));
 }
 
 #[tokio::test]

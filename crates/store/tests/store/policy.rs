@@ -87,9 +87,9 @@ async fn a_read_that_stalls_half_way_is_resumed() {
             (StatusCode::PARTIAL_CONTENT, FOUND, head, Body::from("rest"))
         }
     };
-    let (store, began) = (mock(Router::new().fallback(answer)).await, Instant::now());
+    let store = mock(Router::new().fallback(answer)).await;
+    // One that waited for its timeout would have no time left for retries.
     assert_eq!(store.get_range(&"key".into(), 0..8).await.unwrap(), "halfrest");
-    assert!(began.elapsed() < WELL_BEFORE_THE_TIMEOUT);
 }
 
 #[tokio::test]
@@ -116,12 +116,11 @@ async fn the_start_of_a_multipart_upload_may_stall() {
     let store = rebundle_s3::connect(&StoreAccess { endpoint: link.url(), ..server.access() });
     let (store, path) = (store.unwrap(), "parts".into());
     let stall = |method| link.strike_next(Condition::Stalls(method, u64::MAX));
-    let began = Instant::now();
     stall("POST ");
     let mut upload = store.put_multipart(&path).await.unwrap();
     upload.put_part(PutPayload::from(vec![7; 5 << 20])).await.unwrap();
     upload.complete().await.unwrap();
-    assert!(began.elapsed() < WELL_BEFORE_THE_TIMEOUT);
+    assert!(link.hedges() > 0);
     assert_eq!((link.spoiled(), store.head(&path).await.unwrap().size), (1, 5 << 20));
 }
 
@@ -129,7 +128,7 @@ async fn the_start_of_a_multipart_upload_may_stall() {
 async fn a_throttled_client_slows_down_to_the_stores_rate() {
     const REQUESTS: u64 = 500;
     const PER_SECOND: f64 = 100.0;
-    // How soon the rate is found depends on the machine, so `Throttle` has its own test of that.
+    // How soon the rate is found depends on the machine, so the transport has its own test of that.
     const STEADY: Range<u64> = 100..350;
     let (refused, bucket) =
         (Arc::new(AtomicU64::new(0)), Arc::new(Mutex::new((0.0, Instant::now(), 0))));
@@ -146,10 +145,8 @@ async fn a_throttled_client_slows_down_to_the_stores_rate() {
         (StatusCode::OK, FOUND)
     };
     let (store, path) = (mock(Router::new().fallback(answer)).await, "key".into());
-    let (began, lookups) = (Instant::now(), stream::iter(0..REQUESTS).map(|_| store.head(&path)));
+    let lookups = stream::iter(0..REQUESTS).map(|_| store.head(&path));
     lookups.buffer_unordered(128).for_each(async |found| drop(found.unwrap())).await;
-    let (refused, took) = (refused.load(Relaxed), began.elapsed());
-    println!("{refused} refusals in {took:?}");
+    let refused = refused.load(Relaxed);
     assert!(refused < STEADY.end - STEADY.start, "{refused} refusals");
-    assert!(took < WELL_BEFORE_THE_TIMEOUT, "{took:?}");
 }

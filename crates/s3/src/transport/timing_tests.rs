@@ -1,0 +1,125 @@
+//! How soon the transport acts, on a virtual clock.
+
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures::stream;
+use http_body::{Body, Frame};
+use object_store::client::HttpRequestBody;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(1);
+
+/// Never answers a request for which its function gives nothing.
+struct Store<F>(F);
+
+impl<F> std::fmt::Debug for Store<F> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Store")
+    }
+}
+
+#[async_trait::async_trait]
+impl<F: Fn() -> Option<HttpResponse> + Send + Sync + 'static> HttpService for Store<F> {
+    async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+        sleep(ROUND_TRIP).await;
+        match self.0() {
+            Some(reply) => Ok(reply),
+            None => std::future::pending().await,
+        }
+    }
+}
+
+fn transport(answer: impl Fn() -> Option<HttpResponse> + Send + Sync + 'static) -> Transport {
+    let client = HttpClient::new(Store(answer));
+    Transport::new([client.clone(), client.clone(), client])
+}
+
+fn request(method: &str) -> HttpRequest {
+    let mut request = HttpRequest::new(HttpRequestBody::empty());
+    *request.method_mut() = method.parse().unwrap();
+    request
+}
+
+fn reply(status: u16) -> HttpResponse {
+    let mut reply = HttpResponse::new(Bytes::new().into());
+    *reply.status_mut() = status.try_into().unwrap();
+    reply.headers_mut().insert("etag", "1".parse().unwrap());
+    reply
+}
+
+struct Dripping(mpsc::Receiver<Bytes>);
+
+impl Body for Dripping {
+    type Data = Bytes;
+    type Error = HttpError;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, HttpError>>> {
+        self.0.poll_recv(context).map(|bytes| Some(Ok(Frame::data(bytes?))))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_request_is_copied_after_two_seconds() {
+    for method in ["GET", "HEAD", "PUT", "POST"] {
+        let (calls, began) = (AtomicU64::new(0), Instant::now());
+        let transport = transport(move || (calls.fetch_add(1, Relaxed) > 0).then(|| reply(200)));
+        transport.call(request(method)).await.unwrap();
+        assert_eq!(began.elapsed().as_secs(), 2, "{method}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_body_is_given_up_after_two_seconds_while_it_can_be_resumed() {
+    for (moves_for, resumed) in [(1, None), (31, Some(Resumed))] {
+        let (drip, body) = mpsc::channel(1);
+        let body = Mutex::new(Some(HttpResponseBody::new(Dripping(body))));
+        let transport = transport(move || Some(reply(200).map(|_| body.lock().take().unwrap())));
+        let mut request = request("GET");
+        resumed.map(|it| request.extensions_mut().insert(it));
+        let (body, began) = (transport.call(request).await.unwrap().into_body(), Instant::now());
+        let send = async {
+            for _ in 0..moves_for {
+                sleep(Duration::from_secs(1)).await;
+                drip.send("a".into()).await.unwrap();
+            }
+        };
+        let (read, ()) = tokio::join!(timeout(2 * SILENCE, body.bytes()), send);
+        assert_eq!(read.unwrap().unwrap_err().kind(), HttpErrorKind::Timeout);
+        assert_eq!(began.elapsed().as_secs(), moves_for + 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_stores_rate_is_found_with_fewer_refusals_than_requests() {
+    const REQUESTS: u64 = 500;
+    const PER_SECOND: f64 = 100.0;
+    let (refused, began) = (AtomicU64::new(0), Instant::now());
+    let bucket = Mutex::new((0.0, began));
+    let transport = transport(move || {
+        let (tokens, at) = &mut *bucket.lock();
+        *tokens = f64::min(10.0, *tokens + PER_SECOND * at.elapsed().as_secs_f64());
+        *at = Instant::now();
+        let is_accepted = *tokens >= 1.0;
+        *tokens -= f64::from(is_accepted);
+        Some(reply(if is_accepted { 200 } else { 503 }))
+    });
+    let look_up = async |_| {
+        while transport.call(request("HEAD")).await.unwrap().status() == 503 {
+            refused.fetch_add(1, Relaxed);
+            sleep(crate::RETRY.backoff.init_backoff).await;
+        }
+    };
+    stream::iter(0..REQUESTS).for_each_concurrent(128, look_up).await;
+    let (refused, took) = (refused.into_inner(), began.elapsed());
+    assert!(refused < REQUESTS && took < Duration::from_secs(6), "{refused} in {took:?}");
+}
