@@ -226,7 +226,10 @@ impl<'a> Bucket<'a> {
                 return Err(self.cannot_fence(flaw));
             }
         }
-        tracing::warn!("{} failed one probe, and passed the next {SECOND_LOOKS}: {flaw}", self.name);
+        tracing::warn!(
+            "{} failed one probe, and passed the next {SECOND_LOOKS}: {flaw}",
+            self.name
+        );
         Ok(())
     }
 
@@ -243,7 +246,8 @@ impl<'a> Bucket<'a> {
         let _marked_either_way = create(self.store, &path, "marked".into()).await?;
         let found = self.store.get(&path).await;
         let _litter_at_worst = self.store.delete(&path).await;
-        let is_kept = found?.attributes.iter().any(|(key, _)| matches!(key, Attribute::Metadata(_)));
+        let is_kept =
+            found?.attributes.iter().any(|(key, _)| matches!(key, Attribute::Metadata(_)));
         Ok((!is_kept).then_some("it drops objects' user metadata"))
     }
 

@@ -20,11 +20,11 @@ use rebundle_model::connection::StoreAccess;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey, SimpleAuth};
-use uuid::Uuid;
 use s3s::service::S3ServiceBuilder;
 use s3s::{S3Result, s3_error};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
+use uuid::Uuid;
 
 use crate::bucket::{Bucket, sync_dir};
 use crate::emulation::Emulator;
@@ -101,7 +101,8 @@ impl Server {
             // It fails only on a socket that has closed already.
             let _ = socket.set_nodelay(true);
         });
-        let serving = tokio::spawn(axum::serve(listener, routes(&config, backend, readers)).into_future());
+        let serving =
+            tokio::spawn(axum::serve(listener, routes(&config, backend, readers)).into_future());
         Ok(Self { config, serving, _dir_lock: dir_lock })
     }
 

@@ -20,8 +20,8 @@ use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use object_store::GetOptions;
 use object_store::aws::{AmazonS3, AwsAuthorizer, AwsCredential};
-use object_store::path::Path;
 use object_store::client::{HttpRequest, HttpRequestBody};
+use object_store::path::Path;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::{Problem, UserName};
 use s3s::auth::{S3Auth, SecretKey};
@@ -152,7 +152,11 @@ pub struct AnalystKeys(Arc<Directory>);
 
 impl AnalystKeys {
     /// For a store that checks those keys itself.
-    pub fn of_cluster(cluster: Uuid, data: &StoreAccess, state: &StoreAccess) -> anyhow::Result<Self> {
+    pub fn of_cluster(
+        cluster: Uuid,
+        data: &StoreAccess,
+        state: &StoreAccess,
+    ) -> anyhow::Result<Self> {
         Ok(Self(Arc::new(Directory::connect(cluster, data, state)?)))
     }
 

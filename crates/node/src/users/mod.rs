@@ -14,8 +14,8 @@ use rebundle_model::connection::{Secret, StoreAccess};
 use rebundle_model::{Problem, ProblemKind, TableName, UserName};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::directory::{Directory, new_token};
 use self::directory::Account;
+pub(crate) use self::directory::{Directory, new_token};
 pub use self::gateway::AnalystKeys;
 pub(crate) use self::gateway::Gateway;
 pub use self::routes::{Description, routes};

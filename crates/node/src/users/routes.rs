@@ -2,19 +2,19 @@
 
 use std::time::Duration;
 
-use object_store::ObjectStoreExt;
-use tokio::time::timeout;
 use axum::Router;
 use axum::extract::State;
 use axum::routing::{delete, get};
+use object_store::ObjectStoreExt;
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::users::{NewUser, NewUserFlags, User};
 use rebundle_model::connection::Connection;
 use rebundle_model::{Problem, UserName};
+use tokio::time::timeout;
 
 use super::{Bearer, ReadAccess};
-use crate::http::{Json, Path, Query, Revision};
 use crate::checks::IDENTITY;
+use crate::http::{Json, Path, Query, Revision};
 use crate::isolation::{Isolation, is_allowed};
 use crate::{ApiResult, Caller, Node};
 
@@ -81,8 +81,10 @@ async fn add(
     let name = user.name.clone();
     node.analysts_keys().ok_or_else(no_keys)?;
     bearer.caller().await?;
-    let (token, account) = node.directory().add(user, direct, settings.store_knows_analysts, seen).await?;
-    let store = ReadAccess::new(&node, &catalogs[0], &account, token.expose()).0.ok_or_else(no_keys)?;
+    let (token, account) =
+        node.directory().add(user, direct, settings.store_knows_analysts, seen).await?;
+    let store =
+        ReadAccess::new(&node, &catalogs[0], &account, token.expose()).0.ok_or_else(no_keys)?;
     tracing::info!(user = %name, "added an analyst");
     let connection = crate::init::connection(&settings.schedulers, catalogs, token, store);
     Ok(Json(Connection { ca_certificate, ..connection }))

@@ -199,7 +199,10 @@ impl ObjectStore for Faulty {
             (Fault::IgnoresConditionAt(lax), _) if serial == lax => opts.mode = PutMode::Overwrite,
             (Fault::RefusesOnce, _) => {
                 self.set(Fault::None);
-                return Err(Error::PermissionDenied { path: path.to_string(), source: "403".into() });
+                return Err(Error::PermissionDenied {
+                    path: path.to_string(),
+                    source: "403".into(),
+                });
             }
             (Fault::DropMetadata, _) => opts.attributes = Attributes::new(),
             _ => {}

@@ -97,7 +97,11 @@ fn a_load_needs_a_token_and_gives_out_only_keys_that_cannot_write() {
         assert_eq!((status, &body["error"]["type"]), (401, &json!("NotAuthorizedException")));
         assert_eq!(request(&cluster, Method::DELETE, &url, operator.token.expose()).0, 403);
 
-        for (token, keys) in [(&operator.iceberg_token, &shared), (&ada.iceberg_token, &own), (&spark.iceberg_token, &spark.store)] {
+        for (token, keys) in [
+            (&operator.iceberg_token, &shared),
+            (&ada.iceberg_token, &own),
+            (&spark.iceberg_token, &spark.store),
+        ] {
             let (_, loaded) = request(&cluster, Method::GET, &url, token.expose());
             let setting = |name: &str| loaded["config"][name].as_str().unwrap().to_owned();
             let given = StoreAccess {

@@ -76,11 +76,12 @@ fn a_late_run_is_judged_only_by_the_bundles_that_are_left_to_it() {
 #[test]
 fn the_guard_outlasts_a_cancel_a_takeover_and_a_resume() {
     let cluster = start("--workers 1 --slots 1 --schedulers 2 --lease 2s");
-    let slow = "BATCH_ROWS = 16384\ndef transform(batch):\n    gate()\n    return batch.slice(0, 0)\n";
+    let slow =
+        "BATCH_ROWS = 16384\ndef transform(batch):\n    gate()\n    return batch.slice(0, 0)\n";
     cluster.write("slow.py", format!("{GATE}{slow}"));
     let gate = Gate::under(&cluster.path("cluster/scratch/worker-1"));
     let _checks_pass =
-        [1, 2].map(|n| Gate::under(&cluster.path(&format!("cluster/scratch/scheduler-{n}"))).open());
+        [1, 2].map(|n| Gate::under(&cluster.path(format!("cluster/scratch/scheduler-{n}"))).open());
     cluster.ok("run slow.py --from numbers --into t --id typo --detach");
     for _ in 0..3 {
         gate.until_one_waits();

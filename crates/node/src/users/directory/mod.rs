@@ -184,7 +184,11 @@ impl Directory {
     }
 
     /// For a process that keeps no notes.
-    pub fn connect(cluster: Uuid, data: &StoreAccess, state: &StoreAccess) -> Result<Self, Problem> {
+    pub fn connect(
+        cluster: Uuid,
+        data: &StoreAccess,
+        state: &StoreAccess,
+    ) -> Result<Self, Problem> {
         let (store, data) = (rebundle_s3::connect(state)?, rebundle_s3::connect(data)?);
         Ok(Self::new(Arc::new(store), Arc::new(data), Notes::default(), cluster))
     }
@@ -375,8 +379,12 @@ impl Directory {
         let token = new_token();
         let hash = hash(token.expose());
         let caller = Caller::Analyst { name: name.clone(), writable };
-        let account =
-            Account { caller, created: crate::now().wall, reads_through_catalog: !direct, is_known_to_store };
+        let account = Account {
+            caller,
+            created: crate::now().wall,
+            reads_through_catalog: !direct,
+            is_known_to_store,
+        };
         self.update(|stored| {
             if stored.accounts.contains_key(&hash) {
                 return Ok(());
