@@ -55,6 +55,8 @@ struct Link {
 /// Holds only whole parts, so whatever a sender holds it can get rid of.
 struct Batch {
     parts: Vec<Part>,
+    /// How long the object is so far, with the rest that waits to fill a part.
+    written: u64,
     is_last: bool,
 }
 
@@ -144,7 +146,7 @@ impl Upload {
             wanted -= piece.len();
             pieces.push(piece);
         }
-        pieces.extend(self.unsent.front_mut().map(|piece| piece.split_to(wanted)));
+        pieces.extend(self.unsent.front_mut().map(|piece| take_start(piece, wanted)));
         self.unsent_bytes -= bytes;
         Part { pieces, credit: self.io.credit(Use::Buffered, bytes) }
     }
@@ -164,7 +166,7 @@ impl Upload {
             Link { batches, stored_bytes, object, _abandon: abandoned.drop_guard() }
         });
         // If the sender has failed, its outcome says why.
-        let _ = link.batches.send(Batch { parts, is_last });
+        let _ = link.batches.send(Batch { parts, written: self.bytes, is_last });
     }
 
     async fn outcome(&mut self) -> Result<Stored, Error> {
@@ -215,10 +217,9 @@ impl Sender {
         let (io, path) = (self.io.clone(), self.path.clone());
         let failed = |error| Error::store(&path, error);
         let (mut held, mut is_whole) = (Vec::<Part>::new(), false);
-        let (mut part_starts, mut end) = (Vec::new(), 0);
+        let (mut part_starts, mut end, mut bytes) = (Vec::new(), 0, 0);
         let mut in_flight = FuturesUnordered::new();
         while !is_whole || !in_flight.is_empty() {
-            let bytes: usize = held.iter().map(|part| part.credit.bytes()).sum();
             tokio::select! {
                 biased;
                 Some(sent) = in_flight.next() => {
@@ -228,13 +229,13 @@ impl Sender {
                     continue;
                 }
                 Some(batch) = batches.recv(), if !is_whole => {
-                    is_whole = batch.is_last;
+                    (is_whole, bytes) = (batch.is_last, batch.written as usize);
                     held.extend(batch.parts);
                     if !is_whole && self.multipart.is_none() {
                         continue;
                     }
                 }
-                () = io.parts_are_due(bytes), if bytes > 0 => {}
+                () = io.parts_are_due(bytes), if !held.is_empty() => {}
                 else => std::future::pending().await,
             }
             if is_whole && self.multipart.is_none() {
@@ -296,6 +297,13 @@ fn keys(path: &Path) -> impl Iterator<Item = Path> + use<> {
     let stem = path.as_ref().trim_end_matches(".parquet").to_owned();
     let other = move |n: u32| Path::parse(format!("{stem}.{n}.parquet")).ok();
     [path.clone()].into_iter().chain((1..).map_while(other))
+}
+
+/// Unlike `split_to`, it leaves a rest that does not keep the start's memory.
+fn take_start(piece: &mut Bytes, bytes: usize) -> Bytes {
+    let mut start = Vec::from(std::mem::take(piece));
+    *piece = start.split_off(bytes).into();
+    start.into_boxed_slice().into()
 }
 
 /// The body of one request, and the credit to give back once it has been sent.

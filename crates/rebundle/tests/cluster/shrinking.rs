@@ -83,11 +83,10 @@ fn the_guard_outlasts_a_cancel_a_takeover_and_a_resume() {
     let _checks_pass =
         [1, 2].map(|n| Gate::under(&cluster.path(format!("cluster/scratch/scheduler-{n}"))).open());
     cluster.ok("run slow.py --from numbers --into t --id typo --detach");
-    for _ in 0..3 {
-        gate.until_one_waits();
+    cluster.until("typo", "some bundles are held back", |status| {
         gate.admit();
-    }
-    cluster.until("typo", "some bundles are held back", |status| status.held_back >= 2);
+        status.held_back >= 2
+    });
     cluster.with_workers_paused(|| cluster.ok("cancel typo"));
     cluster.run("wait typo").exits(1).says("was cancelled");
     cluster.ok("resume typo");
