@@ -4,7 +4,7 @@
 //! A deposed scheduler may still have its link, and may be the newer to have dialled. Facts are
 //! true whoever brings them, so all are asked and the first answer counts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::inspection_link::{InspectJob, InspectRequest, InspectionId};
@@ -16,7 +16,8 @@ pub type Requests = Vec<(Peer, InspectRequest)>;
 
 /// `W` is whoever waits for an answer.
 pub struct Inspections<W> {
-    links: BTreeSet<Peer>,
+    /// Whether each link's scheduler has workers.
+    links: BTreeMap<Peer, bool>,
     /// Each with its place in the order of asking.
     open: BTreeMap<InspectionId, (u64, InspectJob, W)>,
     asked: u64,
@@ -24,13 +25,16 @@ pub struct Inspections<W> {
 
 impl<W> Default for Inspections<W> {
     fn default() -> Self {
-        Self { links: BTreeSet::new(), open: BTreeMap::new(), asked: 0 }
+        Self { links: BTreeMap::new(), open: BTreeMap::new(), asked: 0 }
     }
 }
 
 impl<W> Inspections<W> {
-    pub fn link_opened(&mut self, link: Peer) -> Requests {
-        self.links.insert(link);
+    /// A link is used from the first time that its scheduler says this.
+    pub fn hear_of_workers(&mut self, link: Peer, has_workers: bool) -> Requests {
+        if self.links.insert(link, has_workers).is_some() {
+            return Vec::new();
+        }
         let oldest_first = self.open.values().sorted_by_key(|(turn, ..)| turn);
         oldest_first.map(|(_, job, _)| (link, InspectRequest::Ask(job.clone()))).collect()
     }
@@ -51,11 +55,15 @@ impl<W> Inspections<W> {
         Some((waiter, self.to_all(&InspectRequest::Withdraw(id))))
     }
 
+    pub fn has_workers(&self) -> bool {
+        self.links.values().contains(&true)
+    }
+
     pub fn unanswered(&self) -> usize {
         self.open.len()
     }
 
     fn to_all(&self, request: &InspectRequest) -> Requests {
-        self.links.iter().map(|link| (*link, request.clone())).collect()
+        self.links.keys().map(|link| (*link, request.clone())).collect()
     }
 }

@@ -2,9 +2,11 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
 use rebundle_catalog_core::inspections::{Inspections, Requests};
 use rebundle_catalog_core::{Peer, Result};
 use rebundle_model::Problem;
@@ -14,8 +16,9 @@ use rebundle_model::inspection_link::{
     Asker, Encoded, InspectJob, InspectReply, InspectRequest, InspectionId,
 };
 use rebundle_node::link::{Link, Sender};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use uuid::Uuid;
 
 /// A batch is full at either. That is some seconds of work, and all that a lost worker costs.
@@ -23,6 +26,8 @@ const BATCH_ITEMS: usize = 512;
 const BATCH_BYTES: u64 = 1 << 30;
 /// Of one list.
 const BATCHES_AT_ONCE: usize = 256;
+/// How long a user's request waits for a first worker, before it is told that there is none.
+const WORKER_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 pub struct Inspector(Arc<Mutex<Desk>>);
@@ -31,10 +36,13 @@ pub struct Inspector(Arc<Mutex<Desk>>);
 struct Desk {
     inspections: Inspections<oneshot::Sender<Result<Encoded>>>,
     links: HashMap<Peer, Sender<InspectRequest>>,
+    has_workers: watch::Sender<bool>,
+    unanswered: Gauge,
 }
 
 impl Desk {
     fn send(&self, requests: Requests) {
+        self.unanswered.set(self.inspections.unanswered() as i64);
         for (link, request) in requests {
             self.links[&link].send(request);
         }
@@ -57,13 +65,37 @@ impl Drop for Asked<'_> {
 }
 
 impl Inspector {
-    /// Waits for as long as it takes, also for a scheduler and a worker to come.
+    pub fn unanswered(&self) -> Gauge {
+        self.0.lock().unanswered.clone()
+    }
+
+    /// Refuses a user if there is no worker to begin with. Otherwise it waits for as long as it
+    /// takes, also for a scheduler and a worker to come.
     pub async fn ask<Q: Question>(&self, asker: Asker, question: Q) -> Result<Q::Facts> {
         self.ask_with(None, asker, question).await
     }
 
     /// With `keys`, the files are read with those and not with the worker's.
     pub async fn ask_with<Q: Question>(
+        &self,
+        keys: Option<KeyPair>,
+        asker: Asker,
+        question: Q,
+    ) -> Result<Q::Facts> {
+        self.admit(&asker).await?;
+        self.send(keys, asker, question).await
+    }
+
+    async fn admit(&self, asker: &Asker) -> Result<()> {
+        if let Asker::User(_) = asker {
+            let mut has_workers = self.0.lock().has_workers.subscribe();
+            let waited = timeout(WORKER_PATIENCE, has_workers.wait_for(|has| *has)).await;
+            waited.map_err(|_| Problem::no_worker())?.map_err(stopped)?;
+        }
+        Ok(())
+    }
+
+    async fn send<Q: Question>(
         &self,
         keys: Option<KeyPair>,
         asker: Asker,
@@ -83,15 +115,28 @@ impl Inspector {
     }
 
     /// Shares a long list between workers, and joins their facts in order.
-    pub async fn ask_in_batches<T, F, Q: Question<Facts = Vec<F>>>(
+    pub async fn ask_in_batches<T, Q: Question<Facts: Collection>>(
         &self,
         asker: Asker,
         items: Vec<T>,
         bytes: impl Fn(&T) -> u64,
         question: impl Fn(Vec<T>) -> Q,
-    ) -> Result<Vec<F>> {
-        let ask = |batch| self.ask(asker.clone(), question(batch));
-        let asks = Vec::from_iter(batches(items, bytes).into_iter().map(ask));
+    ) -> Result<Q::Facts> {
+        self.ask_all(None, asker, batches(items, bytes).into_iter().map(question).collect()).await
+    }
+
+    /// Joins their facts in order.
+    pub async fn ask_all<Q: Question<Facts: Collection>>(
+        &self,
+        keys: Option<KeyPair>,
+        asker: Asker,
+        questions: Vec<Q>,
+    ) -> Result<Q::Facts> {
+        if !questions.is_empty() {
+            self.admit(&asker).await?;
+        }
+        let ask = |question| self.send(keys.clone(), asker.clone(), question);
+        let asks = Vec::from_iter(questions.into_iter().map(ask));
         stream::iter(asks).buffered(BATCHES_AT_ONCE).try_concat().await
     }
 
@@ -101,22 +146,33 @@ impl Inspector {
         peer: Peer,
         Link { tx, mut rx }: Link<InspectRequest, InspectReply>,
     ) {
-        {
+        self.0.lock().links.insert(peer, tx);
+        while let Some(reply) = rx.recv().await {
             let mut desk = self.0.lock();
-            desk.links.insert(peer, tx);
-            let requests = desk.inspections.link_opened(peer);
-            desk.send(requests);
-        }
-        while let Some(InspectReply { id, facts }) = rx.recv().await {
-            if let Some(waiter) = self.0.lock().close(id) {
-                let _ = waiter.send(facts);
+            match reply {
+                InspectReply::HasWorkers(has_workers) => {
+                    let requests = desk.inspections.hear_of_workers(peer, has_workers);
+                    desk.send(requests);
+                    desk.has_workers.send_replace(desk.inspections.has_workers());
+                }
+                InspectReply::Facts(id, facts) => {
+                    if let Some(waiter) = desk.close(id) {
+                        let _ = waiter.send(facts);
+                    }
+                }
             }
         }
         let mut desk = self.0.lock();
         desk.inspections.link_closed(peer);
         desk.links.remove(&peer);
+        desk.has_workers.send_replace(desk.inspections.has_workers());
     }
 }
+
+/// Facts that can be joined.
+pub trait Collection: Default + IntoIterator + Extend<Self::Item> {}
+
+impl<C: Default + IntoIterator + Extend<C::Item>> Collection for C {}
 
 /// Cuts a list into what one inspection should read, and keeps its order.
 pub fn batches<T>(items: Vec<T>, bytes: impl Fn(&T) -> u64) -> Vec<Vec<T>> {

@@ -278,9 +278,8 @@ impl Client {
              &allow_duplicates={allow_duplicates}&allow_missing_columns={allow_missing_columns}\
              &allow_missing_shards={allow_missing_shards}&vouch={vouch}"
         );
-        // A worker reads every new file's footer, and compares files that overlap.
         let request = Request::new(Method::PUT, path, Effect::Idempotent).json(import);
-        self.catalog(request.taking(Duration::from_hours(2))).await
+        self.catalog(request.taking(READING)).await
     }
 
     pub async fn publish(&self, table: &TableName, publish: &Publish) -> Result<TableSummary> {
@@ -297,7 +296,7 @@ impl Client {
     /// Undoes the name's last drop, publish or import.
     pub async fn restore(&self, table: &TableName) -> Result<Restored> {
         let path = self.as_of_now(Collection::Tables, &format!("tables/{table}/restore")).await?;
-        self.catalog(Request::new(Method::POST, path, Effect::Once)).await
+        self.catalog(Request::new(Method::POST, path, Effect::Once).taking(READING)).await
     }
 
     pub async fn undone(&self, run: &RunId) -> Result<Option<Undone>> {

@@ -204,7 +204,7 @@ impl Service {
 
     pub async fn call<T: DeserializeOwned>(
         &self,
-        request: Request,
+        mut request: Request,
         patience: Patience,
     ) -> Result<T> {
         let mut failing_since = None;
@@ -224,6 +224,16 @@ impl Service {
                 Ok(Ok(index)) => {
                     match self.send(index, &request, patience, &mut failing_since).await {
                         Ok(Answer { result: Ok(answer), .. }) => return Ok(answer),
+                        // The catalog has waited for one before it says so.
+                        Ok(Answer { result: Err(problem), is_final })
+                            if problem == Problem::no_worker() =>
+                        {
+                            if is_final {
+                                (request.key, may_have_acted) = (Some(Uuid::new_v4()), false);
+                            }
+                            (failing_since, down_since) = (None, None);
+                            continue;
+                        }
                         Ok(Answer { result: Err(problem), is_final }) => {
                             if problem.kind == ProblemKind::Unavailable {
                                 return Err(Error::Unknown {

@@ -63,6 +63,12 @@ impl Problem {
         Self::new(ProblemKind::Outdated, message)
     }
 
+    /// The commands ask again until this goes away.
+    pub fn no_worker() -> Self {
+        Self::new(ProblemKind::Overloaded, "no worker is connected to check the files")
+            .hint("nothing has changed; start a scheduler and a worker, and ask again")
+    }
+
     pub fn unknown_run(run: &RunId) -> Self {
         Self::not_found(format!("there is no run `{run}`")).hint("`rebundle runs` lists them")
     }

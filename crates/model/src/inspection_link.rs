@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::connection::KeyPair;
-use crate::{Problem, UserName};
+use crate::{Problem, RunId, UserName};
 
 /// One question, whatever the number of attempts. No other has it, even of another catalog.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,10 +24,20 @@ pub struct InspectionId(pub Uuid);
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Asker {
     User(UserName),
-    /// The jobs of runs. They have places of their own on every worker.
+    /// Its commits. Runs have places of their own on every worker.
+    Run(RunId),
+    /// Those of several runs at once.
     Commits,
+    /// The commits whose files were too slow for those places.
+    SlowFiles,
     /// The catalog's work in the background.
     Upkeep,
+}
+
+impl Asker {
+    pub fn is_a_run(&self) -> bool {
+        matches!(self, Self::Run(_) | Self::Commits)
+    }
 }
 
 /// A question or its facts, in JSON. Only the catalog and the process that answers read it.
@@ -75,9 +85,10 @@ pub enum InspectRequest {
 
 /// What the scheduler says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InspectReply {
-    pub id: InspectionId,
-    pub facts: Result<Encoded, Problem>,
+pub enum InspectReply {
+    /// Its first message on a link. It says so again whenever this changes.
+    HasWorkers(bool),
+    Facts(InspectionId, Result<Encoded, Problem>),
 }
 
 /// How one attempt ended.

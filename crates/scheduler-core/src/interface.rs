@@ -55,6 +55,7 @@ pub enum Event {
     CatalogUp,
     CatalogDown,
     FromCatalog(Reply),
+    InspectionLinkOpened,
     Inspect(InspectRequest),
     /// The catalog will ask again for all that it still wants.
     InspectionLinkClosed,

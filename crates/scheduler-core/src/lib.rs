@@ -126,6 +126,7 @@ impl Scheduler {
             Event::CatalogUp => self.on_catalog_up(),
             Event::CatalogDown => self.on_catalog_down(),
             Event::FromCatalog(reply) => self.on_reply(reply),
+            Event::InspectionLinkOpened => self.report_inspectors(),
             Event::Inspect(request) => self.on_inspect_request(request),
             Event::InspectionLinkClosed => self.on_inspection_link_closed(),
         }

@@ -96,6 +96,8 @@ impl Scheduler {
         let is_recent = |at: Option<Tick>| at.is_some_and(|at| now - at < STORE_WAIT_SHOWN);
         if run.queue_position.is_some() {
             Some(WaitingFor::Admission)
+        } else if self.lacks_inspector(run) {
+            Some(WaitingFor::Worker)
         } else if run.sealed > 0 && self.catalog.quota.limit(now) == Some(Limit::Store) {
             Some(WaitingFor::Store)
         } else if run.awaits_only_outcomes() || self.is_held_back_by_catalog(run) {

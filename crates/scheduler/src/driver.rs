@@ -217,7 +217,10 @@ impl Driver {
                 self.catalog = Some(sender);
                 events.push(Event::CatalogUp);
             }
-            Input::InspectionLinkUp(sender) => self.inspections = Some(sender),
+            Input::InspectionLinkUp(sender) => {
+                self.inspections = Some(sender);
+                events.push(Event::InspectionLinkOpened);
+            }
             Input::Call(command, reply) => {
                 self.last_call += 1;
                 let call = CallId(self.last_call);

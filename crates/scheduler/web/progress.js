@@ -12,6 +12,7 @@ const WAITS = {
   catalog: "waiting for the catalog",
   store: "waiting for the store",
   fit_worker: "waiting for a worker that can run it; its logs say why",
+  worker: "waiting for a worker to check the files: none is connected",
   store_throttling: "waiting for the store, which is throttling requests",
 };
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use rebundle_model::Problem;
 use rebundle_model::inspection_link::{InspectJob, Inspected};
-use rebundle_model::slot_link::{FromSlot, INSPECTION_PULSE, ToSlot};
+use rebundle_model::slot_link::{FromSlot, INSPECTION_PULSE, ToSlot, describe_signal};
+use rebundle_model::{Problem, ProblemKind};
 use tokio::time::timeout;
 
 use crate::{Exit, ExitCause, Launcher};
@@ -43,15 +43,20 @@ impl Launcher {
 }
 
 fn problem_of(Exit { cause, stderr }: Exit) -> Problem {
-    if let ExitCause::OutOfMemory { limit } = cause {
-        let limit = ByteSize(limit);
-        return Problem::invalid(format!("checking the files took more than {limit} of memory"))
-            .hint("the operator can raise `worker.slot_memory`");
+    match cause {
+        ExitCause::OutOfMemory { limit } => {
+            let limit = ByteSize(limit);
+            Problem::invalid(format!("checking the files took more than {limit} of memory"))
+                .hint("the operator can raise `worker.slot_memory`")
+        }
+        ExitCause::Signal(signal) => lost(format!("it {} {stderr}", describe_signal(signal))),
+        ExitCause::Code(code) => lost(format!("it exited with code {code} {stderr}")),
+        cause => lost(format!("it was stopped ({cause:?}) {stderr}")),
     }
-    lost(format!("{cause:?} {stderr}"))
 }
 
+/// Not `unavailable`, since it is known that nothing has changed.
 fn lost(why: String) -> Problem {
-    Problem::unavailable(format!("the process that checks files gave no answer: {}", why.trim()))
-        .hint("the workers' logs say more")
+    let message = format!("the process that checks files gave no answer: {}", why.trim());
+    Problem::new(ProblemKind::Overloaded, message).hint("the workers' logs say more")
 }

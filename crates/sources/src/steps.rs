@@ -3,9 +3,9 @@
 use tokio::sync::Semaphore;
 
 /// Enough to hide a remote store's latency.
-const FILES_AT_ONCE: usize = 32;
+pub const FILES_AT_ONCE: usize = 32;
 
-/// Each scan takes tens of megabytes and a core, and the catalog has commits to serve meanwhile.
+/// Each scan takes tens of megabytes and a core.
 pub(crate) static SCANS: Semaphore = Semaphore::const_new(8);
 
 /// Hears how far a long command has come.

@@ -32,11 +32,12 @@ pub fn id<T: FromStr<Err = Problem>>(text: &str) -> T {
 
 async fn answer_inspections(dialer: Dialer, store: StoreAccess) {
     let Link { tx, mut rx } = dialer.at(INSPECTIONS_PATH).connect().await.unwrap();
+    tx.send(InspectReply::HasWorkers(true));
     while let Some(request) = rx.recv().await {
         if let InspectRequest::Ask(InspectJob { id, keys, question, .. }) = request {
             let (tx, store) = (tx.clone(), keys.map_or(store.clone(), |keys| keys.to(&store)));
             tokio::spawn(async move {
-                tx.send(InspectReply { id, facts: rebundle_engine::inspect(store, question).await })
+                tx.send(InspectReply::Facts(id, rebundle_engine::inspect(store, question).await))
             });
         }
     }

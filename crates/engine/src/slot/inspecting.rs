@@ -1,6 +1,5 @@
 //! Runs an inspection on threads of its own, and shows the parent meanwhile that the slot lives.
 
-use rebundle_model::Problem;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::slot_link::{FromSlot, INSPECTION_PULSE};
@@ -21,8 +20,8 @@ pub async fn answer(store: StoreAccess, question: Encoded, outbox: &Outbox) -> a
             Err(_) => outbox.send(&FromSlot::Inspecting),
         }
     };
-    let panicked = |panic| Err(Problem::unavailable(format!("cannot check the files: {panic}")));
-    outbox.send(&FromSlot::Inspected(outcome.unwrap_or_else(panicked)));
     threads.shutdown_background();
+    // A panic ends the process, and counts as a crash.
+    outbox.send(&FromSlot::Inspected(outcome?));
     Ok(())
 }

@@ -273,6 +273,8 @@ pub enum WaitingFor {
     StoreThrottling,
     /// Every worker has failed it by a fault of its own. The run's logs say which.
     FitWorker,
+    /// Its commits need files read, and no worker is connected.
+    Worker,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

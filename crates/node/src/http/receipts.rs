@@ -114,7 +114,10 @@ pub async fn answer_once(
     let answer = to_bytes(answer, usize::MAX).await.map_err(lost)?;
     if head.status.is_success() && keeps == Keeps::All && answer.len() <= MAX_KEPT_BYTES {
         entry.write(Receipt::Succeeded(String::from_utf8_lossy(&answer).into())).await?;
-    } else if let Some(refusal) = refusal(head.status, &answer) {
+    } else if let Some(refusal) = refusal(head.status, &answer)
+        // With a worker, a later copy may still settle what became of the first.
+        && !(may_have_acted && refusal == Problem::no_worker())
+    {
         if may_have_acted {
             let unknown = Problem::unavailable(format!(
                 "an earlier copy of this request may have taken effect, and this one was refused: \

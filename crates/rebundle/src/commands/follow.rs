@@ -192,6 +192,7 @@ pub fn describe_progress(status: &RunStatus) -> String {
         WaitingFor::Catalog => "waiting for the catalog",
         WaitingFor::Store => "waiting for the store",
         WaitingFor::FitWorker => "waiting for a worker that can run it; its logs say why",
+        WaitingFor::Worker => "waiting for a worker to check the files: none is connected",
         WaitingFor::StoreThrottling => "waiting for the store, which is throttling requests",
     });
     let parts = [

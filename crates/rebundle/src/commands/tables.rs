@@ -6,6 +6,7 @@ use rebundle_model::api::undo::{Restored, Stale};
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::{TableName, layout, list_ranges};
 
+use super::waiting::on_workers;
 use crate::exit::Exit;
 use crate::global::Global;
 use crate::output::{self, counted, note, number, size};
@@ -50,7 +51,8 @@ pub async fn publish(global: &Global, args: PublishArgs) -> anyhow::Result<()> {
     let PublishArgs { new, name, allow_shrink } = args;
     let client = global.client()?;
     let replaced = client.tables().await?.into_iter().find(|table| table.pin.name == name);
-    let table = (client.publish(&new, &Publish { name: name.clone(), allow_shrink }).await)
+    let publish = Publish { name: name.clone(), allow_shrink };
+    let table = (on_workers(&client, client.publish(&new, &publish)).await)
         .map_err(|error| Exit::asking(error, "rebundle tables"))?;
     if let Some(replaced) = replaced {
         note_remains(&client, &replaced);
@@ -68,7 +70,8 @@ pub async fn drop(global: &Global, name: &TableName) -> anyhow::Result<()> {
 }
 
 pub async fn restore(global: &Global, name: &TableName) -> anyhow::Result<()> {
-    let restored = global.client()?.restore(name).await;
+    let client = global.client()?;
+    let restored = on_workers(&client, client.restore(name)).await;
     let restored =
         restored.map_err(|error| Exit::asking(error, &format!("rebundle table {name}")))?;
     global.show(&restored, |Restored { undid, unpublished, table }| {

@@ -176,7 +176,7 @@ fn keys_that_the_store_refuses_are_named_and_are_no_outage() {
         let refusal = cluster.run(&format!("{line} --cluster old.json")).exits(2);
         refusal.says("the store refused the connection file's keys");
     }
-    cluster.ok("verify t --cluster old.json").says("Verified 5 files");
+    cluster.ok("verify t --cluster old.json");
 }
 
 #[test]

@@ -14,6 +14,7 @@ use rebundle_model::worker_link::ToWorker;
 use rebundle_model::{ProblemKind, TaskId, WorkerId};
 
 use super::fleet::Worker;
+use crate::run::Run;
 use crate::{Action, LinkId, Scheduler};
 
 /// A worker has a place for every so many slots, since an inspection uses as many threads.
@@ -31,6 +32,8 @@ pub(crate) struct Inspections {
     leases: BTreeMap<TaskId, Lease>,
     /// Something has happened that may allow another lease.
     has_changed: bool,
+    /// What the catalog was last told. None while there is no link.
+    had_workers: Option<bool>,
 }
 
 struct Job {
@@ -62,7 +65,7 @@ impl Inspections {
 }
 
 impl Worker {
-    /// For commits, and as many again for all other askers.
+    /// For runs, and as many again for all other askers.
     fn inspection_places(&self) -> usize {
         let places = (self.slots / SLOTS_PER_PLACE).max(LEAST_PLACES);
         if self.silent || self.draining { 0 } else { places as usize }
@@ -87,7 +90,23 @@ impl Scheduler {
         }
     }
 
+    pub(crate) fn report_inspectors(&mut self) {
+        let has_workers = self.has_inspectors();
+        self.inspections.had_workers = Some(has_workers);
+        self.out.act(Action::Inspected(InspectReply::HasWorkers(has_workers)));
+    }
+
+    fn has_inspectors(&self) -> bool {
+        self.fleet.workers.values().any(|it| it.link.is_some() && it.inspection_places() > 0)
+    }
+
+    pub(crate) fn lacks_inspector(&self, run: &Run) -> bool {
+        self.inspections.waiting.contains_key(&Asker::Run(run.id().clone()))
+            && !self.has_inspectors()
+    }
+
     pub(crate) fn on_inspection_link_closed(&mut self) {
+        self.inspections.had_workers = None;
         self.inspections.jobs.clear();
         self.inspections.waiting.clear();
         self.revoke_unwanted_inspections();
@@ -123,7 +142,7 @@ impl Scheduler {
             self.inspections.enqueue(id);
         } else {
             self.inspections.jobs.remove(&id);
-            self.out.act(Action::Inspected(InspectReply { id, facts }));
+            self.out.act(Action::Inspected(InspectReply::Facts(id, facts)));
         }
     }
 
@@ -138,14 +157,17 @@ impl Scheduler {
         }
         // A worker may have come, too.
         self.inspections.has_changed = true;
+        if self.inspections.had_workers.is_some_and(|had| had != self.has_inspectors()) {
+            self.report_inspectors();
+        }
     }
 
     pub(crate) fn dispatch_inspections(&mut self) {
         if !std::mem::take(&mut self.inspections.has_changed) {
             return;
         }
-        for of_commits in [true, false] {
-            while let Some(lease) = self.next_inspection(of_commits) {
+        for of_runs in [true, false] {
+            while let Some(lease) = self.next_inspection(of_runs) {
                 let task = TaskId { epoch: self.epoch, serial: self.next_serial() };
                 let job = self.inspections.jobs[&lease.job].asked.clone();
                 let message = ToWorker::Inspect(task, job);
@@ -157,9 +179,9 @@ impl Scheduler {
     }
 
     /// The oldest job of the asker who has the fewest leases, on the least busy worker.
-    fn next_inspection(&self, of_commits: bool) -> Option<Lease> {
+    fn next_inspection(&self, of_runs: bool) -> Option<Lease> {
         let Inspections { jobs, waiting, leases, .. } = &self.inspections;
-        let competes = |asker: &Asker| (*asker == Asker::Commits) == of_commits;
+        let competes = |asker: &Asker| asker.is_a_run() == of_runs;
         let mut askers = Vec::from_iter(waiting.iter().filter(|(asker, _)| competes(asker)));
         if askers.is_empty() {
             return None;
@@ -180,7 +202,7 @@ impl Scheduler {
         });
         let free: usize = with_room.clone().take(2).map(|(_, _, free, _)| free).sum();
         // The last place is kept for somebody who has none.
-        askers.retain(|(asker, _)| free > usize::from(!of_commits && by_asker.contains_key(asker)));
+        askers.retain(|(asker, _)| free > usize::from(!of_runs && by_asker.contains_key(asker)));
         let (_, queue) =
             askers.into_iter().min_by_key(|(asker, queue)| (by_asker.get(asker), queue.first()))?;
         let &(_, job) = queue.first()?;
