@@ -1,37 +1,24 @@
 """Turns what a function gives into plain Arrow batches, with every value exact, or refuses it."""
 
-import datetime
-import decimal
 import re
 import sys
 import traceback
 from collections.abc import Generator, Iterable, Iterator, Mapping
-from math import isnan
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
+from rebundle_conversions import AS_TEXT, Misuse, check_objects, unstorable
 
 SLICE_BYTES = 4 << 20
 SLICE_ROWS = 32768
 PANDAS_INDEX = re.compile(r"__index_level_\d+__")
-AS_TEXT = "cast it to text"
-# DuckDB gives Arrow these in a form of its own, or without a part of them.
-DUCKDB_TYPES = ("bignum", "bit", "time with time zone", "uhugeint", "variant", "varint")
 # An extension type is stored as what it extends, which for these is not the value.
 EXTENSION_TYPES = {
     "pandas.period": ("pandas periods", "convert them with `.dt.to_timestamp()`"),
     "arrow.opaque": ("a library's private bytes", AS_TEXT),
     "arrow.parquet.variant": ("variants", AS_TEXT),
 }
-
-
-class Misuse(Exception):
-    """The function breaks the rules for functions. No traceback would help."""
-
-    def __init__(self, summary: str, hint: str) -> None:
-        super().__init__(summary)
-        self.hint = hint
 
 
 def batches_of(result: Any) -> Iterator[pa.RecordBatch]:
@@ -78,18 +65,11 @@ def some_of(reader: pa.RecordBatchReader) -> Generator[pa.RecordBatch, None, boo
 
 
 def reader_of(result: Any) -> pa.RecordBatchReader:
-    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
+    pandas = sys.modules.get("pandas")
     if pandas and isinstance(result, pandas.DataFrame):
         return pandas_reader(pandas, result)
-    if is_from("duckdb", result) and hasattr(result, "types"):
-        return duckdb_reader(result)
     if pandas and isinstance(result, pandas.Series):
         check_objects(pandas, str(result.name), result)
-    elif polars and isinstance(result, polars.Series):
-        check_polars_type(polars, result.name, result.dtype)
-    elif polars and isinstance(result, polars.DataFrame | polars.LazyFrame):
-        for name, kind in result.collect_schema().items():
-            check_polars_type(polars, name, kind)
     return pa.RecordBatchReader.from_stream(result)
 
 
@@ -100,11 +80,6 @@ def pandas_reader(pandas: Any, frame: Any) -> pa.RecordBatchReader:
         frame = frame.set_axis(pandas.Index(index.to_numpy(), name=index.name))
     elif isinstance(index, pandas.RangeIndex) and index.name is not None:
         frame = frame.reset_index()
-    for name, column in frame.items():
-        check_objects(pandas, name, column)
-    for level, name in enumerate(frame.index.names):
-        if name is not None:
-            check_objects(pandas, name, frame.index.get_level_values(level))
     try:
         return pa.RecordBatchReader.from_stream(frame)
     except (pa.ArrowException, OverflowError, TypeError):
@@ -118,100 +93,6 @@ def pandas_reader(pandas: Any, frame: Any) -> pa.RecordBatchReader:
                     "`Decimal`, text or bytes",
                 ) from None
         raise
-
-
-def check_objects(pandas: Any, name: str, column: Any) -> None:
-    """pyarrow gives objects the type of the first, and forces the others into it."""
-    column = getattr(column.dtype, "categories", column)
-    # pyarrow ends each value at its first zero byte, and numpy has dropped those at its end.
-    if column.dtype.kind == "S":
-        raise unstorable(name, "numpy's padded bytes", "keep them as objects: no `.astype(bytes)`")
-    if column.dtype == "object":
-        check_alike(pandas, name, list(column))
-
-
-def check_alike(pandas: Any, name: str, values: list[Any]) -> None:
-    absent = (type(None), type(pandas.NA), type(pandas.NaT))
-    values = [v for v in values if not (isinstance(v, absent) or isinstance(v, float) and isnan(v))]
-    kinds = {kind_of(kind) for kind in set(map(type, values))}
-    if kinds in ({"datetime"}, {"time"}):
-        if any(getattr(value, "nanosecond", 0) for value in values):
-            raise unstorable(name, "nanoseconds", "round them, or store them as integers")
-        zones = {" with a zone" if value.tzinfo else "" for value in values}
-        kinds = {kind + zone for kind in kinds for zone in zones}
-    if len(kinds) > 1:
-        what = f"mixed objects ({', '.join(sorted(kinds))})"
-        raise unstorable(name, what, "give all its values one plain type")
-    if kinds == {"time with a zone"}:
-        raise unstorable(name, "times of day with a zone", "convert them to UTC, or to text")
-    if kinds == {"list"}:
-        check_alike(pandas, name, [item for value in values for item in value])
-    if kinds == {"dict"}:
-        for key in {key for value in values for key in value}:
-            check_alike(pandas, f"{name}.{key}", [value.get(key) for value in values])
-
-
-def kind_of(kind: type) -> str:
-    """Types of one kind become one Arrow type without loss, or pyarrow raises."""
-    numpy = sys.modules["numpy"]
-    kinds: dict[str, Any] = {
-        "bool": (bool, numpy.bool_),
-        "number": (int, float, decimal.Decimal, numpy.integer, numpy.float32),
-        "text": str,
-        "bytes": (bytes, bytearray, memoryview),
-        "datetime": datetime.datetime,
-        "date": datetime.date,
-        "time": datetime.time,
-        "list": (list, tuple, set, numpy.ndarray),
-        "dict": dict,
-    }
-    return next((name for name, some in kinds.items() if issubclass(kind, some)), kind.__name__)
-
-
-def duckdb_reader(relation: Any) -> pa.RecordBatchReader:
-    unsigned = []
-    for place, (name, kind) in enumerate(zip(relation.columns, relation.types, strict=True)):
-        if kind.id == "uhugeint":
-            unsigned.append(place)
-        else:
-            check_duckdb_type(name, kind)
-    reader = pa.RecordBatchReader.from_stream(relation)
-
-    def checked(batch: pa.RecordBatch) -> pa.RecordBatch:
-        # Its bits are given as a signed decimal.
-        for place in unsigned:
-            if (pc.min(batch.column(place)).as_py() or 0) < 0:
-                raise unstorable(batch.schema.names[place], "a UHUGEINT of 39 digits", AS_TEXT)
-        return batch
-
-    if not unsigned:
-        return reader
-    return pa.RecordBatchReader.from_batches(reader.schema, map(checked, reader))
-
-
-def check_duckdb_type(name: str, kind: Any) -> None:
-    if kind.id in DUCKDB_TYPES:
-        raise unstorable(name, f"DuckDB's {kind}", AS_TEXT)
-    if kind.id in ("array", "list", "map", "struct", "tuple", "union"):
-        for _, child in kind.children:
-            if hasattr(child, "id"):
-                check_duckdb_type(name, child)
-
-
-def check_polars_type(polars: Any, name: str, kind: Any) -> None:
-    """Polars gives Arrow an object's address in memory, and wide integers in a form of its own."""
-    if kind == polars.Object:
-        raise unstorable(name, "Python objects", "make them text, bytes or numbers")
-    if str(kind) in ("Int128", "UInt128"):
-        raise unstorable(name, str(kind), "cast it to `pl.Decimal(38, 0)` or `pl.String`")
-    for field in getattr(kind, "fields", ()):
-        check_polars_type(polars, f"{name}.{field.name}", field.dtype)
-    if hasattr(kind, "inner"):
-        check_polars_type(polars, name, kind.inner)
-
-
-def unstorable(column: str, what: str, hint: str) -> Misuse:
-    return Misuse(f"column `{column}` holds {what}, which a table cannot store", hint)
 
 
 def with_return_value(parts: Any) -> Iterator[object]:

@@ -31,8 +31,10 @@ for locked_packages in sys.argv[1:-1]:
 
 import pyarrow as pa
 import pyarrow.compute  # Few functions do without it, and a spare process has the time.
+import rebundle_conversions
 import rebundle_output
-from rebundle_output import SLICE_BYTES, SLICE_ROWS, Misuse, batches_of, no_rows, slices_of
+from rebundle_conversions import Misuse, check_conversions
+from rebundle_output import SLICE_BYTES, SLICE_ROWS, batches_of, no_rows, slices_of
 
 LOAD, BUNDLE, BATCH, END, NEED, FAILED = b"L", b"W", b"B", b"E", b"N", b"F"
 SHARED, VACANT, PULSE = b"S", b"V", b"P"
@@ -44,7 +46,7 @@ PULSE_SECONDS = 0.1
 BATCH_ROWS = 16384
 TRACEBACK_CHARS = 3000
 FILE_NAME = "function.py"
-OWN_FILES = (__file__, rebundle_output.__file__)
+OWN_FILES = (__file__, rebundle_conversions.__file__, rebundle_output.__file__)
 
 
 class Link:
@@ -381,6 +383,7 @@ if __name__ == "__main__":
     del sys.argv[1:]
     faulthandler.enable()
     sys.stdout = open(1, "w", buffering=1, errors="backslashreplace", closefd=False)  # noqa: SIM115
+    check_conversions()
     gc.freeze()
     gc.enable()
     serve(Link(shared_memory))

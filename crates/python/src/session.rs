@@ -22,6 +22,7 @@ use crate::prints::Prints;
 use crate::shared::Shared;
 
 const RUNNER: &str = "rebundle_runner.py";
+const CONVERSIONS: &str = "rebundle_conversions.py";
 const OUTPUT: &str = "rebundle_output.py";
 /// The bytes that either side may be ahead of the other. The kernel may grant fewer.
 const CREDIT_BYTES: usize = 1 << 20;
@@ -84,6 +85,7 @@ impl Session {
                 tempfile::Builder::new().prefix("python-").tempdir_in(&environment.scratch)?;
             let script = home.path().join(RUNNER);
             fs::write(&script, include_str!("runner.py"))?;
+            fs::write(home.path().join(CONVERSIONS), include_str!("rebundle_conversions.py"))?;
             fs::write(home.path().join(OUTPUT), include_str!("rebundle_output.py"))?;
             let (ours, theirs) = UnixStream::pair()?;
             for socket in [&ours, &theirs] {

@@ -62,6 +62,14 @@ fn values_that_arrow_would_change_are_refused_or_stored_exactly() {
     let padded = "(pd := __import__('pandas.api.internals')).api.internals.create_dataframe_from_blocks(\
         [((np := __import__('numpy')).array([[b'a\\0b']]), np.array([0]))], \
         pd.RangeIndex(1), pd.Index(['x'])).assign(block_number=0)";
+    let extended = |name| {
+        format!(
+            "(pa := __import__('pyarrow')).table([[0], [b'7']], schema=pa.schema([('block_number', pa.int64()), \
+             pa.field('x', pa.binary(), metadata={{'ARROW:extension:name': '{name}'}})]))"
+        )
+    };
+    let opaque = "(pa := __import__('pyarrow')).table({'block_number': [0], \
+        'x': pa.array([b'7'], pa.opaque(pa.binary(), 'number', 'library'))})";
     let give = |result: &str| {
         run(&cluster, "t", &format!("def transform_bundle(numbers): return {result}"), "")
     };
@@ -71,12 +79,58 @@ fn values_that_arrow_would_change_are_refused_or_stored_exactly() {
         (duckdb("'12:00:00+05'::TIMETZ"), "DuckDB's TIME WITH TIME ZONE"),
         (duckdb("{'a': '101'::BIT}"), "DuckDB's BIT"),
         (duckdb("~0::UHUGEINT"), "a UHUGEINT of 39 digits"),
-        (duckdb("7::VARIANT") + ".to_arrow_table()", "`x` holds variants"),
-        (duckdb("7::BIGNUM") + ".to_arrow_table()", "private bytes"),
+        (duckdb("7::VARIANT") + ".to_arrow_table()", "DuckDB's VARIANT"),
+        (duckdb("7::BIGNUM") + ".to_arrow_table()", "DuckDB's BIGNUM"),
+        (extended("arrow.parquet.variant"), "`x` holds variants"),
+        (opaque.into(), "private bytes"),
         (format!("{objects}.collect_batches()"), "`x` holds Python objects"),
     ] {
         give(&result).exits(2).says(cause);
     }
     give(&duckdb("7::UHUGEINT")).exits(0);
     assert_eq!(cluster.rows("t", &["x"]), [["7"]]);
+}
+
+#[test]
+fn a_functions_own_conversion_changes_no_value() {
+    let cluster = with_python("", 1);
+    let code = r#"import datetime as dt, duckdb, pandas as pd, polars as pl, pyarrow as pa
+def transform_bundle(numbers):
+    def own():
+        return duckdb.connect(config={"threads": 1})
+    def default(q):
+        duckdb.execute(q)
+        return duckdb.to_arrow_table()
+    ways = [
+        lambda q: own().sql(q).to_arrow_table(),
+        lambda q: own().sql(q).arrow().read_all(),
+        lambda q: pa.table(own().sql(q)),
+        lambda q: own().sql(q).pl().to_arrow(),
+        lambda q: own().execute(q).to_arrow_table(),
+        default,
+    ]
+    values = ["'12:00:00+05'::TIMETZ", "~0::UHUGEINT", "7::UHUGEINT"]
+    calls = [(way, f"SELECT {x} AS x") for x in values for way in ways]
+    objects = pl.DataFrame({"x": [object()]})
+    calls += [(pl.DataFrame.to_arrow, objects), (pa.table, objects), (pa.chunked_array, objects["x"])]
+    calls += [(pa.table, objects.lazy().collect_batches())]
+    calls += [(pa.Table.from_pandas, pd.DataFrame({"x": [dt.time(1, tzinfo=dt.UTC)]}))]
+    for block, (convert, value) in enumerate(calls):
+        try:
+            outcome = str(convert(value)["x"][0])
+        except Exception as error:
+            outcome = str(error)
+        yield pa.table({"block_number": [100 + block], "x": [outcome]})"#;
+    run(&cluster, "t", code, "").exits(0);
+    let expected =
+        [("TIME ZONE", 6), ("39 digits", 6), ("7", 6), ("Python objects", 4), ("a zone", 1)];
+    let expected: Vec<_> = expected.iter().flat_map(|(text, count)| vec![text; *count]).collect();
+    let rows = cluster.rows("t", &["block_number", "x"]);
+    assert_eq!(rows.len(), expected.len());
+    for (row, text) in rows.iter().zip(expected) {
+        assert!(
+            row[1] == *text || row[1].contains("`x` holds") && row[1].contains(text),
+            "{row:?}"
+        );
+    }
 }

@@ -1,0 +1,255 @@
+"""Refuses values that DuckDB, Polars or pandas would change on their way to Arrow.
+
+The Arrow data shows no sign of such a change. So each library's conversions are wrapped as it is
+imported, and are checked whether the function calls them or leaves that to the runner.
+"""
+
+import datetime
+import decimal
+import functools
+import inspect
+import sys
+from collections.abc import Callable, Sequence
+from importlib.machinery import ModuleSpec, PathFinder
+from math import isnan
+from types import ModuleType, SimpleNamespace
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+AS_TEXT = "cast it to text"
+# DuckDB gives Arrow these in a form of its own, or without a part of them.
+DUCKDB_TYPES = ("bignum", "bit", "time with time zone", "uhugeint", "variant", "varint")
+# Each release has some of these, on relations, on connections and in the module.
+DUCKDB_CONVERSIONS = (
+    "__arrow_c_stream__",
+    "arrow",
+    "df",
+    "fetch_df",
+    "fetch_df_chunk",
+    "fetchdf",
+    "fetchnumpy",
+    "to_df",
+    "fetch_arrow_reader",
+    "fetch_arrow_table",
+    "fetch_record_batch",
+    "pl",
+    "record_batch",
+    "to_arrow_reader",
+    "to_arrow_table",
+)
+POLARS_CONVERSIONS = ("__arrow_c_stream__", "to_arrow")
+
+Conversion = Callable[..., Any]
+
+
+class Misuse(Exception):
+    """The function breaks the rules for functions. No traceback would help."""
+
+    def __init__(self, summary: str, hint: str) -> None:
+        super().__init__(summary)
+        self.hint = hint
+
+
+def unstorable(column: str, what: str, hint: str) -> Misuse:
+    return Misuse(f"column `{column}` holds {what}, which a table cannot store", hint)
+
+
+def check_conversions() -> None:
+    """Call it before any of the libraries is imported."""
+    sys.meta_path.insert(0, CheckingFinder())
+
+
+class CheckingFinder:
+    def find_spec(
+        self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        adapt = {
+            "duckdb": adapt_duckdb,
+            "polars": adapt_polars,
+            "pyarrow.pandas_compat": adapt_pandas,
+        }.get(name)
+        if adapt is None or (spec := PathFinder.find_spec(name, path, target)) is None:
+            return None
+
+        def load(execute: Conversion, module: ModuleType) -> None:
+            execute(module)
+            adapt(module)
+
+        wrap(spec.loader, ["exec_module"], load)
+        return spec
+
+
+def wrap(owner: object, names: Sequence[str], around: Conversion) -> None:
+    """Has `around` called in place of each, with the original before its arguments."""
+
+    def wrapped(original: Conversion) -> Conversion:
+        return functools.wraps(original)(
+            lambda *args, **options: around(original, *args, **options)
+        )
+
+    for name in names:
+        if hasattr(owner, name):
+            setattr(owner, name, wrapped(getattr(owner, name)))
+
+
+def adapt_duckdb(duckdb: Any) -> None:
+    def of_relation(convert: Conversion, relation: Any, *args: Any, **options: Any) -> Any:
+        columns = list(zip(relation.columns, relation.types, strict=True))
+        return from_duckdb(columns, lambda: convert(relation, *args, **options))
+
+    def of_connection(convert: Conversion, connection: Any, *args: Any, **options: Any) -> Any:
+        return from_duckdb(connection.description, lambda: convert(connection, *args, **options))
+
+    def of_module(convert: Conversion, *args: Any, **options: Any) -> Any:
+        if args and not isinstance(args[0], int):  # `arrow(table)` goes the other way.
+            return convert(*args, **options)
+        columns = duckdb.description(connection=options.get("connection"))
+        return from_duckdb(columns, lambda: convert(*args, **options))
+
+    wrap(duckdb.DuckDBPyRelation, DUCKDB_CONVERSIONS, of_relation)
+    wrap(duckdb.DuckDBPyConnection, DUCKDB_CONVERSIONS, of_connection)
+    wrap(duckdb, DUCKDB_CONVERSIONS, of_module)
+
+
+def from_duckdb(columns: Sequence[Sequence[Any]] | None, convert: Callable[[], Any]) -> Any:
+    """Takes each column's name and type. Before DuckDB 1.4, a connection gave only a word for that."""
+    unsigned = {}
+    for place, (name, kind, *_) in enumerate(columns or ()):
+        if str(kind) == "UHUGEINT":
+            unsigned[place] = name
+        else:
+            check_duckdb_type(name, kind)
+
+    def checked(rows: Any) -> Any:
+        if isinstance(rows, pa.RecordBatchReader):
+            return pa.RecordBatchReader.from_batches(rows.schema, map(checked, rows))
+        if type(rows).__name__ == "PyCapsule":
+            stream = SimpleNamespace(__arrow_c_stream__=lambda requested_schema=None: rows)
+            return checked(pa.RecordBatchReader.from_stream(stream)).__arrow_c_stream__()
+        if type(rows).__name__ == "LazyFrame":
+            return rows.map_batches(
+                checked, streamable=True, predicate_pushdown=False, projection_pushdown=False
+            )
+        if not isinstance(rows, pa.Table | pa.RecordBatch) and not hasattr(rows, "to_arrow"):
+            return rows
+        # Arrow is given its bits as a signed decimal.
+        for place, name in unsigned.items():
+            if (pc.min(pa.table(rows).column(place)).as_py() or 0) < 0:
+                raise unstorable(name, "a UHUGEINT of 39 digits", AS_TEXT)
+        return rows
+
+    return checked(convert()) if unsigned else convert()
+
+
+def check_duckdb_type(name: str, kind: Any) -> None:
+    if not hasattr(kind, "id"):
+        return
+    if kind.id in DUCKDB_TYPES:
+        raise unstorable(name, f"DuckDB's {kind}", AS_TEXT)
+    if kind.id in ("array", "list", "map", "struct", "tuple", "union"):
+        for _, child in kind.children:
+            check_duckdb_type(name, child)
+
+
+def adapt_polars(polars: Any) -> None:
+    def of_frame(convert: Conversion, frame: Any, *args: Any, **options: Any) -> Any:
+        is_series = isinstance(frame, polars.Series)
+        for name, kind in (
+            {frame.name: frame.dtype} if is_series else frame.collect_schema()
+        ).items():
+            check_polars_type(polars, name, kind)
+        return convert(frame, *args, **options)
+
+    def of_batches(collect: Conversion, frame: Any, *args: Any, **options: Any) -> Any:
+        batches = collect(frame, *args, **options)
+
+        def stream(convert: Conversion, *args: Any, **options: Any) -> Any:
+            return of_frame(lambda _: convert(*args, **options), frame)
+
+        wrap(batches, POLARS_CONVERSIONS, stream)
+        return batches
+
+    for owner in (polars.DataFrame, polars.LazyFrame, polars.Series):
+        wrap(owner, POLARS_CONVERSIONS, of_frame)
+    wrap(polars.LazyFrame, ["collect_batches"], of_batches)
+
+
+def check_polars_type(polars: Any, name: str, kind: Any) -> None:
+    """Polars gives Arrow an object's address in memory, and wide integers in a form of its own."""
+    if kind == polars.Object:
+        raise unstorable(name, "Python objects", "make them text, bytes or numbers")
+    if str(kind) in ("Int128", "UInt128"):
+        raise unstorable(name, str(kind), "cast it to `pl.Decimal(38, 0)` or `pl.String`")
+    for field in getattr(kind, "fields", ()):
+        check_polars_type(polars, f"{name}.{field.name}", field.dtype)
+    if hasattr(kind, "inner"):
+        check_polars_type(polars, name, kind.inner)
+
+
+def adapt_pandas(compat: Any) -> None:
+    """Takes the module of pyarrow through which every frame of pandas is converted."""
+
+    def of_frame(convert: Conversion, frame: Any, *args: Any, **options: Any) -> Any:
+        pandas = sys.modules["pandas"]
+        given = inspect.signature(convert).bind(frame, *args, **options).arguments
+        # With a schema, the function has said what each column is to become.
+        if given.get("schema") is None:
+            for name, column in frame.items():
+                if given.get("columns") is None or name in given["columns"]:
+                    check_objects(pandas, name, column)
+            for level, name in enumerate(frame.index.names):
+                if name is not None and given.get("preserve_index") is not False:
+                    check_objects(pandas, name, frame.index.get_level_values(level))
+        return convert(frame, *args, **options)
+
+    wrap(compat, ["dataframe_to_arrays"], of_frame)
+
+
+def check_objects(pandas: Any, name: str, column: Any) -> None:
+    """pyarrow gives objects the type of the first, and forces the others into it."""
+    column = getattr(column.dtype, "categories", column)
+    # pyarrow ends each value at its first zero byte, and numpy has dropped those at its end.
+    if column.dtype.kind == "S":
+        raise unstorable(name, "numpy's padded bytes", "keep them as objects: no `.astype(bytes)`")
+    if column.dtype == "object":
+        check_alike(pandas, name, list(column))
+
+
+def check_alike(pandas: Any, name: str, values: list[Any]) -> None:
+    absent = (type(None), type(pandas.NA), type(pandas.NaT))
+    values = [v for v in values if not (isinstance(v, absent) or isinstance(v, float) and isnan(v))]
+    kinds = {kind_of(kind) for kind in set(map(type, values))}
+    if kinds in ({"datetime"}, {"time"}):
+        if any(getattr(value, "nanosecond", 0) for value in values):
+            raise unstorable(name, "nanoseconds", "round them, or store them as integers")
+        zones = {" with a zone" if value.tzinfo else "" for value in values}
+        kinds = {kind + zone for kind in kinds for zone in zones}
+    if len(kinds) > 1:
+        what = f"mixed objects ({', '.join(sorted(kinds))})"
+        raise unstorable(name, what, "give all its values one plain type")
+    if kinds == {"time with a zone"}:
+        raise unstorable(name, "times of day with a zone", "convert them to UTC, or to text")
+    if kinds == {"list"}:
+        check_alike(pandas, name, [item for value in values for item in value])
+    if kinds == {"dict"}:
+        for key in {key for value in values for key in value}:
+            check_alike(pandas, f"{name}.{key}", [value.get(key) for value in values])
+
+
+def kind_of(kind: type) -> str:
+    """Types of one kind become one Arrow type without loss, or pyarrow raises."""
+    numpy = sys.modules["numpy"]
+    kinds: dict[str, Any] = {
+        "bool": (bool, numpy.bool_),
+        "number": (int, float, decimal.Decimal, numpy.integer, numpy.float32),
+        "text": str,
+        "bytes": (bytes, bytearray, memoryview),
+        "datetime": datetime.datetime,
+        "date": datetime.date,
+        "time": datetime.time,
+        "list": (list, tuple, set, numpy.ndarray),
+        "dict": dict,
+    }
+    return next((name for name, some in kinds.items() if issubclass(kind, some)), kind.__name__)
