@@ -12,6 +12,7 @@ pub mod inspections;
 mod lineage;
 mod machine;
 mod messages;
+pub mod migrations;
 mod state;
 mod views;
 

@@ -13,6 +13,7 @@ mod inspector;
 mod link;
 mod listings;
 mod metrics;
+mod migrations;
 mod multipart;
 mod publish;
 mod recent;
@@ -25,7 +26,7 @@ mod verify;
 
 use std::sync::Arc;
 
-use rebundle_catalog_core::{Answer, Command, Records, Result, records, restored};
+use rebundle_catalog_core::{Answer, Command, Records, Result, restored};
 use rebundle_iceberg::Warehouse;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::{Problem, ProblemKind};
@@ -76,7 +77,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     let metrics = Metrics::register(&node);
     let state = node.take_over().await?;
     let exposed = spares::exposed(&node, &state).await.map_err(|error| state.explain(error))?;
-    state.migrate(records::MIGRATIONS).await.map_err(|error| state.explain(error))?;
+    migrations::run(&state).await.map_err(|error| state.explain(error))?;
     let bucket = Arc::new(Bucket::new(&node));
     if let Some(exposed) = exposed {
         tokio::spawn(spares::keep(exposed, state.clone(), bucket.clone()));

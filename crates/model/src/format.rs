@@ -1,7 +1,7 @@
 //! The stored format: its version, how it changes, and how a change to it is noticed.
 //!
 //! Records are JSON. A field that old records may lack needs `#[serde(default)]`, with a default
-//! that is true of them. Any other change needs a [`Migration`]. Either raises [`FORMAT_VERSION`],
+//! that is true of them. Any other change needs a migration. Either raises [`FORMAT_VERSION`],
 //! once for each release, since an older release would drop what it does not know.
 
 use std::collections::BTreeMap;
@@ -11,21 +11,8 @@ use itertools::Itertools;
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::state::{Change, Record};
-
 /// The version of everything that a cluster keeps in its store. A node refuses a newer one.
 pub const FORMAT_VERSION: u32 = 6;
-
-/// Rewrites each record under a prefix exactly once, at takeover, before anything reads it.
-#[derive(Clone, Copy)]
-pub struct Migration {
-    /// Its progress is stored under this name, which therefore never changes.
-    pub name: &'static str,
-    pub prefix: &'static str,
-    /// What to write for one old record, or why it makes no sense. Any new key must be outside
-    /// `prefix`.
-    pub rewrite: fn(&Record) -> Result<Vec<Change>, String>,
-}
 
 /// Lists the types that a crate stores. Only they get its `Stored` trait, and a test compares
 /// their [`Layout`] with a snapshot.

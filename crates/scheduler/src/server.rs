@@ -75,8 +75,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn recover(settings: &Settings, state: &State) -> anyhow::Result<Scheduler> {
-    state.migrate(stored::MIGRATIONS).await?;
-    let mut records = state.scan(stored::LIVE).await?;
+    let (done, mut records) =
+        tokio::try_join!(state.scan(stored::migrations::DONE), state.scan(stored::LIVE))?;
+    let changes = stored::migrations::migrate(&done, &mut records).map_err(halt)?;
+    if !changes.is_empty() {
+        state.commit(changes).await?;
+    }
     let prefixes = stored::unfinished_prefixes(&records).map_err(halt)?;
     let scans = prefixes.iter().map(|prefix| state.scan(prefix));
     records.extend(futures::future::try_join_all(scans).await?.into_iter().flatten());

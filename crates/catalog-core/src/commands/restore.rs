@@ -8,7 +8,6 @@ use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::Import;
 use rebundle_model::api::undo::{Restored, TableEdit};
 use rebundle_model::schema::SourceColumn;
-use rebundle_model::state::{Change, Record};
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{Problem, TableId, TableName, UnixMillis};
 use serde::{Deserialize, Serialize};
@@ -262,14 +261,4 @@ fn give_name(txn: &mut Txn, table: Table, name: &TableName) -> Table {
     txn.put(keys::name(name), &table.id);
     txn.put(keys::table(table.id), &table);
     table
-}
-
-/// Format 1 logged no edits. A table that it retired comes back as a dropped one does.
-pub fn from_format_1((_, value): &Record) -> std::result::Result<Vec<Change>, String> {
-    let table: Table = serde_json::from_slice(value).map_err(|error| error.to_string())?;
-    let edit = table.retired.map(|Retired { at, .. }| {
-        let edit = LoggedEdit { revision: 0, at, table: table.id, kind: EditKind::Dropped };
-        Change::put(keys::edit(&table.name, &edit).into(), &edit)
-    });
-    Ok(edit.into_iter().collect())
 }

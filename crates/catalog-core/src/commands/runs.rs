@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, Redoing, RequestId};
 use rebundle_model::schema::Column;
-use rebundle_model::state::{Change, Record};
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
@@ -311,13 +310,6 @@ fn close_others(txn: &mut Txn, before: RequestId, kept: &BTreeSet<RequestId>) ->
     let open = load_many(txn, txn.all(keys::open_runs())?.iter())?;
     let is_other = |run: &Run| run.submit < before && !kept.contains(&run.submit);
     open.iter().filter(|(_, (run, _))| is_other(run)).try_for_each(|(id, _)| close(txn, id))
-}
-
-/// Before format 4, only a run's own record said whether it was open.
-pub fn list_if_open((key, value): &Record) -> std::result::Result<Vec<Change>, String> {
-    let progress: Progress = serde_json::from_slice(value).map_err(|error| error.to_string())?;
-    let id: RunId = key.trim_start_matches("progress/").parse().map_err(|_| "it names no run")?;
-    Ok(Vec::from_iter((!progress.closed).then(|| Change::put(keys::open_run(&id).into(), &id))))
 }
 
 /// Marks the moment after which a run can change nothing. The caller stores the table.

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use rangemap::RangeMap;
 use rebundle_model::plan::Meanings;
-use rebundle_model::state::{Change, Record};
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -171,32 +170,4 @@ pub(crate) fn presume_origins(writers: &mut BTreeMap<RunSeq, Writer>) {
             recipe.redo_of = origin;
         }
     }
-}
-
-/// Format 1 had only the runs' own records.
-pub fn from_format_1(record: &Record) -> Result<Vec<Change>, String> {
-    put_outline(record, keys::writer)
-}
-
-/// Until format 5, a purge left nothing by which to find a table's runs.
-pub fn from_format_4(record: &Record) -> Result<Vec<Change>, String> {
-    put_outline(record, keys::outline)
-}
-
-fn put_outline(
-    (key, value): &Record,
-    place: fn(TableId, RunSeq) -> Key<Writer>,
-) -> Result<Vec<Change>, String> {
-    let run: Run = serde_json::from_slice(value).map_err(|error| error.to_string())?;
-    let id = key.trim_start_matches("run/").parse().map_err(|_| "it names no run")?;
-    Ok(vec![Change::put(
-        place(run.opened.table, run.opened.seq).into(),
-        &Writer::outline(&id, &run),
-    )])
-}
-
-/// Until format 4, runs were not kept by their functions.
-pub fn from_format_3((_, value): &Record) -> Result<Vec<Change>, String> {
-    let run: Run = serde_json::from_slice(value).map_err(|error| error.to_string())?;
-    Ok(Application::of(&run).map(|(key, it)| Change::put(key.into(), &it)).collect())
 }

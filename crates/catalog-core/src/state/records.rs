@@ -2,7 +2,6 @@
 
 use rebundle_model::catalog_link::{Opened, RequestId, RowCount};
 use rebundle_model::digest::{DigestKey, RowDigest};
-use rebundle_model::format::Migration;
 use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::layout::Digest;
 use rebundle_model::schema::{Column, Columns, SourceColumn};
@@ -16,26 +15,13 @@ use utoipa::ToSchema;
 
 use crate::commands::faults::FaultsRecord;
 use crate::commands::reservations::{Reservation, Reserved, UnorderedRun};
-use crate::commands::restore::{self, LoggedEdit};
+use crate::commands::restore::LoggedEdit;
 use crate::lineage::coverage::Holes;
 use crate::lineage::doubts::Survey;
 use crate::lineage::inputs::Marks;
 use crate::lineage::stale::Inherited;
-use crate::lineage::writers::{self, Application, Writer};
+use crate::lineage::writers::{Application, Writer};
 use crate::state::summaries::RangeSummary;
-
-/// The steps that bring older records up to date, oldest first.
-pub const MIGRATIONS: &[Migration] = &[
-    Migration { name: "writers", prefix: "run/", rewrite: writers::from_format_1 },
-    Migration { name: "edits", prefix: "table/", rewrite: restore::from_format_1 },
-    Migration { name: "functions", prefix: "run/", rewrite: writers::from_format_3 },
-    Migration {
-        name: "open-runs",
-        prefix: "progress/",
-        rewrite: crate::commands::runs::list_if_open,
-    },
-    Migration { name: "outlines", prefix: "run/", rewrite: writers::from_format_4 },
-];
 
 stored_records![
     Application,

@@ -70,6 +70,10 @@ impl<'a> Txn<'a> {
         self.put(keys::step(table.id, table.version), &step);
     }
 
+    pub fn bytes_written(&self) -> usize {
+        self.writes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len)).sum()
+    }
+
     pub fn note(&mut self, note: Note) {
         self.notes.push(note);
     }

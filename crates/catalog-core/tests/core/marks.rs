@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rebundle_catalog_core::records::MIGRATIONS;
+use rebundle_catalog_core::migrations::MIGRATIONS;
 use rebundle_catalog_core::{Edit, read};
 use rebundle_model::api::tables::Import;
 use rebundle_model::catalog_link::Open;
@@ -37,17 +37,27 @@ impl Harness {
             }
             *record = serde_json::to_vec(&writer).unwrap();
         }
-        self.migrate("outlines", "outline/");
+        self.make_anew("outlines", "outline/");
     }
 
-    /// Makes the records under `prefix` anew.
-    fn migrate(&mut self, name: &str, prefix: &str) {
+    /// Has a migration make the records under `prefix` anew.
+    pub fn make_anew(&mut self, name: &str, prefix: &str) {
+        self.state.records.retain(|key, _| !key.starts_with(prefix));
+        self.migrate(name);
+    }
+
+    /// Runs one migration from its start.
+    pub fn migrate(&mut self, name: &str) {
+        let migration = MIGRATIONS.iter().find(|it| it.name == name).unwrap();
         let records = &mut self.state.records;
-        records.retain(|key, _| !key.starts_with(prefix));
-        for migration in MIGRATIONS.iter().filter(|it| it.name == name) {
-            let old = records.clone().into_iter().filter(|it| it.0.starts_with(migration.prefix));
-            let changes = old.flat_map(|it| (migration.rewrite)(&it).unwrap());
-            records.extend(changes.map(|it| (it.key, it.value.unwrap())));
+        records.remove(&format!("migration/{name}"));
+        while let Some(batch) = migration.next_batch(records, Default::default()).unwrap() {
+            for change in batch {
+                match change.value {
+                    Some(value) => records.insert(change.key, value),
+                    None => records.remove(&change.key),
+                };
+            }
         }
         self.restart();
     }
@@ -66,7 +76,7 @@ impl Harness {
             }
             *record = serde_json::to_vec(&writer).unwrap();
         }
-        self.migrate("functions", "function/");
+        self.make_anew("functions", "function/");
     }
 
     /// Forgets what format 2 did not record: the origins of redos, and what published copies inherit.

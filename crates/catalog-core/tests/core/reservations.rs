@@ -1,6 +1,5 @@
 use std::ops::Range;
 
-use rebundle_catalog_core::records::MIGRATIONS;
 use rebundle_catalog_core::{Answer, Command, Result};
 use rebundle_model::catalog_link::{JobAnswer, Open, OpenKind};
 use rebundle_model::{ProblemKind, RunSeq};
@@ -195,12 +194,12 @@ fn the_upgrade_lists_the_runs_that_are_open_as_this_release_does() {
         catalog.try_open(&open).unwrap();
     }
     catalog.close("closed");
-    let under = |prefix: &'static str| {
-        catalog.state.records.clone().into_iter().filter(move |(key, _)| key.starts_with(prefix))
+    let listed = |catalog: &Harness| {
+        let records = catalog.state.records.clone().into_iter();
+        Vec::from_iter(records.filter(|(key, _)| key.starts_with("open/")))
     };
-    let migration = MIGRATIONS.iter().find(|it| it.name == "open-runs").unwrap();
-    let changes = under(migration.prefix).flat_map(|it| (migration.rewrite)(&it).unwrap());
-    let listed: Vec<_> = changes.map(|it| (it.key, it.value.unwrap())).collect();
-    assert_eq!(listed.len(), 1);
-    assert_eq!(listed, Vec::from_iter(under("open/")));
+    let before = listed(&catalog);
+    catalog.make_anew("open-runs", "open/");
+    assert_eq!(before.len(), 1);
+    assert_eq!(listed(&catalog), before);
 }

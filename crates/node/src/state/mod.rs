@@ -16,11 +16,11 @@ mod doubts;
 mod home;
 mod lease;
 mod log;
-mod migrate;
 mod objects;
 mod probe;
 mod read;
 mod remembered;
+mod stamp;
 mod term;
 mod writer;
 

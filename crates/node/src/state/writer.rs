@@ -15,7 +15,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use super::anchor::Marks;
 use super::doubts::Doubts;
 use super::log::Log;
-use super::migrate::Stamp;
+use super::stamp::Stamp;
 use super::{Ended, Term, VERSION_KEY, stored_key, term_key};
 
 /// A group takes no further batch once it is this large.

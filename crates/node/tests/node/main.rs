@@ -9,7 +9,6 @@ mod faulty;
 mod going_back;
 mod http;
 mod links;
-mod migration;
 mod notes;
 mod places;
 mod receipts;

@@ -14,6 +14,7 @@
 //! A takeover reads `live/` and the unfinished runs, so finished ones cost it nothing.
 
 mod job;
+pub mod migrations;
 mod run;
 
 use std::cmp::Reverse;
@@ -25,7 +26,6 @@ use rebundle_model::api::runs::{
     BlockBounds, BundleDetail, BundleStatus, FunctionRun, ListQuery, LogEntry, Redo, RunLogs,
     RunStatus,
 };
-use rebundle_model::format::Migration;
 use rebundle_model::plan::Function;
 use rebundle_model::schema::Column;
 use rebundle_model::state::{Change, Record};
@@ -51,10 +51,6 @@ pub struct Corrupt {
     key: String,
     reason: String,
 }
-
-/// The steps that bring older records up to date, oldest first.
-pub const MIGRATIONS: &[Migration] =
-    &[Migration { name: "unplaced", prefix: LIVE_RUNS, rewrite: run::void_if_unplaced }];
 
 stored_records![Header, Spec, JobRecord, LogRecord, HotBundlesRecord, WorkerId, u64];
 

@@ -6,7 +6,7 @@ use rebundle_model::api::runs::{Counts, ErrorGroup, Redo, RunState, RunStatus, W
 use rebundle_model::catalog_link::{Opened, RequestId};
 use rebundle_model::plan::{Function, Splitting};
 use rebundle_model::schema::Column;
-use rebundle_model::state::{Change, Record};
+use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName};
 use serde::{Deserialize, Serialize};
@@ -171,18 +171,6 @@ pub(crate) struct FunctionSpec {
     pub other_digests: Vec<String>,
     #[schema(value_type = Object)]
     pub task_timeout: Duration,
-}
-
-/// Format 1 recorded a submit with no place in the order. Opened now, it would pass runs that were
-/// submitted later. So it asks for a number that nobody has reserved, and the catalog refuses it,
-/// unless it has opened it already. Its sender never had an answer.
-pub(super) fn void_if_unplaced((key, value): &Record) -> Result<Vec<Change>, String> {
-    let mut header: Header = serde_json::from_slice(value).map_err(|error| error.to_string())?;
-    if header.opened.is_some() || header.reserved.is_some() {
-        return Ok(Vec::new());
-    }
-    header.reserved = Some(RunSeq(0));
-    Ok(vec![put(key.clone(), &header)])
 }
 
 impl Header {

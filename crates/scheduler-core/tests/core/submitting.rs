@@ -190,12 +190,8 @@ fn a_submit_that_format_1_left_unopened_is_refused_and_so_overtakes_no_later_run
     world.lose_request = Box::new(|_| true);
     world.call(submit);
     world.until(|world| !world.records("live/run/").is_empty());
-    for migration in stored::MIGRATIONS {
-        for record in world.records(migration.prefix) {
-            let changes = (migration.rewrite)(&record).unwrap();
-            world.store.extend(changes.into_iter().map(|it| (it.key, it.value.unwrap())));
-        }
-    }
+    let changes = stored::migrations::migrate(&[], &mut world.records(stored::LIVE)).unwrap();
+    world.store.extend(changes.into_iter().map(|it| (it.key, it.value.unwrap())));
     world.lose_request = Box::new(|_| false);
     world.take_over(0);
     world.pass(60_000);

@@ -1,15 +1,7 @@
-//! Brings a role's state up to this release's format, at takeover.
-//!
-//! Each page of rewritten records is one atomic batch with the place that it reached. So a
-//! successor goes on where a crash left off, and no record is rewritten twice.
+//! The format and the version of a role's state.
 
-use rebundle_model::format::Migration;
-use rebundle_model::state::{Change, StateVersion};
+use rebundle_model::state::StateVersion;
 use serde::{Deserialize, Serialize};
-
-use super::{Ended, State};
-
-const RECORDS_PER_BATCH: usize = 2000;
 
 /// Goes with every write. A node that was already standing by when the state was upgraded has
 /// passed its check of the bucket, so this is what stops it.
@@ -32,45 +24,6 @@ impl Stamp {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Progress {
-    /// The first key that has not been looked at.
-    Reached(String),
-    Done,
-}
-
-impl State {
-    /// Carries out, in order, whatever is left of these.
-    pub async fn migrate(&self, migrations: &[Migration]) -> Result<(), Ended> {
-        for Migration { name, prefix, rewrite } in migrations {
-            let key = format!("migration/{name}");
-            let unreadable = |key: &str, why: String| self.undecodable(format!("`{key}`: {why}"));
-            let mut progress = match self.get(&key).await? {
-                Some(stored) => serde_json::from_slice(&stored)
-                    .map_err(|error| unreadable(&key, error.to_string()))?,
-                None => Progress::Reached((*prefix).to_owned()),
-            };
-            while let Progress::Reached(from) = progress {
-                let rest = from..format!("{prefix}{}", char::MAX);
-                let page = self.scan_range(rest, RECORDS_PER_BATCH).await?;
-                let mut changes = Vec::new();
-                for record in &page {
-                    changes.extend(rewrite(record).map_err(|why| unreadable(&record.0, why))?);
-                }
-                progress = match page.last() {
-                    Some((last, _)) => Progress::Reached(format!("{last}\0")),
-                    None => Progress::Done,
-                };
-                changes.push(Change::put(key.clone(), &progress));
-                self.commit(changes).await?;
-                tracing::info!(migration = name, records = page.len(), "migrating the state");
-            }
-        }
-        Ok(())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -78,6 +31,7 @@ mod tests {
     use object_store::memory::InMemory;
     use rebundle_model::FORMAT_VERSION;
     use rebundle_model::api::nodes::Role;
+    use rebundle_model::state::Change;
     use uuid::Uuid;
 
     use super::*;

@@ -1,0 +1,51 @@
+//! Records that follow from one older record each.
+
+use super::{Next, Visit};
+use crate::Result;
+use crate::commands::restore::{EditKind, LoggedEdit};
+use crate::lineage::writers::{Application, Writer};
+use crate::state::keys;
+use crate::state::records::{Progress, Retired, Run, Table};
+use crate::state::txn::Txn;
+
+/// Format 1 had only the runs' own records.
+pub fn writer(txn: &mut Txn, visit: &Visit) -> Result<Next> {
+    let run: Run = visit.record(txn)?;
+    let outline = Writer::outline(&visit.id(txn)?, &run);
+    txn.put(keys::writer(run.opened.table, run.opened.seq), &outline);
+    Ok(Next::Record)
+}
+
+/// Format 1 logged no edits. A table that it retired comes back as a dropped one does.
+pub fn edit(txn: &mut Txn, visit: &Visit) -> Result<Next> {
+    let table: Table = visit.record(txn)?;
+    if let Some(Retired { at, .. }) = table.retired {
+        let edit = LoggedEdit { revision: 0, at, table: table.id, kind: EditKind::Dropped };
+        txn.put(keys::edit(&table.name, &edit), &edit);
+    }
+    Ok(Next::Record)
+}
+
+/// Until format 4, runs were not kept by their functions.
+pub fn applications(txn: &mut Txn, visit: &Visit) -> Result<Next> {
+    let run: Run = visit.record(txn)?;
+    Application::of(&run).for_each(|(key, it)| txn.put(key, &it));
+    Ok(Next::Record)
+}
+
+/// Until format 4, only a run's own record said whether it was open.
+pub fn open_run(txn: &mut Txn, visit: &Visit) -> Result<Next> {
+    let (progress, id) = (visit.record::<Progress>(txn)?, visit.id(txn)?);
+    if !progress.closed {
+        txn.put(keys::open_run(&id), &id);
+    }
+    Ok(Next::Record)
+}
+
+/// Until format 5, a purge left nothing by which to find a table's runs.
+pub fn outline(txn: &mut Txn, visit: &Visit) -> Result<Next> {
+    let run: Run = visit.record(txn)?;
+    let outline = Writer::outline(&visit.id(txn)?, &run);
+    txn.put(keys::outline(run.opened.table, run.opened.seq), &outline);
+    Ok(Next::Record)
+}
