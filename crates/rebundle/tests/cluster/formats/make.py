@@ -1,8 +1,10 @@
 """Makes the cluster folder that `upgrades.rs` opens: python make.py RELEASED_BINARY format-N.tar.gz
 
 Run it once for each stored format, with the release that introduced it. Never make an old one again.
+The first `python3` on the path needs pyarrow.
 """
 
+import hashlib
 import json
 import os
 import signal
@@ -77,6 +79,63 @@ rebundle("publish staged --as published")
 rebundle("drop dropped")
 rebundle("run double.sql --into same --id same-2")
 
+# The folders of formats 1 to 4 lack these too. Nothing counts the parts of `labels`, which is sparse.
+Path("labels").mkdir()
+for part in range(4):
+    blocks = [part * 1000 + offset for offset in (111, 444, 888)]
+    words = [hashlib.sha256(str(block).encode()).digest() for block in blocks]
+    words = [
+        bytes([first]) + word[1:] for first, word in zip((0x40, 0xC0, 0x50), words, strict=True)
+    ]
+    rows = {"block_number": blocks, "bonus": [100, 200, 300], "word": words}
+    pq.write_table(pa.table(rows), f"labels/part-{part:05}.parquet")
+for name, text in {
+    "join": "select numbers.block_number, n + coalesce(bonus, 0) as n from numbers "
+    "left join labels on numbers.block_number = labels.block_number",
+    "add": "select block_number, n + 1 as n from repaired",
+    "copy": "select block_number, n + 1 as n from original",
+    "draft": "select block_number, n + 1 as n from joined",
+    "rank": "select block_number, row_number() over (partition by block_number / 1000 "
+    "order by word) as n from labels",
+}.items():
+    Path(f"{name}.sql").write_text(f"{text}\n")
+Path("fivefold.py").write_text(
+    "import pyarrow.compute as pc\n\n\ndef transform(batch):\n"
+    "    return batch.set_column(1, 'n', pc.multiply(batch['n'], 5))\n"
+)
+rebundle("import labels labels")
+rebundle("run join.sql --into joined --id joined")
+rebundle("run draft.sql --into draft --id draft")
+rebundle("run double.sql --into repaired --id repaired-1")
+rebundle("run add.sql --into repaired --id repaired-2")
+rebundle("redo repaired-1 --into repaired --blocks 0:1000 --repair repaired-2 --id repair-1")
+rebundle("redo repaired-2 --into repaired --blocks 0:1000 --repair repair-1 --id repair-2")
+rebundle("run double.sql --into original --id original")
+rebundle("run copy.sql --into copy --id copy")
+rebundle("publish copy --as original")
+
+# These runs commit three bundles, and fail on the last while its files are damaged.
+last = [
+    Path(name).read_bytes()
+    for name in ["numbers/3000_to_3999.parquet", "labels/part-00003.parquet"]
+]
+stored = [path for path in Path("cluster/store").rglob("*") if path.is_file()]
+sound = {path: path.read_bytes() for path in stored if any(it in path.read_bytes() for it in last)}
+for path, content in sound.items():
+    path.write_bytes(content.replace(b"PAR1", b"PAR0"))
+halves = {
+    "half": "triple.sql",
+    "python": "fivefold.py --from numbers",
+    "ranked": "rank.sql --per-bundle",
+}
+for run, function in halves.items():
+    rebundle(f"run {function} --into {run} --id {run} --detach")
+for run in halves:
+    rebundle(f"wait {run}", exits=1)
+    assert json.loads(rebundle(f"status {run} --json"))["counts"]["committed"] == 3
+for path, content in sound.items():
+    path.write_bytes(content)
+
 (worker,) = (
     node["pid"] for node in json.loads(rebundle("nodes --json")) if node["role"] == "worker"
 )
@@ -95,6 +154,8 @@ for fault, run in [("--drop-reply", "unanswered"), ("--drop-request", "unheard")
     rebundle(f"faults {fault} 1")
     rebundle(f"run double.sql --into {run} --id {run} --detach")
     until(lambda run=run: unresolved(run))
+os.kill(worker, signal.SIGSTOP)
+rebundle("resume half")
 
 for process in [psutil.Process(up.pid), *psutil.Process(up.pid).children(recursive=True)]:
     process.kill()
