@@ -29,7 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 #[derive(Clone, Default)]
 pub(crate) struct Notes {
     own: Option<Arc<File>>,
-    /// It is always read, since the cluster may have gone back to that release for a time.
+    /// It is only read.
     format_3: Option<Arc<File>>,
 }
 
@@ -73,22 +73,6 @@ impl Notes {
     pub async fn put(&self, name: &str, notes: impl IntoIterator<Item: Serialize>) {
         let notes = json(&Vec::from_iter(notes));
         with_file(self.own.clone(), name, move |path| write_private(path, &notes)).await;
-    }
-
-    /// Adds to a note of format 3, if this node has run that release and so may go back to it.
-    pub async fn add_for_format_3(&self, name: &str, more: BTreeSet<String>) {
-        let add = move |path: &Path| {
-            let noted = match fs::read(path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => BTreeSet::new(),
-                bytes => serde_json::from_slice(&bytes?)?,
-            };
-            if more.is_subset(&noted) {
-                Ok(())
-            } else {
-                write_private(path, &json(&(&noted | &more)))
-            }
-        };
-        with_file(self.format_3.clone(), name, add).await;
     }
 }
 

@@ -85,8 +85,6 @@ impl Traces {
         if all != on_disk {
             self.notes.put(NOTE, &all).await;
         }
-        let revocations = all.iter().filter(|it| it.starts_with(REVOKED)).cloned();
-        self.notes.add_for_format_3(NOTE, revocations.collect()).await;
         noted.insert(all).clone()
     }
 

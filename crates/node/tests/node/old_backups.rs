@@ -1,17 +1,14 @@
-//! Revocations hold when a cluster goes back to an earlier release, and is upgraded again.
+//! Revocations hold when this release opens an earlier one's backup.
 
-use std::fs;
-
-use object_store::ObjectStoreExt;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::Connection;
 use rebundle_node::{Node, Settings};
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::anchors::{Backup, back_up, refusal};
+use crate::anchors::{Backup, back_up};
 use crate::cluster::{Fixture, activate, soon};
-use crate::notes::{REVOKE, active, add_ada, is_register, restored, take_over, with_notes};
+use crate::notes::{REVOKE, active, add_ada, is_register, restored};
 use crate::users::{add, call};
 
 /// The `objects`, with the `tokens` of another backup where format 2 kept them.
@@ -146,35 +143,4 @@ async fn a_register_that_was_begun_before_the_upgrade_hides_no_change_by_format_
             assert_eq!(call(&node, token, Method::GET, "/whoami").await.status(), status);
         }
     }
-}
-
-#[tokio::test]
-async fn format_3_finds_later_revocations_in_its_own_notes() {
-    let (fixture, _ada, _, _) = before_and_after_ada().await;
-    let settings = with_notes(&fixture, fixture.settings(Role::Catalog));
-    let folder = format!("catalog_{}_rebundle_rebundle", fixture.cluster.id);
-    let note = settings.notes_dir.as_ref().unwrap().join(folder).join("tokens.json");
-    fs::create_dir_all(note.parent().unwrap()).unwrap();
-    fs::write(&note, r#"["revoked/earlier"]"#).unwrap();
-    let (node, _state) = active(settings).await;
-    let revoke = call(&node, &fixture.cluster.operator_token, Method::DELETE, REVOKE);
-    assert_eq!(soon(revoke).await.status(), 200);
-    let noted: Vec<String> = serde_json::from_slice(&fs::read(note).unwrap()).unwrap();
-    assert!(noted.len() == 2 && noted.iter().all(|it| it.starts_with("revoked/")), "{noted:?}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_format_2_finds_no_revoked_analyst_in_its_backup() {
-    let (fixture, _ada, empty, with_ada) = before_and_after_ada().await;
-    let (node, _state) = fixture.active(Role::Catalog).await;
-    soon(call(&node, &fixture.cluster.operator_token, Method::DELETE, REVOKE)).await;
-    node.stop();
-    let (backup, _store) = restored(&fixture, &in_format_2(&fixture, empty, &with_ada)).await;
-    let state = rebundle_s3::connect(&backup.store).unwrap();
-    let settings = Settings { state_store: Some(backup.store), ..fixture.settings(Role::Catalog) };
-    refusal(take_over(&settings, 0).await);
-    let tokens = state.get(&format!("state/{}/tokens.json", fixture.cluster.id).into()).await;
-    let tokens: Value = serde_json::from_slice(&tokens.unwrap().bytes().await.unwrap()).unwrap();
-    assert!(!tokens["accounts"].to_string().contains(r#""ada""#), "known issue: 0.2.0 serves her");
 }

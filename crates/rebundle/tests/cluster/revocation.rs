@@ -259,7 +259,6 @@ fn up_starts_on_a_backup_from_before_its_tokens_were_replaced() {
     cluster.kill();
     fs::remove_dir_all(&state).unwrap();
     copy(&backup, &state);
-    // An earlier release that made the backup may go on with it, and not look at newer tokens.
     let saved_token = || {
         let saved = fs::read(cluster.path("cluster/up.json")).unwrap();
         serde_json::from_slice::<serde_json::Value>(&saved).unwrap()["cluster"]["operator_token"]

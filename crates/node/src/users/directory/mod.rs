@@ -457,9 +457,6 @@ impl Directory {
                     let mut traces = stored.revocations();
                     traces.insert(trace(CHANGES, &stored.mark()));
                     let _or_else_later = self.traces.add(traces).await;
-                    if !stored.unrecorded.is_empty() {
-                        self.revoke_in_the_old_place(&stored.accounts).await;
-                    }
                     // This brings the node's own copy up to date.
                     return self.read().await.map(drop);
                 }

@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use object_store::path::Path;
-use object_store::{Error, GetOptions, PutMode, Result, UpdateVersion};
+use object_store::{Error, GetOptions, Result, UpdateVersion};
 use rebundle_model::{Problem, UnixMillis};
 use tokio::time::timeout;
 
-use super::{Accounts, Directory, STORE_TIMEOUT, Stored, creations, id, unavailable};
-use crate::checks::json;
+use super::{Directory, STORE_TIMEOUT, Stored, creations, id, unavailable};
 use crate::users::traces::{CENSUS, REVOKED, trace};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -47,9 +46,9 @@ impl Directory {
     }
 
     /// None in a cluster that never had the object.
-    async fn old_tokens(&self) -> anyhow::Result<Option<(Stored, UpdateVersion)>> {
+    async fn old_tokens(&self) -> anyhow::Result<Option<Stored>> {
         match self.old_object().await {
-            Ok((bytes, version)) => Ok(Some((serde_json::from_slice(&bytes)?, version))),
+            Ok((bytes, _)) => Ok(Some(serde_json::from_slice(&bytes)?)),
             Err(Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(error.into()),
         }
@@ -66,7 +65,7 @@ impl Directory {
         if self.is_in_the_old_place().await? {
             return Ok(());
         }
-        let Some((old, _)) = self.old_tokens().await.map_err(unavailable)? else { return Ok(()) };
+        let Some(old) = self.old_tokens().await.map_err(unavailable)? else { return Ok(()) };
         let mut left = old.clone();
         self.hold_against_censuses(&mut left).await.map_err(|error| unavailable(error.into()))?;
         self.update(|Stored { accounts, .. }| {
@@ -83,8 +82,8 @@ impl Directory {
     /// For a catalog that has taken over. One that fails leaves it to the next.
     pub async fn take_census(&self) {
         let take = async {
-            let Some((old, _)) = self.old_tokens().await? else { return Ok(()) };
-            // After going back, the older release gives the same serial to other tokens.
+            let Some(old) = self.old_tokens().await? else { return Ok(()) };
+            // Two backups may give one serial to different tokens.
             let revoked = self.traces.names(REVOKED).await?;
             let live =
                 &old.accounts.keys().map(|hash| id(hash).to_owned()).collect::<BTreeSet<_>>()
@@ -100,7 +99,10 @@ impl Directory {
             }
             Ok(())
         };
-        try_to("record which tokens an earlier release left", take).await;
+        let taken: Result<anyhow::Result<()>, _> = timeout(STORE_TIMEOUT, take).await;
+        if let Err(error) = taken.unwrap_or_else(|late| Err(late.into())) {
+            tracing::warn!(%error, "cannot record which tokens an earlier release left");
+        }
     }
 
     async fn censuses(&self) -> Result<BTreeMap<Census, BTreeSet<String>>> {
@@ -126,30 +128,5 @@ impl Directory {
             });
         }
         Ok(())
-    }
-
-    /// A scheduler of those formats that is still running goes by the object. The register must
-    /// have the tokens that are `left`, since a write that is cut off can destroy it.
-    pub(super) async fn revoke_in_the_old_place(&self, left: &Accounts) {
-        let revoke = async {
-            while let Some((mut old, version)) = self.old_tokens().await?
-                && old.accounts.keys().any(|hash| !left.contains_key(hash))
-            {
-                old.accounts.retain(|hash, _| left.contains_key(hash));
-                let (path, condition) = (self.old_place(), PutMode::Update(version));
-                match self.store.put_opts(&path, json(&old).into(), condition.into()).await {
-                    Ok(_) | Err(Error::Precondition { .. }) => {}
-                    Err(error) => return Err(error.into()),
-                }
-            }
-            Ok(())
-        };
-        try_to("tell nodes of an earlier release of a revocation", revoke).await;
-    }
-}
-
-async fn try_to(aim: &str, work: impl Future<Output = anyhow::Result<()>>) {
-    if let Err(error) = timeout(STORE_TIMEOUT, work).await.unwrap_or_else(|late| Err(late.into())) {
-        tracing::warn!(%error, "cannot {aim}");
     }
 }
