@@ -28,6 +28,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use rayon::prelude::*;
 
 pub use coverage::{Coverage, Path};
+pub use nodes::inspector::InspectionEvent;
 pub use oracle::{Promise, Violation};
 pub use scenario::{Crowd, Scenario};
 
@@ -40,6 +41,7 @@ const LINES_SHOWN: usize = 60;
 pub struct Outcome {
     pub violation: Option<Violation>,
     pub coverage: Coverage,
+    pub inspections: Vec<InspectionEvent>,
     /// Empty, unless the scenario was [`replay`]ed.
     pub trace: Vec<String>,
 }

@@ -36,6 +36,8 @@ pub struct Scenario {
     pub seed: u64,
     pub scheduler: scheduler::Config,
     pub catalog: catalog::Config,
+    /// Whether the catalogs also ask workers questions throughout the storm.
+    pub has_inspections: bool,
     pub(crate) workers: u64,
     pub(crate) slots: u32,
     pub(crate) bundles: u64,
@@ -162,6 +164,7 @@ impl Scenario {
             write_ms: dice.pick(&[3, 20, 200]),
             collect_ms: dice.pick(&[200, 1000, 5000]),
             storm_ms,
+            has_inspections: false,
             resumes_all: dice.chance(0.5),
             rates: Rates { refuses_lookups: seed % 16 == 5, ..Rates::choose(dice) },
             deeds: vec![(0, Deed::Import { edition: 0 })],

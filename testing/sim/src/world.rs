@@ -71,7 +71,8 @@ impl<'s> World<'s> {
         self.env.processes.clear();
         self.bury_the_dead();
         let trace = self.env.trace.unwrap_or_default();
-        Outcome { violation, coverage: self.env.oracle.coverage, trace }
+        let inspections = self.env.inspections.into_iter().map(|(_, event)| event).collect();
+        Outcome { violation, coverage: self.env.oracle.coverage, inspections, trace }
     }
 
     fn scheduler(&self) -> Option<&scheduler::Server> {
@@ -90,6 +91,7 @@ impl<'s> World<'s> {
     fn is_quiet(&self) -> bool {
         let is_restless = |(pid, node): (&Pid, &Node)| match node {
             Node::Worker(worker) => worker.is_busy() || self.env.is_paused(*pid),
+            Node::Catalog(catalog) if catalog.inspector.is_waiting() => true,
             Node::Catalog(_) | Node::Scheduler(_) => {
                 !self.env.holds_term(*pid) || self.env.is_paused(*pid)
             }

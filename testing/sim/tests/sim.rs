@@ -1,11 +1,16 @@
 //! The simulator's fixed share of seeds, and the evidence that its checks can fail.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use itertools::Itertools;
+use rayon::prelude::*;
 use rebundle_catalog_core as catalog;
 use rebundle_scheduler_core as scheduler;
-use rebundle_sim::{Crowd, Path, Promise, Scenario, Survey, replay, simulate, survey};
+use rebundle_sim::{
+    Crowd, InspectionEvent, Path, Promise, Scenario, Survey, replay, simulate, survey,
+};
+use strum::IntoEnumIterator;
 
 const SHARE: Range<u64> = 0..600;
 
@@ -51,6 +56,18 @@ fn every_promise_holds_while_a_crowd_thins_out() {
         gave_way += outcome.coverage.count(Path::Scheduler(scheduler::Rare::GaveWayToSmallRun));
     }
     assert!(gave_way >= 20, "only {gave_way} runs gave way");
+}
+
+#[test]
+fn every_promise_holds_while_workers_answer_inspections() {
+    let events = SHARE.into_par_iter().flat_map(|seed| {
+        let mut scenario = Scenario::new(seed);
+        scenario.has_inspections = true;
+        let outcome = simulate(&scenario);
+        assert_eq!(outcome.violation, None, "seed {seed}");
+        outcome.inspections
+    });
+    assert_eq!(events.collect::<BTreeSet<_>>(), InspectionEvent::iter().collect());
 }
 
 #[test]

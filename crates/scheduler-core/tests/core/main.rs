@@ -6,6 +6,7 @@ mod ending;
 mod failures;
 mod fairness;
 mod harness;
+mod inspections;
 mod large_tables;
 mod leases;
 mod messages;

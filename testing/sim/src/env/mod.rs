@@ -12,6 +12,7 @@ use std::fmt;
 
 use derive_more::Display;
 use rebundle_model::catalog_link::{Reply, Request};
+use rebundle_model::inspection_link::InspectionId;
 use rebundle_model::time::Now;
 use rebundle_model::{Epoch, Tick, UnixMillis};
 
@@ -19,6 +20,7 @@ use crate::coverage::{Path, Seen};
 use crate::dice::Dice;
 use crate::nemesis::Fault;
 use crate::nodes::Input;
+use crate::nodes::inspector::InspectionEvent;
 use crate::oracle::Oracle;
 use crate::scenario::{Rates, Scenario};
 use crate::users::Users;
@@ -102,6 +104,7 @@ pub struct Env<'s> {
     pub scheduler_state: StateStore,
     pub users: Users,
     pub oracle: Oracle,
+    pub inspections: Vec<(InspectionId, InspectionEvent)>,
     pub trace: Option<Vec<String>>,
     agenda: BTreeMap<(u64, u64), Event>,
     serial: u64,
@@ -122,6 +125,7 @@ impl<'s> Env<'s> {
             scheduler_state: StateStore::default(),
             users: Users::default(),
             oracle: Oracle::new(scenario),
+            inspections: Vec::new(),
             trace: traced.then(Vec::new),
             agenda: BTreeMap::new(),
             serial: 0,

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::catalog_link::{Reply, Request};
+use rebundle_model::inspection_link::{InspectReply, InspectRequest};
 use rebundle_model::worker_link::{ToScheduler, ToWorker};
 
 use super::{Env, Event, Pid, Role};
@@ -24,6 +25,8 @@ pub struct Link(pub u64);
 pub enum Message {
     Request(Request),
     Reply(Reply),
+    Inspect(InspectRequest),
+    Inspected(InspectReply),
     ToWorker(ToWorker),
     ToScheduler(ToScheduler),
 }
@@ -110,7 +113,10 @@ impl Env<'_> {
         let event = match message {
             Message::Request(request) => Event::StrayRequest { from, to, request },
             Message::Reply(reply) => Event::StrayReply { to, reply },
-            Message::ToWorker(_) | Message::ToScheduler(_) => {
+            Message::Inspect(_)
+            | Message::Inspected(_)
+            | Message::ToWorker(_)
+            | Message::ToScheduler(_) => {
                 unreachable!("these keep their order")
             }
         };

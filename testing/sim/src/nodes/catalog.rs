@@ -13,6 +13,7 @@ use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{Problem, TableId};
 
 use super::collector::{self, Step};
+use super::inspector::{self, Inspector};
 use crate::coverage::Seen;
 use crate::env::bucket::BUCKET;
 use crate::env::network::{Link, Message};
@@ -27,6 +28,7 @@ pub enum Input {
     Look(CheckId, Vec<Lookup>),
     Core(Event),
     Collector(Step),
+    Inspector(inspector::Step),
 }
 
 /// For what needs no answer.
@@ -37,6 +39,7 @@ const REVISIONS: [&str; 3] = ["last-revision", "name-revision/", "last-write"];
 pub struct Server {
     pid: Pid,
     core: Catalog,
+    pub inspector: Inspector,
     deeds: BTreeMap<Peer, usize>,
     /// Each edit with the records that it has written, until it is answered.
     edits: BTreeMap<Peer, (Event, Vec<String>)>,
@@ -78,11 +81,15 @@ impl Server {
         let core = Catalog::recover(env.scenario.catalog, &env.catalog_state.records);
         let core = core.expect("the records can be read");
         env.post(env.scenario.collect_ms, pid, Input::Collector(Step::Begin));
+        if env.scenario.has_inspections {
+            env.post(1, pid, Input::Inspector(inspector::Step::Ask));
+        }
         (
             pid,
             Self {
                 pid,
                 core,
+                inspector: Inspector::default(),
                 deeds: BTreeMap::new(),
                 edits: BTreeMap::new(),
                 calls: BTreeMap::new(),
@@ -96,7 +103,17 @@ impl Server {
         let event = match input {
             nodes::Input::Alarm => Event::Wake,
             nodes::Input::Durable(ticket) => Event::Durable(ticket),
-            nodes::Input::Hangup(_) => return Ok(()),
+            nodes::Input::Hangup(link) => {
+                self.inspector.hangup(link);
+                return Ok(());
+            }
+            nodes::Input::Received(link, Message::Inspected(reply)) => {
+                return self.inspector.hear(env, self.pid, link, reply);
+            }
+            nodes::Input::Catalog(Input::Inspector(step)) => {
+                self.inspector.take(env, self.pid, step);
+                return Ok(());
+            }
             nodes::Input::Received(Link(link), Message::Request(request)) => {
                 Event::Request(Peer(link), request)
             }

@@ -2,6 +2,7 @@
 
 pub mod catalog;
 mod collector;
+pub mod inspector;
 pub mod scheduler;
 mod slot;
 mod submit;

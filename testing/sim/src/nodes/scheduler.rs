@@ -40,6 +40,7 @@ pub struct Server {
     /// Tries of one run ID go one at a time. These wait behind the one under way.
     pub(super) turns: BTreeMap<RunId, VecDeque<Try>>,
     catalog: Option<Link>,
+    inspections: Option<Link>,
     durable: Ticket,
     digested: Digested,
 }
@@ -58,10 +59,22 @@ impl Server {
         let core = Scheduler::recover(config, state.epoch, env.clock(pid), records).expect(INTACT);
 
         env.post(1, pid, nodes::Input::Dial);
+        if env.scenario.has_inspections {
+            env.post(1, pid, nodes::Input::Dial);
+        }
         let digested = Digested::recovered(&env.oracle, &env.scheduler_state.records);
         let (calls, turns, durable) = Default::default();
-        let mut server =
-            Self { pid, core, inbox: Vec::new(), calls, turns, catalog: None, durable, digested };
+        let mut server = Self {
+            pid,
+            core,
+            inbox: Vec::new(),
+            calls,
+            turns,
+            catalog: None,
+            inspections: None,
+            durable,
+            digested,
+        };
         server.step(env)?;
         server.show(env)?;
         Ok((pid, server))
@@ -74,6 +87,19 @@ impl Server {
             nodes::Input::Durable(ticket) => {
                 self.durable = self.durable.max(ticket);
                 self.inbox.push(Event::Durable(self.durable));
+            }
+            // One dial is due for each link that is down.
+            nodes::Input::Dial if self.catalog.is_some() => {
+                self.inspections = env.dial(self.pid, Role::Catalog);
+                self.inbox.extend(self.inspections.map(|_| Event::InspectionLinkOpened));
+            }
+            nodes::Input::Hangup(link) if self.inspections == Some(link) => {
+                self.inspections = None;
+                self.inbox.push(Event::InspectionLinkClosed);
+                env.dial_later(self.pid);
+            }
+            nodes::Input::Received(_, Message::Inspect(request)) => {
+                self.inbox.push(Event::Inspect(request));
             }
             nodes::Input::Dial => {
                 self.catalog = env.dial(self.pid, Role::Catalog);
@@ -189,7 +215,11 @@ impl Server {
                 }
             }
             Action::Answer { call, answer } => self.answered(env, call, answer)?,
-            Action::Inspected(_) => unreachable!("none is asked"),
+            Action::Inspected(reply) => {
+                if let Some(link) = self.inspections {
+                    env.send(self.pid, link, Message::Inspected(reply));
+                }
+            }
             Action::Ended(_) => {}
             Action::Alarm(alarm) => ensure!(false, Promise::Assertion, "an alarm: {alarm}"),
         }

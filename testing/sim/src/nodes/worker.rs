@@ -190,7 +190,13 @@ impl Server {
                     env.hit(Seen::SlotKilled);
                     self.end_slot(env, place, Some(CRASHED));
                 }
-                Action::Inspect(..) | Action::StopInspecting(_) => unreachable!("none is asked"),
+                Action::Inspect(task, job) => {
+                    let (inspected, wait) =
+                        (super::inspector::attempt(env, job), env.dice.spread(1..=8000));
+                    env.post(wait, self.pid, Input::WorkerState(Event::Inspected(task, inspected)));
+                }
+                // Its answer may be in the pipe already.
+                Action::StopInspecting(_) => {}
                 Action::Stop => env.exit(self.pid),
             }
         }

@@ -73,6 +73,8 @@ pub enum Promise {
     Marks,
     #[display("a refused request changes no table")]
     Refusals,
+    #[display("an inspection gets its own facts once, unless it keeps crashing")]
+    Facts,
     #[display("progress once the faults end")]
     Progress,
     #[display("collection of all garbage")]
