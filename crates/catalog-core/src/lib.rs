@@ -20,10 +20,10 @@ use rebundle_model::{Problem, ProblemKind};
 
 pub use commands::commit::read_ahead;
 pub use commands::reservations::newest as newest_seq;
-pub use commands::{collect, faults, restore, restored};
+pub use commands::{censuses, checksums, collect, faults, late_counts, restore, restored};
 pub use guards::staged::{Lookup, Sighting};
-pub use guards::{columns, redo, risks};
-pub use lineage::{coverage, doubts, inputs, writers};
+pub use guards::{columns, erasure, redo};
+pub use lineage::{coverage, inputs, writers};
 pub use machine::{Catalog, Config};
 pub use messages::{Action, Answer, CheckId, Command, Edit, Event, Note, Peer};
 #[cfg(feature = "sabotage")]

@@ -13,15 +13,16 @@ use rebundle_model::catalog_link::{
     ReplyBody, Request, RequestBody, RequestId,
 };
 use rebundle_model::digest::DigestKey;
-use rebundle_model::job::DataFile;
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
 use rebundle_model::{JobId, Problem, Tick, size};
 
 use crate::commands::commit::CommitTxn;
 use crate::commands::faults::{self, Fate, FaultPlayer};
-use crate::commands::{collect, expire, reservations, restore, runs, tables, uploads};
-use crate::guards::staged::{Checked, Lookup, Suspects, ToCheck};
+use crate::commands::{
+    censuses, checksums, collect, expire, late_counts, reservations, restore, runs, tables, uploads,
+};
+use crate::guards::staged::{Suspects, ToCheck};
 use crate::state::probes::Sabotage;
 use crate::state::txn::{Batch, Txn};
 use crate::views::read;
@@ -212,10 +213,8 @@ impl Catalog {
 
     fn check(&mut self, at: Moment, request: JobsRequest) {
         let mut lookups = Vec::new();
-        for &(index, ToCheck { ref files, is_read }) in &request.admitted {
-            let job = &request.commits[index].job;
-            let lookup = |file: &DataFile| Lookup { file: file.clone(), job: job.clone(), is_read };
-            lookups.extend(files.iter().map(lookup));
+        for (index, to_check) in &request.admitted {
+            lookups.extend(to_check.lookups(&request.commits[*index].job));
         }
         if lookups.is_empty() {
             return self.decide(at, request, Vec::new(), 0);
@@ -236,9 +235,8 @@ impl Catalog {
         let mut sightings = sightings.into_iter().chain(std::iter::repeat(Sighting::StoreError));
         let mut checked = BTreeMap::new();
         self.suspects.forget_old(at.now.tick);
-        for (index, ToCheck { files, .. }) in admitted {
-            let verdict = self.suspects.judge(at.now.tick, &files, &mut sightings);
-            checked.insert(index, Checked { files, verdict });
+        for (index, to_check) in admitted {
+            checked.insert(index, self.suspects.check(at.now.tick, to_check, &mut sightings));
         }
         let sabotaged = self.config.sabotaged;
         self.reply_after(at, peer, id, lookup_ms, |txn| {
@@ -268,12 +266,21 @@ impl Catalog {
                 Command::OfferUploads(table, digests, seen) => {
                     uploads::offer(txn, &table, &digests, seen).map(Answer::Uploads)
                 }
-                Command::Edit(Edit::Import { name, import, new_table, data_bucket }, seen) => {
-                    restore::logging(txn, &name, None, |txn| {
-                        tables::import(txn, name.clone(), import, new_table, &data_bucket, seen)
-                    })
-                    .map(changed)
-                }
+                Command::Edit(
+                    Edit::Import { name, import, stamps, new_table, data_bucket },
+                    seen,
+                ) => restore::logging(txn, &name, None, |txn| {
+                    tables::import(
+                        txn,
+                        name.clone(),
+                        *import,
+                        &stamps,
+                        new_table,
+                        &data_bucket,
+                        seen,
+                    )
+                })
+                .map(changed),
                 Command::Edit(Edit::Publish { table, name, allow_shrink }, seen) => {
                     restore::logging(txn, &name, Some(&table), |txn| {
                         tables::publish(txn, &table, name.clone(), allow_shrink, seen)
@@ -305,12 +312,18 @@ impl Catalog {
                 Command::WithdrawOffers(offers) => {
                     uploads::withdraw(txn, &offers).map(|()| Answer::Done)
                 }
-                Command::Doubt(version, found) => {
-                    crate::lineage::doubts::record(txn, version, found).map(|()| Answer::Done)
+                Command::RecordCensuses(import, new) => {
+                    censuses::record(txn, import, &new);
+                    Ok(Answer::Done)
+                }
+                Command::Counted(counted) => {
+                    late_counts::record(txn, &counted).map(|()| Answer::Done)
+                }
+                Command::EndCount { import, is_done } => {
+                    late_counts::end_round(txn, import, is_done).map(|()| Answer::Done)
                 }
                 Command::AddChecksums(table, version, files) => {
-                    crate::lineage::doubts::add_checksums(txn, table, version, &files)
-                        .map(|()| Answer::Done)
+                    checksums::add(txn, table, version, &files).map(|()| Answer::Done)
                 }
                 Command::Swept(sweeps) => collect::swept(txn, sweeps).map(|()| Answer::Done),
             };

@@ -11,6 +11,8 @@ use rebundle_model::state::{Change, Ticket};
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName, UserName};
 
+use crate::commands::censuses::{NewCensus, Stamps};
+use crate::commands::late_counts::Counted;
 use crate::state::records::{Offer, Sweep};
 use crate::{Lookup, Rare, Result, Sighting};
 
@@ -51,8 +53,12 @@ pub enum Command {
     Expire(TableId),
     /// Gives up on the imports that these were made for.
     WithdrawOffers(Vec<Offer>),
-    /// What a survey of this version has found, for [`crate::lineage::doubts`].
-    Doubt(crate::lineage::doubts::Version, crate::lineage::doubts::Findings),
+    /// Stores censuses that a version of this import is about to name.
+    RecordCensuses(TableId, Vec<NewCensus>),
+    /// Some bundles that were imported without censuses have them now.
+    Counted(Counted),
+    /// All such bundles of an import have had their turn.
+    EndCount { import: TableId, is_done: bool },
     /// Files of this version, with the checksums that an earlier release did not record.
     AddChecksums(TableId, TableVersion, Vec<SourceFile>),
     /// The collector has been through these areas.
@@ -64,7 +70,9 @@ pub enum Command {
 pub enum Edit {
     Import {
         name: TableName,
-        import: Import,
+        import: Box<Import>,
+        /// From [`crate::censuses::plan`].
+        stamps: Stamps,
         /// The table's identity, if this import creates it.
         new_table: TableId,
         /// The bucket that uploads go to.

@@ -17,15 +17,14 @@ use rebundle_model::api::tables::{
 };
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::schema::Columns;
-use rebundle_model::{Coverage, JobId, Problem, RunId, TableId, TableName};
+use rebundle_model::{Coverage, JobId, Problem, RunId, TableName};
 use rebundle_node::http::receipts::{Receipts, answer_once};
 use rebundle_node::http::{EncodedResult, Json, Path, Query, Revision, body_limit};
 use rebundle_node::users::Bearer;
 use rebundle_node::{ApiResult, Caller};
-use uuid::Uuid;
 
 use crate::collector::{Collector, Reach};
-use crate::{Shared, listings, reservations, surveys};
+use crate::{Shared, erasure, listings, reservations};
 
 /// About half a million files.
 const MAX_IMPORT_BYTES: usize = 128 << 20;
@@ -231,12 +230,11 @@ async fn import(
         let _previous = listings::credit(&shared, &caller.name(), &name).await?;
         crate::import::check(&shared, &caller, &name, import, flags).await
     };
-    let import = tokio::time::timeout(IMPORT_DEADLINE, check).await.map_err(|_| {
+    let edit = tokio::time::timeout(IMPORT_DEADLINE, check).await.map_err(|_| {
         Problem::invalid("the check of the import's files did not finish in an hour")
             .hint("nothing was imported; import fewer files, and add the rest with `--append`")
     })??;
-    let (new_table, data_bucket) = (TableId(Uuid::new_v4()), shared.bucket.name.clone());
-    let edit = Edit::Import { name, import, new_table, data_bucket };
+
     change(&shared, bearer, edit, revision).await
 }
 
@@ -257,14 +255,12 @@ async fn publish(
 ) -> ApiResult<TableSummary> {
     caller.require_write(&table)?;
     caller.require_write(&name)?;
-    for name in [&table, &name] {
-        if let Some(id) = surveys::wait_for_name(&shared, name).await? {
-            surveys::wait_for_those_behind(&shared, id).await?;
-        }
-    }
     // A run that changes the table after this look also makes the revision too old.
     let credit = listings::credit(&shared, &caller.name(), &table).await?;
     crate::publish::refuse_if_damaged(&shared, Asker::User(caller.name()), &table, &name).await?;
+    if !allow_shrink {
+        erasure::refuse_to_publish(&shared, Asker::User(caller.name()), &table, &name).await?;
+    }
     drop(credit);
     change(&shared, bearer, Edit::Publish { table, name, allow_shrink }, revision).await
 }

@@ -55,6 +55,14 @@ impl Inbox {
         self.queue.send(message).await.map_err(stopped)?;
         answered.await.map_err(stopped)?
     }
+
+    /// One after another, so that commits get their turns between.
+    pub async fn commands(&self, commands: Vec<Command>) -> Result<()> {
+        for command in commands {
+            self.command(command).await?;
+        }
+        Ok(())
+    }
 }
 
 fn stopped<E>(_: E) -> Problem {

@@ -23,6 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use crate::inspector::{Inspector, batches};
+use crate::row_counts::RowCounter;
 
 /// At 25 ms each, this allows 20,000 a second.
 pub const LOOKUPS_AT_ONCE: usize = 512;
@@ -38,6 +39,7 @@ pub struct FileChecks {
     store: Arc<dyn ObjectStore>,
     lookups: Semaphore,
     inspector: Inspector,
+    counter: RowCounter,
     /// By job and key. Each job has its files looked at anew.
     begun: Cache<(JobId, String), Shared<BoxFuture<'static, Sighting>>>,
 }
@@ -47,6 +49,7 @@ impl FileChecks {
         Self {
             store,
             lookups: Semaphore::new(LOOKUPS_AT_ONCE),
+            counter: RowCounter::new(inspector.clone()),
             inspector,
             begun: Cache::builder().time_to_idle(KEPT_FOR).build(),
         }
@@ -54,7 +57,21 @@ impl FileChecks {
 
     /// One sighting for each file, in order.
     pub async fn for_commits(self: Arc<Self>, lookups: Vec<Lookup>) -> Vec<Sighting> {
-        let (deadline, mut looks) = (Instant::now() + ROUND, Vec::new());
+        let (deadline, is_count) = (Instant::now() + ROUND, |it: &Lookup| it.count_by.is_some());
+        let to_check = lookups.iter().filter(|it| !is_count(it)).cloned().collect();
+        let (checked, counted) = tokio::join!(
+            self.check(to_check, deadline),
+            self.counter.for_commits(&lookups, deadline)
+        );
+        let (mut checked, mut counted) = (checked.into_iter(), counted.into_iter());
+        lookups
+            .iter()
+            .filter_map(|it| if is_count(it) { counted.next() } else { checked.next() })
+            .collect()
+    }
+
+    async fn check(self: &Arc<Self>, lookups: Vec<Lookup>, deadline: Instant) -> Vec<Sighting> {
+        let mut looks = Vec::new();
         let mut readings = self.readings(&lookups);
         for lookup in &lookups {
             let (this, file) = (self.clone(), lookup.file.clone());
@@ -171,7 +188,7 @@ mod tests {
             let (checksum, blocks) = (String::new(), job.bundle.blocks());
             let file =
                 DataFile { key, bytes: 1, rows: 1, checksum, etag, footer_crc: None, blocks };
-            lookups.push(Lookup { file, job: job.clone(), is_read: false });
+            lookups.push(Lookup { file, job: job.clone(), is_read: false, count_by: None });
         }
         (Arc::new(FileChecks::new(Arc::new(store), Inspector::default())), lookups)
     }

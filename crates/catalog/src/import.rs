@@ -3,26 +3,28 @@
 //! The checks are against the version of one snapshot. If the source changes after that, the
 //! import's revision is out of date, and the core refuses it.
 
-use rebundle_catalog_core::{Result, read, restore};
+use rebundle_catalog_core::censuses::{self, CensusId};
+use rebundle_catalog_core::{Edit, Records, Result, read, restore};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::inspection::CheckImport;
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::{Problem, ProblemKind, TableName, layout, size};
+use rebundle_model::{Problem, ProblemKind, TableId, TableName, layout, size};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
 use rebundle_sources::steps::concurrently;
 use rebundle_sources::stores;
+use uuid::Uuid;
 
-use crate::{Shared, listings, surveys};
+use crate::{Shared, late_counts, listings, stored};
 
-/// The whole of the source's next version.
+/// Stores the censuses of the source's next version, and gives the edit that makes it.
 pub async fn check(
     shared: &Shared,
     caller: &Caller,
     name: &TableName,
     mut import: Import,
     flags: ImportFlags,
-) -> Result<Import> {
+) -> Result<Edit> {
     if flags.append && flags.replace {
         return Err(Problem::invalid("an import either appends or replaces").hint("choose one"));
     }
@@ -34,25 +36,40 @@ pub async fn check(
         let problem = Problem::invalid(format!("{} belongs to a table that runs write", file.key));
         return Err(problem.hint("a run can read that table by its name, with no import"));
     }
-    surveys::wait_for_name(shared, name).await?;
-    let name = name.clone();
+    late_counts::wait_for_name(shared, name).await?;
+    let subject = name.clone();
     let previous = shared.read(move |records| {
-        let found = read::find_table(records, &name)?;
-        found.map(|_| Import::try_from(read::files(records, &name)?)).transpose()
+        let found = read::find_table(records, &subject)?;
+        found.map(|it| Ok((it, Import::try_from(read::files(records, &subject)?)?))).transpose()
     });
-    let previous = previous.await?;
+    let (table, previous) = previous.await?.unzip();
     if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
         import = rebundle_sources::with_previous(import, previous)?;
     }
     size::check_columns("the files'", &import.columns, size::MAX_TABLE_COLUMN_BYTES)?;
     let keys = keys_of(caller, shared.node.settings())?;
     let question = CheckImport { import, previous, flags };
-    shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await
+    let (import, recount) =
+        shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
+
+    let (new_table, coverage) = (TableId(Uuid::new_v4()), import.listing.coverage());
+    let (id, census) = (table.as_ref().map_or(new_table, |it| it.id), CensusId(rand::random()));
+    let plan =
+        move |it: &dyn Records| censuses::plan(it, table.as_ref(), &coverage, recount, census);
+    let (changed, stamps) = stored::read(&shared.state, plan).await?;
+    shared.inbox.commands(censuses::batches(id, changed)).await?;
+    Ok(Edit::Import {
+        name: name.clone(),
+        import: Box::new(import),
+        stamps,
+        new_table,
+        data_bucket: shared.bucket.name.clone(),
+    })
 }
 
 /// Refuses to undo an import if the files that it replaced have been overwritten or deleted since.
 pub async fn check_earlier(shared: &Shared, caller: &Caller, name: &TableName) -> Result<()> {
-    surveys::wait_for_name(shared, name).await?;
+    late_counts::wait_for_name(shared, name).await?;
     let _listings = listings::credit(shared, &caller.name(), name).await?;
     let subject = name.clone();
     let files = shared.read(move |records| restore::earlier_files(records, &subject)).await?;

@@ -7,9 +7,11 @@ mod api;
 mod bucket;
 mod collector;
 mod driver;
+mod erasure;
 mod file_checks;
 mod import;
 mod inspector;
+mod late_counts;
 mod link;
 mod listings;
 mod metrics;
@@ -18,9 +20,9 @@ mod multipart;
 mod publish;
 mod recent;
 mod reservations;
+mod row_counts;
 mod spares;
 mod stored;
-mod surveys;
 mod undo;
 mod verify;
 
@@ -98,14 +100,14 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         bucket,
         inspector,
         file_checks,
-        surveys: surveys::Surveys::builder().build(),
+        late_counts: late_counts::Rounds::builder().build(),
         metrics,
         warehouse: warehouse.clone(),
         imports: Arc::new(FairSemaphore::new("imports", IMPORTS_AT_ONCE.0, IMPORTS_AT_ONCE.1)),
         commands: Arc::new(FairSemaphore::new("changes", COMMANDS_AT_ONCE.0, COMMANDS_AT_ONCE.1)),
     };
     begin_era(&shared).await.map_err(|error| state.explain(error))?;
-    tokio::spawn(surveys::of_every_source(shared.clone()));
+    tokio::spawn(late_counts::of_every_import(shared.clone()));
     let collector = Arc::new(Collector::new(shared.clone(), node.settings())?);
     node.activate(
         (api::routes(shared.clone(), collector.clone()))
@@ -148,7 +150,7 @@ struct Shared {
     bucket: Arc<Bucket>,
     inspector: Inspector,
     file_checks: Arc<FileChecks>,
-    surveys: surveys::Surveys,
+    late_counts: late_counts::Rounds,
     metrics: Metrics,
     warehouse: Warehouse,
     imports: Arc<FairSemaphore>,

@@ -1,17 +1,16 @@
 //! Reads that go through all of a table's files, within the node's budget for answers.
 
 use axum::extract::State;
-use rebundle_catalog_core::doubts::Version;
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Records, Result, read, risks};
+use rebundle_catalog_core::{Records, Result, read};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{TableId, TableName, UserName};
 use rebundle_node::Caller;
-use rebundle_node::http::{Credit, Encoded, EncodedResult, Json, Path};
+use rebundle_node::http::{Credit, Encoded, EncodedResult, Path};
 use serde::Serialize;
 
 use crate::stored::Stored;
-use crate::{Shared, surveys};
+use crate::{Shared, late_counts};
 
 /// A file's record, its decoded form and its JSON, all in memory at once.
 pub const BYTES_PER_FILE: u64 = 2 << 10;
@@ -36,11 +35,7 @@ pub async fn of_version<T: Serialize>(
     question: impl FnOnce(&dyn Records, &Table) -> Result<T> + Send + 'static,
 ) -> Result<Encoded> {
     caller.require_scheduler().or_else(|_| caller.require_user())?;
-    if let Some(table) = surveys::wait_for_name(shared, &name).await?
-        && *caller == Caller::Scheduler
-    {
-        surveys::wait_for_those_behind(shared, table).await?;
-    }
+    late_counts::wait_for_name(shared, &name).await?;
     shared.state.confirm().await?;
     let snapshot = shared.state.snapshot().await?;
     let table = Stored::At(snapshot.clone()).read(move |it| read::table(it, &name)).await?;
@@ -52,22 +47,6 @@ pub async fn of_version<T: Serialize>(
     shared.node.answers().share(key, &caller.name(), cost, build).await
 }
 
-/// Where a run from these sources could erase a table's rows. The scheduler has just waited for the
-/// surveys behind them all, and each commit is checked again.
-pub async fn risks(
-    State(shared): State<Shared>,
-    caller: Caller,
-    Path(name): Path<TableName>,
-    Json(sources): Json<Vec<Version>>,
-) -> EncodedResult {
-    caller.require_scheduler()?;
-    let credit = credit(&shared, &caller.name(), &name).await?;
-    let find = move |records: &dyn Records| {
-        Ok(credit.encode(risks::of_sources(records, &sources, &read::table(records, &name)?)?))
-    };
-    Ok(crate::stored::read(&shared.state, find).await?)
-}
-
 /// The files of a version that a run reads. A conflict once that is no longer retained.
 pub async fn pinned(
     State(shared): State<Shared>,
@@ -75,8 +54,7 @@ pub async fn pinned(
     Path((id, version)): Path<(TableId, TableVersion)>,
 ) -> EncodedResult {
     caller.require_scheduler()?;
-    surveys::wait_for_version(&shared, (id, version)).await?;
-    surveys::wait_for_those_behind(&shared, id).await?;
+    late_counts::wait_for_coverage(&shared, id, version).await?;
     let table = shared.read(move |records| read::table_with_id(records, id)).await?;
     let (key, bucket) = (format!("listing {id} {version:?}"), shared.bucket.name.clone());
     let build = |credit: Credit| {

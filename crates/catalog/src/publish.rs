@@ -68,14 +68,14 @@ async fn look_up(
             Sighting::Refused(why) => {
                 return Err(Problem::conflict(format!("the store refuses to show {key}: {why}")));
             }
-            Sighting::StoreError => continue,
+            Sighting::StoreError | Sighting::Counted(_) => continue,
         };
         return Err(damaged(table, &flaw));
     }
     Err(bucket::failed(format_args!("no answer about {key}")))
 }
 
-fn damaged(table: &TableName, flaw: &str) -> Problem {
+pub fn damaged(table: &TableName, flaw: &str) -> Problem {
     Problem::conflict(format!("`{table}` is damaged: {flaw}"))
         .hint(format!("`rebundle verify {table}` prints the command that repairs it"))
 }

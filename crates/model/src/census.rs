@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::ToSchema;
 
-use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, TableName, list_ranges};
+use crate::table::TableVersion;
+use crate::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, TableId, TableName, list_ranges};
 
 const BLOCKS: usize = BUNDLE_BLOCKS as usize;
 
@@ -162,6 +163,13 @@ pub struct LateCount {
     pub unread: BundleSet,
 }
 
+/// What a run would read. The catalog answers with its [`Shortfall`]s.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reads {
+    pub sources: Vec<(TableId, TableVersion)>,
+    pub bundles: BundleSet,
+}
+
 /// Blocks in which a table could lose rows, because an import that does not vouch for them may be
 /// incomplete.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,18 +183,18 @@ pub struct Shortfall {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Sign {
     NoRows,
+    Uncounted,
     FewerRows,
     /// It takes the place of this other import, whose counts it does not have.
     InPlaceOf(TableName),
-    Uncounted,
     /// The function has made fewer rows from it.
     LessOutput,
 }
 
 impl Shortfall {
-    pub const WAY_ON: &str = "import the missing files, and make any table between again. If the \
-        files are complete, say so with `rebundle import --blocks`. If they are gone, write a new \
-        table, and `publish` it with `--allow-shrink`";
+    pub const WAY_ON: &str = "import the missing files, or say with `rebundle import --blocks` that \
+        none are missing. Then make any table between again, and start a new run. If the files are \
+        gone, write a new table, and `publish` it with `--allow-shrink`";
 
     pub fn message(&self, target: &TableName) -> String {
         let blocks = list_ranges(self.blocks.ranges());

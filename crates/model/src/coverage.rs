@@ -117,19 +117,13 @@ impl From<&BundleSet> for BlockSet {
 pub struct Coverage {
     /// The table is known to lack every other block.
     pub blocks: BlockSet,
-    /// Those of `blocks` that a file's name or rows, or whoever imported it, vouch for.
+    /// Those of `blocks` that a file's name or rows, or whoever imported it, account for.
     pub known: BlockSet,
-    /// From the lowest row to the highest, of each of a target's files.
-    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
-    pub spanned: BlockSet,
-    /// A target's blocks that all of its sources were unsure of, and so had no rows in.
-    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
-    pub quiet: BlockSet,
 }
 
 impl Coverage {
     pub fn new(blocks: BlockSet, known: BlockSet) -> Self {
-        Self { blocks, known, ..Self::default() }
+        Self { blocks, known }
     }
 
     pub fn exactly(blocks: BlockSet) -> Self {
@@ -143,17 +137,6 @@ impl Coverage {
 
     pub fn unsure(&self) -> BlockSet {
         self.blocks.difference(&self.known)
-    }
-
-    /// The blocks that nothing which replaces this target may lack.
-    pub fn held(&self) -> BlockSet {
-        self.known.union(&self.spanned)
-    }
-
-    /// Where this target may lose rows to sources of which `any` are unsure of some blocks, and `all`
-    /// of others. It loses none where its own sources were just as unsure.
-    pub fn doubted(&self, any: &BlockSet, all: &BlockSet) -> BlockSet {
-        any.intersection(&self.known).union(all).intersection(&self.spanned).difference(&self.quiet)
     }
 
     /// What it has of the bundles that it has only part of.

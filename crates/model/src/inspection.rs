@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Problem;
 use crate::api::tables::{Import, ImportFlags};
+use crate::census::{BlockCounts, LateCount, Recount};
 use crate::job::DataFile;
+use crate::table::SourceFile;
 
 pub trait Question: Into<Inspection> + Send + 'static {
     type Facts: Serialize + DeserializeOwned + Send + 'static;
@@ -21,6 +23,12 @@ pub enum Inspection {
     CheckImport(Box<CheckImport>),
     #[from]
     CheckFiles(CheckFiles),
+    #[from]
+    CountRows(CountRows),
+    #[from(CountImport)]
+    CountImport(Box<CountImport>),
+    #[from]
+    FindChecksums(FindChecksums),
 }
 
 /// Makes every check of a source's next version.
@@ -32,8 +40,41 @@ pub struct CheckImport {
 }
 
 impl Question for CheckImport {
-    /// The version as it is to be recorded.
-    type Facts = Import;
+    /// The version as it is to be recorded, and what its censuses need.
+    type Facts = (Import, Recount);
+}
+
+/// Counts the rows in each block of files that were imported without a census.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountImport {
+    pub import: Import,
+}
+
+impl Question for CountImport {
+    type Facts = LateCount;
+}
+
+/// Reads imported files that have no checksums.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindChecksums {
+    pub files: Vec<SourceFile>,
+}
+
+impl Question for FindChecksums {
+    /// Those that could be read, with their checksums.
+    type Facts = Vec<SourceFile>;
+}
+
+/// Counts the rows in each block of files that runs have written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountRows {
+    pub files: Vec<DataFile>,
+    pub block_column: String,
+}
+
+impl Question for CountRows {
+    /// One for each file, in order. None if it is lost or damaged.
+    type Facts = Vec<Option<BlockCounts>>;
 }
 
 /// Reads files of a target whole, and compares each with what its job recorded.

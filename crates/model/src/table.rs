@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::census::Vouching;
 use crate::layout::UploadKey;
 use crate::schema::Columns;
 use crate::{BlockRange, BlockSet, BundleSet, Coverage, TableId, TableName};
@@ -99,6 +100,9 @@ pub struct Listing {
     /// Blocks that may be missing, or may just have no rows.
     #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
     pub unsure: BlockSet,
+    /// Only in an import with `vouch`: what it vouches for, if not for all blocks that it is sure of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vouching: Option<Vouching>,
     /// Sorted by first block, and otherwise as they were named or written. This order defines
     /// positions in a bundle's input.
     pub files: Vec<SourceFile>,
@@ -108,7 +112,7 @@ impl Listing {
     pub fn new(coverage: &Coverage, mut files: Vec<SourceFile>) -> Self {
         files.sort_by_key(|file| file.blocks.start);
         let (missing, unsure) = (coverage.missing(), coverage.unsure());
-        Self { covered: coverage.blocks.bundles(), missing, unsure, files }
+        Self { covered: coverage.blocks.bundles(), missing, unsure, vouching: None, files }
     }
 
     /// Of bundles that lack no block.

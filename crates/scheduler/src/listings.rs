@@ -40,7 +40,7 @@ impl Listings {
 
     /// For a submit. Until its run is open, nothing keeps the version from being collected.
     pub async fn of(&self, source: &TablePin) -> Result<Arc<Listing>, Problem> {
-        self.with_present_doubts(source.id, source.version).await.map_err(|problem| {
+        self.get(source.id, source.version).await.map_err(|problem| {
             if is_gone(&problem) {
                 return Problem::outdated(&source.name);
             }
@@ -66,23 +66,6 @@ impl Listings {
             .when(|problem| !is_gone(problem))
             .notify(|problem, _| tracing::warn!(%table, %problem, "waiting for a list of files"));
         listing.await.inspect_err(|problem| tracing::error!(%table, %problem)).ok()
-    }
-
-    /// A version's doubts can be lifted, as when a file that was away at an upgrade is back.
-    async fn with_present_doubts(
-        &self,
-        table: TableId,
-        version: TableVersion,
-    ) -> Result<Arc<Listing>, Arc<Problem>> {
-        if let Some(cached) = self.cache.get(&(table, version)).await
-            && !cached.unsure.is_empty()
-        {
-            let present = self.catalogs.listing(table, version, &self.token).await?;
-            if present.unsure != cached.unsure {
-                self.cache.insert((table, version), Arc::new(present)).await;
-            }
-        }
-        self.get(table, version).await
     }
 
     /// Callers that want the same one at once share a single request.

@@ -28,7 +28,7 @@ use rebundle_model::layout::UploadKey;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{Coverage, Problem};
 
-pub use self::coverage::{Survey, doubts};
+pub use self::coverage::{Survey, counting, vouching};
 pub use self::listed::{check_listing, with_previous};
 pub use self::losses::likeness;
 pub use self::meanings::with_bytes;

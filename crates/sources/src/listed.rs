@@ -8,6 +8,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use rebundle_columnar::{Input, LITTLE_ENDIAN, WORD};
 use rebundle_model::api::tables::{Import, ImportFlags};
+use rebundle_model::census::{Recount, Vouching};
 use rebundle_model::layout::{UPLOAD_PLACES, UploadKey};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
@@ -16,7 +17,8 @@ use rebundle_model::{BlockRange, BlockSet, Coverage, Problem, ProblemKind};
 use crate::checksums::{self, Recorded};
 use crate::steps::{concurrently, scanning};
 use crate::stores::{Buckets, footer, inputs, store_problem};
-use crate::{File, Survey, Version, blocks, columns, coverage, datasets, names};
+use crate::vouching::{self, Witness};
+use crate::{File, Survey, Version, blocks, columns, counting, coverage, datasets, names};
 
 /// The version that appending makes. A file that is listed again is there once.
 pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Problem> {
@@ -26,6 +28,7 @@ pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Pr
     }
     import.columns = columns::merge(&previous.columns, &import.columns)?;
     let coverage = previous.listing.coverage().union(&import.listing.coverage());
+    let vouching = Some(claimed(&import.listing));
     // A file takes the place of the one with its key, or of a damaged upload of the same content.
     let (mut files, mut added) = (previous.listing.files.clone(), Vec::new());
     let places: HashMap<_, _> = previous.listing.files.iter().map(place).zip(0..).collect();
@@ -42,7 +45,13 @@ pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Pr
         }
     }
     files.append(&mut added);
-    Ok(Import { listing: Listing::new(&coverage, files), ..import })
+    Ok(Import { listing: Listing { vouching, ..Listing::new(&coverage, files) }, ..import })
+}
+
+/// What an import vouches for, if it has the flag that says so.
+fn claimed(listing: &Listing) -> Vouching {
+    let all = || Vouching { whole: listing.coverage().known, ..Vouching::default() };
+    listing.vouching.clone().unwrap_or_else(all)
 }
 
 fn digest(file: &SourceFile) -> Option<u128> {
@@ -54,7 +63,8 @@ fn place(file: &SourceFile) -> (&str, &str) {
 }
 
 /// Makes every check of a whole version, and reads with no more rights than `access` has. Returns
-/// the listing, with new files' checksums, and unsure of the blocks that nothing vouches for.
+/// the listing, with new files' checksums, and unsure of the blocks that nothing accounts for.
+/// With it comes what the version's censuses need.
 ///
 /// Files that `previous` lists just so are not read again, but for one in each bucket.
 pub async fn check_listing(
@@ -62,7 +72,7 @@ pub async fn check_listing(
     import: &Import,
     previous: Option<&Import>,
     flags: ImportFlags,
-) -> anyhow::Result<Listing> {
+) -> anyhow::Result<(Listing, Recount)> {
     let Import { columns, block_column, listing } = import;
     if let Some((_, key)) = listing.files.iter().map(place).duplicates().next() {
         let problem = Problem::invalid(format!("the import lists {key} twice"));
@@ -134,14 +144,17 @@ pub async fn check_listing(
     let version = Version { access, files: &files, columns, block_column, coverage: &coverage };
     version.check(previous, flags, &()).await?;
 
+    let (rows, afresh) = counting::of_changes(&version, previous).await?;
     let before =
         previous.filter(|_| !flags.replace).map(|it| it.listing.coverage()).unwrap_or_default();
-    let mut known = coverage.known;
+    let (mut known, mut vouching) = (coverage.known, claimed(listing));
     if !flags.vouch {
         let datasets = datasets(&files);
-        let empty = files.iter().filter(|file| file.input.file.rows == 0);
-        let empty = empty.filter(|file| file.is_like(&datasets, columns));
+        let placed =
+            files.iter().filter(|it| it.input.file.rows > 0 || it.is_like(&datasets, columns));
+        let empty = placed.clone().filter(|file| file.input.file.rows == 0);
         empty.filter_map(|file| names::parse(&file.name)).for_each(|it| survey.add_empty(it));
+        vouching = vouching::of(placed.map(|it| Witness::of(it, flags, previous)));
         known = known
             .intersection(&survey.coverage((&[], &before), columns, block_column).await?.known);
     }
@@ -149,7 +162,8 @@ pub async fn check_listing(
     let mut checked: HashMap<_, _> =
         files.iter().map(|it| (place(&it.input.file), &it.input.file)).collect();
     let in_order = listing.files.iter().filter_map(|file| checked.remove(&place(file)).cloned());
-    Ok(Listing::new(&coverage, in_order.collect()))
+    let recount = Recount { rows, afresh, vouching, replaces: flags.replace };
+    Ok((Listing::new(&coverage, in_order.collect()), recount))
 }
 
 /// The columns whose bytes are not read as they are stored.

@@ -92,7 +92,8 @@ impl Env<'_> {
             }
             Deed::Import { edition } => Edit::Import {
                 name: name(SOURCE),
-                import: source(self.scenario, edition),
+                import: source(self.scenario, edition).into(),
+                stamps: Default::default(),
                 new_table: TableId(self.dice.uuid()),
                 data_bucket: "data".into(),
             },

@@ -12,7 +12,7 @@ use rebundle_model::{BundleId, JobId, RunId, TableId, UnixMillis};
 
 use crate::commands::evolution::Makers;
 use crate::commands::{runs, unchanged, undo};
-use crate::guards::risks::{self, Shortfall};
+use crate::guards::erasure::{Comparison, Objection, Swaps};
 use crate::guards::staged::{self, Checked, ToCheck, Verdict};
 use crate::lineage::history::History;
 use crate::state::keys;
@@ -33,7 +33,7 @@ enum Ruling {
     /// This is recorded, without a swap.
     Refuse(Outcome),
     /// This content takes the place of what is held, if its files are sound.
-    Swap { held: Option<Held>, content: Option<Content> },
+    Swap { held: Option<Held>, content: Option<Content>, comparison: Option<Comparison> },
 }
 
 /// The runs and tables of one request, each decoded and stored once however many jobs it has.
@@ -48,6 +48,7 @@ pub struct CommitTxn<'t, 'a> {
     /// For each run that reads its own target, the version that it reads.
     updates: BTreeMap<RunId, TableVersion>,
     makers: Makers,
+    erasure: Swaps,
     /// The swaps that their tables' summaries do not show yet.
     swapped: BTreeMap<TableId, BTreeMap<BundleId, Extent>>,
 }
@@ -71,10 +72,14 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         txn.preload(
             outcomes.chain(partitions).chain(summaries::keys_above(bundles).map(Into::into)),
         )?;
-        let (histories, updates, makers, swapped) = Default::default();
-        let mut loaded = Self { txn, sabotaged, runs, tables, histories, updates, makers, swapped };
+        let (histories, updates, makers, erasure, swapped) = Default::default();
+        let mut loaded =
+            Self { txn, sabotaged, runs, tables, histories, updates, makers, erasure, swapped };
         loaded.load_histories(commits)?;
         loaded.load_origins(commits)?;
+        let jobs =
+            commits.iter().filter_map(|it| Some((&it.job, &loaded.runs.get(&it.job.run)?.0)));
+        loaded.erasure.preload(loaded.txn, jobs.filter(|(_, run)| run.rolls_back.is_none()))?;
         Ok(loaded)
     }
 
@@ -128,7 +133,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
     /// The files that this commit would swap in, if only they stand between it and a swap.
     pub fn would_swap(&self, commit: &Commit) -> Result<Option<ToCheck>> {
         Ok(match self.rule(commit)? {
-            Ruling::Swap { held, content } => {
+            Ruling::Swap { held, content, comparison } => {
                 let files = files_of(content.as_ref()).to_vec();
                 let is_read = match commit.manifest {
                     Manifest::Unchanged(_) => true,
@@ -136,7 +141,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                     Manifest::Restore => files != files_of(held.and_then(|it| it.content).as_ref()),
                     Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Yield => false,
                 };
-                Some(ToCheck { files, is_read })
+                Some(ToCheck { files, is_read, comparison })
             }
             Ruling::Answer(_) | Ruling::Refuse(_) => None,
         })
@@ -144,13 +149,12 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
 
     pub fn commit(&mut self, commit: &Commit, checked: Option<&Checked>) -> Result<JobAnswer> {
         let (job, ruling) = (&commit.job, self.rule(commit)?);
-        // What a rollback would put back may have changed while the store was being asked.
+        // What is held, or what a rollback would put back, may have changed during the check.
         let verdict = match (&ruling, checked) {
-            (Ruling::Swap { content, .. }, Some(Checked { files, verdict }))
-                if files == files_of(content.as_ref()) =>
-            {
-                verdict
-            }
+            (
+                Ruling::Swap { content, comparison: due, .. },
+                Some(Checked { files, comparison, verdict }),
+            ) if files == files_of(content.as_ref()) && comparison == due => verdict,
             _ => &Verdict::Unchecked,
         };
         let (outcome, content) = match (ruling, verdict) {
@@ -176,6 +180,9 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             (Ruling::Swap { .. }, Verdict::Hidden(why)) => {
                 (Outcome::Unverified { reason: why.clone() }, None)
             }
+            (Ruling::Swap { .. }, Verdict::Short(why)) => {
+                (Outcome::Conflicted { reason: why.clone() }, None)
+            }
             (Ruling::Swap { .. }, Verdict::Suspect) => {
                 self.txn.rare(Rare::FileSuspected);
                 return Ok(JobAnswer::Doubted);
@@ -184,7 +191,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                 self.txn.rare(Rare::FileUnchecked);
                 return Ok(JobAnswer::Open);
             }
-            (Ruling::Swap { held, mut content }, Verdict::Sound) => {
+            (Ruling::Swap { held, mut content, .. }, Verdict::Sound) => {
                 self.swap(job, held, &mut content)?;
                 (Outcome::Committed { rows: content.as_ref().map_or(0, Content::rows) }, content)
             }
@@ -290,22 +297,26 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                 if let Some(reason) = staged::flaw(run.opened.table, job, manifest) {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason }));
                 }
-                match risks::shortfall(self.txn, run, job, held.as_ref())? {
-                    Some(Shortfall::Unsurveyed) => return Ok(Ruling::Answer(JobAnswer::Doubted)),
-                    Some(Shortfall::Lost(reason)) => {
-                        return Ok(Ruling::Refuse(Outcome::Failed { reason }));
-                    }
-                    None => {}
-                }
                 let now = held.as_ref().and_then(|held| held.content.as_ref());
                 let content = unchanged::content(self.txn, self.sabotaged, job, manifest, now)?;
-                if content.is_none() {
+                let Some(new) = &content else {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason: unchanged::GONE.into() }));
-                }
+                };
+                let into = (run, &self.tables[&run.opened.table]);
+                let objection =
+                    now.map(|it| self.erasure.objection(self.txn, self.sabotaged, into, it, new));
+                let comparison = match objection.transpose()?.flatten() {
+                    Some(Objection::Uncounted) => return Ok(Ruling::Answer(JobAnswer::Doubted)),
+                    Some(Objection::Refused(reason)) => {
+                        return Ok(Ruling::Refuse(Outcome::Conflicted { reason }));
+                    }
+                    Some(Objection::Uncompared(comparison)) => Some(comparison),
+                    None => None,
+                };
                 let guard = progress.guard.map(|it| it.after_swap(held.as_ref(), content.as_ref()));
                 Ok(match guard.and_then(Guard::objection) {
                     Some(reason) => Ruling::Refuse(Outcome::Conflicted { reason }),
-                    None => Ruling::Swap { held, content },
+                    None => Ruling::Swap { held, content, comparison },
                 })
             }
             (Manifest::Restore, Some((subject, _))) => {
@@ -317,7 +328,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                         let by = held.map_or(subject.clone(), |held| held.job.run);
                         Ruling::Refuse(Outcome::Superseded { by })
                     }
-                    Ok(content) => Ruling::Swap { held, content },
+                    Ok(content) => Ruling::Swap { held, content, comparison: None },
                 })
             }
             (Manifest::Yield, _) => reject(format!("job {job} yields, but to no newer run")),

@@ -80,7 +80,7 @@ fn forget(txn: &mut Txn, table: &Table, step: &Step) -> Result<()> {
         txn.delete(keys::imported_bundles(table.id, before));
         txn.delete(keys::import_marks(table.id, before));
         txn.delete(keys::imported_holes(table.id, before));
-        txn.delete(keys::imported_doubts(table.id, before));
+        txn.delete(keys::stamps(table.id, before));
         txn.delete_first(keys::imported_pages(table.id, before), usize::MAX)?;
         if let Some(held) = txn.find(&keys::held_uploads(table.id, before))? {
             uploads::release_version(txn, table, held)?;

@@ -1,10 +1,13 @@
 //! The changes to the state. Each is checked in full before it writes.
 
+pub mod censuses;
+pub mod checksums;
 pub mod collect;
 pub mod commit;
 pub mod evolution;
 pub mod expire;
 pub mod faults;
+pub mod late_counts;
 pub mod reservations;
 pub mod restore;
 pub mod restored;

@@ -16,6 +16,7 @@ use utoipa::ToSchema;
 use crate::commands::{reservations, tables};
 use crate::guards::revisions;
 use crate::lineage::inputs;
+use crate::state::censuses::Stamps;
 use crate::state::keys;
 use crate::state::records::{Retired, Table, TableKind};
 use crate::state::store::Typed;
@@ -199,9 +200,10 @@ pub(crate) fn restore(
             }
             let listing = read::imported(txn, table.id, before)?;
             let (import, seen) = (Import { columns, block_column, listing }, read::revision(txn)?);
-            let table = tables::import(txn, name.clone(), import, table.id, data_bucket, seen)?;
+            let stamps = &Stamps::load(txn, table.id, before)?;
+            let table =
+                tables::import(txn, name.clone(), import, stamps, table.id, data_bucket, seen)?;
             inputs::mark_as(txn, &table, before)?;
-            crate::lineage::doubts::inherit(txn, &table, before)?;
             (TableEdit::Import, None, table)
         }
         (EditKind::FirstImport | EditKind::Imported { .. }, None) => return Err(nothing()),

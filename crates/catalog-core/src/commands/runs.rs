@@ -14,7 +14,7 @@ use crate::commands::{collect, evolution, reservations, unchanged, undo};
 use crate::guards::redo::{self, Newcomer};
 use crate::guards::{columns, overwrites, rereading, revisions, shrink};
 use crate::lineage::writers::{Act, Application, Recipe, Writer};
-use crate::lineage::{coverage, inputs};
+use crate::lineage::{coverage, inputs, provenance};
 use crate::state::keys;
 use crate::state::records::{
     Area, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
@@ -190,8 +190,13 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 }
                 None => create_target(txn, request, *new_table, columns, block_column),
             };
-            let holes = coverage::of_run(txn, sources, &request.bundles)?;
-            txn.put(keys::run_holes(&request.run), &holes);
+            let read: Vec<_> = sources.iter().map(|it| (it.id, it.version)).collect();
+            txn.put(
+                keys::run_holes(&request.run),
+                &coverage::of_run(txn, &read, &request.bundles)?,
+            );
+            let behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
+            txn.put(keys::provenance(&request.run), &behind);
             (table, Act::Function(recipe), None, None)
         }
         OpenKind::Rollback(_) | OpenKind::Restore(_) => {

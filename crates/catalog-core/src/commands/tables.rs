@@ -13,10 +13,11 @@ use rebundle_model::{
 
 use crate::Result;
 use crate::commands::uploads::{self, Listed};
-use crate::commands::{reservations, runs};
-use crate::guards::{publishing, revisions, risks};
-use crate::lineage::coverage::{self, Holes};
-use crate::lineage::{mixtures, stale};
+use crate::commands::{late_counts, reservations, runs};
+use crate::guards::{publishing, revisions};
+use crate::lineage::{coverage, mixtures, stale};
+use crate::state::censuses::{Stamps, Trust};
+use crate::state::provenance::Holes;
 use crate::state::records::{Retired, Run, StepKind, Table, TableKind, Totals};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
@@ -32,6 +33,7 @@ pub fn import(
     txn: &mut Txn,
     name: TableName,
     import: Import,
+    stamps: &Stamps,
     new_table: TableId,
     data_bucket: &str,
     seen: u64,
@@ -59,7 +61,12 @@ pub fn import(
         // Whatever its revision, so that the second try of an import succeeds too.
         Some(old)
             if (&old.kind, &old.block_column, old.totals) == (&kind, &block_column, totals)
-                && read::imported(txn, old.id, old.version)? == listing =>
+                && read::imported(txn, old.id, old.version)? == listing
+                && is_stamped_alike(
+                    &Stamps::load(txn, old.id, old.version)?,
+                    stamps,
+                    is_current,
+                ) =>
         {
             uploads::withdraw_listed(txn, &name, &listing.files)?;
             return Ok(old.clone());
@@ -92,15 +99,20 @@ pub fn import(
         }
     };
     txn.put(keys::imported_bundles(table.id, table.version), &listing.covered);
-    let holes = Holes { missing: listing.missing, unsure: listing.unsure, ..Holes::default() };
+    let holes = Holes { missing: listing.missing, unsure: listing.unsure };
     txn.put(keys::imported_holes(table.id, table.version), &holes);
-    txn.put(keys::imported_doubts(table.id, table.version), &BlockSet::default());
+    late_counts::store_stamps(txn, &table, stamps)?;
     for (page, files) in listing.files.chunks(FILES_PER_RECORD).enumerate() {
         txn.put(keys::imported_page(table.id, table.version, page), &files.to_vec());
     }
     uploads.hold(txn, &table)?;
     txn.put(keys::table(table.id), &table);
     Ok(table)
+}
+
+/// A second try that was planned before the first took effect has censuses of its own.
+fn is_stamped_alike(old: &Stamps, new: &Stamps, is_current: bool) -> bool {
+    old == new || !is_current && old.with_trust(Trust::Vouched) == new.with_trust(Trust::Vouched)
 }
 
 fn normalised(listing: Listing) -> Result<Listing> {
@@ -166,9 +178,11 @@ pub fn publish(
 /// A trial over a few blocks, or a function that matches nothing, must not replace a full table.
 fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
     let (before, after) = (coverage::of(txn, old)?, coverage::of(txn, new)?);
-    let doubted = before.doubted(&after.unsure(), &after.unsure().intersection(&after.quiet));
-    let doubted = doubted.union(&risks::of_publishing(txn, new, old)?);
-    let lacking = before.held().difference(&after.blocks).union(&doubted);
+    let absent = before.blocks.bundles().difference(&after.blocks.bundles());
+    let absent = summaries::at(txn, old, old.version, &absent)?;
+    let with_rows: BlockSet = absent.iter().filter(|it| it.rows > 0).map(|it| it.blocks).collect();
+    let lacking =
+        before.known.difference(&after.blocks).union(&with_rows.intersection(&before.blocks));
     let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
     let message = if !lacking.is_empty() {
         format!("`{from}` lacks blocks {}, which `{name}` has", list_ranges(lacking.ranges()))

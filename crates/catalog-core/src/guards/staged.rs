@@ -2,17 +2,21 @@
 //! be either. It makes no difference whether its job staged them or puts them back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 use std::time::Duration;
 
+use rebundle_model::census::BlockCounts;
 use rebundle_model::job::{DataFile, MISSES_NEEDED, MISSING_FOR, Manifest};
 use rebundle_model::{JobId, TableId, Tick, layout};
+
+use crate::guards::erasure::{self, Comparison};
 
 /// A suspect that nobody has looked at for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
 /// A refusal that ends sooner only delays a run. New keys and policies take a moment to spread.
 const REFUSED_FOR: Duration = Duration::from_secs(15);
 
-/// A file that a commit would swap in.
+/// A file that a commit would swap in, or replace.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Lookup {
     pub file: DataFile,
@@ -20,6 +24,8 @@ pub struct Lookup {
     /// The job would keep it or put it back. It is then read, since damage on the store's disk
     /// changes neither size nor ETag.
     pub is_read: bool,
+    /// It is not to be checked, but to have its rows counted by this block column.
+    pub count_by: Option<String>,
 }
 
 /// What one [`Lookup`] found.
@@ -29,8 +35,10 @@ pub enum Sighting {
         bytes: u64,
         etag: String,
     },
+    Counted(BlockCounts),
     /// Its bytes are not the recorded ones, or the store has lost them. This says which.
     Damaged(String),
+    /// For a count, also if it cannot be read.
     NotFound,
     /// The store will say nothing of it until someone sees to this.
     Refused(String),
@@ -43,6 +51,8 @@ pub enum Verdict {
     Bad(String),
     /// The store has kept refusing to show a file.
     Hidden(String),
+    /// They are sound, but may lack rows of those that they would replace.
+    Short(String),
     /// Not found or not shown, but not yet for long enough.
     Suspect,
     Unchecked,
@@ -53,11 +63,27 @@ pub struct ToCheck {
     pub files: Vec<DataFile>,
     /// As in a [`Lookup`].
     pub is_read: bool,
+    pub comparison: Option<Comparison>,
+}
+
+impl ToCheck {
+    pub fn lookups(&self, job: &JobId) -> Vec<Lookup> {
+        let counted =
+            self.comparison.iter().flat_map(|it| it.files().zip(repeat(Some(&it.block_column))));
+        let lookup = |(file, count_by): (&DataFile, Option<&String>)| Lookup {
+            file: file.clone(),
+            job: job.clone(),
+            is_read: self.is_read,
+            count_by: count_by.cloned(),
+        };
+        self.files.iter().zip(repeat(None)).chain(counted).map(lookup).collect()
+    }
 }
 
 /// What looking these files up came to.
 pub struct Checked {
     pub files: Vec<DataFile>,
+    pub comparison: Option<Comparison>,
     pub verdict: Verdict,
 }
 
@@ -70,6 +96,7 @@ pub struct Suspects(BTreeMap<(String, Miss), Misses>);
 enum Miss {
     NotFound,
     Refused,
+    Uncounted,
 }
 
 struct Misses {
@@ -79,8 +106,50 @@ struct Misses {
 }
 
 impl Suspects {
-    /// Takes one of `sightings` for each file.
-    pub fn judge(
+    /// Takes one of `sightings` for each of [`ToCheck::lookups`].
+    pub fn check(
+        &mut self,
+        now: Tick,
+        ToCheck { files, comparison, .. }: ToCheck,
+        sightings: &mut impl Iterator<Item = Sighting>,
+    ) -> Checked {
+        let verdict = self.judge(now, &files, sightings);
+        let compared = comparison.as_ref().map(|it| self.compare(now, it, sightings));
+        let verdict = compared.filter(|_| verdict == Verdict::Sound).unwrap_or(verdict);
+        Checked { files, comparison, verdict }
+    }
+
+    fn compare(
+        &mut self,
+        now: Tick,
+        comparison: &Comparison,
+        sightings: &mut impl Iterator<Item = Sighting>,
+    ) -> Verdict {
+        let mut counts = Vec::new();
+        for (file, sighting) in Vec::from_iter(comparison.files().zip(sightings)) {
+            match sighting {
+                Sighting::Counted(its) => counts.push(its),
+                Sighting::NotFound
+                    if !self.has_missed(now, &file.key, Miss::Uncounted, MISSING_FOR) =>
+                {
+                    return Verdict::Suspect;
+                }
+                Sighting::NotFound if comparison.held.contains(file) => {
+                    return Verdict::Short(comparison.unreadable(file));
+                }
+                Sighting::NotFound => {
+                    return Verdict::Bad(format!("file {} cannot be read", file.key));
+                }
+                _ => return Verdict::Unchecked,
+            }
+        }
+        let (held, new) = counts.split_at(comparison.held.len());
+        let reason =
+            comparison.shortfall(held, new).map(|it| erasure::reason(&it, &comparison.target));
+        reason.map_or(Verdict::Sound, Verdict::Short)
+    }
+
+    fn judge(
         &mut self,
         now: Tick,
         files: &[DataFile],
@@ -103,7 +172,7 @@ impl Suspects {
     fn judge_file(&mut self, now: Tick, file: &DataFile, sighting: Sighting) -> Verdict {
         let key = &file.key;
         match sighting {
-            Sighting::StoreError => Verdict::Unchecked,
+            Sighting::StoreError | Sighting::Counted(_) => Verdict::Unchecked,
             Sighting::Damaged(flaw) => Verdict::Bad(format!("file {flaw}")),
             Sighting::Found { bytes, etag } => {
                 if !self.0.is_empty() {

@@ -3,7 +3,9 @@
 //! Only this folder may name a format or a release. A step turns what an old record implies into a
 //! fact or an explicit unknown, and may use any other part of the crate to do so.
 
+mod censuses;
 mod indexes;
+mod provenance;
 mod runner;
 
 pub use runner::Migration;
@@ -20,4 +22,8 @@ pub const MIGRATIONS: &[Migration] = &[
     // Format 5.
     Migration::new("outlines", "run/", indexes::outline),
     // Format 6.
+    Migration::new("stamps", "table/", censuses::stamps),
+    Migration::new("surveys", "survey/", censuses::forget_survey),
+    // It needs the summaries, and each writer's inputs.
+    Migration::new("provenance", "run/", provenance::of_run),
 ];

@@ -37,7 +37,6 @@ pub(super) struct Visit<'a> {
     key: &'a str,
     value: &'a [u8],
     /// Zero at first, and then whatever [`Next::Part`] said.
-    #[allow(dead_code, reason = "for steps that go through whole tables")]
     pub part: u64,
 }
 
@@ -45,7 +44,6 @@ pub(super) enum Next {
     Record,
     /// The same record again, perhaps in another batch or term. This is how a step bounds work
     /// that grows with a table.
-    #[allow(dead_code, reason = "for steps that go through whole tables")]
     Part(u64),
 }
 

@@ -5,21 +5,22 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use rebundle_model::catalog_link::RequestId;
+use rebundle_model::census::Census;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{
-    BlockSet, BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
+    BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
 };
 
 use crate::commands::faults::FaultsRecord;
 use crate::commands::reservations::{Reservation, Reserved, UnorderedRun};
 use crate::commands::restore::LoggedEdit;
-use crate::lineage::coverage::Holes;
-use crate::lineage::doubts::Survey;
 use crate::lineage::inputs::Marks;
 use crate::lineage::stale::Inherited;
 use crate::lineage::writers::{Application, Writer};
+use crate::state::censuses::{CensusId, Stamps, Uncounted};
+use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{
     Area, FinishedRun, Held, HeldUploads, Jobs, Offer, Progress, Refusal, Run, Step, Sweep, Table,
     Upload, Use,
@@ -185,18 +186,21 @@ pub fn imported_holes(table: TableId, version: TableVersion) -> Key<Holes> {
     key(format!("in/{table}/holes/{:020}", version.0))
 }
 
-/// All that a version of an earlier release is unsure of, once it has been surveyed. Empty for others.
-pub fn imported_doubts(table: TableId, version: TableVersion) -> Key<BlockSet> {
-    key(format!("in/{table}/doubts/{:020}", version.0))
+pub fn stamps(table: TableId, version: TableVersion) -> Key<Stamps> {
+    key(format!("in/{table}/stamps/{:020}", version.0))
 }
 
 /// Outside [`contents`], so that it is not purged.
-pub fn survey(table: TableId, version: TableVersion) -> Key<Survey> {
-    key(format!("survey/{table}/{:020}", version.0))
+pub fn census(import: TableId, id: CensusId, bundle: BundleId) -> Key<Census> {
+    key(format!("census/{import}/{:x}/{:020}", id.0, bundle.0))
 }
 
-pub fn surveys(table: TableId) -> Keys<Survey> {
-    under(&format!("survey/{table}"))
+pub fn uncounted(import: TableId) -> Key<Uncounted> {
+    key(format!("uncounted/{import}"))
+}
+
+pub fn all_uncounted() -> Keys<Uncounted> {
+    under("uncounted")
 }
 
 pub fn imported_page(table: TableId, version: TableVersion, page: usize) -> Key<Vec<SourceFile>> {
@@ -303,6 +307,10 @@ pub fn resume_seq(run: &RunId) -> Key<RunSeq> {
 
 pub fn run_holes(run: &RunId) -> Key<Holes> {
     key(format!("holes/{run}"))
+}
+
+pub fn provenance(run: &RunId) -> Key<Provenance> {
+    key(format!("provenance/{run}"))
 }
 
 pub fn progress(run: &RunId) -> Key<Progress> {

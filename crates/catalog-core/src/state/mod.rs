@@ -1,7 +1,9 @@
 //! What is stored, and how it is read and changed.
 
+pub mod censuses;
 pub mod keys;
 pub mod probes;
+pub mod provenance;
 pub mod records;
 pub mod store;
 pub mod summaries;

@@ -44,6 +44,8 @@ pub enum Sabotage {
     TrustArrival,
     IgnoreWithdrawal,
     KeepAnyRows,
+    NoInputRule,
+    NoOutputRule,
 }
 
 /// The bug that one instance plays. Without the `sabotage` feature there is never one.

@@ -1,13 +1,14 @@
 //! What the catalog keeps in the store.
 
 use rebundle_model::catalog_link::{Opened, RequestId, RowCount};
+use rebundle_model::census::Census;
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::layout::Digest;
 use rebundle_model::schema::{Column, Columns, SourceColumn};
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::{
-    BlockSet, BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableId, TableName,
+    BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableId, TableName,
     UnixMillis, UserName, layout, stored_records,
 };
 use serde::{Deserialize, Serialize};
@@ -15,18 +16,20 @@ use utoipa::ToSchema;
 
 use crate::commands::faults::FaultsRecord;
 use crate::commands::reservations::{Reservation, Reserved, UnorderedRun};
+
 use crate::commands::restore::LoggedEdit;
-use crate::lineage::coverage::Holes;
-use crate::lineage::doubts::Survey;
 use crate::lineage::inputs::Marks;
 use crate::lineage::stale::Inherited;
 use crate::lineage::writers::{Application, Writer};
+use crate::state::censuses::{Stamps, Uncounted};
+use crate::state::provenance::{Holes, Provenance};
+
 use crate::state::summaries::RangeSummary;
 
 stored_records![
     Application,
-    BlockSet,
     BundleSet,
+    Census,
     DigestKey,
     FaultsRecord,
     FinishedRun,
@@ -39,18 +42,20 @@ stored_records![
     Marks,
     Offer,
     Progress,
+    Provenance,
     RangeSummary,
     Refusal,
     Reserved,
     Run,
     RunId,
     RunSeq,
+    Stamps,
     Step,
     String,
-    Survey,
     Sweep,
     Table,
     TableId,
+    Uncounted,
     UnixMillis,
     UnorderedRun,
     Upload,

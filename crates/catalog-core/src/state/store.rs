@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use rebundle_model::Problem;
 use rebundle_model::state::Record;
+use serde::de::DeserializeOwned;
 
 use crate::Result;
 use crate::state::keys::{Key, Keys};
@@ -65,7 +66,7 @@ pub(crate) trait Typed: Records {
         self.first(keys, usize::MAX)
     }
 
-    fn decode<T: Stored>(&self, key: &str, value: &[u8]) -> Result<T> {
+    fn decode<T: DeserializeOwned>(&self, key: &str, value: &[u8]) -> Result<T> {
         serde_json::from_slice(value)
             .map_err(|error| self.damaged(format!("record `{key}`: {error}")))
     }

@@ -9,9 +9,11 @@ use std::ops::Range;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{Problem, UnixMillis};
+use serde::de::DeserializeOwned;
 
 use crate::state::keys::{self, Key, Keys};
 use crate::state::records::{Step, StepKind, Stored, Table};
+use crate::state::store::Typed;
 use crate::{Note, Rare, Records, Result};
 
 /// Keys and their new values. None deletes.
@@ -52,6 +54,14 @@ impl<'a> Txn<'a> {
 
     pub fn delete<T>(&mut self, key: Key<T>) {
         self.writes.insert(key.into(), None);
+    }
+
+    /// Deletes a record whose key or type is no longer in use, and gives what it had.
+    pub fn take<T: DeserializeOwned>(&mut self, key: String) -> Result<Option<T>> {
+        let value = self.get_many(std::slice::from_ref(&key))?.pop().flatten();
+        let record = value.map(|it| self.decode(&key, &it)).transpose();
+        self.writes.insert(key, None);
+        record
     }
 
     /// Returns the last key that it deleted, if it stopped at `limit`.

@@ -13,12 +13,10 @@ use rebundle_model::api::tables::{
 };
 use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{
-    BlockRange, BundleId, BundleSet, Coverage, JobId, Problem, RunId, TableId, TableName,
-};
+use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, Problem, RunId, TableId, TableName};
 
 use crate::commands::runs;
-use crate::lineage::coverage::{self, Holes};
+use crate::lineage::coverage;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::inputs::Input;
 use crate::lineage::stale;
@@ -80,18 +78,16 @@ pub fn summary(table: &Table) -> TableSummary {
 
 pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
     let table = table(records, name)?;
-    let (coverage, written, stale) = match table.kind {
-        TableKind::Imported(_) => {
-            let (covered, holes) = coverage::of_import(records, table.id, table.version)?;
-            (Coverage::of(&covered, &holes.missing, &holes.unsure), Vec::new(), Vec::new())
-        }
+    let coverage = coverage::of(records, &table)?;
+    let (written, stale) = match table.kind {
+        TableKind::Imported(_) => (Vec::new(), Vec::new()),
         TableKind::Target(_) => {
             let held = summaries::current(records, &table)?;
             let history = History::load(records, table.id)?;
             let bases = history.bases(&held);
             let written = written(records, &history, &bases, &held)?;
             let stale = stale::stale(records, &table, &history, &bases)?;
-            (coverage::of(records, &table)?, written, stale)
+            (written, stale)
         }
     };
     let (partial, blocks) = (coverage.partial(), coverage.blocks);
@@ -131,13 +127,12 @@ pub fn listing(
     version: TableVersion,
     data_bucket: &str,
 ) -> Result<Listing> {
-    let table = records.find(&keys::table(id))?.filter(|table| table.retains(version));
-    let table = table.ok_or_else(|| expired(version))?;
+    let table = coverage::retained(records, id, version)?;
     if matches!(table.kind, TableKind::Imported(_)) {
         return imported(records, id, version);
     }
     let held = partitions(records, &table, version, EVERY_BUNDLE)?;
-    let coverage = coverage::of_bundles(records, &held)?;
+    let coverage = coverage::at(records, &table, version, &summaries::every_bundle())?;
     let files = held.into_iter().filter_map(|held| held.content).flat_map(|content| content.files);
     Ok(Listing::new(&coverage, files.map(|file| file.as_source(data_bucket)).collect()))
 }
@@ -147,15 +142,13 @@ pub(crate) fn imported(
     id: TableId,
     version: TableVersion,
 ) -> Result<Listing> {
-    let (covered, Holes { missing, unsure, .. }) = coverage::of_import(records, id, version)?;
+    let coverage = coverage::of_import(records, id, version)?;
     let mut files = records.all(keys::imported_pages(id, version))?.concat();
-    if coverage::is_of_format_1(records, id, version)? {
-        files.iter_mut().for_each(|file| file.origin.is_unchecked = true);
-    }
+
     // Release 0.3.0 gave an upload that it found damaged a checksum that no copy of it has.
     let unchecked = files.iter_mut().filter(|file| file.is_unchecked_upload());
     unchecked.for_each(|file| file.footer_crc = None);
-    Ok(Listing { covered, missing, unsure, files })
+    Ok(Listing { files, ..Listing::new(&coverage, Vec::new()) })
 }
 
 /// The bundles that a target had at `version`, in block order. Each has content.

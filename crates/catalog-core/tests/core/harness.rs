@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rebundle_catalog_core::records::{Offer, Table};
 use rebundle_catalog_core::{
-    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, Peer, Records, Result,
+    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, Lookup, Peer, Records, Result,
     Sighting, collect, read,
 };
 use rebundle_model::api::tables::{Import, TableContent};
@@ -16,6 +16,7 @@ use rebundle_model::catalog_link::{
     Call, CallAnswer, Commit, JobAnswer, Open, OpenKind, Opened, ReplyBody, Request, RequestBody,
     RequestId,
 };
+use rebundle_model::census::BlockCounts;
 use rebundle_model::job::{DataFile, Manifest, Outcome};
 use rebundle_model::plan::Meanings;
 use rebundle_model::schema::{Column, ColumnType, SourceColumn};
@@ -86,6 +87,9 @@ pub struct Harness {
     serial: u64,
     pub state: State,
     pub bucket: BTreeMap<String, Sighting>,
+    /// Of the files that a test has given real rows.
+    pub counts: BTreeMap<String, BlockCounts>,
+    pub files_counted: usize,
     /// While set, nothing becomes durable.
     pub hold_writes: bool,
     /// While set, no file check ends.
@@ -97,7 +101,7 @@ pub struct Harness {
     pub replies: Vec<ReplyBody>,
     answers: Vec<Result<Answer>>,
     writes: VecDeque<(Ticket, Vec<Change>)>,
-    checks: VecDeque<(CheckId, Vec<String>)>,
+    checks: VecDeque<(CheckId, Vec<Lookup>)>,
 }
 
 impl Harness {
@@ -114,6 +118,8 @@ impl Harness {
             serial: 0,
             state,
             bucket: BTreeMap::new(),
+            counts: BTreeMap::new(),
+            files_counted: 0,
             hold_writes: false,
             hold_checks: false,
             oldest_meaning: 0,
@@ -152,10 +158,7 @@ impl Harness {
             for action in self.core.step(self.now, &self.state, event) {
                 match action {
                     Action::Persist(ticket, changes) => self.writes.push_back((ticket, changes)),
-                    Action::CheckFiles(check, lookups) => {
-                        let keys: Vec<_> = lookups.into_iter().map(|it| it.file.key).collect();
-                        self.checks.push_back((check, keys));
-                    }
+                    Action::CheckFiles(check, lookups) => self.checks.push_back((check, lookups)),
                     Action::Reply(_, reply) => self.replies.push(reply.body),
                     Action::Answer(_, answer) => self.answers.push(answer),
                     Action::Note(_) => {}
@@ -166,9 +169,14 @@ impl Harness {
     }
 
     fn finish_check(&mut self) -> Option<Event> {
-        let (check, keys) = self.checks.pop_front_if(|_| !self.hold_checks)?;
-        let sight = |key| self.bucket.get(key).cloned().unwrap_or(Sighting::NotFound);
-        Some(Event::FilesChecked(check, keys.iter().map(sight).collect()))
+        let (check, lookups) = self.checks.pop_front_if(|_| !self.hold_checks)?;
+        self.files_counted += lookups.iter().filter(|it| it.count_by.is_some()).count();
+        let sight = |Lookup { file, count_by, .. }| match count_by {
+            Some(_) => self.counts.get(&file.key).cloned().map(Sighting::Counted),
+            None => self.bucket.get(&file.key).cloned(),
+        };
+        let sightings = lookups.into_iter().map(|it| sight(it).unwrap_or(Sighting::NotFound));
+        Some(Event::FilesChecked(check, sightings.collect()))
     }
 
     fn finish_write(&mut self) -> Option<Event> {
@@ -186,7 +194,7 @@ impl Harness {
         Some(Event::Durable(ticket))
     }
 
-    fn fresh(&mut self) -> (RequestId, TableId) {
+    pub fn fresh(&mut self) -> (RequestId, TableId) {
         self.serial += 1;
         let table = TableId(Uuid::from_u128(self.serial.into()));
         (RequestId { epoch: Epoch(1), serial: self.serial }, table)
@@ -347,7 +355,8 @@ impl Harness {
         let (_, new_table) = self.fresh();
         self.edit(Edit::Import {
             name: id(name),
-            import,
+            import: Box::new(import),
+            stamps: Default::default(),
             new_table,
             data_bucket: DATA_BUCKET.into(),
         })

@@ -3,7 +3,7 @@
 mod ancestry;
 mod collection;
 mod commits;
-mod doubts;
+mod erasure;
 mod evolution;
 mod faults;
 mod harness;
@@ -18,7 +18,6 @@ mod rereading;
 mod reservations;
 mod restore;
 mod revisions;
-mod risks;
 mod rollback;
 #[cfg(feature = "sabotage")]
 mod sabotage;

@@ -109,7 +109,14 @@ impl Harness {
         let mut import: Import = read::files(&self.state, &id("logs")).unwrap().try_into().unwrap();
         change(&mut import);
         let (new_table, data_bucket) = (self.table("logs").id, DATA_BUCKET.into());
-        self.edit(Edit::Import { name: id("logs"), import, new_table, data_bucket }).unwrap();
+        self.edit(Edit::Import {
+            name: id("logs"),
+            import: Box::new(import),
+            stamps: Default::default(),
+            new_table,
+            data_bucket,
+        })
+        .unwrap();
     }
 }
 

@@ -20,7 +20,13 @@ fn import_of_nothing(name: &str) -> Edit {
         listing: Listing::whole([BundleId(0)].into_iter().collect(), Vec::new()),
     };
     let new_table = TableId(Uuid::from_u128(u128::MAX));
-    Edit::Import { name: id(name), import, new_table, data_bucket: DATA_BUCKET.into() }
+    Edit::Import {
+        name: id(name),
+        import: Box::new(import),
+        stamps: Default::default(),
+        new_table,
+        data_bucket: DATA_BUCKET.into(),
+    }
 }
 
 #[track_caller]

@@ -230,7 +230,10 @@ fn what_format_1_imported_is_not_trusted() {
     let mut files = upload(&mut catalog, "logs", &[0, 1]);
     files[0].blocks.end = 250;
     catalog.import_files("logs", files).unwrap();
-    catalog.state.records.retain(|key, _| !key.contains("/holes/") && !key.contains("/doubts/"));
+    catalog.state.records.retain(|key, _| !key.contains("/holes/"));
+    catalog.migrate("stamps");
+    // Even if a count finds no hole inside its files.
+    catalog.state.records.retain(|key, _| !key.starts_with("uncounted/"));
     let table = catalog.table("logs");
     let listing = read::listing(&catalog.state, table.id, table.version, DATA_BUCKET).unwrap();
     assert_eq!(rebundle_model::list_ranges(listing.coverage().unsure().ranges()), "250:1000");

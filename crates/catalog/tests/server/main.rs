@@ -1,8 +1,8 @@
 //! The catalog server, through its link and its API.
 
 mod cluster;
+mod late_counts;
 mod spares;
-mod surveys;
 
 use std::sync::Arc;
 use std::time::Duration;

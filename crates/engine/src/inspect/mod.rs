@@ -1,5 +1,6 @@
 //! Answers the questions of [`rebundle_model::inspection`], with one file for each kind.
 
+mod counts;
 mod files;
 mod import;
 
@@ -12,6 +13,9 @@ use rebundle_model::inspection_link::Encoded;
 pub async fn inspect(store: StoreAccess, question: Encoded) -> Result<Encoded, Problem> {
     match question.decode()? {
         Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
+        Inspection::CountImport(it) => answer(*it, |it| counts::import(&store, it)).await,
+        Inspection::CountRows(it) => answer(it, |it| counts::rows(&store, it)).await,
+        Inspection::FindChecksums(it) => answer(it, |it| counts::checksums(&store, it)).await,
         Inspection::CheckFiles(it) => answer(it, |it| files::check(&store, it)).await,
     }
 }

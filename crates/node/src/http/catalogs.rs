@@ -16,15 +16,16 @@ use rebundle_model::api::receipts::{FINAL_HEADER, KEY_HEADER};
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
 use rebundle_model::api::undo::{Fate, fates_path};
+use rebundle_model::census::{Reads, Shortfall};
 use rebundle_model::connection::Secret;
 use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{BlockSet, Coverage, Problem, ProblemKind, RunId, RunSeq, TableId, TableName};
+use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableId, TableName};
 use serde::de::DeserializeOwned;
 use url::Url;
 
 use super::peer::{PROBE_DEADLINE, Peer, bearer, only};
 use crate::Settings;
-use crate::link::{LISTINGS_PATH, RESUMES_PATH, RISKS_PATH};
+use crate::link::{LISTINGS_PATH, RESUMES_PATH, SHORTFALLS_PATH};
 
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
 /// For half a million files, behind other large answers.
@@ -88,16 +89,16 @@ impl Catalogs {
         answer.map_err(|problem| outdated_if_gone(table, problem))
     }
 
-    /// The blocks in which these sources could erase the table's rows.
-    pub async fn risks(
+    /// The blocks in which a run could erase the table's rows.
+    pub async fn shortfalls(
         &self,
         table: &TableName,
-        sources: &[(TableId, TableVersion)],
+        reads: &Reads,
         token: &Secret,
-    ) -> Result<BlockSet, Problem> {
-        let (caller, path) = (bearer(token), format!("{RISKS_PATH}/{table}"));
+    ) -> Result<Vec<Shortfall>, Problem> {
+        let (caller, path) = (bearer(token), format!("{SHORTFALLS_PATH}/{table}"));
         let request = self.active(&caller).await?.request(Method::POST, &path, &caller);
-        let answer = send(request.json(sources), LISTING_DEADLINE).await;
+        let answer = send(request.json(reads), LISTING_DEADLINE).await;
         answer.map_err(|problem| outdated_if_gone(table, problem))
     }
 

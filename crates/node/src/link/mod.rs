@@ -27,7 +27,7 @@ pub const INSPECTIONS_PATH: &str = "/link/v1/inspections";
 /// Where the scheduler asks the catalog for a list of files, which may be too large for a link.
 pub const LISTINGS_PATH: &str = "/link/v1/listings";
 /// With a target's name, and the versions of a run's sources as the body: where it could lose rows.
-pub const RISKS_PATH: &str = "/link/v1/risks";
+pub const SHORTFALLS_PATH: &str = "/link/v1/shortfalls";
 /// A `POST` to `/{run}` below this tells the catalog that the run is about to be resumed.
 pub const RESUMES_PATH: &str = "/link/v1/resumes";
 /// Where the scheduler accepts workers.

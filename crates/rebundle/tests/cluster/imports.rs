@@ -6,6 +6,7 @@ mod doubles;
 mod erasures;
 mod exports;
 mod extractors;
+mod incomplete;
 mod lakes;
 mod listings;
 mod meanings;

@@ -8,7 +8,7 @@ use rebundle_model::plan::Language;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableName};
 
-use super::bundles;
+use rebundle_scheduler_core::bundles;
 
 /// The most tables that one function reads.
 pub const MAX_SOURCES: usize = 32;

@@ -6,7 +6,6 @@
 //! Until the run is open, its sources may be rewritten, replaced or collected. Whoever notices says
 //! [`ProblemKind::Outdated`], and the check starts again from their new versions.
 
-mod bundles;
 mod checker;
 mod limits;
 mod sample;
@@ -31,11 +30,11 @@ use rebundle_model::{
 use rebundle_node::http::BodyCredit;
 use rebundle_node::users::Bearer;
 use rebundle_node::{FairSemaphore, Turns, now};
+use rebundle_scheduler_core::bundles::{self, Chosen};
 use rebundle_scheduler_core::{CheckedRun, Command, Described, Submission, Submitted};
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
-use self::bundles::Chosen;
 pub use self::checker::Checker;
 pub use self::target::Targets;
 use crate::driver::{Core, stopping};
@@ -230,9 +229,9 @@ impl Submitter {
         let sources = pins.iter().map(|pin| &pin.name).zip(&coverages).collect_vec();
         let relevant = target.filter(|_| bundles::needs_target(&request.blocks, &sources));
         let held = self.targets.coverage(relevant).await?;
-        let at_risk = target.filter(|_| bundles::needs_risks(&sources, &held));
-        let risks = self.targets.risks(at_risk, pins).await?;
-        let chosen = bundles::choose(request, &sources, &held, &risks)?;
+        let wanted = bundles::wanted(request, &sources)?;
+        let shortfalls = self.targets.shortfalls(target, pins, wanted).await?;
+        let chosen = bundles::choose(request, &sources, &held, &shortfalls)?;
         limits::check_leases(listings.iter().flat_map(|listing| &listing.files), &chosen.bundles)?;
 
         let earlier_lock = match (&request.redo, request.function.language) {

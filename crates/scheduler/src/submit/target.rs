@@ -1,8 +1,9 @@
 //! Asks the catalog which blocks a run's target has now, and in which it could lose rows.
 
+use rebundle_model::census::{Reads, Shortfall};
 use rebundle_model::connection::Secret;
 use rebundle_model::table::TablePin;
-use rebundle_model::{BlockSet, Coverage, Problem};
+use rebundle_model::{BundleSet, Coverage, Problem};
 use rebundle_node::Settings;
 use rebundle_node::http::Catalogs;
 
@@ -26,13 +27,14 @@ impl Targets {
         }
     }
 
-    pub async fn risks(
+    pub async fn shortfalls(
         &self,
         target: Option<&TablePin>,
         sources: &[TablePin],
-    ) -> Result<BlockSet, Problem> {
-        let Some(target) = target else { return Ok(BlockSet::default()) };
-        let sources: Vec<_> = sources.iter().map(|it| (it.id, it.version)).collect();
-        self.catalogs.risks(&target.name, &sources, &self.token).await
+        bundles: BundleSet,
+    ) -> Result<Vec<Shortfall>, Problem> {
+        let Some(target) = target else { return Ok(Vec::new()) };
+        let sources = sources.iter().map(|it| (it.id, it.version)).collect();
+        self.catalogs.shortfalls(&target.name, &Reads { sources, bundles }, &self.token).await
     }
 }

@@ -4,15 +4,15 @@
 //! no logs. They cover only an ordinary stretch inside one file. Any other is unsure, or is missing if
 //! the rows nearby are too dense for it.
 
+pub mod counting;
 mod presence;
 mod spacing;
+pub mod vouching;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use itertools::Itertools;
 use rebundle_columnar::Input;
-use rebundle_model::api::tables::Import;
-use rebundle_model::connection::StoreAccess;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Coverage, Problem};
 
@@ -21,7 +21,6 @@ use self::spacing::{Spacing, length};
 use crate::columns::{LOG_INDEX, first_of};
 use crate::names::{self, MAX_BLOCKS, Named};
 use crate::steps::scanning;
-use crate::stores::{inputs, unless_unreadable};
 use crate::{File, blocks};
 
 /// How many times longer than any other nearby a stretch without rows may be by chance.
@@ -130,29 +129,6 @@ impl Survey {
         }
         Ok(self.infer(before, columns))
     }
-}
-
-/// The blocks of a version that neither its files' rows nor their names vouch for, and the places in
-/// its listing of the files that are lost or damaged. Those vouch for none, since they may be put back.
-pub async fn doubts(
-    access: &StoreAccess,
-    version: &Import,
-) -> anyhow::Result<(BlockSet, Vec<usize>)> {
-    let (Import { columns, block_column, listing }, survey) = (version, Survey::default());
-    let files = inputs(access, listing.files.clone())?.into_iter().enumerate();
-    let add = |(place, input): (usize, Input)| {
-        let (survey, block_column, access) = (survey.clone(), block_column.clone(), access.clone());
-        let (blocks, column) = (input.file.blocks, blocks::column(columns, &block_column));
-        let File { name, input, .. } = File::kept(input);
-        async move {
-            let add =
-                || survey.add(&name, input.clone(), Some(blocks), column.clone(), &block_column);
-            Ok(unless_unreadable(&access, &input, add).await?.is_none().then_some(place))
-        }
-    };
-    let unread = scanning(files.filter(|(_, it)| it.file.rows > 0).collect(), || (), add).await?;
-    let found = survey.coverage((&[], &Coverage::default()), columns, block_column).await?;
-    Ok((listing.coverage().blocks.difference(&found.known), unread.into_iter().flatten().collect()))
 }
 
 async fn presence(

@@ -14,11 +14,13 @@ mod wanted;
 
 use itertools::Itertools;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
+use rebundle_model::census::Vouching;
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{
     BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, TableName, list_ranges,
 };
 use rebundle_sources::checksums::Recorded;
+use rebundle_sources::vouching::{self, Witness};
 use rebundle_sources::{File, Survey, Version, columns, datasets, names};
 use serde::Serialize;
 
@@ -99,9 +101,14 @@ pub async fn import(
         meanings::columns((&telling.iter().collect_vec(), &kept), previous.as_ref(), options)
             .await?;
     let (datasets, mut unplaced) = (datasets(files.iter().chain(&kept)), Vec::new());
+    let mut witnesses =
+        kept.iter().chain(&files).map(|it| Witness::of(it, flags, previous.as_ref())).collect_vec();
     for file in &empty {
         match names::parse(&file.name).filter(|_| file.is_like(&datasets, &columns)) {
-            Some(named) => survey.add_empty(named),
+            Some(named) => {
+                survey.add_empty(named);
+                witnesses.push(Witness::of(file, flags, previous.as_ref()));
+            }
             None => unplaced.push(file.name.clone()),
         }
     }
@@ -110,6 +117,8 @@ pub async fn import(
         [] => survey.coverage((&kept, &before), &columns, &block_column).await?,
         blocks => before.union(&declared(blocks, &before, &files)?),
     };
+    let whole = options.blocks.iter().copied().collect();
+    let vouching = Some(vouching::of(witnesses).union(&Vouching { whole, ..Vouching::default() }));
     if let Some(first) = unplaced.first().filter(|_| coverage.blocks.is_empty()) {
         let problem =
             Problem::invalid(format!("{first} has no rows, and names no blocks of this dataset"));
@@ -135,8 +144,8 @@ pub async fn import(
     let files = cluster.place(table, (previous.is_none(), revision), files, progress).await?;
 
     let bundles_dropped = previous.map_or(0, |previous| dropped(&previous.listing, &coverage));
-    let import =
-        Import { columns, block_column, listing: Listing::new(&coverage, in_order(files)) };
+    let listing = Listing { vouching, ..Listing::new(&coverage, in_order(files)) };
+    let import = Import { columns, block_column, listing };
     let table = cluster.record(table, &import, flags, revision).await?;
     let (gaps, holes, partial) = (coverage.blocks.gaps(), coverage.missing(), coverage.partial());
     Ok(Imported { table, gaps, holes, partial, partial_columns, bundles_dropped, unplaced })

@@ -149,7 +149,7 @@ fn a_run_that_was_checked_before_the_target_had_rows_does_not_erase_them() {
     cluster.ok("resume whole");
     cluster.ok("wait whole");
     cluster.ok("resume f");
-    cluster.run("wait f").exits(1).says("may lack blocks 2200:2300");
+    cluster.run("wait f").exits(1).says("no rows in blocks 2200:2300");
     assert!(cluster.numbers("u") == rows(0..6000, 1), "rows were erased");
 }
 

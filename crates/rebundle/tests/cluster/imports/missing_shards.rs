@@ -11,6 +11,7 @@ use rebundle_model::api::tables::TableSummary;
 use rebundle_testkit::{Cluster, python_script, write_parquet};
 use serde_json::json;
 
+use super::incomplete::erases_nothing;
 use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_logs};
 
 fn spark(folder: &str, part: usize) -> String {
@@ -97,19 +98,14 @@ fn a_missing_shard_is_seen_whatever_else_the_names_hold_and_wherever_it_was() {
     cluster.ok("import chosen whole --only 'data_[123]*'");
 }
 
-/// No rule can pass this and `a_whole_export_can_be_the_same_bytes_as_one_that_lacks_a_shard`.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_last_shard_that_nothing_counts_is_missed() {
+fn a_last_shard_that_nothing_counts_is_missed_by_the_table_that_had_it() {
     let cluster = Cluster::start("--workers 1 --slots 1");
     for part in 0..3 {
         write_logs(&cluster, &format!("in/data_{part}"), &shard(&logs(0..2000, 11), part, 4), &[N]);
     }
-    assert_eq!(
-        cluster.run("import logs in").code,
-        2,
-        "known issue: a quarter of the rows is missing"
-    );
+    write_logs(&cluster, "all/data", &logs(0..2000, 11), &[N]);
+    erases_nothing(&cluster, "all", "in");
 }
 
 #[test]

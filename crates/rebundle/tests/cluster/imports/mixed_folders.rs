@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use rebundle_testkit::Cluster;
 
+use super::incomplete::erases_nothing;
 use super::missing_shards::{raw_with, refused, write_raw};
 use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_logs};
 
@@ -105,12 +106,13 @@ fn a_lost_load_of_two_chains_at_near_heights_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_lost_load_among_uneven_ones_of_two_chains_is_refused() {
+fn a_lost_load_among_uneven_ones_of_two_chains_erases_nothing() {
     let cluster = Cluster::start("--workers 1 --slots 1");
-    let loads = [(0, 0..1000), (2, 1010..2000), (3, 2000..3000), (4, 3000..6000)];
+    let loads = [(0, 0..1000), (1, 1000..1010), (2, 1010..2000), (3, 2000..3000), (4, 3000..6000)];
     write_loads(&cluster, &loads, 500, &[INDEX, ("topic0", N.1), ("data", N.1)]);
-    assert_eq!(cluster.run("import logs in").code, 2, "known issue: the other chain hides it");
+    let [local, stored] = both_ways(&cluster, "in");
+    std::fs::remove_dir_all(cluster.path("in/batch=1")).unwrap();
+    erases_nothing(&cluster, &stored, &local);
 }
 
 #[test]
@@ -144,10 +146,11 @@ fn known_issue_raw_logs_whose_filter_leaves_out_just_a_shards_share_are_whole() 
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_chain_whose_files_are_named_alike_does_not_hide_a_missing_shard() {
+fn a_chain_whose_files_are_named_alike_does_not_hide_a_missing_shard() {
     let cluster = Cluster::start("--workers 1 --slots 1");
     write_raw(&cluster, 4, HASHES[0], |part| format!("in/part-{part}"));
-    write_raw(&cluster, 3, HASHES[1], |part| format!("in/part-{}", part + 4));
-    assert_eq!(cluster.run("import logs in").code, 2, "known issue: the other fills the holes");
+    write_raw(&cluster, 4, HASHES[1], |part| format!("in/part-{}", part + 4));
+    let [local, stored] = both_ways(&cluster, "in");
+    std::fs::remove_file(cluster.path("in/part-7.parquet")).unwrap();
+    erases_nothing(&cluster, &stored, &local);
 }

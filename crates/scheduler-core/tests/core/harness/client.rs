@@ -96,7 +96,8 @@ impl World {
         let new_table = TableId(Uuid::from_u128(u128::MAX));
         let edit = catalog::Edit::Import {
             name: id("logs"),
-            import,
+            import: Box::new(import),
+            stamps: Default::default(),
             new_table,
             data_bucket: "data".into(),
         };

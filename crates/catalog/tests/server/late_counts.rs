@@ -47,9 +47,8 @@ async fn upgraded(cluster: Cluster) -> Cluster {
     cluster.node.stop();
     let node = Node::start(Role::Catalog, cluster.node.settings().clone()).await.unwrap();
     let state = node.take_over().await.unwrap();
-    let records = [state.scan("in/").await.unwrap(), state.scan("survey/").await.unwrap()];
-    let keys = records.into_iter().flatten().map(|(key, _)| key);
-    let unknown_then = keys.filter(|key| key.contains("/doubts/") || key.starts_with("survey/"));
+    let keys = state.scan("").await.unwrap().into_iter().map(|(key, _)| key);
+    let unknown_then = keys.filter(|key| key.contains("/stamps") || key.starts_with("census/"));
     state.commit(unknown_then.map(|key| Change { key, value: None }).collect()).await.unwrap();
     node.stop();
     cluster.restart().await

@@ -3,14 +3,11 @@
 
 use itertools::Itertools;
 use rebundle_model::api::runs::{BlockBounds, FunctionRun, MAX_RUN_BUNDLES};
+use rebundle_model::census::Shortfall;
 use rebundle_model::plan::Function;
 use rebundle_model::{
     BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, Coverage, Problem, TableName, list_ranges,
 };
-
-const IF_UNSURE: &str = "import the missing files, and make any table between again. If the files are \
-    complete, say so with `rebundle import --blocks`. If they are gone, write a new table, and \
-    `publish` it with `--allow-shrink`";
 
 #[derive(Debug)]
 pub struct Chosen {
@@ -52,38 +49,27 @@ pub type Covered<'a> = (&'a TableName, &'a Coverage);
 pub fn needs_target(blocks: &[BlockBounds], sources: &[Covered]) -> bool {
     blocks.is_empty()
         || blocks.iter().any(|bounds| bounds.start.is_none() || bounds.end.is_none())
-        || sources.iter().any(|(_, source)| source.known != source.blocks.widened())
+        || sources.iter().any(|(_, source)| !source.missing().is_empty())
 }
 
-/// Whether the target may have rows in any block that a source is unsure of.
-pub fn needs_risks(sources: &[Covered], target: &Coverage) -> bool {
-    sources.iter().map(|(_, it)| it.unsure()).any(|it| !target.doubted(&it, &it).is_empty())
+/// The bundles that [`choose`] needs to know the shortfalls of.
+pub fn wanted(request: &FunctionRun, sources: &[Covered]) -> Result<BundleSet, Problem> {
+    Ok(reach(request, extent(sources)?)?.0.bundles())
 }
 
 /// The request's `blocks` have passed [`check_bounds`].
 ///
 /// A bundle is a gap if a source lacks any of its blocks, unless the sources begin or end together
-/// there. It is one even then if the target has those blocks. So is one with blocks that a source is
-/// unsure of, if they are among the catalog's `risks` for the target.
+/// there. It is one even then if the target has those blocks. So is one with any of the catalog's
+/// `shortfalls`.
 pub fn choose(
     request: &FunctionRun,
     sources: &[Covered],
     target: &Coverage,
-    risks: &BlockSet,
+    shortfalls: &[Shortfall],
 ) -> Result<Chosen, Problem> {
     let extent = extent(sources)?;
-    let all = [BlockBounds { start: None, end: None }];
-    let (mut wanted, mut beyond) = (Vec::new(), Vec::new());
-    for &bounds in if request.blocks.is_empty() { &all[..] } else { &request.blocks } {
-        let BlockBounds { start, end } = bounds;
-        let (first, last) = (start.unwrap_or(extent.start), end.unwrap_or(extent.end));
-        if first >= last {
-            return Err(outside(&show(bounds), extent));
-        }
-        wanted.push(BlockRange { start: first, end: last });
-        beyond.push(BlockRange { start: start.unwrap_or(0), end: end.unwrap_or(u64::MAX) });
-    }
-    let wanted = BlockSet::from(wanted);
+    let (wanted, beyond) = reach(request, extent)?;
 
     // Each cause of gaps, with the blocks that it is about.
     let (mut causes, mut arms) = (Vec::new(), Vec::new());
@@ -102,22 +88,22 @@ pub fn choose(
         causes.push((gap_refusal(name, &gaps), gaps));
         past_the_ends = past_the_ends.union(&together);
     }
-    let lost = past_the_ends.intersection(&target.held());
+    let lost = past_the_ends.intersection(&target.known);
     causes.push((fewer_blocks_refusal(&request.into, &lost), lost));
-    // An update's own doubts are never the cause.
-    for (name, source) in sources.iter().sorted_by_key(|(name, _)| **name == request.into) {
-        let doubted = source.unsure().intersection(&wanted).intersection(risks);
-        causes.push((unsure_refusal(name, &request.into, &doubted), doubted));
-    }
-    let left = BlockSet::from(beyond).intersection(&target.blocks).difference(&wanted);
+    causes.extend(
+        shortfalls.iter().map(|it| (shortfall_refusal(it, &request.into), it.blocks.clone())),
+    );
+    let left = beyond.intersection(&target.blocks).difference(&wanted);
     causes.push((left_behind_refusal(&request.into, &left, extent), left));
 
     causes.retain(|(_, blocks)| !blocks.is_empty());
     let skipped = causes.iter().fold(BlockSet::default(), |all, (_, blocks)| all.union(blocks));
     let bundles = wanted.difference(&skipped.widened()).bundles();
     match causes.into_iter().next() {
-        Some((refusal, blocks)) if bundles.is_empty() && blocks.difference(risks).is_empty() => {
-            Err(refusal.hint(IF_UNSURE))
+        Some((refusal, blocks))
+            if bundles.is_empty() && shortfalls.iter().any(|it| it.blocks == blocks) =>
+        {
+            Err(refusal.hint(Shortfall::WAY_ON))
         }
         Some((refusal, _)) if bundles.is_empty() || !request.skip_gaps => {
             let nothing =
@@ -130,6 +116,22 @@ pub fn choose(
             Ok(Chosen { bundles, skipped_gaps: skipped.bundles() })
         }
     }
+}
+
+/// The blocks that a request asks for, with its open bounds at the sources' ends, and without any.
+fn reach(request: &FunctionRun, extent: BlockRange) -> Result<(BlockSet, BlockSet), Problem> {
+    let all = [BlockBounds { start: None, end: None }];
+    let (mut wanted, mut beyond) = (Vec::new(), Vec::new());
+    for &bounds in if request.blocks.is_empty() { &all[..] } else { &request.blocks } {
+        let BlockBounds { start, end } = bounds;
+        let (first, last) = (start.unwrap_or(extent.start), end.unwrap_or(extent.end));
+        if first >= last {
+            return Err(outside(&show(bounds), extent));
+        }
+        wanted.push(BlockRange { start: first, end: last });
+        beyond.push(BlockRange { start: start.unwrap_or(0), end: end.unwrap_or(u64::MAX) });
+    }
+    Ok((wanted.into(), beyond.into()))
 }
 
 /// From the first bundle that any source covers to the last.
@@ -190,12 +192,9 @@ fn fewer_blocks_refusal(target: &TableName, lost: &BlockSet) -> Problem {
     .hint("import those blocks too, or pass `--skip-gaps` to leave those bundles alone")
 }
 
-fn unsure_refusal(source: &TableName, target: &TableName, blocks: &BlockSet) -> Problem {
-    let shown = list_ranges(blocks.ranges());
-    Problem::invalid(format!(
-        "source `{source}` may have a gap: it has no rows in blocks {shown}, where `{target}` may"
-    ))
-    .hint(format!("pass `--skip-gaps` to leave those bundles alone, or {IF_UNSURE}"))
+fn shortfall_refusal(shortfall: &Shortfall, target: &TableName) -> Problem {
+    Problem::invalid(shortfall.message(target))
+        .hint(format!("pass `--skip-gaps` to leave those bundles alone, or {}", Shortfall::WAY_ON))
 }
 
 fn left_behind_refusal(target: &TableName, left: &BlockSet, extent: BlockRange) -> Problem {
@@ -221,6 +220,8 @@ fn show(BlockBounds { start, end }: BlockBounds) -> String {
 
 #[cfg(test)]
 mod tests {
+    use rebundle_model::census::Sign;
+
     use super::*;
 
     fn set(ranges: &[(u64, u64)]) -> BundleSet {
@@ -240,7 +241,7 @@ mod tests {
         let range = |it: BlockBounds| BlockRange { start: it.start.unwrap(), end: it.end.unwrap() };
         let set = |text: &str| bounds(text).into_iter().map(range).collect();
         let known: BlockSet = set(text.split('?').next().unwrap());
-        Coverage { spanned: known.clone(), ..Coverage::new(set(&text.replace('?', "")), known) }
+        Coverage::new(set(&text.replace('?', "")), known)
     }
 
     fn request(sql: &str, blocks: &str, skip_gaps: bool) -> FunctionRun {
@@ -261,11 +262,13 @@ mod tests {
         let names = ["logs", "blocks"].map(|name| name.parse().unwrap());
         let covered = sources.iter().map(|source| coverage(source)).collect_vec();
         check_bounds(&request.blocks, request.skip_gaps)?;
-        let (target, unsure) = (coverage(target), covered.iter().map(Coverage::unsure));
-        let any = unsure.clone().fold(BlockSet::default(), |any, it| any.union(&it));
-        let risks =
-            target.doubted(&any, &unsure.fold(any.clone(), |all, it| all.intersection(&it)));
-        choose(request, &names.iter().zip(&covered).collect_vec(), &target, &risks)
+        let (target, sources) = (coverage(target), names.iter().zip(&covered).collect_vec());
+        let shortfalls = sources.iter().map(|&(name, source)| Shortfall {
+            import: TableName::clone(name),
+            sign: Sign::NoRows,
+            blocks: source.unsure().intersection(&target.known),
+        });
+        choose(request, &sources, &target, &shortfalls.collect_vec())
     }
 
     /// Over `logs`, which lacks 3000:5000, and `blocks`, which ends earlier.
@@ -326,7 +329,7 @@ mod tests {
     #[test]
     fn a_source_that_is_unsure_of_every_bundle_is_refused_with_a_way_on() {
         let refusal = choose_among(&request("", "", false), &["? 0:2000"], "0:2000").unwrap_err();
-        assert_eq!(refusal.hint.unwrap(), IF_UNSURE);
+        assert_eq!(refusal.hint.unwrap(), Shortfall::WAY_ON);
     }
 
     fn refusal(blocks: &str, skip_gaps: bool) -> String {

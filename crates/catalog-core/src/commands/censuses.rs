@@ -1,0 +1,122 @@
+//! Works out and stores the censuses of an import's version.
+//!
+//! They are planned from a snapshot, beside the catalog's loop, and stored in small batches. Only the
+//! change that gives a version its [`Stamps`] makes them count.
+
+use std::iter::zip;
+
+use itertools::Itertools;
+use rebundle_model::census::{BlockCounts, Census, Recount, Vouching};
+use rebundle_model::{BlockSet, BundleId, Coverage, TableId};
+
+use crate::lineage::coverage;
+pub use crate::state::censuses::{CensusId, Stamp, Stamps, Trust};
+use crate::state::keys;
+use crate::state::records::Table;
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::{Command, Records, Result};
+
+/// About 1 MB, for a busy chain.
+const CENSUSES_PER_CHANGE: usize = 250;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NewCensus {
+    pub id: CensusId,
+    pub bundle: BundleId,
+    pub census: Census,
+}
+
+impl NewCensus {
+    pub(super) fn stamp(&self) -> (rebundle_model::BlockRange, Stamp) {
+        let trust = Trust::of(self.bundle, &self.census);
+        (self.bundle.blocks(), Stamp { census: self.id, trust })
+    }
+}
+
+/// For the version that follows the `previous` one and has this `coverage`: the censuses that it
+/// changes, which get this `id`, and all of its stamps.
+pub fn plan(
+    records: &dyn Records,
+    previous: Option<&Table>,
+    coverage: &Coverage,
+    recount: Recount,
+    id: CensusId,
+) -> Result<(Vec<NewCensus>, Stamps)> {
+    let Recount { mut rows, afresh, vouching, replaces } = recount;
+    let (covered, known) = (coverage.blocks.bundles(), &coverage.known);
+    let (mut stamps, mut was_known) = (Stamps::default(), BlockSet::default());
+    if let Some(table) = previous {
+        coverage::retained(records, table.id, table.version)?;
+        stamps = Stamps::load(records, table.id, table.version)?.within(&covered);
+        was_known = coverage::of(records, table)?.known;
+    }
+    let claimed = vouching.whole.union(&vouching.where_rows).bundles();
+    let touched = [
+        rows.0.keys().copied().collect(),
+        afresh.clone(),
+        known.union(&was_known).difference(&known.intersection(&was_known)).bundles(),
+        claimed.difference(&stamps.with_trust(Trust::Vouched)),
+    ];
+    let untouched = touched.iter().fold(stamps.bundles(), |left, it| left.difference(it));
+    let touched = if replaces { covered } else { covered.difference(&untouched) };
+
+    let (mut changed, mut uncounted) = (Vec::new(), Vec::new());
+    for bundles in &touched.iter().chunks(CENSUSES_PER_CHANGE) {
+        let key = |it| Some(keys::census(previous?.id, stamps.at(it)?.census, it));
+        let bundles = bundles.collect_vec();
+        let mut found = records.find_many(bundles.iter().filter_map(|it| key(*it)))?.into_iter();
+        for bundle in bundles {
+            let (added, is_afresh) = (rows.0.remove(&bundle), afresh.contains(bundle));
+            let old = stamps.at(bundle).and_then(|_| found.next());
+            if old == Some(None) && !is_afresh {
+                // There are no counts to add to.
+                let stamp = Stamp { census: id, trust: Trust::Uncounted };
+                uncounted.extend(added.map(|_| (bundle.blocks(), stamp)));
+                continue;
+            }
+            let old = old.flatten();
+            let kept = old.iter().filter(|_| !is_afresh).map(|it| &it.rows);
+            let rows: BlockCounts = kept.chain(&added).sum();
+            let carried = old.as_ref().filter(|_| !replaces).map(|it| carried(bundle, it, &rows));
+            let vouching =
+                vouching.within(&bundle.blocks().into()).union(&carried.unwrap_or_default());
+            let census = census(bundle, rows, &vouching, known);
+            if old.as_ref() != Some(&census) {
+                changed.push(NewCensus { id, bundle, census });
+            }
+        }
+    }
+    let stamps =
+        stamps.iter().chain(uncounted).chain(changed.iter().map(NewCensus::stamp)).collect();
+    Ok((changed, stamps))
+}
+
+/// What vouched for a bundle says nothing of the export that has given it other `rows` since.
+fn carried(bundle: BundleId, old: &Census, rows: &BlockCounts) -> Vouching {
+    let counts = (bundle.first_block()..).zip(zip(old.rows.unpack(), rows.unpack()));
+    let changed = BlockSet::of_blocks(counts.filter(|(_, (a, b))| a != b).map(|it| it.0));
+    let changed = BlockSet::from_iter(changed.hull());
+    old.vouching.within(&BlockSet::from(bundle.blocks()).difference(&changed))
+}
+
+pub(super) fn census(
+    bundle: BundleId,
+    rows: BlockCounts,
+    vouching: &Vouching,
+    known: &BlockSet,
+) -> Census {
+    let blocks = BlockSet::from(bundle.blocks());
+    let unsure = blocks.difference(known);
+    Census { rows, vouching: vouching.within(&blocks.difference(&unsure)), unsure }
+}
+
+/// The commands that store an import's censuses.
+pub fn batches(import: TableId, censuses: Vec<NewCensus>) -> Vec<Command> {
+    let batches = censuses.into_iter().chunks(CENSUSES_PER_CHANGE);
+    batches.into_iter().map(|it| Command::RecordCensuses(import, it.collect())).collect()
+}
+
+pub(crate) fn record(txn: &mut Txn, import: TableId, censuses: &[NewCensus]) {
+    censuses.iter().for_each(|it| txn.put(keys::census(import, it.id, it.bundle), &it.census));
+}

@@ -1,0 +1,174 @@
+//! Rows are never replaced by rows that were made from less input, unless that input is vouched for.
+//!
+//! [`rule`] says what that means for one bundle. A submit and a publish ask for many bundles at once,
+//! from a snapshot beside the catalog's loop. Each swap asks again, since the bundle may have changed.
+
+mod output;
+mod rule;
+mod swaps;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use rebundle_model::census::{Census, Shortfall};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BundleId, BundleSet, Problem, RunId, TableId, TableName};
+
+pub use self::output::Comparison;
+use self::rule::{Finding, Replacement};
+pub(crate) use self::swaps::{Objection, Swaps};
+use crate::lineage::provenance;
+use crate::state::keys::{self, Key};
+use crate::state::provenance::{Holes, Provenance};
+use crate::state::records::{Content, Table};
+use crate::state::store::Typed;
+use crate::state::summaries;
+use crate::{Records, Result};
+
+/// Their censuses are in memory together.
+const BUNDLES_PER_READ: usize = 500;
+
+/// What the rule finds in the bundles of a table that have rows.
+#[derive(Debug, Default)]
+pub struct Findings {
+    /// One for each import and sign.
+    pub shortfalls: Vec<Shortfall>,
+    /// Only a publish knows its output beforehand.
+    pub comparisons: Vec<Comparison>,
+    /// The imports that lack a census which it asked for.
+    pub uncounted: BTreeSet<TableId>,
+}
+
+/// For a run from these `sources` into these `bundles` of `target`.
+pub fn of_submit(
+    records: &dyn Records,
+    sources: &[(TableId, TableVersion)],
+    target: &Table,
+    bundles: &BundleSet,
+) -> Result<Findings> {
+    let new = provenance::of_run(records, sources, target.id, bundles)?;
+    let is_update = sources.iter().any(|(id, _)| *id == target.id);
+    examine(records, target, &new, is_update, None)
+}
+
+/// For a table that would take the place of the `old` one.
+pub fn of_publish(records: &dyn Records, new: &Table, old: &Table) -> Result<Findings> {
+    let whole = summaries::every_bundle();
+    let behind = provenance::of_run(records, &[(new.id, new.version)], old.id, &whole)?;
+    examine(records, old, &behind, false, Some(new.id))
+}
+
+pub fn publish_refusal(new: &TableName, old: &TableName, shortfall: &Shortfall) -> Problem {
+    let cause = shortfall.message(old);
+    Problem::conflict(format!("`{new}` may lack rows that `{old}` has, since {cause}")).hint(format!(
+        "import the missing files, or say with `rebundle import --blocks` that there are none, and \
+         make `{new}` again. Or pass `--allow-shrink` if `{old}` is meant to lose those rows"
+    ))
+}
+
+/// Why a job has left its bundle alone.
+pub(crate) fn reason(shortfall: &Shortfall, target: &TableName) -> String {
+    format!("{}; {}", shortfall.message(target), Shortfall::WAY_ON)
+}
+
+/// The new rows are those of the table `output`, if they exist yet.
+fn examine(
+    records: &dyn Records,
+    target: &Table,
+    new: &Provenance,
+    is_update: bool,
+    output: Option<TableId>,
+) -> Result<Findings> {
+    let mut held = summaries::at(records, target, target.version, &new.read.unvouched())?;
+    held.retain(|it| it.rows > 0);
+    let (mut found, mut short) = (Findings::default(), BTreeMap::<_, Vec<_>>::new());
+    for (maker, bundles) in summaries::by_maker(&held) {
+        let maker = Behind::load(records, maker)?;
+        for bundles in &bundles.iter().chunks(BUNDLES_PER_READ) {
+            let each = bundles.map(|it| maker.replaced_by(new, is_update, it)).collect_vec();
+            let mut findings = judge(records, &each, &mut found.uncounted)?;
+            findings.retain(|(_, it)| match it {
+                Finding::Safe => false,
+                Finding::Short(_) => true,
+                Finding::DependsOnOutput(_) => output.is_some(),
+            });
+            let bundles = || findings.iter().map(|(bundle, _)| *bundle);
+            let old = contents(records, target.id, bundles())?;
+            let made = output.map(|it| contents(records, it, bundles())).transpose()?;
+            for (bundle, finding) in findings.into_iter().filter(|it| old[&it.0].rows() > 0) {
+                match (finding, &made) {
+                    (Finding::Short(Shortfall { import, sign, blocks }), _) => {
+                        short.entry((sign, import)).or_default().extend(blocks.ranges());
+                    }
+                    (Finding::DependsOnOutput(watched), Some(made)) => {
+                        found.comparisons.extend(Comparison::of(
+                            target,
+                            [&old[&bundle], &made[&bundle]],
+                            watched,
+                        ));
+                    }
+                    (Finding::DependsOnOutput(_) | Finding::Safe, _) => {}
+                }
+            }
+        }
+    }
+    for ((sign, import), blocks) in short {
+        found.shortfalls.push(Shortfall { import, sign, blocks: blocks.into() });
+    }
+    Ok(found)
+}
+
+fn contents(
+    records: &dyn Records,
+    table: TableId,
+    bundles: impl Iterator<Item = BundleId>,
+) -> Result<BTreeMap<BundleId, Content>> {
+    let held = records.find_many(bundles.map(|it| keys::partition(table, it)))?;
+    Ok(held.into_iter().flatten().filter_map(|it| Some((it.job.bundle, it.content?))).collect())
+}
+
+/// It adds the imports that lack a census to `uncounted`.
+fn judge(
+    records: &dyn Records,
+    replacements: &[Replacement],
+    uncounted: &mut BTreeSet<TableId>,
+) -> Result<Vec<(BundleId, Finding)>> {
+    let mut censuses = records.find_many(replacements.iter().flat_map(census_keys))?.into_iter();
+    let each = replacements.iter().map(|replacement| {
+        let needs = replacement.needs();
+        let found = censuses.by_ref().take(needs.len()).collect_vec();
+        let lacking = needs.iter().zip(&found).filter(|(_, census)| census.is_none());
+        uncounted.extend(lacking.map(|(reading, _)| reading.import));
+        (replacement.bundle, replacement.judge(&found))
+    });
+    Ok(each.collect())
+}
+
+fn census_keys(replacement: &Replacement) -> impl Iterator<Item = Key<Census>> {
+    let needs = replacement.needs().into_iter();
+    needs.map(|it| keys::census(it.import, it.stamp.census, replacement.bundle))
+}
+
+/// What one run has recorded of its input.
+struct Behind {
+    provenance: Provenance,
+    holes: Holes,
+}
+
+impl Behind {
+    fn load(records: &dyn Records, run: &RunId) -> Result<Self> {
+        Ok(Self {
+            provenance: Provenance::of_run(records, run)?,
+            holes: Holes::of_run(records, run)?,
+        })
+    }
+
+    fn holes_in(&self, bundle: BundleId) -> Holes {
+        self.holes.within(&bundle.blocks().into())
+    }
+
+    fn replaced_by(&self, new: &Provenance, is_update: bool, bundle: BundleId) -> Replacement {
+        let (before, now) = (self.provenance.at(bundle), new.read.at(bundle));
+        Replacement { bundle, before, holes: self.holes_in(bundle), now, is_update }
+    }
+}

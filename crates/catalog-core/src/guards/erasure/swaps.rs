@@ -1,0 +1,116 @@
+//! The check of one swap. It reads the records of two runs, and at most that bundle's censuses.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use rebundle_model::{JobId, RunId, list_ranges};
+
+use super::rule::{Finding, Replacement};
+use super::{Behind, Comparison, census_keys, judge, reason};
+use crate::state::censuses::Trust;
+use crate::state::keys;
+use crate::state::probes::Sabotage;
+use crate::state::provenance::Holes;
+use crate::state::records::{Content, Held, Run, Table};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::{Records, Result, Sabotaged};
+
+/// What stands between a job and its swap.
+pub(crate) enum Objection {
+    /// For this reason.
+    Refused(String),
+    /// An import is about to be counted.
+    Uncounted,
+    Uncompared(Comparison),
+}
+
+/// Decodes each run's records once for all the commits of a request.
+#[derive(Default)]
+pub(crate) struct Swaps(RefCell<BTreeMap<RunId, Rc<Behind>>>);
+
+impl Swaps {
+    /// Reads in one round trip the censuses that these jobs of function runs will be judged by.
+    pub fn preload<'a>(
+        &self,
+        txn: &mut Txn,
+        jobs: impl Iterator<Item = (&'a JobId, &'a Run)>,
+    ) -> Result<()> {
+        let mut censuses = Vec::new();
+        for (job, run) in jobs {
+            if self
+                .behind(txn, job)?
+                .provenance
+                .read
+                .at(job.bundle)
+                .iter()
+                .any(|it| it.stamp.trust < Trust::Vouched)
+                && let Some(Held { content: Some(held), .. }) =
+                    txn.find(&keys::partition(run.opened.table, job.bundle))?
+            {
+                censuses.extend(census_keys(&self.replacement(txn, run, job, &held)?));
+            }
+        }
+        txn.preload(censuses)
+    }
+
+    /// To the `new` rows of a function `run`, in the place of those that `target` has `held`.
+    pub fn objection(
+        &self,
+        records: &dyn Records,
+        sabotaged: Sabotaged,
+        (run, target): (&Run, &Table),
+        held: &Content,
+        new: &Content,
+    ) -> Result<Option<Objection>> {
+        let job = new.made_by();
+        let Holes { missing, unsure } = self.behind(records, held.made_by())?.holes_in(job.bundle);
+        let lacking = self.behind(records, job)?.holes_in(job.bundle).missing;
+        let lacking = lacking.difference(&missing.union(&unsure));
+        if !lacking.is_empty() {
+            let blocks = list_ranges(lacking.ranges());
+            let reason = format!("the input lacks blocks {blocks}, which the table has");
+            return Ok(Some(Objection::Refused(reason)));
+        }
+        if held.files.is_empty() {
+            return Ok(None);
+        }
+        let (replacement, mut uncounted) =
+            (self.replacement(records, run, job, held)?, BTreeSet::new());
+        let (_, finding) = judge(records, &[replacement], &mut uncounted)?.remove(0);
+        for import in uncounted {
+            if records.find(&keys::uncounted(import))?.is_some_and(|it| !it.was_tried) {
+                return Ok(Some(Objection::Uncounted));
+            }
+        }
+        Ok(match finding {
+            Finding::Short(it) if !sabotaged.by(Sabotage::NoInputRule) => {
+                Some(Objection::Refused(reason(&it, &target.name)))
+            }
+            Finding::DependsOnOutput(watched) if !sabotaged.by(Sabotage::NoOutputRule) => {
+                Comparison::of(target, [held, new], watched).map(Objection::Uncompared)
+            }
+            Finding::Safe | Finding::Short(_) | Finding::DependsOnOutput(_) => None,
+        })
+    }
+
+    fn replacement(
+        &self,
+        records: &dyn Records,
+        run: &Run,
+        job: &JobId,
+        held: &Content,
+    ) -> Result<Replacement> {
+        let (old, new) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
+        Ok(old.replaced_by(&new.provenance, run.builds_on_target(), job.bundle))
+    }
+
+    fn behind(&self, records: &dyn Records, job: &JobId) -> Result<Rc<Behind>> {
+        let mut known = self.0.borrow_mut();
+        if !known.contains_key(&job.run) {
+            known.insert(job.run.clone(), Rc::new(Behind::load(records, &job.run)?));
+        }
+        Ok(known[&job.run].clone())
+    }
+}

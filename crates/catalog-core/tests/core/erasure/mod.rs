@@ -1,0 +1,257 @@
+//! Rows are not replaced by rows that were made from less input. The tables here have two bundles,
+//! with a real count of rows in each block.
+
+mod costs;
+mod imports;
+mod joins;
+mod upgrades;
+
+use std::ops::Range;
+
+use rebundle_catalog_core::censuses::{self, CensusId};
+use rebundle_catalog_core::{Edit, erasure, read};
+use rebundle_model::api::tables::Import;
+use rebundle_model::catalog_link::{Commit, JobAnswer};
+use rebundle_model::census::{BlockCounts, Recount, RowCounts, Vouching};
+use rebundle_model::digest::RowDigest;
+use rebundle_model::job::{DataFile, Manifest, Outcome};
+use rebundle_model::layout::Digest;
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::table::{Listing, SourceFile};
+use rebundle_model::{BlockRange, BlockSet, BundleId, Coverage, list_ranges};
+
+use crate::harness::{DATA_BUCKET, Harness, RETENTION, columns, id};
+
+const ALL: BlockRange = BlockRange { start: 0, end: 2000 };
+const HOLE: Range<u64> = 1200..1400;
+const SPARSE: Range<u64> = 1100..1900;
+
+/// The rows that it makes of a block, from the block's number and its rows in each source.
+type Function = fn(u64, &[u64]) -> u64;
+/// Or a `LEFT JOIN`.
+const COPY: Function = |_, rows| rows[0];
+const JOIN: Function = |_, rows| *rows.iter().min().unwrap();
+const UNION: Function = |_, rows| rows.iter().sum();
+/// Takes the rows of its second source where its first has none.
+const FILL: Function = |_, rows| if rows[0] > 0 { rows[0] } else { rows[1] };
+const FILTER: Function = |_, rows| rows[0] / 2;
+const TOTAL: Function = |block, _| (block % 1000 == 0).into();
+
+#[derive(Clone)]
+struct Export {
+    rows: Vec<u64>,
+    coverage: Coverage,
+    vouching: Vouching,
+}
+
+/// This many rows in each block, and nothing that vouches for them.
+fn export(rows: u64) -> Export {
+    Export {
+        rows: vec![rows; 2000],
+        coverage: Coverage::exactly(ALL.into()),
+        vouching: Vouching::default(),
+    }
+}
+
+impl Export {
+    fn with(mut self, blocks: Range<u64>, rows: u64) -> Self {
+        blocks.for_each(|block| self.rows[block as usize] = rows);
+        self
+    }
+
+    fn unsure_of(mut self, blocks: Range<u64>) -> Self {
+        self.coverage.known = self.coverage.known.difference(&BlockSet::of_blocks(blocks.clone()));
+        self.with(blocks, 0)
+    }
+
+    fn until(mut self, end: u64) -> Self {
+        self.coverage.blocks = BlockSet::of_blocks(0..end);
+        self.unsure_of(end..ALL.end)
+    }
+
+    fn vouched(mut self) -> Self {
+        self.vouching.whole = ALL.into();
+        self
+    }
+
+    fn with_manifest(mut self) -> Self {
+        self.vouching.where_rows = ALL.into();
+        self
+    }
+}
+
+fn logs() -> Export {
+    export(8)
+}
+
+fn rare() -> Export {
+    export(1).unsure_of(SPARSE)
+}
+
+fn counts(rows: &[u64]) -> BlockCounts {
+    RowCounts::of((0..).zip(rows.iter().copied())).0.values().sum()
+}
+
+impl Harness {
+    /// Makes it the whole of the import's next version, with one file a bundle.
+    fn load(&mut self, name: &str, Export { rows, coverage, vouching }: Export) {
+        let file = |bundle: BundleId| {
+            let own = &rows[bundle.first_block() as usize..][..1000];
+            let key = format!("{name}/{}-{}", bundle.0, counts(own));
+            self.counts.insert(key.clone(), counts(own));
+            let file = serde_json::json!({
+                "bucket": "chain", "key": key, "bytes": 1, "etag": "etag",
+                "rows": own.iter().sum::<u64>(), "blocks": bundle.blocks(),
+            });
+            serde_json::from_value::<SourceFile>(file).unwrap()
+        };
+        let import = Import {
+            columns: vec![SourceColumn::new("block_number", "UInt32")],
+            block_column: "block_number".into(),
+            listing: Listing::new(&coverage, ALL.bundles().map(file).collect()),
+        };
+        let (rows, afresh) = (RowCounts::of((0..).zip(rows)), ALL.bundles().collect());
+        self.import_counted(name, import, Recount { rows, afresh, vouching, ..Recount::default() });
+    }
+
+    /// Gives how many censuses that has stored.
+    fn import_counted(&mut self, name: &str, import: Import, recount: Recount) -> usize {
+        let previous = read::find_table(&self.state, &id(name)).unwrap();
+        let (request, new_table) = self.fresh();
+        let (coverage, mark) = (import.listing.coverage(), CensusId(request.serial << 32));
+        let (new, stamps) =
+            censuses::plan(&self.state, previous.as_ref(), &coverage, recount, mark).unwrap();
+        let stored = new.len();
+        for batch in censuses::batches(previous.map_or(new_table, |it| it.id), new) {
+            self.command(batch).unwrap();
+        }
+        self.edit(Edit::Import {
+            name: id(name),
+            import: Box::new(import),
+            stamps,
+            new_table,
+            data_bucket: DATA_BUCKET.into(),
+        })
+        .unwrap();
+        stored
+    }
+
+    /// The rows in each block of one bundle.
+    fn rows_in(&self, table: &str, bundle: u64) -> Vec<u64> {
+        let files = read::files(&self.state, &id(table)).unwrap().content.source_files("");
+        let files = files.iter().filter(|it| it.blocks == BundleId(bundle).blocks());
+        files.map(|it| &self.counts[&it.key]).sum::<BlockCounts>().unpack()
+    }
+
+    /// Opens a run, and stages what it makes of both bundles.
+    fn begin(&mut self, function: Function, sources: &[&str], into: &str) -> [Commit; 2] {
+        let run = format!("run-{}", self.fresh().0.serial);
+        let open = self.submit(&run, into, 0..2, columns(), sources);
+        self.try_open(&open).unwrap();
+        [0, 1].map(|bundle| {
+            let inputs: Vec<_> = sources.iter().map(|it| self.rows_in(it, bundle)).collect();
+            let make = |at| {
+                function(
+                    bundle * 1000 + at,
+                    &Vec::from_iter(inputs.iter().map(|it| it[at as usize])),
+                )
+            };
+            let (rows, job) =
+                (Vec::from_iter((0..1000).map(make)), format!("{run}.{}.0", bundle * 1000));
+            let digest =
+                RowDigest::of_unordered(rows.iter().sum(), Digest(open.submit.serial.into()));
+            let files =
+                Vec::from_iter((digest.rows > 0).then(|| self.upload(&job, 1, digest.rows)));
+            self.counts.extend(files.iter().map(|it| (it.key.clone(), counts(&rows))));
+            Commit { job: id(&job), manifest: Manifest::Digested { files, digest } }
+        })
+    }
+
+    /// What a submit is told.
+    fn shortfalls(&self, sources: &[&str], into: &str) -> Vec<String> {
+        let Some(target) = read::find_table(&self.state, &id(into)).unwrap() else {
+            return Vec::new();
+        };
+        let sources: Vec<_> =
+            sources.iter().map(|it| self.table(it)).map(|it| (it.id, it.version)).collect();
+        let found = erasure::of_submit(&self.state, &sources, &target, &ALL.bundles().collect());
+        found.unwrap().shortfalls.iter().map(|it| it.message(&target.name)).collect()
+    }
+
+    #[track_caller]
+    fn finish(&mut self, commits: &[Commit]) {
+        for commit in commits {
+            let answer = self.commit(commit);
+            assert!(matches!(answer, JobAnswer::Recorded(Outcome::Committed { .. })), "{answer:?}");
+        }
+        self.close(&commits[0].job.run.to_string());
+    }
+
+    #[track_caller]
+    fn accepts(&mut self, function: Function, sources: &[&str], into: &str) {
+        assert_eq!(self.shortfalls(sources, into), [""; 0]);
+        let commits = self.begin(function, sources, into);
+        self.finish(&commits);
+    }
+
+    /// The commit is refused for these `blocks`, and the table keeps its rows. Gives the reason.
+    #[track_caller]
+    fn turns_away(&mut self, commit: &Commit, into: &str, blocks: &str) -> String {
+        let (before, answer) = (self.rows_in(into, 1), self.commit(commit));
+        let JobAnswer::Recorded(Outcome::Conflicted { reason }) = answer else {
+            panic!("{answer:?}")
+        };
+        assert!(reason.contains(&format!("blocks {blocks}")), "{reason}");
+        assert_eq!(self.rows_in(into, 1), before);
+        self.close(&commit.job.run.to_string());
+        reason
+    }
+
+    /// Both the submit and the second bundle's commit are. Gives what the submit is told.
+    #[track_caller]
+    fn stops(&mut self, function: Function, sources: &[&str], into: &str, blocks: &str) -> String {
+        let [told] = <[_; 1]>::try_from(self.shortfalls(sources, into)).expect("one shortfall");
+        let [_, second] = self.begin(function, sources, into);
+        assert!(self.turns_away(&second, into, blocks).starts_with(&told), "{told}");
+        told
+    }
+
+    /// Only its output shows that the second bundle would lose rows.
+    #[track_caller]
+    fn fails(&mut self, function: Function, sources: &[&str], into: &str, blocks: &str) {
+        assert_eq!(self.shortfalls(sources, into), [""; 0]);
+        let [_, second] = self.begin(function, sources, into);
+        assert!(self.turns_away(&second, into, blocks).contains("would lose rows"));
+    }
+
+    /// The blocks that stand in the way of a publish.
+    fn unpublishable(&self, new: &str, old: &str) -> String {
+        let found = erasure::of_publish(&self.state, &self.table(new), &self.table(old)).unwrap();
+        let counts = |files: &[DataFile]| {
+            Vec::from_iter(files.iter().map(|it| self.counts[&it.key].clone()))
+        };
+        let compared = found
+            .comparisons
+            .iter()
+            .filter_map(|it| it.shortfall(&counts(&it.held), &counts(&it.new)));
+        let all = found.shortfalls.into_iter().chain(compared);
+        list_ranges(all.fold(BlockSet::default(), |all, it| all.union(&it.blocks)).ranges())
+    }
+
+    fn outlast_retention(&mut self) {
+        self.wait(RETENTION);
+        self.collect();
+    }
+}
+
+/// `joined` is `logs LEFT JOIN rare`, and `copy` was made from it. `whole` and `holey` are unused.
+fn joined() -> Harness {
+    let mut catalog = Harness::new();
+    catalog.load("logs", logs());
+    catalog.load("rare", rare());
+    catalog.load("whole", export(9));
+    catalog.load("holey", logs().unsure_of(HOLE));
+    catalog.accepts(COPY, &["logs", "rare"], "joined");
+    catalog.accepts(COPY, &["joined"], "copy");
+    catalog
+}

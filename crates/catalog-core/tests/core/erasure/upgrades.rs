@@ -1,0 +1,201 @@
+//! Tables that an earlier release made are protected by late counts, or by an input that is unknown.
+
+use rebundle_catalog_core::{Command, late_counts};
+use rebundle_model::census::LateCount;
+
+use super::joins::*;
+use super::*;
+
+impl Harness {
+    /// As if all so far had been stored in this `format`. Nothing has been counted yet.
+    fn upgrade_from(&mut self, format: u8) {
+        let records = &mut self.state.records;
+        let is_new =
+            |key: &str| ["census/", "provenance/", "/stamps/"].iter().any(|it| key.contains(it));
+        records.retain(|key, _| !is_new(key));
+        for key in Vec::from_iter(records.keys().filter(|it| it.contains("holes/")).cloned()) {
+            match format {
+                2 => _ = records.insert(key, br#"{"missing":[],"unsure":[]}"#.into()),
+                _ => _ = records.entry(key.replace("/holes/", "/doubts/")).or_insert(b"[]".into()),
+            }
+        }
+        for name in ["stamps", "provenance"] {
+            self.migrate(name);
+        }
+        self.restart();
+    }
+
+    /// As the server and its workers do. Every block without rows is a hole to them.
+    fn count_imports(&mut self) {
+        for import in late_counts::imports(&self.state).unwrap().into_iter().map(|it| it.import) {
+            for version in late_counts::versions(&self.state, import).unwrap() {
+                let (taken, passes) = late_counts::plan(&self.state, import, version).unwrap();
+                let counted = passes.into_iter().flat_map(|pass| {
+                    let found = self.count_files(&pass.import.listing.files);
+                    pass.commands(found)
+                });
+                for command in Vec::from_iter(taken.into_iter().chain(counted)) {
+                    self.command(command).unwrap();
+                }
+            }
+            let is_done = late_counts::is_done(&self.state, import).unwrap();
+            self.command(Command::EndCount { import, is_done }).unwrap();
+        }
+    }
+
+    fn count_files(&self, files: &[SourceFile]) -> LateCount {
+        let (read, lost): (Vec<_>, Vec<_>) =
+            files.iter().partition(|it| self.counts.contains_key(&it.key));
+        let rows = Vec::from_iter(
+            read.iter().flat_map(|it| (it.blocks.start..).zip(self.counts[&it.key].unpack())),
+        );
+        LateCount {
+            known: BlockSet::of_blocks(rows.iter().filter(|it| it.1 > 0).map(|it| it.0)),
+            rows: RowCounts::of(rows),
+            unread: lost.iter().flat_map(|it| it.blocks.bundles()).collect(),
+            ..LateCount::default()
+        }
+    }
+
+    fn counted_after(mut self, format: u8) -> Self {
+        self.upgrade_from(format);
+        self.count_imports();
+        self
+    }
+
+    fn lose_files_of(&mut self, import: &str) {
+        self.counts.retain(|key, _| !key.starts_with(&format!("{import}/1-")));
+    }
+
+    fn drop_for_good(&mut self, table: &str) {
+        self.edit(Edit::Drop(id(table))).unwrap();
+        self.outlast_retention();
+    }
+}
+
+#[test]
+fn older_joins_are_judged_as_new_ones_are() {
+    for format in [2, 5] {
+        the_doubt_moves_to_the_other_source(joined().counted_after(format));
+        a_hole_comes_through_another_join(joined().counted_after(format));
+        the_doubts_stay_with_the_sparse_source(joined().counted_after(format));
+    }
+}
+
+/// `second` was made from `staging`, and that from `holey`. `sound` has all of `logs`.
+fn staged() -> Harness {
+    let mut catalog = joined();
+    catalog.accepts(COPY, &["logs"], "sound");
+    catalog.accepts(COPY, &["holey"], "staging");
+    catalog.accepts(COPY, &["staging"], "second");
+    catalog
+}
+
+#[test]
+fn an_older_table_with_a_hole_erases_nothing_whatever_is_left_of_its_sources() {
+    type Loss = fn(&mut Harness);
+    let losses: [(Loss, _); 6] = [
+        (|_| (), "1200:1400"),
+        (|it| it.drop_for_good("staging"), "0:2000"),
+        (|it| it.load("holey", logs()), "1200:1400"),
+        (|it| it.lose_files_of("holey"), "1000:2000"),
+        (
+            |it| {
+                it.load("holey", logs());
+                it.outlast_retention()
+            },
+            "1000:2000",
+        ),
+        (|it| ["staging", "holey"].into_iter().for_each(|table| it.drop_for_good(table)), "0:2000"),
+    ];
+    for ((lose, blocks), format) in itertools::iproduct!(losses, [2, 5]) {
+        let mut catalog = staged();
+        lose(&mut catalog);
+        let mut catalog = catalog.counted_after(format);
+        assert_eq!(catalog.unpublishable("second", "sound"), blocks);
+        let [_, commit] = catalog.begin(COPY, &["second"], "sound");
+        catalog.turns_away(&commit, "sound", "1");
+        catalog.accepts(FILTER, &["second"], "second");
+        catalog.accepts(COPY, &["second"], "third");
+        catalog.accepts(FILTER, &["second"], "third");
+    }
+}
+
+#[test]
+fn a_late_count_outlasts_its_import() {
+    let mut catalog = staged().counted_after(2);
+    catalog.accepts(COPY, &["sound"], "t");
+    catalog.drop_for_good("holey");
+    catalog.drop_for_good("logs");
+    catalog.stops(COPY, &["second"], "t", "1200:1400");
+    catalog.accepts(COPY, &["sound"], "second");
+}
+
+#[test]
+fn an_unfinished_older_run_waits_for_the_count() {
+    let mut catalog = staged();
+    let (own, [first, second]) =
+        (catalog.begin(FILTER, &["holey"], "staging"), catalog.begin(COPY, &["holey"], "sound"));
+    catalog.upgrade_from(2);
+    catalog.finish(&own);
+    assert_eq!(catalog.commit(&second), JobAnswer::Doubted);
+    catalog.count_imports();
+    assert!(matches!(catalog.commit(&first), JobAnswer::Recorded(Outcome::Committed { .. })));
+    catalog.turns_away(&second, "sound", "1200:1400");
+}
+
+#[test]
+fn a_mend_that_was_under_way_does_not_count_for_a_copy_of_the_rows_before_it() {
+    for has_expired in [false, true] {
+        let mut catalog = staged();
+        let mend = catalog.begin(COPY, &["logs"], "staging");
+        catalog.accepts(COPY, &["staging"], "early");
+        catalog.finish(&mend);
+        if has_expired {
+            catalog.outlast_retention();
+        }
+        let mut catalog = catalog.counted_after(2);
+        catalog.stops(COPY, &["early"], "sound", "1200:1400");
+        catalog.accepts(COPY, &["staging"], "early");
+        catalog.accepts(COPY, &["early"], "sound");
+    }
+}
+
+#[test]
+fn an_unknown_input_gives_way_to_its_own_source_where_that_is_sure_or_to_one_that_vouches() {
+    let mut catalog = staged();
+    catalog.accepts(COPY, &["logs"], "t");
+    catalog.load("rare", export(1));
+    catalog.load("logs", logs().unsure_of(HOLE));
+    catalog.outlast_retention();
+    let mut catalog = catalog.counted_after(5);
+    catalog.stops(COPY, &["logs", "rare"], "joined", "1200:1400");
+    catalog.stops(COPY, &["logs"], "t", "1200:1400");
+    catalog.load("other", logs());
+    catalog.stops(COPY, &["other"], "t", "1000:2000");
+    catalog.load("other", logs().vouched());
+    catalog.accepts(COPY, &["other"], "t");
+    catalog.load("logs", logs());
+    catalog.accepts(COPY, &["logs", "rare"], "joined");
+}
+
+#[test]
+fn lost_files_replace_neither_a_patch_nor_other_lost_files_until_they_are_back() {
+    let mut catalog = staged();
+    catalog.accepts(FILL, &["staging", "logs"], "patched");
+    catalog.accepts(COPY, &["logs"], "t");
+    let files = catalog.counts.clone();
+    catalog.lose_files_of("holey");
+    catalog.lose_files_of("logs");
+    let mut catalog = catalog.counted_after(2);
+    catalog.accepts(FILL, &["staging", "sound"], "patched");
+    let [_, commit] = catalog.begin(COPY, &["staging"], "patched");
+    catalog.turns_away(&commit, "patched", "1000:2000");
+    catalog.stops(COPY, &["staging"], "t", "1000:2000");
+    assert!(catalog.stops(COPY, &["sound"], "second", "1000:2000").contains("were lost"));
+
+    catalog.counts.extend(files);
+    catalog.count_imports();
+    assert_eq!(late_counts::imports(&catalog.state).unwrap(), []);
+    catalog.accepts(COPY, &["sound"], "second");
+}
