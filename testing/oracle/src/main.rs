@@ -12,9 +12,9 @@ use strum::IntoEnumIterator;
 /// Plays histories of imports, runs and undos, and judges every row. Exits with 1 at a violation.
 #[derive(Parser)]
 struct Args {
-    /// Play on clusters of this `rebundle`
-    #[arg(long)]
-    binary: PathBuf,
+    /// Play on clusters of this `rebundle` [default: on the state machines, in this process]
+    #[arg(long, global = true)]
+    binary: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,
 }
@@ -42,7 +42,10 @@ enum Command {
 
 fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
     let (Args { binary, command }, mut out) = (Args::parse(), io::stdout().lock());
-    let product = Product::Binary(binary.canonicalize()?);
+    let product = binary
+        .map(std::fs::canonicalize)
+        .transpose()?
+        .map_or(Product::InProcess(Default::default()), Product::Binary);
     let has_held = match command {
         Command::Run { first, seeds, threads } => {
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build()?;

@@ -10,7 +10,7 @@ use rebundle_testkit::{Cluster, Output, Shell, Signal};
 use serde_json::Value;
 
 use super::{Driver, FOLDER_BYTES, Outcome, Tables, files};
-use crate::script::chain::{BUNDLE_BLOCKS, Chain, Row, blocks_of, in_bundle};
+use crate::script::chain::{Chain, Row, blocks_of, in_bundle};
 use crate::script::{Import, Name, Step};
 
 /// Whatever a slow machine pauses, no lease runs out.
@@ -73,12 +73,11 @@ impl<'a> CommandLine<'a> {
         let waited = self.cluster.run(&format!("wait {id}"));
         assert!(waited.code <= 1, "{waited}");
         let status: Value = self.cluster.json(&format!("status {id} --bundles"));
-        let committed = list(&status["bundles"]).iter().filter(|it| it["state"] == "committed");
-        let bundle = |it: &Value| it["first_block"].as_u64().unwrap() / u64::from(BUNDLE_BLOCKS);
+        let state = |it: &Value| (it["first_block"].as_u64().unwrap(), it["state"] == "committed");
         Outcome::of_run(
             status["state"] == "done",
             status["resumable"] == true,
-            committed.map(|it| bundle(it) as usize).collect(),
+            &list(&status["bundles"]).iter().map(state).collect_vec(),
             list(&status["errors"]).iter().map(|it| &it["failure"]["cause"]).join("; "),
         )
     }
@@ -131,7 +130,12 @@ impl<'a> CommandLine<'a> {
         let sql = tables.iter().map(select).join(" union all ");
         let output = self.cluster.run(&format!("query --csv \"{sql}\""));
         if output.code != 0 {
-            assert!(output.stderr.contains("it is gone"), "{}", output.stderr);
+            assert!(
+                output.stderr.contains("it is gone"),
+                "exit {}: {}",
+                output.code,
+                output.stderr
+            );
             return None;
         }
         let mut rows: BTreeMap<_, _> = tables.iter().map(|name| (*name, Vec::new())).collect();

@@ -2,13 +2,17 @@
 
 mod command_line;
 mod files;
+mod in_process;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::rc::Rc;
 
+use rebundle_catalog_core::Sabotaged;
+
 use self::command_line::CommandLine;
-use crate::script::chain::{BUNDLES, Chain, Row};
+use self::in_process::InProcess;
+use crate::script::chain::{BUNDLE_BLOCKS, BUNDLES, Chain, Row};
 use crate::script::{Name, Step};
 
 /// With this much room, scratch folders go on the RAM disk.
@@ -19,12 +23,15 @@ const FOLDER_BYTES: u64 = 1 << 30;
 pub enum Product {
     /// A new cluster of this binary, through its commands, with Parquet files and SQL.
     Binary(PathBuf),
+    /// The imports, catalog and scheduler of this build, in one thread.
+    InProcess(Sabotaged),
 }
 
 impl Product {
     pub(crate) fn start<'a>(&self, chain: &'a Chain) -> Box<dyn Driver + 'a> {
         match self {
             Self::Binary(binary) => Box::new(CommandLine::start(binary, chain)),
+            Self::InProcess(sabotaged) => Box::new(InProcess::start(*sabotaged, chain)),
         }
     }
 }
@@ -43,7 +50,9 @@ pub type Tables = BTreeMap<Name, [Option<Rc<[Row]>>; BUNDLES]>;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
     pub end: End,
-    /// The bundles that a run has committed so far.
+    /// All of a run's.
+    pub bundles: BTreeSet<usize>,
+    /// Those that it has committed so far.
     pub committed: BTreeSet<usize>,
     /// An import has raised its source's version.
     pub is_new_version: bool,
@@ -68,13 +77,22 @@ impl Outcome {
         Self { end: End::Refused, said: said.to_string(), ..Self::default() }
     }
 
-    fn of_run(is_done: bool, is_resumable: bool, committed: BTreeSet<usize>, said: String) -> Self {
+    /// With each bundle's first block, and whether it is committed.
+    fn of_run(is_done: bool, is_resumable: bool, states: &[(u64, bool)], said: String) -> Self {
         let end = match (is_done, is_resumable) {
             (true, _) => End::Done,
             (false, true) => End::Stopped,
             (false, false) => End::Failed,
         };
-        Self { end, committed, said, ..Self::default() }
+        let bundle = |(block, _): &(u64, bool)| (block / u64::from(BUNDLE_BLOCKS)) as usize;
+        let committed = states.iter().filter(|it| it.1).map(bundle).collect();
+        Self {
+            end,
+            bundles: states.iter().map(bundle).collect(),
+            committed,
+            said,
+            ..Self::default()
+        }
     }
 
     /// Of several commands, all of which are carried out: the first that is not done.

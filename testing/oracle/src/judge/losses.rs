@@ -57,7 +57,11 @@ fn sign(old: &Content, new: &Content, short: &Version, block: u32) -> Option<&'s
     if earlier > Some(rows(short)) {
         return Some("an earlier version of the source had more rows");
     }
-    if fullest(new) < fullest(old) {
+    let has_given_way =
+        |before: &Version| before.dataset == short.dataset && !new.reads_table(before.table);
+    let replaces_a_fuller_one = !old.reads_table(short.table)
+        && old.reads.iter().any(|it| has_given_way(it) && rows(it) > rows(short));
+    if fullest(new) < fullest(old) || replaces_a_fuller_one {
         return Some("the export that was read before had more rows");
     }
     if new.rows_in(block) >= old.rows_in(block) {
@@ -66,10 +70,6 @@ fn sign(old: &Content, new: &Content, short: &Version, block: u32) -> Option<&'s
     if short.block(block).is_in_glaring_hole() {
         return Some("the table has fewer rows inside a hole of a source");
     }
-    let stands_for = |before: &Version| {
-        before.table == short.table
-            || (before.dataset == short.dataset && !new.reads_table(before.table))
-    };
-    (!old.reads.iter().any(|it| stands_for(it)))
+    (!old.reads.iter().any(|it| it.table == short.table || has_given_way(it)))
         .then_some("the table has fewer rows with a new source that nobody vouched for")
 }

@@ -75,7 +75,9 @@ impl Judge<'_> {
         let replaces_plainly = |replaced: usize| {
             let old = &self.tables[replaced].bundles;
             let is_plain = |bundle: usize| match (&old[bundle], &new.bundles[bundle]) {
-                (Some(old), Some(new)) => plain::replacement(Some(old), new, bundle).is_some(),
+                (Some(_), Some(new)) => {
+                    plain::replacement(&self.tables[replaced], new, bundle).is_some()
+                }
                 (old, _) => old.is_none(),
             };
             self.is_settled(replaced) && !shrinks(old, &new.bundles) && (0..BUNDLES).all(is_plain)
@@ -98,12 +100,20 @@ impl Judge<'_> {
         if outcome.end != End::Done {
             return Ok(());
         }
-        match self.changes.get_mut(&name).and_then(Vec::pop) {
+        let (is_free, changes) =
+            (!self.names.contains_key(&name), self.changes.entry(name).or_default());
+        // Nothing is left to undo of a publish that replaced no table, once its own has moved on.
+        while changes
+            .pop_if(|it| is_free && matches!(it, Change::Publish { replaced: None, .. }))
+            .is_some()
+        {}
+        match changes.pop() {
             Some(Change::Import { table, previous: Some(version) }) => {
                 self.set_version(table, version);
                 self.scenes.count(Scene::ImportUndone);
             }
-            Some(Change::Import { previous: None, .. }) => drop(self.names.remove(&name)),
+            // It had taken the name of a dropped table.
+            Some(Change::Import { previous: None, .. }) => return self.restore_name(name, outcome),
             Some(Change::Publish { table, from, replaced }) => {
                 if self.names.get(&name) == Some(&table) {
                     self.names.remove(&name);

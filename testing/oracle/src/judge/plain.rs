@@ -8,13 +8,14 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
+use super::Table;
 use super::content::Content;
 use super::version::Version;
 use crate::Scene;
 use crate::script::chain::blocks_of;
 
 /// The kind of plain work that this is, if any.
-pub fn replacement(old: Option<&Content>, new: &Content, bundle: usize) -> Option<Scene> {
+pub fn replacement(table: &Table, new: &Content, bundle: usize) -> Option<Scene> {
     let all = blocks_of(bundle..bundle + 1);
     let tip = |version: &Version| version.tip.clamp(all.start, all.end);
     let end = new.reads.iter().map(|it| tip(it)).all_equal_value().ok()?;
@@ -22,7 +23,7 @@ pub fn replacement(old: Option<&Content>, new: &Content, bundle: usize) -> Optio
     if blocks.is_empty() || !new.reads.iter().all(|it| is_whole(it, blocks.clone())) {
         return None;
     }
-    let Some(old) = old else { return Some(Scene::PlainFirstFill) };
+    let Some(old) = &table.bundles[bundle] else { return Some(Scene::PlainFirstFill) };
     if old.reads.iter().any(|it| tip(it) > end) {
         return None;
     }
@@ -44,11 +45,12 @@ pub fn replacement(old: Option<&Content>, new: &Content, bundle: usize) -> Optio
     let has_same_input = tables(old) == tables(new)
         && old.reads.iter().all(|before| new.reads.iter().any(|now| follows(now, before)))
         && new.reads.iter().all(|now| old.reads.iter().any(|before| follows(now, before)));
+    let is_uncountable = table.is_damaged[bundle] && new.rows != old.rows;
     // Where one source has rows and another may have a hole, fewer rows can mean either.
     let is_ambiguous = |block: u32| {
         new.reads.iter().any(|it| it.block(block).may_be_doubted())
             && old.reads.iter().any(|it| it.block(block).rows > 0)
-            && new.rows_in(block) < old.rows_in(block)
+            && (is_uncountable || new.rows_in(block) < old.rows_in(block))
     };
     if !has_same_input || blocks.into_iter().any(is_ambiguous) {
         return None;

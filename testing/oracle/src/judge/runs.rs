@@ -1,7 +1,6 @@
 //! Runs, redos and resumes: each commit holds the function's rows, and loses none.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::rc::Rc;
 
 use itertools::Itertools;
@@ -19,6 +18,7 @@ use crate::script::{Name, RunNo, RunOptions};
 pub struct Run {
     pub table: usize,
     pub work: Work,
+    pub bundles: BTreeSet<usize>,
     pub committed: BTreeSet<usize>,
     /// It is done, or has failed for good with nothing written.
     pub is_settled: bool,
@@ -35,8 +35,8 @@ pub struct Plan {
     /// The run that it redoes, through any redos, or itself.
     original: RunNo,
     pub sources: Vec<usize>,
-    /// As `--blocks` gave them.
-    bundles: Option<Range<usize>>,
+    /// As `--blocks` gave them, or else those of the run that it redoes.
+    bundles: Option<BTreeSet<usize>>,
     /// Nothing where a source lacks the bundle, or it was not asked for.
     inputs: [Option<Vec<Input>>; BUNDLES],
     pub outputs: Bundles,
@@ -59,7 +59,7 @@ impl Judge<'_> {
     ) -> Verdict {
         let sources = function.sources.iter().map(|name| self.names.get(name).copied());
         let Some(sources) = sources.collect() else { return refuse(outcome) };
-        let plan = self.plan(id, function, sources, options.bundles.clone());
+        let plan = self.plan(id, function, sources, options.bundles.clone().map(Iterator::collect));
         let is_new = !self.names.contains_key(&into);
         let table = if is_new { self.create(into) } else { self.names[&into] };
         if is_new && outcome.end == End::Refused {
@@ -83,7 +83,7 @@ impl Judge<'_> {
         if self.successor(table) != Some(table) {
             return refuse(outcome);
         }
-        let bundles = options.bundles.clone().or(earlier.bundles.clone());
+        let bundles = Some(options.bundles.clone().map_or(run.bundles.clone(), Iterator::collect));
         let plan = self.plan(earlier.original, &earlier.function, sources, bundles);
         for (bundle, inputs) in plan.inputs.iter().enumerate() {
             let has_it = inputs.iter().flatten().any(|(_, it)| it.changes.contains(&plan.original));
@@ -117,7 +117,7 @@ impl Judge<'_> {
         original: RunNo,
         function: &Function,
         sources: Vec<usize>,
-        bundles: Option<Range<usize>>,
+        bundles: Option<BTreeSet<usize>>,
     ) -> Plan {
         let inputs: [Option<Vec<Input>>; BUNDLES] = std::array::from_fn(|bundle| {
             let input = |it: &usize| Some((*it, self.tables[*it].bundles[bundle].clone()?));
@@ -139,7 +139,7 @@ impl Judge<'_> {
     ) -> Verdict {
         let kinds = self.plain_work(table, &plan, options).filter(|_| may_be_plain);
         let was_cancelled = options.cancel_after.is_some() && outcome.end != End::Refused;
-        for bundle in self.wanted(table, &plan).filter(|_| !was_cancelled) {
+        for bundle in self.wanted(table, &plan).into_iter().filter(|_| !was_cancelled) {
             if outcome.committed.contains(&bundle) {
                 continue;
             }
@@ -157,12 +157,15 @@ impl Judge<'_> {
             return Ok(());
         }
         let (work, committed) = (Work::Function(Rc::new(plan)), BTreeSet::new());
-        self.runs.insert(id, Run { table, work, committed, is_settled: false });
+        self.runs.insert(
+            id,
+            Run { table, work, bundles: outcome.bundles.clone(), committed, is_settled: false },
+        );
         self.commit(id, outcome)
     }
 
     /// Those that were named, or else all up to the last that a source or the target reaches.
-    fn wanted(&self, table: usize, plan: &Plan) -> Range<usize> {
+    fn wanted(&self, table: usize, plan: &Plan) -> BTreeSet<usize> {
         let reaches = |table: &usize, bundle: usize| match &self.tables[*table].version {
             Some(version) => version.tip as usize > bundle * 1000,
             None => self.tables[*table].bundles[bundle].is_some(),
@@ -170,7 +173,7 @@ impl Judge<'_> {
         let tables = plan.sources.iter().chain([&table]);
         let reached = (0..BUNDLES).filter(|bundle| tables.clone().any(|it| reaches(it, *bundle)));
         let hull = reached.minmax().into_option().map_or(0..0, |(first, last)| first..last + 1);
-        plan.bundles.clone().unwrap_or(hull)
+        plan.bundles.clone().unwrap_or(hull.collect())
     }
 
     /// The kind of each bundle's replacement, if all of the run is plain work.
@@ -178,13 +181,13 @@ impl Judge<'_> {
         let (wanted, held) = (self.wanted(table, plan), &self.tables[table].bundles);
         let is_sound =
             |it: &usize| self.is_settled(*it) && !self.tables[*it].is_damaged.contains(&true);
+        let within = |all: &Bundles| wanted.iter().map(|it| all[*it].clone()).collect_vec();
         let is_ready = self.is_settled(table)
             && plan.sources.iter().all(is_sound)
-            && (options.allow_shrink
-                || !shrinks(&held[wanted.clone()], &plan.outputs[wanted.clone()]));
+            && (options.allow_shrink || !shrinks(&within(held), &within(&plan.outputs)));
         let kind =
-            |it: usize| plain::replacement(held[it].as_deref(), plan.outputs[it].as_ref()?, it);
-        is_ready.then(|| wanted.map(kind).collect())?
+            |it: usize| plain::replacement(&self.tables[table], plan.outputs[it].as_ref()?, it);
+        is_ready.then(|| wanted.into_iter().map(kind).collect())?
     }
 
     pub(super) fn is_settled(&self, table: usize) -> bool {

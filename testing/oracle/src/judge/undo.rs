@@ -33,8 +33,9 @@ impl Judge<'_> {
             return refuse(outcome);
         };
         let later = self.runs_of(table).map(|(run, _)| run).filter(|run| *run > to).collect_vec();
-        let has_written =
-            |run| self.runs[run].plan().is_some() && !self.runs[run].committed.is_empty();
+        let has_written = |run| {
+            self.runs[run].plan().is_some() && self.runs[run].committed == self.runs[run].bundles
+        };
         let may_be_plain = !later.is_empty() && later.iter().chain([&to]).all(has_written);
         self.scenes.count_if(outcome.end == End::Done, Scene::RestoredToARun);
         self.undo(id, table, later, may_be_plain, outcome)
@@ -49,7 +50,10 @@ impl Judge<'_> {
         outcome: &Outcome,
     ) -> Verdict {
         let it = &self.tables[table];
-        let is_intact = it.names.len() == 1 && !it.has_expired && !it.was_damaged;
+        let is_intact = it.names.len() == 1
+            && self.successor(table) == Some(table)
+            && !it.has_expired
+            && !it.was_damaged;
         let is_plain = may_be_plain && is_intact && self.is_settled(table);
         ensure!(!is_plain || outcome.end == End::Done, PlainUndoRefused, "{}", outcome.said);
         if outcome.end == End::Refused {
@@ -57,7 +61,16 @@ impl Judge<'_> {
         }
         self.scenes.count_if(it.was_damaged && outcome.end == End::Done, Scene::UndoneAfterDamage);
         let (committed, is_settled) = (outcome.committed.clone(), outcome.end == End::Done);
-        self.runs.insert(id, Run { table, work: Work::Undo(undone), committed, is_settled });
+        self.runs.insert(
+            id,
+            Run {
+                table,
+                work: Work::Undo(undone),
+                bundles: outcome.bundles.clone(),
+                committed,
+                is_settled,
+            },
+        );
         // One that lacked a file has left that bundle as it was.
         let are_all_done = self.runs_of(table).all(|(_, it)| it.is_settled || it.plan().is_some());
         for bundle in 0..BUNDLES {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use itertools::Itertools;
 
 use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS, Chain, Dataset, Row};
-use crate::script::export::{File, Flaw, Tally};
+use crate::script::export::{File, Flaw, Layout, Tally};
 use crate::script::{Import, Mode};
 
 /// A stretch without rows is plain to see at so many mean steps between blocks with rows, and is
@@ -36,6 +36,8 @@ pub struct Block {
     pub is_vouched: bool,
     /// Or of an earlier version, from which no row was taken.
     was_vouched: bool,
+    /// The names of numbered parts include it, so rows can be missing only with a whole part.
+    is_named: bool,
     silence: Silence,
 }
 
@@ -60,7 +62,7 @@ impl Block {
     }
 
     pub fn is_in_glaring_hole(self) -> bool {
-        self.silence == Silence::Glaring
+        self.silence == Silence::Glaring && !self.is_named
     }
 }
 
@@ -81,11 +83,15 @@ impl Version {
         for (block, before) in blocks.iter_mut().zip(previous.iter().flat_map(|it| &it.blocks)) {
             block.is_vouched = before.is_vouched && kept.is_some();
             block.is_exported = before.is_exported && kept.is_some();
+            block.is_named = before.is_named && import.mode != Mode::Replace;
             block.was_vouched =
                 (before.is_vouched || before.was_vouched) && import.mode != Mode::Replace;
         }
         if !matches!(import.export.flaw, Some(Flaw::LostFile(_) | Flaw::Hole(_))) {
             import.export.blocks.clone().for_each(|it| blocks[it as usize].is_exported = true);
+        }
+        if import.export.layout == Layout::BundleParts {
+            import.export.blocks.clone().for_each(|it| blocks[it as usize].is_named = true);
         }
         let declared = import.declares_blocks.then(|| import.export.blocks.clone());
         let ranges = new.iter().filter_map(|file| file.named.clone()).chain(declared);

@@ -1,0 +1,87 @@
+//! The data bucket. Uploads are Parquet files, which imports read. A target's files are only rows.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::executor::block_on;
+use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
+use rebundle_catalog_core::{Lookup, Sighting};
+use rebundle_model::census::{BlockCounts, RowCounts};
+use rebundle_model::job::DataFile;
+use rebundle_model::table::SourceFile;
+use rebundle_model::{BlockRange, BundleId, Problem};
+use rebundle_sources::stores::Buckets;
+
+use crate::script::chain::{Row, in_bundle};
+
+pub const DATA_BUCKET: &str = "data";
+
+#[derive(Default)]
+pub struct Bucket {
+    /// Of every file, each in order.
+    pub rows: BTreeMap<String, Rc<[Row]>>,
+    pub uploads: Uploads,
+}
+
+#[derive(Clone, Default)]
+pub struct Uploads(pub Arc<InMemory>);
+
+impl Buckets for Uploads {
+    fn data_bucket(&self) -> &str {
+        DATA_BUCKET
+    }
+
+    fn open(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>, Problem> {
+        assert_eq!(bucket, DATA_BUCKET);
+        Ok(self.0.clone())
+    }
+}
+
+impl Bucket {
+    /// No rows make no file.
+    pub fn write(&mut self, key: String, rows: Vec<Row>) -> Option<DataFile> {
+        let (start, last) = (rows.first()?.block.into(), u64::from(rows.last()?.block));
+        let file = DataFile {
+            key: key.clone(),
+            bytes: size_of_val(&*rows) as u64,
+            rows: rows.len() as u64,
+            checksum: "0".repeat(16),
+            etag: "etag".into(),
+            footer_crc: None,
+            blocks: BlockRange { start, end: last + 1 },
+        };
+        self.rows.insert(key, rows.into());
+        Some(file)
+    }
+
+    pub fn delete(&mut self, key: &str) {
+        self.rows.remove(key);
+        block_on(self.uploads.0.delete(&key.into())).expect("memory does not fail");
+    }
+
+    /// In order. Nothing if a file is gone.
+    pub fn read(&self, files: &[SourceFile], bundle: BundleId) -> Option<Vec<Row>> {
+        let mut rows = Vec::new();
+        for file in files.iter().filter(|file| file.blocks.overlaps(bundle.blocks())) {
+            rows.extend_from_slice(in_bundle(self.rows.get(&file.key)?, bundle.0 as usize));
+        }
+        rows.sort();
+        Some(rows)
+    }
+
+    pub fn count(&self, file: &DataFile) -> Option<BlockCounts> {
+        let blocks = self.rows.get(&file.key)?.chunk_by(|a, b| a.block == b.block);
+        let counts = RowCounts::of(blocks.map(|rows| (rows[0].block.into(), rows.len() as u64)));
+        Some(counts.0.values().sum())
+    }
+
+    pub fn sight(&self, Lookup { file, count_by, .. }: Lookup) -> Sighting {
+        match count_by {
+            _ if !self.rows.contains_key(&file.key) => Sighting::NotFound,
+            Some(_) => Sighting::Counted(self.count(&file).expect("it is there")),
+            None => Sighting::Found { bytes: file.bytes, etag: file.etag },
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The product's own import, of real files. Only the requests between its parts are left out.
+
+use std::cell::RefCell;
+use std::path::Path;
+
+use object_store::ObjectStoreExt;
+use rebundle_catalog_core::censuses::{self, CensusId};
+use rebundle_catalog_core::{Answer, Command, Edit, read};
+use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
+use rebundle_model::layout::{Digest, UploadKey};
+use rebundle_model::table::SourceFile;
+use rebundle_model::{BlockRange, Problem, TableName};
+use rebundle_sources::File;
+use rebundle_sources::stores::Buckets;
+use rebundle_tables::{Destination, ImportOptions, Progress};
+use tokio::runtime::Runtime;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::bucket::{DATA_BUCKET, Uploads};
+use super::cluster::Cluster;
+use super::parsed;
+use crate::drivers::Outcome;
+use crate::script::export::Folder;
+use crate::script::{self, Mode};
+
+thread_local! {
+    static RUNTIME: Runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+}
+
+struct Importer<'a> {
+    cluster: RefCell<&'a mut Cluster>,
+    uploads: Uploads,
+    folder: &'a Folder,
+}
+
+impl Cluster {
+    /// The `folder` has been written to `path`.
+    pub fn import(
+        &mut self,
+        import: &script::Import,
+        folder: &Folder,
+        path: &Path,
+    ) -> Result<Outcome, Problem> {
+        let (name, blocks) = (parsed(import.name), &import.export.blocks);
+        let blocks = BlockRange { start: blocks.start.into(), end: blocks.end.into() };
+        let options = ImportOptions {
+            location: path.display().to_string(),
+            block_column: None,
+            only: None,
+            blocks: Vec::from_iter(import.declares_blocks.then_some(blocks)),
+            little_endian: Vec::new(),
+            raw_bytes: Vec::new(),
+            flags: ImportFlags {
+                append: import.mode == Mode::Append,
+                replace: import.mode == Mode::Replace,
+                allow_missing_shards: import.allow_missing_shards,
+                vouch: true,
+                ..ImportFlags::default()
+            },
+        };
+        let before = read::find_table(&self.records, &name)?.map(|it| it.version);
+        let importer =
+            Importer { uploads: self.bucket.uploads.clone(), cluster: RefCell::new(self), folder };
+        let imported = RUNTIME
+            .with(|it| it.block_on(rebundle_tables::import(&importer, &name, &options, &())))
+            .map_err(|error| error.downcast::<Problem>().unwrap())?;
+        let is_new_version = before != Some(imported.table.pin.version);
+        Ok(Outcome { is_new_version, ..Outcome::default() })
+    }
+
+    fn version(&self, name: &TableName) -> Result<Option<Import>, Problem> {
+        let found = read::find_table(&self.records, name)?;
+        found.map(|_| read::files(&self.records, name)?.try_into()).transpose()
+    }
+
+    /// The key under which the source has this content, or else a free one.
+    fn upload_key(&mut self, name: &TableName, digest: u128) -> Result<String, Problem> {
+        let listed = self.version(name)?.into_iter().flat_map(|it| it.listing.files);
+        let kept = listed.filter_map(|it| UploadKey::parse(&it.key)).find(|it| it.is_for(digest));
+        let mut digest = kept.as_ref().map_or(Digest(digest), |it| it.digest);
+        loop {
+            let answer = self.command(Command::OfferUploads(name.clone(), vec![digest], None))?;
+            let Answer::Uploads(keys) = answer else { panic!("no keys in {answer:?}") };
+            if keys.first() == kept.as_ref() || !self.bucket.rows.contains_key(&keys[0].to_string())
+            {
+                return Ok(keys[0].to_string());
+            }
+            digest.0 += 1;
+        }
+    }
+}
+
+impl Destination for Importer<'_> {
+    fn buckets(&self) -> &dyn Buckets {
+        &self.uploads
+    }
+
+    async fn current(&self, table: &TableName) -> anyhow::Result<(u64, Option<Import>)> {
+        let cluster = self.cluster.borrow();
+        Ok((read::revision(&cluster.records)?, cluster.version(table)?))
+    }
+
+    async fn place(
+        &self,
+        table: &TableName,
+        _: (bool, u64),
+        files: Vec<File>,
+        _: &dyn Progress,
+    ) -> anyhow::Result<Vec<SourceFile>> {
+        let mut placed = Vec::new();
+        for File { name, input, .. } in files {
+            let mut file = input.file;
+            if file.bucket.is_empty() {
+                let (bytes, store) = (std::fs::read(&name)?, &self.uploads.0);
+                file.bucket = DATA_BUCKET.into();
+                file.key = self.cluster.borrow_mut().upload_key(table, xxh3_128(&bytes))?;
+                let etag = match store.head(&file.key.as_str().into()).await {
+                    Ok(found) => found.e_tag,
+                    Err(_) => store.put(&file.key.as_str().into(), bytes.into()).await?.e_tag,
+                };
+                file.etag = etag.unwrap();
+                let written =
+                    self.folder.files.iter().find(|it| Path::new(&name).ends_with(&it.name));
+                let rows = written.unwrap().rows.as_slice().into();
+                self.cluster.borrow_mut().bucket.rows.insert(file.key.clone(), rows);
+            }
+            placed.push(file);
+        }
+        Ok(placed)
+    }
+
+    async fn record(
+        &self,
+        table: &TableName,
+        import: &Import,
+        flags: ImportFlags,
+        revision: u64,
+    ) -> anyhow::Result<TableSummary> {
+        let (mut import, previous) = (import.clone(), self.cluster.borrow().version(table)?);
+        if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
+            import = rebundle_sources::with_previous(import, previous)?;
+        }
+        let (listing, recount) =
+            rebundle_sources::check_listing(&self.uploads, &import, previous.as_ref(), flags)
+                .await?;
+
+        let mut cluster = self.cluster.borrow_mut();
+        let (new_table, id) = (cluster.new_table(), CensusId(cluster.next_serial() << 32));
+        let known = read::find_table(&cluster.records, table)?;
+        let (new, stamps) =
+            censuses::plan(&cluster.records, known.as_ref(), &listing.coverage(), recount, id)?;
+        for batch in censuses::batches(known.map_or(new_table, |it| it.id), new) {
+            cluster.command(batch)?;
+        }
+        let (name, import) = (table.clone(), Box::new(Import { listing, ..import }));
+        let edit =
+            Edit::Import { name, import, stamps, new_table, data_bucket: DATA_BUCKET.into() };
+        cluster.command(Command::Edit(edit, revision))?;
+        Ok(read::summary(&read::table(&cluster.records, table)?))
+    }
+}

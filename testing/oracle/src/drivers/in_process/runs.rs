@@ -1,0 +1,166 @@
+//! The calls that the command line and the scheduler's server make for a run.
+
+use itertools::Itertools;
+use rebundle_catalog_core::{self as catalog, coverage, erasure, read, redo};
+use rebundle_model::api::runs::{BlockBounds, BundleState, FunctionRun, Redo, RunState, RunStatus};
+use rebundle_model::catalog_link::Redoing;
+use rebundle_model::plan::Splitting;
+use rebundle_model::schema::{Column, ColumnType};
+use rebundle_model::slot_link::Checked;
+use rebundle_model::{BlockRange, BundleSet, DEFAULT_BLOCK_COLUMN, Problem, RunId};
+use rebundle_scheduler_core::{
+    Answer, CheckedRun, Command, Lookup, Order, Submission, Submitted, bundles, stored,
+};
+use serde_json::json;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::bucket::DATA_BUCKET;
+use super::cluster::Cluster;
+use super::parsed;
+use crate::drivers::Outcome;
+use crate::script::RunOptions;
+use crate::script::chain::blocks_of;
+use crate::script::function::{Function, Shape};
+
+const USER: &str = "analyst";
+
+fn with_options(request: FunctionRun, options: &RunOptions) -> FunctionRun {
+    let blocks = options.bundles.clone().map(blocks_of).map_or(request.blocks, |it| {
+        vec![BlockBounds { start: Some(it.start.into()), end: Some(it.end.into()) }]
+    });
+    let RunOptions { skip_gaps, allow_shrink, .. } = *options;
+    FunctionRun { blocks, skip_gaps, allow_shrink, ..request }
+}
+
+impl Cluster {
+    pub fn run(
+        &mut self,
+        (function, sql): (&Function, String),
+        into: impl ToString,
+        options: &RunOptions,
+    ) -> Result<Submitted, Problem> {
+        let request = json!({
+            "function": {"language": "sql", "text": sql},
+            "into": into.to_string(),
+            "per_bundle": function.shape == Shape::BundleTotal,
+        });
+        self.worker.functions.insert(sql, function.clone());
+        self.check(with_options(serde_json::from_value(request).unwrap(), options))
+    }
+
+    pub fn redo(&mut self, run: RunId, options: &RunOptions) -> Result<Submitted, Problem> {
+        let spec = self.look_up(&Lookup::Key(stored::spec_key(&run)));
+        let earlier = stored::function(&self.status(&run)?, &spec).unwrap();
+        let earlier = earlier.ok_or_else(|| Problem::invalid("an undo has no function"))?;
+        let into = redo::target(&self.records, &run)?;
+        let redo =
+            Redo { same_table: true, spare_newer: options.bundles.is_none(), ..Redo::of(run) };
+        let request = FunctionRun { into, redo: Some(redo), rewrite: true, ..earlier };
+        self.check(with_options(request, options))
+    }
+
+    fn check(&mut self, request: FunctionRun) -> Result<Submitted, Problem> {
+        let function = &self.worker.functions[&request.function.text];
+        let sources = function.sources.iter().map(parsed).collect();
+        let named = request.blocks.first().and_then(|it| it.start.zip(it.end));
+        let bundles = named.map(|(start, end)| BundleSet::covering([BlockRange { start, end }]));
+        let redo = request.redo.clone().map(|it| Redoing { bundles, ..it.into() });
+        let answer =
+            self.call(Command::Describe { sources, target: request.into.clone(), redo })?;
+        let Answer::Described(described) = answer else { panic!("no tables in {answer:?}") };
+
+        let (records, pins) = (&self.records, &described.sources);
+        let listings = pins.iter().map(|it| read::listing(records, it.id, it.version, DATA_BUCKET));
+        let coverages: Vec<_> = listings.map_ok(|it| it.coverage()).try_collect()?;
+        let sources = pins.iter().map(|it| &it.name).zip(&coverages).collect_vec();
+        let (mut held, mut shortfalls) = Default::default();
+        if let Some(target) = read::find_table(records, &request.into)? {
+            if bundles::needs_target(&request.blocks, &sources) {
+                held = coverage::of(records, &target)?;
+            }
+            let versions = pins.iter().map(|it| (it.id, it.version)).collect_vec();
+            let wanted = bundles::wanted(&request, &sources)?;
+            shortfalls = erasure::of_submit(records, &versions, &target, &wanted)?.shortfalls;
+        }
+        let chosen = bundles::choose(&request, &sources, &held, &shortfalls)?;
+        let checked = Checked {
+            columns: [DEFAULT_BLOCK_COLUMN, "k", "v"]
+                .map(|it| Column::new(it, ColumnType::Long))
+                .into(),
+            splitting: Splitting::Never,
+            lock: None,
+            oldest_meaning: 0,
+            explain: String::new(),
+            read_share: 1.0,
+            preview: Vec::new(),
+        };
+        Ok(Submitted::Function(Box::new(CheckedRun {
+            digest: format!("{:064x}", xxh3_128(request.function.text.as_bytes())),
+            other_digests: Vec::new(),
+            request,
+            checked,
+            described,
+            bundles: chosen.bundles,
+            skipped: chosen.skipped_gaps.len(),
+            block_column: DEFAULT_BLOCK_COLUMN.into(),
+            new_table: self.new_table(),
+        })))
+    }
+
+    pub fn submit(
+        &mut self,
+        run: RunId,
+        work: Submitted,
+        cancel_after: Option<usize>,
+    ) -> Result<Outcome, Problem> {
+        let (user, on_arrival) = (parsed(USER), false);
+        let answer = self.command(catalog::Command::Reserve {
+            run: run.clone(),
+            user,
+            on_arrival,
+            key: None,
+        })?;
+        let catalog::Answer::Reserved(seq) = answer else { panic!("no number in {answer:?}") };
+        let (seq, user, submitted_at) = (Some(seq), parsed(USER), self.now.wall);
+        let submission = Submission { run: run.clone(), seq, user, submitted_at, work };
+        self.worker.tasks_left = cancel_after;
+        let accepted = self.call(Command::Submit(Box::new(submission)));
+        if accepted.is_ok() && cancel_after.is_some() {
+            self.pause();
+            let _it_may_have_ended = self.order(&run, Order::Cancel);
+        }
+        self.worker.tasks_left = None;
+        accepted.map(|_| self.wait(&run))
+    }
+
+    pub fn order(&mut self, run: &RunId, order: Order) -> Result<(), Problem> {
+        let revision = self.status(run)?.revision;
+        if order == Order::Resume && self.scheduler.would_resume(run, revision)? {
+            self.command(catalog::Command::Resume(run.clone()))?;
+        }
+        self.call(Command::Order { run: run.clone(), order, revision }).map(drop)
+    }
+
+    pub fn wait(&mut self, run: &RunId) -> Outcome {
+        let status = self.until(|it| it.status(run).ok().filter(|it| it.state.has_ended()));
+        let records = self.look_up(&Lookup::Prefix(stored::run_prefix(run)));
+        let bundles = stored::bundles(run, &records).unwrap().into_iter();
+        Outcome::of_run(
+            status.state == RunState::Done,
+            status.resumable,
+            &bundles.map(|it| (it.first_block, it.state == BundleState::Committed)).collect_vec(),
+            status.errors.iter().map(|it| &it.failure.cause).join("; "),
+        )
+    }
+
+    fn status(&self, run: &RunId) -> Result<RunStatus, Problem> {
+        let closed = || {
+            let (_, record) = self.look_up(&Lookup::Key(stored::closed_key(run))).pop()?;
+            Some(stored::status(&record).unwrap())
+        };
+        self.scheduler
+            .status(self.now, run)
+            .or_else(closed)
+            .ok_or_else(|| Problem::unknown_run(run))
+    }
+}

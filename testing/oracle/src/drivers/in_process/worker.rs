@@ -1,0 +1,99 @@
+//! A worker with one slot. It applies what a function means to the files that its lease names.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rebundle_model::digest::RowDigest;
+use rebundle_model::layout::{self, Digest};
+use rebundle_model::plan::{self, RunPlan};
+use rebundle_model::table::{SourceFile, TablePin};
+use rebundle_model::worker_link::{
+    Ending, Failure, Hello, Report, SpanResult, Task, ToScheduler, ToWorker,
+};
+use rebundle_model::{AttemptId, BundleId, RunId, WorkerId};
+use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::bucket::Bucket;
+use super::parsed;
+use crate::script::chain::Row;
+use crate::script::function::Function;
+
+#[derive(Default)]
+pub struct Worker {
+    /// By their SQL.
+    pub functions: BTreeMap<String, Function>,
+    /// After so many more tasks it stands still.
+    pub tasks_left: Option<usize>,
+    plans: BTreeMap<RunId, Arc<RunPlan>>,
+    attempts: VecDeque<(AttemptId, Task)>,
+}
+
+impl Worker {
+    pub fn hello() -> ToScheduler {
+        let (worker, (host, pid, holding, results)) = (WorkerId(Uuid::max()), Default::default());
+        ToScheduler::Hello(Hello { worker, host, pid, slots: 1, holding, results })
+    }
+
+    pub fn receive(&mut self, message: ToWorker) -> Option<ToScheduler> {
+        match message {
+            ToWorker::Plan(plan) => drop(self.plans.insert(plan.run.clone(), plan)),
+            ToWorker::Lease(task) => {
+                let attempt = |job| (AttemptId { task: task.id, job }, task.clone());
+                self.attempts.extend(task.jobs.iter().cloned().map(attempt));
+            }
+            ToWorker::Revoke(attempt) => {
+                self.attempts.remove(self.attempts.iter().position(|it| it.0 == attempt)?);
+                let ended = Report::Ended { attempt, ending: Ending::Released };
+                return Some(ToScheduler::Report(ended));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Does the next task, if it may.
+    pub fn work(&mut self, bucket: &mut Bucket) -> Vec<ToScheduler> {
+        let Some((attempt, task)) = self.attempts.pop_front_if(|_| self.tasks_left != Some(0))
+        else {
+            return Vec::new();
+        };
+        self.tasks_left = self.tasks_left.map(|left| left - 1);
+        let plan = &self.plans[&attempt.job.run];
+        let inputs = plan.sources.iter().cloned().zip(task.inputs.clone()).collect_vec();
+        let Some(rows) = self.apply(bucket, &plan.function, &inputs, task.bundle) else {
+            let ending = Ending::Failed(Failure { cause: "a file is gone".into(), detail: None });
+            return vec![ToScheduler::Report(Report::Ended { attempt, ending })];
+        };
+        let digest = task.digests.as_ref().map(|_| rows.iter().map(digest).sum());
+        let key = format!("{}/0.parquet", layout::attempt(plan.target, &attempt));
+        let rows = if task.only_digests(&attempt.job) { Vec::new() } else { rows };
+        let (files, span) = (Vec::from_iter(bucket.write(key, rows)), task.span);
+        let ended = Report::Ended { attempt: attempt.clone(), ending: Ending::Finished };
+        let result = SpanResult { attempt, span, files, digest, cost_ms: 1, bytes_read: 0 };
+        [Report::Result(result), ended].map(ToScheduler::Report).into()
+    }
+
+    /// Nothing if a file is gone.
+    fn apply(
+        &self,
+        bucket: &Bucket,
+        function: &plan::Function,
+        inputs: &[(TablePin, Vec<SourceFile>)],
+        bundle: BundleId,
+    ) -> Option<Vec<Row>> {
+        let function = &self.functions[&function.text];
+        let read = function.sources.iter().map(|name| {
+            let input = inputs.iter().find(|(pin, _)| pin.name == parsed(name));
+            bucket.read(&input.expect("a plan has each table that its SQL names").1, bundle)
+        });
+        let read: Vec<_> = read.collect::<Option<_>>()?;
+        Some(function.apply(&read.iter().map(Vec::as_slice).collect_vec()))
+    }
+}
+
+fn digest(&Row { block, index, value }: &Row) -> RowDigest {
+    let packed = u128::from(block) << 96 | u128::from(index) << 64 | u128::from(value as u64);
+    RowDigest::of_unordered(1, Digest(xxh3_128(&packed.to_le_bytes())))
+}
