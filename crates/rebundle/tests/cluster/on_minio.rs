@@ -3,13 +3,15 @@
 use std::fs;
 use std::process::Command;
 
-use rebundle_corvid::{Chain, ERC20_TRANSFERS, digest_dir};
+use rebundle_corvid::{Chain, DOZEN, ERC20_TRANSFERS, digest_dir};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::connection::Connection;
 use rebundle_testkit::{
     Deployment, Layout, Minio, STANDARD_FAULTS, Shell, eventually, numbers, python,
 };
+
+use crate::real_data;
 
 const BUNDLES: u64 = 40;
 const MEAN_ROWS: u64 = 2000;
@@ -79,6 +81,71 @@ fn the_main_job_passes_on_four_minio_nodes_while_one_dies_and_returns_empty() {
     cluster.active(Role::Catalog).kill();
     cluster.ok(STANDARD_FAULTS);
     ends_right(&cluster);
+}
+
+#[test]
+fn a_dozen_reruns_beside_real_data_pass_on_four_minio_nodes_while_one_of_each_role_dies() {
+    const CHAINS: [&str; 3] = ["ethereum", "base", "arbitrum"];
+    let mut minio = Minio::start(4);
+    let layout = Layout { store: Some(minio.access(0)), ..Layout::default() };
+    let cluster = Deployment::start(Shell::default(), layout, |_| {});
+    let chain = Chain { bundles: 20, mean_rows: MEAN_ROWS, ..Chain::default() };
+    chain.write(cluster.path("chain")).unwrap();
+    cluster.ok("import logs chain/logs");
+    let mut functions = DOZEN.map(|decoder| (decoder.name, decoder.sql.to_owned())).to_vec();
+    for name in CHAINS {
+        let logs = real_data::folder().join(name).join("logs");
+        cluster.ok(&format!("import {name}.logs '{}'", logs.display()));
+        functions
+            .push((name, ERC20_TRANSFERS.sql.replace("FROM logs", &format!("FROM {name}.logs"))));
+    }
+    let submit = |edition: &str, filter: &str| {
+        for (name, sql) in &functions {
+            cluster.write("f.sql", format!("SELECT * FROM (\n{sql}\n) WHERE {filter}"));
+            cluster
+                .ok(&format!("run f.sql --into {name} --id {edition}-{name} --skip-gaps --detach"));
+        }
+    };
+    cluster.ok(STANDARD_FAULTS);
+    submit("buggy", "log_index % 3 <> 0");
+    functions.iter().for_each(|(name, _)| drop(cluster.ok(&format!("wait buggy-{name}"))));
+
+    // At this pace the runs last long enough for each step below to fall inside them.
+    cluster.ok(&format!("{STANDARD_FAULTS} --jobs-per-minute 60"));
+    submit("fixed", "true");
+    let runs = || cluster.json::<Vec<RunStatus>>("runs");
+    let committed = || runs().iter().map(|run| run.counts.committed).sum::<u64>();
+    let until_more_commit = || {
+        let before = committed();
+        eventually("more bundles are committed", || {
+            (committed() > before).then_some(()).ok_or(before)
+        });
+    };
+    cluster.node("worker-1").kill();
+    minio.kill(3);
+    until_more_commit();
+    cluster.active(Role::Scheduler).kill();
+    until_more_commit();
+    minio.bring_back_empty(3);
+    cluster.active(Role::Catalog).kill();
+    assert!(runs().iter().any(|run| run.state == RunState::Running));
+    cluster.ok(STANDARD_FAULTS);
+
+    for (name, _) in &functions {
+        cluster.ok(&format!("wait fixed-{name}"));
+        cluster.ok(&format!("verify {name}"));
+    }
+    for decoder in &DOZEN {
+        let found = digest_dir(cluster.export(decoder.name).path()).unwrap();
+        assert_eq!(found, chain.expected(decoder), "{}", decoder.name);
+    }
+    for name in CHAINS {
+        let answers = real_data::folder().join(name).join("expected_transfers");
+        assert_eq!(
+            cluster.rows(name, &real_data::COLUMNS),
+            real_data::expected_transfers(&answers)
+        );
+    }
 }
 
 #[test]

@@ -6,11 +6,16 @@ use std::path::{Path, PathBuf};
 use alloy_primitives::U256;
 use rebundle_testkit::{Cluster, STANDARD_FAULTS};
 
-const COLUMNS: [&str; 7] =
+pub const COLUMNS: [&str; 7] =
     ["block_number", "log_index", "transaction_hash", "token", "sender", "recipient", "amount"];
 
+pub fn folder() -> PathBuf {
+    let real = std::env::var_os("REBUNDLE_REAL_DATA");
+    real.expect("REBUNDLE_REAL_DATA names a folder of real chain data").into()
+}
+
 /// The ERC-20 rows of a folder of CSV files, with every hash, address and amount in bare hex.
-fn expected_transfers(folder: &Path) -> Vec<Vec<String>> {
+pub fn expected_transfers(folder: &Path) -> Vec<Vec<String>> {
     let mut rows = Vec::new();
     for file in fs::read_dir(folder).unwrap() {
         for record in csv::Reader::from_path(file.unwrap().path()).unwrap().records() {
@@ -29,8 +34,7 @@ fn expected_transfers(folder: &Path) -> Vec<Vec<String>> {
 
 #[test]
 fn real_logs_decode_to_exactly_the_expected_transfers_under_the_standard_faults() {
-    let real = std::env::var_os("REBUNDLE_REAL_DATA");
-    let real = PathBuf::from(real.expect("REBUNDLE_REAL_DATA names a folder of real chain data"));
+    let real = folder();
     let cluster = Cluster::start("");
     cluster.ok(STANDARD_FAULTS);
     cluster.write("transfers.sql", include_str!("../../../../examples/erc20_transfers.sql"));
