@@ -26,6 +26,7 @@ pub use guards::{columns, erasure, redo};
 pub use lineage::{coverage, inputs, writers};
 pub use machine::{Catalog, Config};
 pub use messages::{Action, Answer, CheckId, Command, Edit, Event, Note, Peer};
+pub use state::long_reads::{LongRead, LongReadResult, RECORDS_PER_TURN};
 #[cfg(feature = "sabotage")]
 pub use state::probes::Sabotage;
 pub use state::probes::{Rare, Sabotaged};

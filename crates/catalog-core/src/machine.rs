@@ -23,6 +23,7 @@ use crate::commands::{
     censuses, checksums, collect, expire, late_counts, reservations, restore, runs, tables, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
+use crate::state::long_reads::{LongReads, RECORDS_PER_TURN};
 use crate::state::probes::Sabotage;
 use crate::state::txn::{Batch, Txn};
 use crate::views::read;
@@ -42,6 +43,8 @@ pub struct Config {
     pub testing: bool,
     /// Drawn at random. It becomes the cluster's key if that has none yet.
     pub fresh_key: Option<DigestKey>,
+    /// In place of [`RECORDS_PER_TURN`], so that a test needs no large table for a long read.
+    pub records_per_turn: Option<u64>,
     pub sabotaged: Sabotaged,
 }
 
@@ -50,6 +53,7 @@ pub struct Catalog {
     config: Config,
     faults: FaultPlayer,
     suspects: Suspects,
+    long_reads: LongReads,
     last_ticket: Ticket,
     /// Batches that the records may not show yet, oldest first.
     in_flight: VecDeque<(Ticket, Batch)>,
@@ -95,6 +99,7 @@ impl Catalog {
             config,
             faults: FaultPlayer::new(faults),
             suspects: Suspects::default(),
+            long_reads: LongReads::default(),
             last_ticket: Ticket::default(),
             in_flight: VecDeque::new(),
             held: VecDeque::new(),
@@ -116,6 +121,7 @@ impl Catalog {
                     self.decide(at, request, sightings, millis(now.tick - began));
                 }
             }
+            Event::LongReadEnded(found) => self.long_reads.finish(now.tick, found),
             Event::Durable(ticket) => {
                 self.in_flight.retain(|(pending, _)| *pending > ticket);
                 while let Some((_, actions)) = self.held.pop_front_if(|(held, _)| *held <= ticket) {
@@ -143,7 +149,17 @@ impl Catalog {
         self.timers.first_key_value().map(|((due, _), _)| *due)
     }
 
+    /// Whether the reply to this control request is still to come.
+    fn is_under_way(&self, peer: Peer, id: RequestId) -> bool {
+        let is_queued = |it: &Later| matches!(it, Later::Execute(to, it) if (*to, it.id) == (peer, id));
+        let is_held = |it: &Action| matches!(it, Action::Reply(to, it) if (*to, it.id) == (peer, id));
+        self.timers.values().any(is_queued) || self.held.iter().flat_map(|it| &it.1).any(is_held)
+    }
+
     fn receive(&mut self, now: Tick, peer: Peer, request: Request) {
+        if matches!(request.body, RequestBody::Control(_)) && self.is_under_way(peer, request.id) {
+            return self.rare(Rare::RequestJoined);
+        }
         let fate = if self.timers.len() + self.checking.len() + self.held.len()
             >= MAX_REQUESTS_IN_FLIGHT
         {
@@ -187,17 +203,26 @@ impl Catalog {
     }
 
     fn control(&mut self, at: Moment, peer: Peer, id: RequestId, calls: &[Call]) {
-        let config = self.config;
+        let (config, mut long_reads) = (self.config, std::mem::take(&mut self.long_reads));
+        long_reads.begin_turn(at.now.tick, config.records_per_turn.unwrap_or(RECORDS_PER_TURN));
         self.reply_after(at, peer, id, 0, |txn| {
             let mut bytes = 0;
             let answers = calls.iter().map(|call| {
                 if bytes >= CONTROL_BYTES {
                     return Ok(Err(Problem::unavailable("the reply is full")));
                 }
-                runs::call(txn, call, config).inspect(|answer| bytes += size::bytes(answer))
+                let answer = long_reads.attempt(txn, |txn| runs::call(txn, call, config));
+                answer.inspect(|answer| bytes += size::bytes(answer))
             });
             answers.collect::<Result<_>>().map(ReplyBody::Control)
         });
+        for read in long_reads.take_due() {
+            self.rare(Rare::LongRead);
+            // Its snapshot must show all that its call has seen.
+            let when_durable = self.held.back_mut().map_or(&mut self.actions, |it| &mut it.1);
+            when_durable.push(Action::LongRead(read));
+        }
+        self.long_reads = long_reads;
     }
 
     fn admit(&mut self, at: Moment, mut request: JobsRequest) {

@@ -14,7 +14,7 @@ use rebundle_model::{JobId, Problem, RunId, RunSeq, TableId, TableName, UserName
 use crate::commands::censuses::{NewCensus, Stamps};
 use crate::commands::late_counts::Counted;
 use crate::state::records::{Offer, Sweep};
-use crate::{Lookup, Rare, Result, Sighting};
+use crate::{LongRead, LongReadResult, Lookup, Rare, Result, Sighting};
 
 /// Where a reply or an answer goes. The driver chooses the numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,6 +31,7 @@ pub enum Event {
     Command(Peer, Command),
     /// One sighting for each file of [`Action::CheckFiles`], in order.
     FilesChecked(CheckId, Vec<Sighting>),
+    LongReadEnded(LongReadResult),
     /// This batch and all earlier ones are durable, and the records show them.
     Durable(Ticket),
     /// [`crate::Catalog::next_wake`] has come.
@@ -116,6 +117,8 @@ pub enum Action {
     Persist(Ticket, Vec<Change>),
     /// Look these files up in the data bucket, then report [`Event::FilesChecked`].
     CheckFiles(CheckId, Vec<Lookup>),
+    /// Run this beside the loop, then report [`Event::LongReadEnded`].
+    LongRead(LongRead),
     Reply(Peer, Reply),
     Answer(Peer, Result<Answer>),
     Note(Note),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use rebundle_catalog_core::{
-    Action, Answer, Catalog, CheckId, Command, Config, Event, Note, Peer, Result, Sighting,
+    Action, Answer, Catalog, Command, Config, Event, LongRead, Note, Peer, Records, Result,
 };
 use rebundle_iceberg::Warehouse;
 use rebundle_model::Problem;
@@ -20,6 +20,7 @@ use tokio::task::{JoinSet, block_in_place};
 use crate::file_checks::FileChecks;
 use crate::metrics::Metrics;
 use crate::recent::Recent;
+use crate::stored::Stored;
 
 /// Messages waiting for the core. Past this, their senders wait.
 const QUEUE: usize = 64;
@@ -79,7 +80,8 @@ pub struct Driver {
     queue: mpsc::Receiver<Message>,
     links: HashMap<Peer, Replies>,
     callers: HashMap<Peer, oneshot::Sender<Result<Answer>>>,
-    checks: JoinSet<(CheckId, Vec<Sighting>)>,
+    /// What the core has asked to be done beside its loop.
+    tasks: JoinSet<Event>,
 }
 
 impl Driver {
@@ -109,7 +111,7 @@ impl Driver {
             queue,
             links: HashMap::new(),
             callers: HashMap::new(),
-            checks: JoinSet::new(),
+            tasks: JoinSet::new(),
         };
         Ok((driver, Inbox { queue: sender, peers: Arc::default() }))
     }
@@ -127,10 +129,7 @@ impl Driver {
                     changed?;
                     Event::Durable(*durable.borrow_and_update())
                 }
-                Some(checked) = self.checks.join_next() => {
-                    let (check, sightings) = checked?;
-                    Event::FilesChecked(check, sightings)
-                }
+                Some(event) = self.tasks.join_next() => event?,
                 Some(message) = self.queue.recv() => self.receive(message),
                 () = tokio::time::sleep(wait.unwrap_or(Duration::MAX)) => Event::Wake,
             };
@@ -164,8 +163,9 @@ impl Driver {
             Action::Persist(ticket, changes) => self.records.submit(ticket, changes),
             Action::CheckFiles(check, files) => {
                 let file_checks = self.file_checks.clone();
-                self.checks.spawn(async move { (check, file_checks.for_commits(files).await) });
+                self.tasks.spawn(async move { Event::FilesChecked(check, file_checks.for_commits(files).await) });
             }
+            Action::LongRead(read) => drop(self.tasks.spawn(long_read(self.state.clone(), read))),
             Action::Reply(peer, reply) => {
                 if let Some(replies) = self.links.get(&peer) {
                     let _ = replies.send(reply);
@@ -184,4 +184,10 @@ impl Driver {
             }
         }
     }
+}
+
+async fn long_read(state: State, read: LongRead) -> Event {
+    let snapshot = state.snapshot().await.map(Stored::At).map_err(Problem::from);
+    let records = snapshot.as_ref().map(|it| it as &dyn Records).map_err(Problem::clone);
+    Event::LongReadEnded(block_in_place(|| read.run(records)))
 }

@@ -44,7 +44,8 @@ pub struct Request {
 pub enum RequestBody {
     /// The only kind that injected drops, delays and duplicates apply to.
     Jobs { commits: Vec<Commit>, asks: Vec<JobId> },
-    /// Carried out in order.
+    /// Carried out in order. A call that is answered `Unavailable` has changed nothing, and is to be
+    /// sent again. A copy of a request that has no reply yet joins it.
     Control(Vec<Call>),
 }
 

@@ -155,6 +155,8 @@ impl Scenario {
                 retention,
                 testing: true,
                 fresh_key: Some(DigestKey(Digest(0))),
+                // Its tables are too small for a long read otherwise.
+                records_per_turn: (seed % 5 == 4).then_some(2),
                 ..catalog::Config::default()
             },
             workers: dice.within(1..=4),

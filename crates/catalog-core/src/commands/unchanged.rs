@@ -16,6 +16,7 @@ use crate::guards::overwrites::BUNDLES_PER_SCAN;
 use crate::lineage::writers::Writer;
 use crate::lineage::{coverage, inputs, presuming};
 use crate::state::keys;
+use crate::state::long_reads::long_read;
 use crate::state::probes::Sabotage;
 use crate::state::records::{Content, Job};
 use crate::state::store::Typed;
@@ -47,14 +48,18 @@ pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
     let Some(first) = onwards(from).iter().next() else { return Ok(DigestPage::default()) };
     let rest = onwards(BundleId(first.0 + BUNDLES_PER_SCAN));
     let wanted = onwards(first).difference(&rest);
-    let mut page = DigestPage { bundles: Vec::new(), next: rest.iter().next() };
-    for held in read::partitions_in(txn, &table, table.version, &wanted)? {
-        page.bundles.extend(held.content.and_then(|content| {
-            let rows = HeldRows { digest: content.digest()?, bytes: content.bytes() };
-            Some((content.staged_by.bundle, rows))
-        }));
-    }
-    Ok(page)
+    let end = BundleId(wanted.iter().next_back().unwrap_or(first).0 + 1);
+    let (size, table) = (table.totals.bundles.min(end.0 - first.0), table.id);
+    // A page is only advice, so nothing outdates it.
+    let bundles = long_read(txn, size, ("digests", id, first), move |records| {
+        let held = records.all(keys::partitions(table, first..end))?.into_iter();
+        let digests = held.filter(|it| wanted.contains(it.job.bundle)).filter_map(|held| {
+            let content = held.content?;
+            Some((held.job.bundle, HeldRows { digest: content.digest()?, bytes: content.bytes() }))
+        });
+        Ok(digests.collect())
+    })?;
+    Ok(DigestPage { bundles, next: rest.iter().next() })
 }
 
 /// What a function's job would put in a bundle that holds `now`. None if it would keep rows that are

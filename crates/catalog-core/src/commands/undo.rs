@@ -11,7 +11,7 @@ use rebundle_model::catalog_link::{Open, Undoing};
 use rebundle_model::job::{APPLIED_BY_A_TWIN, Outcome};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
-    BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableName, UserName,
+    BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableName, UnixMillis, UserName,
     list_ranges,
 };
 
@@ -22,6 +22,7 @@ use crate::lineage::history::History;
 use crate::lineage::mixtures;
 use crate::lineage::writers::{Act, Writer};
 use crate::state::keys;
+use crate::state::long_reads::long_read;
 use crate::state::records::{Content, Held, Jobs, Progress, Run, Table};
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
@@ -34,6 +35,7 @@ const RUNS_READ_AHEAD: usize = 3;
 const RERUN: &str = "run the function that you want over those blocks instead";
 
 /// A rollback or a restore that may open.
+#[derive(Clone)]
 pub(crate) struct Plan {
     pub table: Table,
     /// The run that the user named.
@@ -103,12 +105,21 @@ impl Plan {
     pub fn check(&self, txn: &Txn, run: &RunId, seq: RunSeq) -> Result<()> {
         let (bundles, act) = (self.undoing.bundles.clone(), self.act.clone());
         let own = Writer { run: run.clone(), seq, bundles, act };
-        let history = History::load(txn, self.table.id)?.with(own);
+        // What these go on to commit could as well have come just after the open.
+        let mut rivals = txn.all(keys::writers_after(self.table.id, RunSeq(0)))?;
+        rivals.retain(|it| it.bundles.intersects(&self.concerns));
+        let (subject, plan) = (("undo", own.clone(), rivals.len()), self.clone());
+        long_read(txn, self.concerns.len(), subject, move |records| plan.check_each(records, &own))
+    }
+
+    fn check_each(&self, records: &dyn Records, own: &Writer) -> Result<()> {
+        let history = History::load(records, self.table.id)?.with(own.clone());
         let (mut first, mut stuck, in_flight) = (None, Vec::new(), VecDeque::new());
         let makers = Makers::default();
         for bundles in &self.concerns.iter().chunks(BUNDLES_PER_SCAN as usize) {
             // What it reads goes with it, so that memory does not grow with the run.
-            let (mut reads, bundles) = (Txn::new(txn.now, txn, &in_flight), bundles.collect_vec());
+            let mut reads = Txn::new(UnixMillis::default(), records, &in_flight);
+            let bundles = bundles.collect_vec();
             preload(&mut reads, bundles.iter().map(|bundle| (&history, *bundle)))?;
             for bundle in bundles {
                 let obstacle = match due(&reads, &history, bundle)? {
@@ -129,7 +140,7 @@ impl Plan {
         }
         let bundles = BundleSet::from_iter(stuck);
         if let Obstacle::Update(update) = &first {
-            self.refuse_above_a_repair(txn, update, &bundles)?;
+            self.refuse_above_a_repair(records, update, &bundles)?;
         }
         let (cause, way_on) = first.explain(&bundles.as_options());
         let (cannot, blocks) = (&self.cannot, list_ranges(bundles.ranges()));
@@ -139,7 +150,7 @@ impl Plan {
 
     /// An `update` that is no newer than the subject read none of the rows to undo. It is in the way
     /// because it has yet to be repaired, and its own rollback would ask for that of the later ones.
-    fn refuse_above_a_repair(&self, txn: &Txn, update: &RunId, stuck: &BundleSet) -> Result<()> {
+    fn refuse_above_a_repair(&self, txn: &dyn Records, update: &RunId, stuck: &BundleSet) -> Result<()> {
         let (table, history) = (&self.table, &History::load(txn, self.table.id)?);
         if history.age(read::run(txn, update)?.opened.seq) > history.age(self.subject.1) {
             return Ok(());
@@ -271,8 +282,11 @@ pub(crate) fn reach(
     if run.rolls_back.is_some() || progress.settled == run.bundles.len() {
         return Ok(run.bundles.clone());
     }
-    let jobs = records.all(keys::jobs_of(id))?;
-    Ok(jobs.iter().filter(|jobs| is_settled(jobs)).map(|jobs| jobs.bundle).collect())
+    let (subject, id) = (("reach", id, progress.settled), id.clone());
+    long_read(records, run.bundles.len(), subject, move |records| {
+        let jobs = records.all(keys::jobs_of(&id))?;
+        Ok(jobs.iter().filter(|jobs| is_settled(jobs)).map(|jobs| jobs.bundle).collect())
+    })
 }
 
 fn is_settled(jobs: &Jobs) -> bool {

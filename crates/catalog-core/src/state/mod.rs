@@ -2,6 +2,7 @@
 
 pub mod censuses;
 pub mod keys;
+pub mod long_reads;
 pub mod probes;
 pub mod provenance;
 pub mod records;

@@ -12,6 +12,8 @@ pub enum Rare {
     RequestDuplicated,
     RequestOverLimit,
     RequestRefused,
+    RequestJoined,
+    LongRead,
     ReplyDropped,
     ReplyDelayed,
     ReplyDuplicated,

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Result;
 use crate::state::keys::{Key, Keys};
+use crate::state::long_reads::LongReads;
 use crate::state::records::Stored;
 
 /// The durable records. A failed read is an `Unavailable` problem, and changes nothing.
@@ -22,6 +23,11 @@ pub trait Records {
     /// A record cannot be decoded. No restart would cure that, so a server halts.
     fn damaged(&self, evidence: String) -> Problem {
         panic!("the catalog's state is damaged: {evidence}")
+    }
+
+    /// Only the loop's own view has them. On any other, a long read is made at once.
+    fn long_reads(&self) -> Option<&LongReads> {
+        None
     }
 }
 

@@ -12,6 +12,7 @@ use rebundle_model::{Problem, UnixMillis};
 use serde::de::DeserializeOwned;
 
 use crate::state::keys::{self, Key, Keys};
+use crate::state::long_reads::LongReads;
 use crate::state::records::{Step, StepKind, Stored, Table};
 use crate::state::store::Typed;
 use crate::{Note, Rare, Records, Result};
@@ -100,6 +101,12 @@ impl<'a> Txn<'a> {
         (self.writes, self.notes)
     }
 
+    /// Takes over what a transaction on top of this one has finished with.
+    pub fn absorb(&mut self, (writes, notes): (Batch, Vec<Note>)) {
+        self.writes.extend(writes);
+        self.notes.extend(notes);
+    }
+
     /// Oldest first.
     fn layers(&self) -> impl DoubleEndedIterator<Item = &Batch> {
         self.in_flight.iter().map(|(_, batch)| batch).chain([&self.preloaded, &self.writes])
@@ -133,5 +140,9 @@ impl Records for Txn<'_> {
 
     fn damaged(&self, evidence: String) -> Problem {
         self.stored.damaged(evidence)
+    }
+
+    fn long_reads(&self) -> Option<&LongReads> {
+        self.stored.long_reads()
     }
 }

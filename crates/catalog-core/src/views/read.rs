@@ -168,21 +168,6 @@ pub fn partitions(
     Ok(held.into_values().flatten().filter(|held| held.content.is_some()).collect())
 }
 
-/// Those of [`partitions`] that are among `bundles`.
-pub(crate) fn partitions_in(
-    records: &dyn Records,
-    table: &Table,
-    version: TableVersion,
-    bundles: &BundleSet,
-) -> Result<Vec<Held>> {
-    let (Some(first), Some(last)) = (bundles.iter().next(), bundles.iter().next_back()) else {
-        return Ok(Vec::new());
-    };
-    let mut held = partitions(records, table, version, first..BundleId(last.0 + 1))?;
-    held.retain(|held| bundles.contains(held.job.bundle));
-    Ok(held)
-}
-
 /// The bundles that were swapped after `version`.
 pub fn changed_since(
     records: &dyn Records,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rebundle_catalog_core::records::{Offer, Table};
 use rebundle_catalog_core::{
-    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, Lookup, Peer, Records, Result,
+    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, LongRead, Lookup, Peer, Records, Result,
     Sighting, collect, read,
 };
 use rebundle_model::api::tables::{Import, TableContent};
@@ -94,6 +94,9 @@ pub struct Harness {
     pub hold_writes: bool,
     /// While set, no file check ends.
     pub hold_checks: bool,
+    /// While set, long reads gather in `long_reads`. Otherwise a call waits for its own.
+    pub hold_long_reads: bool,
+    pub long_reads: Vec<LongRead>,
     /// Of the functions that are submitted.
     pub oldest_meaning: u32,
     /// Of the functions that are redone.
@@ -122,6 +125,8 @@ impl Harness {
             files_counted: 0,
             hold_writes: false,
             hold_checks: false,
+            hold_long_reads: false,
+            long_reads: Vec::new(),
             oldest_meaning: 0,
             other_digests: Vec::new(),
             replies: Vec::new(),
@@ -152,13 +157,14 @@ impl Harness {
         self.step(Event::Wake);
     }
 
-    fn step(&mut self, event: Event) {
+    pub fn step(&mut self, event: Event) {
         let mut next = Some(event);
         while let Some(event) = next {
             for action in self.core.step(self.now, &self.state, event) {
                 match action {
                     Action::Persist(ticket, changes) => self.writes.push_back((ticket, changes)),
                     Action::CheckFiles(check, lookups) => self.checks.push_back((check, lookups)),
+                    Action::LongRead(read) => self.long_reads.push(read),
                     Action::Reply(_, reply) => self.replies.push(reply.body),
                     Action::Answer(_, answer) => self.answers.push(answer),
                     Action::Note(_) => {}
@@ -230,7 +236,12 @@ impl Harness {
     }
 
     pub fn call(&mut self, call: Call) -> Result<CallAnswer> {
-        self.send(RequestBody::Control(vec![call]));
+        self.send(RequestBody::Control(vec![call.clone()]));
+        while let Some(read) = self.long_reads.pop_if(|_| !self.hold_long_reads) {
+            self.replies.pop();
+            self.step(Event::LongReadEnded(read.run(Ok(&self.state.records))));
+            self.send(RequestBody::Control(vec![call.clone()]));
+        }
         match self.replies.pop() {
             Some(ReplyBody::Control(mut answers)) => answers.remove(0),
             other => panic!("expected an answer to a call, got {other:?}"),

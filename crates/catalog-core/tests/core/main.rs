@@ -3,6 +3,7 @@
 mod ancestry;
 mod collection;
 mod commits;
+mod costs;
 mod erasure;
 mod evolution;
 mod faults;

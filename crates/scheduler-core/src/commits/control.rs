@@ -2,13 +2,15 @@
 //!
 //! A table's opens go one at a time, in recorded order, so that each finds the table as the one
 //! before left it. A run that has reserved no sequence number takes its place by that order.
+//!
+//! A request that is sent again unchanged keeps its ID, so that it joins the first if that is only late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::catalog_link::{
-    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, Redoing, RequestBody, RequestId,
+    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, Redoing, Request, RequestBody, RequestId,
     RowCount,
 };
 use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick, size};
@@ -17,9 +19,12 @@ use crate::runs::Offer;
 use crate::stored::Header;
 use crate::{Action, Answer, CallId, Described, Rare, Scheduler};
 
+/// It doubles with each silence in a row.
 const RESEND_AFTER: Duration = Duration::from_millis(2500);
-/// Between tries of a call that the catalog could not carry out.
+const LONGEST_RESEND_AFTER: Duration = Duration::from_secs(10);
+/// Between tries of the calls that the catalog puts off. It doubles while it carries out no other.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(2);
 /// A close is seldom waited for, so while other runs need the catalog, closes gather for this long.
 const CLOSES_WAIT: Duration = Duration::from_secs(2);
 /// While submits overlap, their calls gather for this long after each answer. A request for each
@@ -51,6 +56,13 @@ pub(crate) struct Control {
     requests: u64,
     pub(super) awaited: Option<RequestId>,
     last_sent: Tick,
+    /// The request that has timed out, until the next is sent.
+    overdue: Option<RequestId>,
+    silences_in_a_row: u32,
+    retries_in_a_row: u32,
+    /// When the calls that were put off are tried again, unless a new one takes them along.
+    retry_at: Tick,
+    has_new_calls: bool,
     not_before: Tick,
     burst_until: Tick,
     /// When a describe or an open last went out.
@@ -64,6 +76,7 @@ struct Describe {
     asked_at: Tick,
 }
 
+#[derive(PartialEq)]
 enum Subject {
     Describe(CallId),
     Open(RunId, RequestId),
@@ -83,6 +96,7 @@ impl Control {
         now: Tick,
     ) {
         self.describes.insert(call, Describe { sources, target, redo, asked_at: now });
+        self.has_new_calls = true;
     }
 
     pub fn note_burst(&mut self, now: Tick) {
@@ -93,6 +107,7 @@ impl Control {
     pub fn open(&mut self, header: &Header) -> bool {
         let line = self.opens.entry(header.target.clone()).or_default();
         line.insert(header.submit, header.run.clone());
+        self.has_new_calls |= line.len() == 1;
         line.len() > 1
     }
 
@@ -101,11 +116,13 @@ impl Control {
         line.remove(&header.submit);
         if line.is_empty() {
             self.opens.remove(&header.target);
+        } else {
+            self.has_new_calls = true;
         }
     }
 
     pub fn release(&mut self, run: RunId) {
-        self.releases.insert(run);
+        self.has_new_calls |= self.releases.insert(run);
     }
 
     pub fn forget_release(&mut self, run: &RunId) {
@@ -117,7 +134,7 @@ impl Control {
     }
 
     pub fn close(&mut self, run: RunId) {
-        self.closes.insert(run);
+        self.has_new_calls |= self.closes.insert(run);
     }
 
     pub(super) fn stop_awaiting(&mut self, request: RequestId) {
@@ -135,14 +152,21 @@ impl Control {
             None
         } else if only_closes && others_are_running {
             Some(self.not_before.max(self.last_sent + CLOSES_WAIT))
-        } else {
+        } else if self.has_new_calls {
             Some(self.not_before)
+        } else {
+            Some(self.not_before.max(self.retry_at))
         }
     }
 }
 
+fn backed_off(first: Duration, times: u32, longest: Duration) -> Duration {
+    first.saturating_mul(2u32.saturating_pow(times)).min(longest)
+}
+
 impl Scheduler {
-    pub(super) fn next_control(&mut self, id: RequestId) -> RequestBody {
+    /// It has this `id`, unless it repeats the one before.
+    pub(super) fn next_control(&mut self, id: RequestId) -> Request {
         let control = &self.catalog.control;
         let others = control.closes_others.then(|| {
             let headers = self.runs.values().map(|run| &run.header).chain(self.ended.values());
@@ -165,7 +189,7 @@ impl Scheduler {
             let call = Call::Release { run: run.clone(), made: held_back.rows_by_bundle() };
             (Subject::Release(run.clone(), held_back.offer()), call)
         });
-        // A run's first page follows its open in one request, so it is here before any result.
+        // A run's first page follows its open in one request, so that a small one costs no other.
         let opening = control.opens.values().filter_map(|line| line.values().next());
         let opening = opening.filter_map(|run| Some((run, self.runs[run].next_digests()?)));
         let pages = opening.chain(control.digests.iter().map(|(run, from)| (run, *from)));
@@ -174,7 +198,7 @@ impl Scheduler {
         });
         let share = (MAX_CALLS_PER_REQUEST - MAX_PAGES_PER_REQUEST) / 4;
         let mut bytes = 0;
-        let (subjects, calls) =
+        let (subjects, calls): (Vec<_>, _) =
             (others.into_iter().chain(closes.take(share)).chain(opens.take(share)))
                 .chain(describes.take(share).chain(releases.take(MAX_RELEASES_PER_REQUEST)))
                 .chain(pages.take(MAX_PAGES_PER_REQUEST))
@@ -185,6 +209,9 @@ impl Scheduler {
                 .unzip();
 
         let control = &mut self.catalog.control;
+        let is_repeated = |id: &RequestId| control.sent.get(id).is_some_and(|it| it.1 == subjects);
+        let id = control.overdue.take().filter(is_repeated).unwrap_or(id);
+        control.has_new_calls = false;
         (control.awaited, control.last_sent) = (Some(id), self.now.tick);
         if !control.describes.is_empty() || !control.opens.is_empty() {
             control.last_submit = Some(self.now.tick);
@@ -192,13 +219,17 @@ impl Scheduler {
         control.requests += 1;
         let count = control.requests;
         control.sent.retain(|_, (until, _)| *until > count);
-        control.sent.insert(id, (count + (REMEMBERED_FOR << count.trailing_zeros()), subjects));
-        RequestBody::Control(calls)
+        let (until, _) = control.sent.entry(id).or_insert((0, subjects));
+        *until = (count + (REMEMBERED_FOR << count.trailing_zeros())).max(*until);
+        Request { id, body: RequestBody::Control(calls) }
     }
 
     pub(super) fn time_out_control(&mut self) {
         let control = &mut self.catalog.control;
-        if self.now.tick >= control.last_sent + RESEND_AFTER && control.awaited.take().is_some() {
+        let patience = backed_off(RESEND_AFTER, control.silences_in_a_row, LONGEST_RESEND_AFTER);
+        if self.now.tick >= control.last_sent + patience && control.awaited.is_some() {
+            control.overdue = control.awaited.take();
+            control.silences_in_a_row += 1;
             self.out.count(Rare::ControlResent);
         }
     }
@@ -211,12 +242,23 @@ impl Scheduler {
         let control = &mut self.catalog.control;
         control.stop_awaiting(request);
         let (_, subjects) = control.sent.remove(&request).unwrap_or_default();
+        let is_put_off = |problem: &Problem| problem.kind == ProblemKind::Unavailable;
+        control.silences_in_a_row = 0;
+        if answers.iter().any(Result::is_ok) {
+            control.retries_in_a_row = 0;
+        }
+        if answers.iter().any(|it| it.as_ref().is_err_and(is_put_off)) {
+            let pause = backed_off(RETRY_AFTER, control.retries_in_a_row, LONGEST_RETRY_AFTER);
+            control.retry_at = self.now.tick + pause;
+            control.retries_in_a_row += 1;
+        }
         for (subject, answer) in subjects.into_iter().zip(answers) {
             let control = &mut self.catalog.control;
             match (subject, answer) {
-                (_, Err(problem)) if problem.kind == ProblemKind::Unavailable => {
-                    control.not_before = self.now.tick + RETRY_AFTER;
+                (Subject::Digests(run, _), Err(problem)) if is_put_off(&problem) => {
+                    self.on_digests_put_off(&run);
                 }
+                (_, Err(problem)) if is_put_off(&problem) => {}
                 (Subject::Describe(call), Ok(CallAnswer::Described { sources, target })) => {
                     if let Some(Describe { asked_at, .. }) = control.describes.remove(&call) {
                         let described = Described { sources, target, asked_at };
@@ -247,6 +289,7 @@ impl Scheduler {
                     if let Ok(CallAnswer::Digests(page)) = answer {
                         self.on_digests(&run, from, page);
                     }
+                    self.stop_awaiting_digests(&run);
                 }
                 // A state that was restored may have lost the run. Its commits will say so.
                 (

@@ -71,8 +71,12 @@ impl Scheduler {
                 jobs == Some(due) && (self.catalog.control_went_last || control != Some(due));
             self.catalog.control_went_last = !jobs_go;
             let id = RequestId { epoch: self.epoch, serial: self.next_serial() };
-            let body = if jobs_go { self.next_batch(id) } else { Some(self.next_control(id)) };
-            if let Some(body) = body {
+            let request = if jobs_go {
+                self.next_batch(id).map(|body| Request { id, body })
+            } else {
+                Some(self.next_control(id))
+            };
+            if let Some(Request { id, body }) = request {
                 let jobs = match &body {
                     RequestBody::Jobs { commits, .. } => Some(commits.len()),
                     RequestBody::Control(_) => None,

@@ -18,7 +18,7 @@ use crate::{Rare, Scheduler};
 const RESTORES_AT_ONCE: usize = 4000;
 
 impl Scheduler {
-    /// Does nothing until the run is admitted and its sources' listings are here.
+    /// Does nothing until the run is admitted and its sources' listings and first digests are here.
     pub(crate) fn start(&mut self, id: &RunId) {
         let Some(run) = self.runs.get(id) else { return };
         if !run.is_working()
@@ -35,6 +35,9 @@ impl Scheduler {
         if let Some(function) = run.function().filter(|_| run.inputs.is_none()) {
             let Some(inputs) = self.sources.inputs(function, &mut self.out) else { return };
             run.inputs = Some(inputs);
+        }
+        if run.comparison.is_awaited {
+            return;
         }
         run.settling = Meter::new(self.now.tick);
 

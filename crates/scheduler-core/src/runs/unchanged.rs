@@ -16,7 +16,7 @@ use rebundle_model::{BundleId, JobId, RunId};
 
 use crate::config::sabotaged;
 use crate::job::Accepted;
-use crate::run::Run;
+use crate::run::{Phase, Run};
 use crate::{Config, Rare, Scheduler};
 
 /// What is left of the evidence after each further bundle.
@@ -35,6 +35,8 @@ pub(crate) struct Comparison {
     held: BTreeMap<BundleId, HeldRows>,
     /// `held` is complete below this bundle.
     next_page: Option<BundleId>,
+    /// The first page did not come with the open. The run starts once it is here.
+    pub(super) is_awaited: bool,
     /// Recent bundles. Digesting first spares an unchanged one's upload, and reads a changed one's
     /// input twice.
     unchanged: Evidence,
@@ -50,7 +52,7 @@ struct Evidence {
 impl Default for Comparison {
     fn default() -> Self {
         let (held, unchanged, changed) = Default::default();
-        Self { held, next_page: Some(BundleId(0)), unchanged, changed }
+        Self { held, next_page: Some(BundleId(0)), is_awaited: false, unchanged, changed }
     }
 }
 
@@ -108,6 +110,21 @@ impl Run {
 }
 
 impl Scheduler {
+    pub(crate) fn on_digests_put_off(&mut self, id: &RunId) {
+        if let Some(run) = self.runs.get_mut(id).filter(|run| run.phase == Phase::Answered)
+            && let Some(from @ BundleId(0)) = run.next_digests()
+        {
+            run.comparison.is_awaited = true;
+            self.catalog.control.fetch_digests(id.clone(), from);
+        }
+    }
+
+    pub(crate) fn stop_awaiting_digests(&mut self, id: &RunId) {
+        if self.runs.get_mut(id).is_some_and(|run| mem::take(&mut run.comparison.is_awaited)) {
+            self.start(id);
+        }
+    }
+
     pub(crate) fn on_digests(&mut self, id: &RunId, from: BundleId, page: DigestPage) {
         let Some(run) = self.runs.get_mut(id) else { return };
         if run.next_digests() == Some(from) {

@@ -26,6 +26,7 @@ pub enum Input {
     Deed(usize, Command),
     Stray(Request),
     Look(CheckId, Vec<Lookup>),
+    LongRead(core::LongRead),
     Core(Event),
     Collector(Step),
     Inspector(inspector::Step),
@@ -57,7 +58,13 @@ struct Flaky<'a> {
     good_reads: std::cell::Cell<u64>,
 }
 
-impl Flaky<'_> {
+impl<'a> Flaky<'a> {
+    fn new(env: &'a mut Env, pid: Pid) -> Self {
+        let fails = env.dice.chance(env.rates.failed_read);
+        let good_reads = if fails { env.dice.spread(1..=32) - 1 } else { u64::MAX }.into();
+        Self { records: env.catalog_state.seen_by(pid), good_reads }
+    }
+
     fn read(&self) -> core::Result<&dyn Records> {
         let left = self.good_reads.get().checked_sub(1);
         self.good_reads.set(left.ok_or_else(|| Problem::unavailable("the store is down"))?);
@@ -133,6 +140,12 @@ impl Server {
                 env.post(wait, self.pid, Input::Core(Event::FilesChecked(check, sightings)));
                 return Ok(());
             }
+            nodes::Input::Catalog(Input::LongRead(read)) => {
+                let found = read.run(Ok(&Flaky::new(env, self.pid)));
+                let wait = env.dice.spread(1..=2000);
+                env.post(wait, self.pid, Input::Core(Event::LongReadEnded(found)));
+                return Ok(());
+            }
             nodes::Input::Catalog(Input::Collector(step)) => {
                 let commands = collector::take(env, self.pid, step)?;
                 return commands.into_iter().try_for_each(|command| self.collect(env, command));
@@ -161,14 +174,13 @@ impl Server {
                 env.hit(Seen::DeposedCatalogAsked);
             }
         }
-        let fails = env.dice.chance(env.rates.failed_read);
-        let good_reads = if fails { env.dice.spread(1..=32) - 1 } else { u64::MAX }.into();
-        let records = Flaky { records: env.catalog_state.seen_by(self.pid), good_reads };
+        let now = env.clock(self.pid);
+        let records = Flaky::new(env, self.pid);
         let editor = match &event {
             Event::Command(peer, Command::Edit(..)) => Some((*peer, event.clone())),
             _ => None,
         };
-        let actions = self.core.step(env.clock(self.pid), &records, event);
+        let actions = self.core.step(now, &records, event);
         if let (Some((peer, edit)), Some(Action::Persist(_, changes))) = (editor, actions.first()) {
             // A refusal too uses up its revision, so that no copy can act later.
             let keys = changes.iter().map(|it| it.key.clone());
@@ -203,6 +215,10 @@ impl Server {
             Action::CheckFiles(check, lookups) => {
                 let wait = env.dice.spread(1..=100);
                 env.post(wait, self.pid, Input::Look(check, lookups));
+            }
+            Action::LongRead(read) => {
+                let wait = env.dice.spread(1..=100);
+                env.post(wait, self.pid, Input::LongRead(read));
             }
             Action::Reply(Peer(link), reply) => {
                 ensure!(

@@ -69,6 +69,7 @@ pub struct World {
     pub largest_message: usize,
     /// How long the catalog takes to look up some files, given the time and their number.
     pub lookup_ms: Box<dyn FnMut(u64, u64) -> u64>,
+    pub long_read_ms: u64,
     pub is_missing: Box<dyn Fn(&str) -> bool>,
     pub lookups_fail: bool,
     pub listing_is_gone: bool,
@@ -110,6 +111,7 @@ impl World {
             reply_ms: HOP_MS,
             largest_message: 0,
             lookup_ms: Box::new(|_, files| 2 + files / 8),
+            long_read_ms: 100,
             is_missing: Box::new(|_| false),
             lookups_fail: false,
             listing_is_gone: false,
@@ -396,6 +398,10 @@ impl World {
                         catalog::Event::FilesChecked(check, keys.iter().map(sight).collect());
                     let ms = (self.lookup_ms)(self.now, keys.len() as u64);
                     self.after(ms, Due::Catalog(checked));
+                }
+                catalog::Action::LongRead(read) => {
+                    let ended = catalog::Event::LongReadEnded(read.run(Ok(&self.catalog_store)));
+                    self.after(self.long_read_ms, Due::Catalog(ended));
                 }
                 catalog::Action::Reply(..) if self.lose_replies > 0 => self.lose_replies -= 1,
                 catalog::Action::Reply(Peer(epoch), reply) => {
