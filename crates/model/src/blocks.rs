@@ -160,6 +160,13 @@ impl BundleSet {
         other.0.iter().any(|range| self.overlaps(*range))
     }
 
+    /// Removes the lowest `count`, and returns them.
+    pub fn take_first(&mut self, count: usize) -> Self {
+        let first = self.iter().take(count).collect();
+        *self = self.difference(&first);
+        first
+    }
+
     pub fn union(&self, other: &Self) -> Self {
         Self::covering(self.ranges().iter().chain(other.ranges()).copied())
     }

@@ -166,6 +166,7 @@ impl Scheduler {
             self.save_costs();
         }
         self.wake = self.next_sweep;
+        self.file_more();
         self.review_queue();
         self.regroup();
         self.dispatch();

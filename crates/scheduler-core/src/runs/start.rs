@@ -7,7 +7,7 @@ use itertools::Itertools;
 use rebundle_model::job::Manifest;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::worker_link::Failure;
-use rebundle_model::{BundleId, BundleSet, RunId, TableId};
+use rebundle_model::{BundleId, RunId, TableId};
 
 use crate::meter::Meter;
 use crate::run::Run;
@@ -52,7 +52,6 @@ impl Scheduler {
             self.on_result(worker, result);
         }
         self.join_scan(id);
-        self.put_sample_first(id);
     }
 
     /// An undo's jobs need no worker. They are sealed as the catalog settles them, so that neither
@@ -61,9 +60,7 @@ impl Scheduler {
         let has_room = |run: &&mut Run| run.is_working() && run.sealed <= RESTORES_AT_ONCE as u64;
         let next_slice = |run: &mut Run| {
             let rest = run.to_restore.as_mut().filter(|rest| !rest.is_empty())?;
-            let slice: BundleSet = rest.iter().take(RESTORES_AT_ONCE).collect();
-            *rest = rest.difference(&slice);
-            Some((run.id().clone(), slice))
+            Some((run.header.run.clone(), rest.take_first(RESTORES_AT_ONCE)))
         };
         while let Some((id, slice)) = self.runs.values_mut().filter(has_room).find_map(next_slice) {
             for bundle in slice.iter() {

@@ -28,6 +28,8 @@ const UNCHANGED_PER_CHANGED: f64 = 7.0;
 
 /// Enough to tell that few bundles change, even if one of them does.
 const SAMPLE_BUNDLES: usize = 16;
+/// They are chosen from at most this many.
+const SAMPLE_CANDIDATES: usize = 8192;
 /// An upload's fixed cost, in bytes. An input's weight has that of a task.
 const UPLOAD_BYTES: u64 = 256 << 10;
 
@@ -82,6 +84,7 @@ impl Run {
     /// Ordinary bundles from across its range, which soon tell how much it changes.
     pub fn sample(&self) -> Vec<BundleId> {
         let held = self.comparison.held.iter().filter(|(_, held)| held.bytes > 0);
+        let held = held.step_by(self.comparison.held.len() / SAMPLE_CANDIDATES + 1);
         let mut held: Vec<_> = held.map(|(bundle, _)| *bundle).collect();
         let stretch = held.len() / SAMPLE_BUNDLES;
         let Some(inputs) = self.inputs.as_ref().filter(|_| stretch > 1) else { return Vec::new() };

@@ -79,10 +79,11 @@ impl TrackRecord {
         }
     }
 
-    /// `weights` are those of the bundles that are left.
-    pub(super) fn start(&mut self, now: Tick, mut weights: Vec<u64>) {
-        self.computing = Meter::new(now);
-        self.weight_left = weights.iter().fold(0, |sum, weight| sum.saturating_add(*weight));
+    pub(super) fn start(&mut self, now: Tick) {
+        (self.computing, self.weight_left) = (Meter::new(now), 0);
+    }
+
+    pub(super) fn learn_ordinary_weight(&mut self, weights: &mut [u64]) {
         if let Some(last) = weights.len().checked_sub(1) {
             self.ordinary_weight = *weights.select_nth_unstable(last / 2).1 as f64;
         }

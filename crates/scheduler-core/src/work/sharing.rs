@@ -9,7 +9,7 @@ use itertools::Itertools;
 use rebundle_model::api::runs::BundleState;
 use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleId, JobId, RunId, Span, Tick};
+use rebundle_model::{BundleId, BundleSet, JobId, RunId, Span, Tick};
 
 use super::heat::Heat;
 use super::outlook::Blame;
@@ -24,6 +24,8 @@ use crate::{Rare, Scheduler};
 const MAX_SIZE_RATIO: u64 = 8;
 /// A run with at most this many bundles is over too soon to care.
 const LEAST_SIZE: u64 = 4;
+/// The bundles that one run files in its scan in one step.
+const FILED_AT_ONCE: usize = 4096;
 const REGROUP_WITHIN: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +44,14 @@ struct Group {
     runs: [Option<RunId>; MAX_SEATS],
     scan: Scan,
     joins: Joins,
+    filings: BTreeMap<RunId, Filing>,
+}
+
+/// How far a run that has just taken its seat is with telling the scan what it needs.
+struct Filing {
+    rest: BundleSet,
+    /// Of the bundles so far.
+    weights: Vec<u64>,
 }
 
 /// When a group's first run took its seat, and when another last did.
@@ -91,11 +101,11 @@ impl Scans {
     }
 
     pub(super) fn raise_cost(&mut self, seat: Seat, bundle: BundleId, cost: u64) {
-        self.scan(seat).raise_cost(bundle, cost);
+        self.group(seat).scan.raise_cost(bundle, cost);
     }
 
-    fn scan(&mut self, seat: Seat) -> &mut Scan {
-        &mut self.0.get_mut(&seat.group).expect("a group stays while a run sits in it").scan
+    fn group(&mut self, seat: Seat) -> &mut Group {
+        self.0.get_mut(&seat.group).expect("a group stays while a run sits in it")
     }
 
     /// In the newest group that suits it and has such company.
@@ -142,7 +152,7 @@ impl Scans {
         };
         let cost =
             || inputs.weight(bundle).saturating_mul(heat.factor(inputs.main_table(), bundle));
-        self.scan(seat).set(seat.index, bundle, need, cost);
+        self.group(seat).scan.set(seat.index, bundle, need, cost);
     }
 }
 
@@ -165,22 +175,49 @@ impl Scheduler {
         let run = self.runs.get_mut(id).expect("it was just there");
         run.seat = Some(seat);
 
-        let unsealed = run.spec.bundles.iter().filter(|bundle| run.is_unsealed(*bundle));
-        let mut weights = Vec::new();
-        for bundle in unsealed {
-            self.scans.update(run, bundle, &self.heat);
-            weights.push(inputs.weight(bundle));
-        }
-        run.record.start(self.now.tick, weights);
+        run.record.start(self.now.tick);
+        let filing = Filing { rest: run.spec.bundles.clone(), weights: Vec::new() };
+        self.file(id, filing);
         if self.scans.0[&seat.group].runs.iter().flatten().count() > 1 {
             self.cut_for_late_run(id);
         }
     }
 
+    /// A large run files its bundles over many steps, so that no other user waits for all of them.
+    pub(crate) fn file_more(&mut self) {
+        let filings = self.scans.0.values_mut().flat_map(|it| std::mem::take(&mut it.filings));
+        for (id, filing) in filings.collect_vec() {
+            self.file(&id, filing);
+        }
+    }
+
+    fn file(&mut self, id: &RunId, mut filing: Filing) {
+        let run = self.runs.get_mut(id).expect("a run leaves its scan before it ends");
+        let (seat, inputs) = run.seat.zip(run.inputs.clone()).expect("it has joined a scan");
+        let is_first = filing.weights.is_empty();
+        for bundle in filing.rest.take_first(FILED_AT_ONCE).iter() {
+            if run.is_unsealed(bundle) {
+                self.scans.update(run, bundle, &self.heat);
+                let weight = inputs.weight(bundle);
+                run.record.weight_left = run.record.weight_left.saturating_add(weight);
+                filing.weights.push(weight);
+            }
+        }
+        if is_first || filing.rest.is_empty() {
+            run.record.learn_ordinary_weight(&mut filing.weights);
+        }
+        if filing.rest.is_empty() {
+            self.put_sample_first(id);
+        } else {
+            self.scans.group(seat).filings.insert(id.clone(), filing);
+            self.wake_at(self.now.tick + Duration::from_millis(1));
+        }
+    }
+
     pub(crate) fn leave_scan(&mut self, id: &RunId) {
         let Some(seat) = self.runs.get_mut(id).and_then(|run| run.seat.take()) else { return };
-        let group =
-            self.scans.0.get_mut(&seat.group).expect("a group stays while a run sits in it");
+        let group = self.scans.group(seat);
+        group.filings.remove(id);
         group.runs[seat.index] = None;
         if group.runs.iter().all(Option::is_none) {
             self.scans.0.remove(&seat.group);

@@ -87,3 +87,14 @@ fn a_large_rerun_is_accepted_at_once_and_starts_with_its_first_page_of_digests()
     world.finish("again");
     assert!(world.leases[0].0 >= began + 5000);
 }
+
+#[test]
+fn a_large_run_is_leased_before_it_has_weighed_all_its_bundles_and_its_costliest_soon_after() {
+    let mut rows = vec![1; 40_000];
+    rows[39_999] = 2;
+    let mut world = World::new(Config::default(), 1, 1, rows);
+    world.submit(Ask::new("large"));
+    world.until(|world| world.leases.len() >= 20);
+    let costliest = world.leases.iter().position(|(_, task)| task.bundle.0 == 39_999);
+    assert!(matches!(costliest, Some(1..)), "{costliest:?}");
+}
