@@ -160,10 +160,15 @@ impl Chain {
 
     /// As [`Self::expected`] for each of `decoders`, in one pass over the chain.
     pub fn expected_of_each(&self, decoders: &[Decoder]) -> Vec<Digests> {
+        self.expected_in(decoders, |_| true)
+    }
+
+    /// As [`Self::expected_of_each`], of some blocks only.
+    pub fn expected_in(&self, decoders: &[Decoder], has_block: fn(u32) -> bool) -> Vec<Digests> {
         let source = Source::new(self.seed);
         let bundles = self.plan().into_iter().par_bridge().map(|bundle| {
             let mut digests = vec![Digest::default(); decoders.len()];
-            for log in source.logs(bundle, false) {
+            for log in source.logs(bundle, false).filter(|log| has_block(log.at.block)) {
                 for (decoder, digest) in decoders.iter().zip(&mut digests) {
                     if decoder.kind == log.event.kind && (decoder.keeps)(&log.values) {
                         digest.add(decoder.row(&log, self.hex));

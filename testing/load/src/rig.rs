@@ -86,20 +86,25 @@ impl Rig {
     }
 
     pub fn check_with(&self, run: &str, expected: &Digests, equal: fn(&Digest, &Digest) -> bool) {
+        self.check_rerun(run, &Digests::new(), expected, equal);
+    }
+
+    /// The bundles that it did not commit must be as `before`. Returns the table's rows.
+    pub fn check_rerun(&self, run: &str, before: &Digests, after: &Digests, equal: fn(&Digest, &Digest) -> bool) -> u64 {
         let status: RunStatus = self.json(&format!("status {run} --bundles"));
         let folder = self.export(&status.table.to_string());
         let mut found = digest_dir(folder.path()).expect("the table's files are readable");
+        let rows = found.values().map(|digest| digest.rows).sum();
         for bundle in status.bundles.expect("they were asked for") {
-            if bundle.state == BundleState::Committed {
-                let block = bundle.first_block;
-                let expected = expected.get(&block).copied().unwrap_or_default();
-                let found = found.remove(&block).unwrap_or_default();
-                assert!(equal(&expected, &found), "{run} at {block}: {found:?} for {expected:?}");
-            } else {
-                assert_ne!(status.state, RunState::Done, "{run} is done without {bundle:?}");
-            }
+            let (block, is_committed) = (bundle.first_block, bundle.state == BundleState::Committed);
+            assert!(is_committed || status.state != RunState::Done, "{run} is done without {bundle:?}");
+            let expected = if is_committed { after } else { before };
+            let expected = expected.get(&block).copied().unwrap_or_default();
+            let found = found.remove(&block).unwrap_or_default();
+            assert!(equal(&expected, &found), "{run} at {block}: {found:?} for {expected:?}");
         }
-        assert_eq!(found, Digests::new(), "{run} has rows in bundles that it did not commit");
+        assert_eq!(found, Digests::new(), "{run} has rows outside its bundles");
+        rows
     }
 }
 

@@ -37,7 +37,7 @@ pub struct Args {
     /// The `rebundle` to measure [default: the one beside this program]
     #[arg(long, value_parser = |path: &str| std::fs::canonicalize(path))]
     binary: Option<PathBuf>,
-    /// Stop measuring after this long. The runs then finish on a near store, and are still checked
+    /// Stop measuring after this long. The runs are then cancelled, and each bundle must be wholly old or new
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     limit: Duration,
     /// Between the other user's runs, each of which takes some of the catalog's 350 requests a minute
@@ -108,15 +108,22 @@ pub fn run(args: &Args, seed: u64) {
     rig.cluster.kill();
     rig.cluster.up("");
     let small = Chain { bundles: SMALL_BUNDLES, ..rig.chain.clone() }.expected(&ERC20_TRANSFERS);
-    let expected = rig.chain.expected_of_each(&DOZEN);
-    let small_runs = (0..=waits.len()).map(|count| (small_run(count), &small));
-    let mut rows = 0;
-    for ((submit, run), expected) in reruns.into_iter().zip(&expected).chain(small_runs) {
+    let before = rig.chain.expected_in(&DOZEN, |block| block % 7 != 0);
+    let after = rig.chain.expected_of_each(&DOZEN);
+    let stop_and_check = |index: usize| {
+        let (submit, run) = &reruns[index];
         // The limit may have cut its submit short.
+        rig.ok(submit);
+        stop(&rig, run);
+        rig.check_rerun(run, &before[index], &after[index], Digest::eq)
+    };
+    let rows: u64 = thread::scope(|scope| {
+        let checks = (0..DOZEN.len()).map(|index| scope.spawn(move || stop_and_check(index)));
+        Vec::from_iter(checks).into_iter().map(|it| it.join().expect("its rows are right")).sum()
+    });
+    for (submit, run) in (0..=waits.len()).map(small_run) {
         rig.ok(&submit);
-        wait(&rig, &run, None);
-        rig.check_with(&run, expected, Digest::eq);
-        rows += expected.values().map(|digest| digest.rows).sum::<u64>();
+        rig.check_with(&run, &small, Digest::eq);
     }
 
     let worst = |seconds: fn(&Seen) -> f64| seen.iter().map(seconds).fold(0.0, f64::max);
@@ -158,6 +165,17 @@ fn time(rig: &Rig, line: &str, deadline: Option<Instant>) -> f64 {
 
 fn wait(rig: &Rig, run: &str, deadline: Option<Instant>) {
     time(rig, &format!("wait {run}"), deadline);
+}
+
+fn stop(rig: &Rig, run: &str) {
+    let status = || rig.json::<RunStatus>(&format!("status {run}"));
+    if !status().state.has_ended() {
+        rig.ok(&format!("cancel {run}"));
+    }
+    while !status().state.has_ended() {
+        thread::sleep(LOOK_EVERY);
+    }
+    assert_eq!(status().counts.failed, 0, "{run}");
 }
 
 fn follow(rig: &Rig, submit: &str, run: &str, began: Instant, deadline: Instant) -> Seen {
