@@ -7,6 +7,7 @@ mod censuses;
 mod indexes;
 mod provenance;
 mod runner;
+mod summaries;
 
 pub use runner::Migration;
 use runner::{Next, Visit};
@@ -22,6 +23,7 @@ pub const MIGRATIONS: &[Migration] = &[
     // Format 5.
     Migration::new("outlines", "run/", indexes::outline),
     // Format 6.
+    Migration::new("summaries", "table/", summaries::summarise),
     Migration::new("stamps", "table/", censuses::stamps),
     Migration::new("surveys", "survey/", censuses::forget_survey),
     // It needs the summaries, and each writer's inputs.

@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -84,4 +86,26 @@ fn summaries_agree_with_the_bundles_at_any_version_after_stopped_runs_and_rollba
             }
         }
     }
+}
+
+#[test]
+fn an_upgrade_builds_the_summaries_that_the_swaps_would_have_kept() {
+    let mut catalog = Harness::new();
+    catalog.import("logs", &[0, 1]).unwrap();
+    catalog.write("other", "mints", 70..72, 4);
+    let scattered = Vec::from_iter((4000..5200).step_by(7));
+    for (run, bundles) in [("whole", &Vec::from_iter(10..5000)), ("stopped", &scattered)] {
+        catalog.open(run, "swaps", 0..5200);
+        catalog.commit_each(run, bundles, Some(3));
+        catalog.close(run);
+    }
+    catalog.open_rollback("undo", "stopped").unwrap();
+    catalog.commit_each("undo", &scattered[100..], None);
+    let summaries = |records: &mut BTreeMap<String, _>| {
+        Vec::from_iter(records.extract_if(.., |key, _| key.contains("/summary/")))
+    };
+    let kept = summaries(&mut catalog.state.records);
+    assert!(kept.len() > 80);
+    catalog.migrate("summaries");
+    assert!(summaries(&mut catalog.state.records) == kept);
 }
