@@ -101,8 +101,6 @@ pub fn run(args: &Args, seed: u64) {
     let nodes: Vec<NodeStatus> = rig.json("nodes");
     let active = [Role::Catalog, Role::Scheduler]
         .map(|role| nodes.iter().find(|it| it.role == role && it.active).expect("one is active"));
-    let [busy, requests] = ["busy_seconds", "requests"]
-        .map(|name| rig.metric_of(active[0], &format!("rebundle_catalog_{name}_total")));
     let [catalog, scheduler] = active.map(|node| Usage::of(node.pid));
 
     rig.cluster.kill();
@@ -135,8 +133,6 @@ pub fn run(args: &Args, seed: u64) {
     ));
     figure("rows found right", rows);
     figure("bundles settled", format_args!("{settled} of {} in {seconds:.1} s", 12 * bundles));
-    figure("requests to the catalog", requests);
-    figure("the catalog's loop was busy, s", number(busy));
     for (role, usage) in [("catalog", catalog), ("scheduler", scheduler)] {
         let (cpu, peak) = (number(usage.cpu_seconds), number(usage.peak_resident_mib));
         figure(&format!("{role}: CPU, s; peak, MiB"), format_args!("{cpu}; {peak}"));
