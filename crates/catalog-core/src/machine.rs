@@ -151,8 +151,10 @@ impl Catalog {
 
     /// Whether the reply to this control request is still to come.
     fn is_under_way(&self, peer: Peer, id: RequestId) -> bool {
-        let is_queued = |it: &Later| matches!(it, Later::Execute(to, it) if (*to, it.id) == (peer, id));
-        let is_held = |it: &Action| matches!(it, Action::Reply(to, it) if (*to, it.id) == (peer, id));
+        let is_queued =
+            |it: &Later| matches!(it, Later::Execute(to, it) if (*to, it.id) == (peer, id));
+        let is_held =
+            |it: &Action| matches!(it, Action::Reply(to, it) if (*to, it.id) == (peer, id));
         self.timers.values().any(is_queued) || self.held.iter().flat_map(|it| &it.1).any(is_held)
     }
 

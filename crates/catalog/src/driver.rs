@@ -163,7 +163,9 @@ impl Driver {
             Action::Persist(ticket, changes) => self.records.submit(ticket, changes),
             Action::CheckFiles(check, files) => {
                 let file_checks = self.file_checks.clone();
-                self.tasks.spawn(async move { Event::FilesChecked(check, file_checks.for_commits(files).await) });
+                self.tasks.spawn(async move {
+                    Event::FilesChecked(check, file_checks.for_commits(files).await)
+                });
             }
             Action::LongRead(read) => drop(self.tasks.spawn(long_read(self.state.clone(), read))),
             Action::Reply(peer, reply) => {

@@ -90,14 +90,24 @@ impl Rig {
     }
 
     /// The bundles that it did not commit must be as `before`. Returns the table's rows.
-    pub fn check_rerun(&self, run: &str, before: &Digests, after: &Digests, equal: fn(&Digest, &Digest) -> bool) -> u64 {
+    pub fn check_rerun(
+        &self,
+        run: &str,
+        before: &Digests,
+        after: &Digests,
+        equal: fn(&Digest, &Digest) -> bool,
+    ) -> u64 {
         let status: RunStatus = self.json(&format!("status {run} --bundles"));
         let folder = self.export(&status.table.to_string());
         let mut found = digest_dir(folder.path()).expect("the table's files are readable");
         let rows = found.values().map(|digest| digest.rows).sum();
         for bundle in status.bundles.expect("they were asked for") {
-            let (block, is_committed) = (bundle.first_block, bundle.state == BundleState::Committed);
-            assert!(is_committed || status.state != RunState::Done, "{run} is done without {bundle:?}");
+            let (block, is_committed) =
+                (bundle.first_block, bundle.state == BundleState::Committed);
+            assert!(
+                is_committed || status.state != RunState::Done,
+                "{run} is done without {bundle:?}"
+            );
             let expected = if is_committed { after } else { before };
             let expected = expected.get(&block).copied().unwrap_or_default();
             let found = found.remove(&block).unwrap_or_default();

@@ -11,8 +11,8 @@ use rebundle_model::catalog_link::{Open, Undoing};
 use rebundle_model::job::{APPLIED_BY_A_TWIN, Outcome};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
-    BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableName, UnixMillis, UserName,
-    list_ranges,
+    BundleId, BundleSet, JobId, Problem, ProblemKind, RunId, RunSeq, TableName, UnixMillis,
+    UserName, list_ranges,
 };
 
 use crate::commands::evolution::Makers;
@@ -150,7 +150,12 @@ impl Plan {
 
     /// An `update` that is no newer than the subject read none of the rows to undo. It is in the way
     /// because it has yet to be repaired, and its own rollback would ask for that of the later ones.
-    fn refuse_above_a_repair(&self, txn: &dyn Records, update: &RunId, stuck: &BundleSet) -> Result<()> {
+    fn refuse_above_a_repair(
+        &self,
+        txn: &dyn Records,
+        update: &RunId,
+        stuck: &BundleSet,
+    ) -> Result<()> {
         let (table, history) = (&self.table, &History::load(txn, self.table.id)?);
         if history.age(read::run(txn, update)?.opened.seq) > history.age(self.subject.1) {
             return Ok(());

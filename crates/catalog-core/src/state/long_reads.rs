@@ -40,7 +40,8 @@ pub(crate) fn long_read<T: Clone + Send + Sync + 'static>(
     let (mut reads, subject) = (reads.borrow_mut(), format!("{subject:?}"));
     match reads.begun.get(&subject) {
         Some(Some((_, found))) => {
-            let found = found.downcast_ref::<Result<T>>().expect("a subject has one reader").clone();
+            let found =
+                found.downcast_ref::<Result<T>>().expect("a subject has one reader").clone();
             reads.taken.push(subject);
             return found;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use rebundle_catalog_core::{Config, Edit, Event, Peer};
+use rebundle_catalog_core::{Config, Edit, Event, Peer, read};
 use rebundle_model::catalog_link::{
     Call, CallAnswer, Open, OpenKind, Request, RequestBody, RequestId,
 };
@@ -59,19 +59,28 @@ fn costs_on_a_table_of(bundles: u64) -> BTreeMap<&'static str, usize> {
         catalog.try_open(&Open { guarded: true, ..open }).unwrap();
     };
     let few = Vec::from_iter(FEW);
+    cost("open a reader", &|it| open(it, "reader", "copy", 0..bundles, &["swaps"]));
+    cost("open an update", &|it| open(it, "update", "swaps", 0..bundles, &["swaps"]));
     cost("open a rerun", &|it| open(it, "rerun", "swaps", 0..bundles, &[]));
-    cost("first digests", &|it| drop(it.call(Call::Digests { run: id("rerun"), from: BundleId(0) }).unwrap()));
+    cost("first digests", &|it| {
+        drop(it.call(Call::Digests { run: id("rerun"), from: BundleId(0) }).unwrap())
+    });
     cost("release", &|it| {
         let counted = it.call(Call::Release { run: id("rerun"), made: vec![(BundleId(7), 9)] });
         let Ok(CallAnswer::Counted(count)) = counted else { panic!("{counted:?}") };
         assert_eq!((count.before, count.after), (it.table("swaps").totals.rows, 9));
     });
     cost("refuse a drop", &|it| drop(it.edit(Edit::Drop(id("swaps"))).unwrap_err()));
-    cost("close", &|it| it.close("rerun"));
+    cost("close", &|it| ["reader", "update", "rerun"].iter().for_each(|run| it.close(run)));
     cost("a small run", &|it| it.fill("patch", "swaps", FEW));
     cost("its rollback", &|it| {
         it.open_rollback("undo", "patch").unwrap();
         it.commit_each("undo", &few, None);
+    });
+    cost("show the table", &|it| drop(read::detail(&it.state, &id("swaps")).unwrap()));
+    cost("publish", &|it| {
+        let (table, name) = (id("staging"), id("swaps"));
+        it.edit(Edit::Publish { table, name, allow_shrink: false }).unwrap();
     });
     costs
 }
@@ -109,7 +118,8 @@ fn a_large_undo_is_checked_once_beside_the_loop() {
         catalog.assert_being_checked(&undo);
         let reach = catalog.check_undo();
         catalog.step(reach);
-        let waiting = catalog.records_read_by(|it| (0..3).for_each(|_| it.assert_being_checked(&undo)));
+        let waiting =
+            catalog.records_read_by(|it| (0..3).for_each(|_| it.assert_being_checked(&undo)));
         let checked = catalog.check_undo();
         let opening = catalog.records_read_by(|it| {
             it.step(checked);

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rebundle_catalog_core::records::{Offer, Table};
 use rebundle_catalog_core::{
-    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, LongRead, Lookup, Peer, Records, Result,
-    Sighting, collect, read,
+    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, LongRead, Lookup, Peer,
+    Records, Result, Sighting, collect, read,
 };
 use rebundle_model::api::tables::{Import, TableContent};
 use rebundle_model::catalog_link::{

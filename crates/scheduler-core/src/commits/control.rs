@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::catalog_link::{
-    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, Redoing, Request, RequestBody, RequestId,
-    RowCount,
+    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, Redoing, Request, RequestBody,
+    RequestId, RowCount,
 };
 use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick, size};
 

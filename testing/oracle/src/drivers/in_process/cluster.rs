@@ -58,7 +58,14 @@ impl Cluster {
     pub fn start(sabotaged: Sabotaged) -> Self {
         let (now, records, fresh_key) =
             (Now::default(), Records::new(), Some(DigestKey(Digest(1))));
-        let config = catalog::Config { retention: RETENTION, fresh_key, sabotaged, testing: false };
+        let config = catalog::Config {
+            // This driver tries no call twice.
+            records_per_turn: Some(u64::MAX),
+            retention: RETENTION,
+            fresh_key,
+            sabotaged,
+            testing: false,
+        };
         let settings = scheduler::Config { lease: LEASE, ..Default::default() };
         let mut cluster = Self {
             now,
@@ -165,6 +172,7 @@ impl Cluster {
         use catalog::{Action, Event};
         for action in self.catalog.step(self.now, &self.records, event) {
             match action {
+                Action::LongRead(read) => unreachable!("{read:?} was put off"),
                 Action::Persist(ticket, changes) => {
                     store(&mut self.records, changes);
                     self.tell_catalog(Event::Durable(ticket));
