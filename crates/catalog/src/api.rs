@@ -1,7 +1,6 @@
 //! The users' API, as `rebundle_model::api::tables` lists it, and the faults.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
@@ -9,6 +8,7 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post, put};
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, coverage, read};
+use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::tables::{
@@ -28,8 +28,6 @@ use crate::{Shared, erasure, listings, reservations};
 
 /// About half a million files.
 const MAX_IMPORT_BYTES: usize = 128 << 20;
-/// For the check of one import, once it has its turn.
-const IMPORT_DEADLINE: Duration = Duration::from_hours(1);
 /// An upload's signed address and headers, while the answer is built.
 const BYTES_PER_UPLOAD: u64 = 2 << 10;
 
@@ -44,6 +42,7 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     crate::verify::verify,
     job,
     replaced,
+    draft,
     import,
     publish,
     drop_table,
@@ -64,6 +63,7 @@ pub struct Description;
 
 pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
     let import = put(import).layer(body_limit("an import", MAX_IMPORT_BYTES));
+    let draft = post(draft).layer(body_limit("an import", MAX_IMPORT_BYTES));
     Router::new()
         .route("/api/v1/tables", get(tables))
         .route("/api/v1/tables/{table}", get(table).delete(drop_table))
@@ -71,6 +71,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/coverage", get(table_coverage))
         .route("/api/v1/tables/{table}/mend-metadata", post(mend_metadata))
         .route("/api/v1/tables/{table}/verify", post(crate::verify::verify))
+        .route("/api/v1/tables/{table}/draft", draft)
         .route("/api/v1/tables/{table}/import", import)
         .route("/api/v1/tables/{table}/publish", post(publish))
         .route("/api/v1/tables/{table}/restore", post(crate::undo::restore_table))
@@ -226,16 +227,28 @@ async fn import(
 ) -> ApiResult<TableSummary> {
     caller.require_write(&name)?;
     let _turn = shared.imports.acquire(&caller.name(), 1).await?;
-    let check = async {
-        let _previous = listings::credit(&shared, &caller.name(), &name).await?;
-        crate::import::check(&shared, &caller, &name, import, flags).await
-    };
-    let edit = tokio::time::timeout(IMPORT_DEADLINE, check).await.map_err(|_| {
-        Problem::invalid("the check of the import's files did not finish in an hour")
-            .hint("nothing was imported; import fewer files, and add the rest with `--append`")
-    })??;
-
+    let previous = listings::credit(&shared, &caller.name(), &name).await?;
+    let edit = crate::import::check(&shared, &caller, &name, import, flags).await?;
+    drop(previous);
     change(&shared, bearer, edit, revision).await
+}
+
+/// Draft the import of files that are in the store
+///
+/// A worker reads them with the caller's rights. Nothing changes.
+#[utoipa::path(post, path = "/api/v1/tables/{table}/draft", request_body = DraftRequest,
+    params(("table" = String, Path)),
+    responses((status = OK, body = Draft), (status = "default", body = Problem)))]
+async fn draft(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<TableName>,
+    Json(request): Json<DraftRequest>,
+) -> ApiResult<Draft> {
+    caller.require_write(&name)?;
+    let _turn = shared.imports.acquire(&caller.name(), 1).await?;
+    let _previous = listings::credit(&shared, &caller.name(), &name).await?;
+    Ok(Json(crate::import::draft(&shared, &caller, &name, request).await?))
 }
 
 /// Swap a whole table in under another name

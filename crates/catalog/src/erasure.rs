@@ -78,16 +78,17 @@ async fn count(
     table: &Table,
     files: Vec<DataFile>,
 ) -> Result<Vec<BlockCounts>> {
-    let question = |files| CountRows { files, block_column: table.block_column.clone() };
-    let counts =
-        shared.inspector.ask_in_batches(asker.clone(), files.clone(), |it| it.bytes, question);
+    let question =
+        |files| CountRows { files, block_column: table.block_column.clone(), patience: None };
+    let counts = shared
+        .inspector
+        .ask_in_batches(asker.clone(), files.clone(), |it| it.bytes, question)
+        .await?;
     let unreadable =
         |file: DataFile| publish::damaged(&table.name, &format!("{} cannot be read", file.key));
-    counts
-        .await?
+    files
         .into_iter()
-        .zip(files)
-        .map(|(it, file)| it.ok_or_else(|| unreadable(file)))
+        .map(|file| counts[&file.key].clone().ok_or_else(|| unreadable(file)))
         .collect()
 }
 

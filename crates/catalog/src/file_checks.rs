@@ -13,16 +13,16 @@ use itertools::Itertools;
 use moka::future::Cache;
 use object_store::{GetOptions, ObjectStore};
 
-use rebundle_catalog_core::{Lookup, Result, Sighting};
-use rebundle_model::JobId;
+use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::inspection::{CheckFiles, Condition};
-use rebundle_model::inspection_link::Asker;
 use rebundle_model::job::DataFile;
+use rebundle_model::{JobId, RunId};
 use rebundle_s3::{ErrorKind, Missing};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use crate::inspector::{Inspector, batches};
+use crate::reading::Reading;
 use crate::row_counts::RowCounter;
 
 /// At 25 ms each, this allows 20,000 a second.
@@ -31,9 +31,6 @@ pub const LOOKUPS_AT_ONCE: usize = 512;
 const ROUND: Duration = Duration::from_secs(5);
 /// A result that nobody has asked for in this long is dropped.
 const KEPT_FOR: Duration = Duration::from_hours(1);
-
-/// One inspection of several files. It is asked for when the first of them turns out to need it.
-type Reading = Shared<BoxFuture<'static, Result<Arc<[Condition]>>>>;
 
 pub struct FileChecks {
     store: Arc<dyn ObjectStore>,
@@ -74,10 +71,10 @@ impl FileChecks {
         let mut looks = Vec::new();
         let mut readings = self.readings(&lookups);
         for lookup in &lookups {
-            let (this, file) = (self.clone(), lookup.file.clone());
+            let (this, owned) = (self.clone(), lookup.clone());
             let reading = readings.remove(&subject(lookup));
             let begin = lazy(|_| {
-                let look = tokio::spawn(async move { this.examine(&file, reading).await });
+                let look = tokio::spawn(async move { this.examine(&owned, reading).await });
                 look.map(|it| it.unwrap_or(Sighting::StoreError)).boxed().shared()
             });
             looks.push(timeout_at(deadline, self.begun.get_with(subject(lookup), begin).await));
@@ -94,44 +91,42 @@ impl FileChecks {
         found.into_iter().map(|it| it.unwrap_or(Sighting::StoreError)).collect()
     }
 
-    /// For each file that has to be read, its inspection and its place in that. Runs share none,
-    /// so that one table's slow or lost file does not delay the answer about another's.
-    fn readings(&self, lookups: &[Lookup]) -> HashMap<(JobId, String), (Reading, usize)> {
+    /// For each file that has to be read. Runs share none, so that they take turns on the workers.
+    fn readings(&self, lookups: &[Lookup]) -> HashMap<(JobId, String), Reading<Condition>> {
         let due = lookups.iter().filter(|it| it.is_read && !self.begun.contains_key(&subject(it)));
-        let by_run = due.into_group_map_by(|lookup| &lookup.job.run).into_values();
-        let places = |batch: Vec<&Lookup>| {
-            let reading = self.reading(batch.iter().map(|lookup| lookup.file.clone()).collect());
-            let places = batch.into_iter().zip(0..);
-            places.map(|(lookup, place)| (subject(lookup), (reading.clone(), place))).collect_vec()
-        };
-        by_run.flat_map(|due| batches(due, |it| it.file.bytes)).flat_map(places).collect()
+        let mut readings = HashMap::new();
+        for (run, due) in due.into_group_map_by(|lookup| &lookup.job.run) {
+            for batch in batches(due, |it| it.file.bytes) {
+                let files = batch.iter().map(|lookup| lookup.file.clone()).collect();
+                let reading = self.reading(run, files);
+                readings.extend(batch.into_iter().map(|it| (subject(it), reading.clone())));
+            }
+        }
+        readings
     }
 
-    fn reading(&self, files: Vec<DataFile>) -> Reading {
-        let (inspector, question) =
-            (self.inspector.clone(), CheckFiles { files, counts_rows: false });
-        async move { Ok(inspector.ask(Asker::Commits, question).await?.into()) }.boxed().shared()
+    fn reading(&self, run: &RunId, files: Vec<DataFile>) -> Reading<Condition> {
+        let question = |files, patience| CheckFiles { files, counts_rows: false, patience };
+        Reading::new(&self.inspector, run, files, question)
     }
 
     /// Right bytes are reported under the recorded ETag, whatever ETag they have now.
-    async fn examine(&self, file: &DataFile, reading: Option<(Reading, usize)>) -> Sighting {
+    async fn examine(&self, lookup: &Lookup, reading: Option<Reading<Condition>>) -> Sighting {
+        let Lookup { job, file, is_read, .. } = lookup;
         match self.sight(&file.key).await {
             Sighting::Found { bytes, etag }
-                if bytes == file.bytes && (reading.is_some() || !has_etag(file, &etag)) => {}
+                if bytes == file.bytes && (*is_read || !has_etag(file, &etag)) => {}
             sighting => return sighting,
         }
-        let (reading, place) = reading.unwrap_or_else(|| (self.reading(vec![file.clone()]), 0));
-        match reading.await.map(|conditions| conditions[place].clone()) {
+        let alone = || self.reading(&job.run, vec![file.clone()]);
+        match reading.unwrap_or_else(alone).of(&file.key).await {
             Ok(Condition::Sound) => Sighting::Found { bytes: file.bytes, etag: file.etag.clone() },
             Ok(Condition::Damaged(cause)) => Sighting::Damaged(cause),
             // A rerun has the rows to upload in its place.
             Ok(Condition::Refused(problem)) => {
                 Sighting::Damaged(format!("{} cannot be read: {problem}", file.key))
             }
-            Err(problem) => {
-                tracing::warn!(key = file.key, %problem, "cannot read a file to check it");
-                Sighting::StoreError
-            }
+            Err(sighting) => sighting,
         }
     }
 

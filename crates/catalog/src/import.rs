@@ -3,18 +3,22 @@
 //! The checks are against the version of one snapshot. If the source changes after that, the
 //! import's revision is out of date, and the core refuses it.
 
+use std::collections::HashMap;
+
 use rebundle_catalog_core::censuses::{self, CensusId};
+use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Edit, Records, Result, read, restore};
+use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::inspection::CheckImport;
+use rebundle_model::inspection::{CheckFooters, CheckImport, DraftImport, FindChecksums};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::{Problem, ProblemKind, TableId, TableName, layout, size};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
-use rebundle_sources::steps::concurrently;
-use rebundle_sources::stores;
+use rebundle_sources::checksums::Recorded;
 use uuid::Uuid;
 
+use crate::inspector::batches;
 use crate::{Shared, late_counts, listings, stored};
 
 /// Stores the censuses of the source's next version, and gives the edit that makes it.
@@ -36,18 +40,13 @@ pub async fn check(
         let problem = Problem::invalid(format!("{} belongs to a table that runs write", file.key));
         return Err(problem.hint("a run can read that table by its name, with no import"));
     }
-    late_counts::wait_for_name(shared, name).await?;
-    let subject = name.clone();
-    let previous = shared.read(move |records| {
-        let found = read::find_table(records, &subject)?;
-        found.map(|it| Ok((it, Import::try_from(read::files(records, &subject)?)?))).transpose()
-    });
-    let (table, previous) = previous.await?.unzip();
+    let (table, previous) = current(shared, name).await?.unzip();
     if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
         import = rebundle_sources::with_previous(import, previous)?;
     }
     size::check_columns("the files'", &import.columns, size::MAX_TABLE_COLUMN_BYTES)?;
     let keys = keys_of(caller, shared.node.settings())?;
+    add_checksums(shared, caller, &mut import, previous.as_ref()).await?;
     let question = CheckImport { import, previous, flags };
     let (import, recount) =
         shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
@@ -67,24 +66,67 @@ pub async fn check(
     })
 }
 
+pub async fn draft(
+    shared: &Shared,
+    caller: &Caller,
+    name: &TableName,
+    request: DraftRequest,
+) -> Result<Draft> {
+    let keys = keys_of(caller, shared.node.settings())?;
+    let question = DraftImport { request, previous: current(shared, name).await?.map(|it| it.1) };
+    shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await
+}
+
+async fn current(shared: &Shared, name: &TableName) -> Result<Option<(Table, Import)>> {
+    late_counts::wait_for_name(shared, name).await?;
+    let subject = name.clone();
+    let previous = shared.read(move |records| {
+        let found = read::find_table(records, &subject)?;
+        found.map(|it| Ok((it, Import::try_from(read::files(records, &subject)?)?))).transpose()
+    });
+    previous.await
+}
+
+/// Shares between workers the files that have to be read whole. One that cannot be read is left as
+/// it is, for the check of the import to say why.
+async fn add_checksums(
+    shared: &Shared,
+    caller: &Caller,
+    import: &mut Import,
+    previous: Option<&Import>,
+) -> Result<()> {
+    let (files, recorded) = (&mut import.listing.files, Recorded::of(previous));
+    let due = files.iter().filter(|it| {
+        it.origin.chunk_crcs.is_empty() && recorded.find(&it.bucket, &it.key, &it.etag).is_none()
+    });
+    let questions = batches(due.cloned().collect(), |it| it.bytes).into_iter();
+    let questions = questions.map(|files| FindChecksums { files }).collect();
+    let keys = keys_of(caller, shared.node.settings())?;
+    let read = shared.inspector.ask_all(keys, Asker::User(caller.name()), questions).await?;
+    let read: HashMap<_, _> = read.iter().map(|it| ((&it.bucket, &it.key), it)).collect();
+    for file in files {
+        if let Some(read) = read.get(&(&file.bucket, &file.key)).copied() {
+            file.footer_crc = file.footer_crc.or(read.footer_crc);
+            file.origin.chunk_crcs.clone_from(&read.origin.chunk_crcs);
+        }
+    }
+    Ok(())
+}
+
 /// Refuses to undo an import if the files that it replaced have been overwritten or deleted since.
 pub async fn check_earlier(shared: &Shared, caller: &Caller, name: &TableName) -> Result<()> {
     late_counts::wait_for_name(shared, name).await?;
     let _listings = listings::credit(shared, &caller.name(), name).await?;
     let subject = name.clone();
     let files = shared.read(move |records| restore::earlier_files(records, &subject)).await?;
-    let look = |input| async move { Ok(stores::footer(&input).await.map(drop)?) };
-    let looked =
-        concurrently(stores::inputs(&shared.node.settings().store, files)?, || (), look).await;
-    looked.map(drop).map_err(|error| match problem_of(error) {
-        problem if problem.kind == ProblemKind::Unavailable => problem,
-        problem => Problem::conflict(format!("the earlier `{name}` cannot be read: {problem}"))
-            .hint("nothing was restored; put those files back in the store, and import them"),
-    })
-}
-
-fn problem_of(error: anyhow::Error) -> Problem {
-    error.downcast().unwrap_or_else(|error| Problem::unavailable(format!("{error:#}")))
+    let (asker, question) = (Asker::User(caller.name()), |files| CheckFooters { files });
+    match shared.inspector.ask_in_batches(asker, files, |_| 0, question).await?.first() {
+        None => Ok(()),
+        Some(problem) => {
+            Err(Problem::conflict(format!("the earlier `{name}` cannot be read: {problem}"))
+                .hint("nothing was restored; put those files back in the store, and import them"))
+        }
+    }
 }
 
 /// Workers will read the files for the caller, so the caller's own keys must be able to. The

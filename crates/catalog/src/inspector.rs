@@ -65,8 +65,8 @@ impl Drop for Asked<'_> {
 }
 
 impl Inspector {
-    pub fn unanswered(&self) -> Gauge {
-        self.0.lock().unanswered.clone()
+    pub fn new(unanswered: Gauge) -> Self {
+        Self(Arc::new(Mutex::new(Desk { unanswered, ..Desk::default() })))
     }
 
     /// Refuses a user if there is no worker to begin with. Otherwise it waits for as long as it

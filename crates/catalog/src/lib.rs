@@ -18,6 +18,7 @@ mod metrics;
 mod migrations;
 mod multipart;
 mod publish;
+mod reading;
 mod recent;
 mod reservations;
 mod row_counts;
@@ -86,7 +87,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     }
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);
-    let inspector = Inspector::default();
+    let inspector = Inspector::new(metrics.inspections.clone());
     let recent = Arc::new(Recent::new(state.clone()));
     let file_checks = Arc::new(FileChecks::new(Arc::new(node.store().clone()), inspector.clone()));
     let recovered =

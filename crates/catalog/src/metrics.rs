@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicU64;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use rebundle_catalog_core::Note;
 use rebundle_model::api::tables::Collected;
 use rebundle_model::job::Outcome;
@@ -16,6 +17,7 @@ type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 pub struct Metrics {
     pub requests: Counter,
     pub busy_seconds: Counter<f64, AtomicU64>,
+    pub inspections: Gauge,
     runs: Labelled,
     jobs: Labelled,
     rare_paths: Labelled,
@@ -26,12 +28,25 @@ pub struct Metrics {
 impl Metrics {
     pub fn register(node: &Node) -> Self {
         let metrics = Self::default();
-        let Self { requests, busy_seconds, runs, jobs, rare_paths, collected, collected_bytes } =
-            metrics.clone();
+        let Self {
+            requests,
+            busy_seconds,
+            inspections,
+            runs,
+            jobs,
+            rare_paths,
+            collected,
+            collected_bytes,
+        } = metrics.clone();
         node.metrics(|registry| {
             let registry = registry.sub_registry_with_prefix("catalog");
             registry.register("requests", "Requests from schedulers", requests);
             registry.register("busy_seconds", "Time in the one loop that decides", busy_seconds);
+            registry.register(
+                "inspections",
+                "Questions that workers have yet to answer",
+                inspections,
+            );
             registry.register("runs", "Runs opened, refused, finished and closed", runs);
             registry.register("jobs", "Outcomes recorded, and commits rejected", jobs);
             registry.register("rare_paths", "Faults played and unusual cases met", rare_paths);

@@ -38,14 +38,12 @@ pub async fn refuse_if_damaged(
     // Half of what the catalog allows itself, so that commits go on meanwhile.
     let due: Vec<_> = looks.buffer_unordered(LOOKUPS_AT_ONCE / 2).try_collect().await?;
     let due: Vec<_> = due.into_iter().flatten().collect();
-    let question = |files| CheckFiles { files, counts_rows: false };
-    let conditions = shared.inspector.ask_in_batches(asker, due.clone(), |it| it.bytes, question);
-    conditions.await?.into_iter().zip(due).try_for_each(|(condition, file)| match condition {
+    let question = |files| CheckFiles { files, counts_rows: false, patience: None };
+    let conditions = shared.inspector.ask_in_batches(asker, due, |it| it.bytes, question).await?;
+    conditions.into_iter().try_for_each(|(key, condition)| match condition {
         Condition::Sound => Ok(()),
         Condition::Damaged(flaw) => Err(damaged(table, &flaw)),
-        Condition::Refused(why) => {
-            Err(damaged(table, &format!("{} cannot be read: {why}", file.key)))
-        }
+        Condition::Refused(why) => Err(damaged(table, &format!("{key} cannot be read: {why}"))),
     })
 }
 

@@ -3,7 +3,6 @@
 //! A count outlasts the request that began it, so each try of a commit gets further than the last.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -11,12 +10,13 @@ use futures::future::{BoxFuture, Shared};
 use itertools::Itertools;
 use moka::future::Cache;
 use rebundle_catalog_core::{Lookup, Sighting};
+use rebundle_model::RunId;
 use rebundle_model::inspection::CountRows;
-use rebundle_model::inspection_link::Asker;
 use rebundle_model::job::DataFile;
 use tokio::time::{Instant, timeout_at};
 
 use crate::inspector::{Inspector, batches};
+use crate::reading::Reading;
 
 /// Over 100 MB of counts, and several full requests.
 const MAX_KEPT: u64 = 60_000;
@@ -40,18 +40,19 @@ impl RowCounter {
 
     /// One sighting for each of those `lookups` that ask for a count, in order.
     pub async fn for_commits(&self, lookups: &[Lookup], deadline: Instant) -> Vec<Sighting> {
-        let wanted =
-            Vec::from_iter(lookups.iter().filter_map(|it| Some((it.count_by.as_ref()?, &it.file))));
+        let wanted = Vec::from_iter(
+            lookups.iter().filter_map(|it| Some(((&it.job.run, it.count_by.as_ref()?), &it.file))),
+        );
         let (mut counts, mut new) = (HashMap::new(), Vec::new());
-        for &(column, file) in &wanted {
+        for &(group, file) in &wanted {
             match self.begun.get(&file.key).await {
                 Some(count) => _ = counts.insert(file.key.clone(), count),
-                None => new.push((column, file.clone())),
+                None => new.push((group, file.clone())),
             }
         }
-        for (column, files) in new.into_iter().into_group_map() {
+        for ((run, column), files) in new.into_iter().into_group_map() {
             for batch in batches(files, |it| it.bytes) {
-                for (key, count) in self.begin(column, batch) {
+                for (key, count) in self.begin(run, column, batch) {
                     self.begun.insert(key.clone(), count.clone()).await;
                     counts.insert(key, count);
                 }
@@ -68,19 +69,22 @@ impl RowCounter {
         sightings
     }
 
-    fn begin(&self, block_column: &str, files: Vec<DataFile>) -> Vec<(String, Count)> {
-        let keys = files.iter().map(|it| it.key.clone()).collect_vec();
-        let (inspector, question) =
-            (self.inspector.clone(), CountRows { files, block_column: block_column.into() });
-        let asked = tokio::spawn(async move { inspector.ask(Asker::Commits, question).await });
-        let facts = asked.map(|it| Some(Arc::new(it.ok()?.ok()?))).shared();
-        let count = |(place, key): (usize, String)| {
-            let sighting = facts.clone().map(move |facts| match facts {
-                Some(facts) => facts[place].clone().map_or(Sighting::NotFound, Sighting::Counted),
-                None => Sighting::StoreError,
+    fn begin(&self, run: &RunId, block_column: &str, files: Vec<DataFile>) -> Vec<(String, Count)> {
+        let (keys, column) =
+            (files.iter().map(|it| it.key.clone()).collect_vec(), block_column.to_owned());
+        let question =
+            move |files, patience| CountRows { files, block_column: column.clone(), patience };
+        let reading = Reading::new(&self.inspector, run, files, question);
+        let count = |key: String| {
+            let (reading, subject) = (reading.clone(), key.clone());
+            let count = tokio::spawn(async move {
+                match reading.of(&subject).await {
+                    Ok(counts) => counts.map_or(Sighting::NotFound, Sighting::Counted),
+                    Err(sighting) => sighting,
+                }
             });
-            (key, sighting.boxed().shared())
+            (key, count.map(|it| it.unwrap_or(Sighting::StoreError)).boxed().shared())
         };
-        keys.into_iter().enumerate().map(count).collect()
+        keys.into_iter().map(count).collect()
     }
 }

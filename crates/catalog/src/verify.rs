@@ -17,7 +17,7 @@ use crate::{Shared, listings, stored};
 
 /// List the damaged files of a target
 ///
-/// Workers read every file of the bundles that overlap `blocks`. With no worker, the request waits.
+/// Workers read every file of the bundles that overlap `blocks`.
 #[utoipa::path(post, path = "/api/v1/tables/{table}/verify", request_body = Verify,
     params(("table" = String, Path)),
     responses((status = OK, body = [DamagedFile]), (status = "default", body = Problem)))]
@@ -41,11 +41,11 @@ pub async fn verify(
     let _credit = shared.node.answers().credit(&caller.name(), cost).await?;
     let held = shared.read(move |records| files(records, &name, bundles)).await?;
     let (asker, files) = (Asker::User(caller.name()), held.iter().map(|it| it.1.clone()).collect());
-    let question = |files| CheckFiles { files, counts_rows: true };
+    let question = |files| CheckFiles { files, counts_rows: true, patience: None };
     let conditions = shared.inspector.ask_in_batches(asker, files, |it| it.bytes, question).await?;
     let mut damaged = Vec::new();
-    for ((job, file), condition) in held.into_iter().zip(conditions) {
-        match condition {
+    for (job, file) in held {
+        match conditions[&file.key].clone() {
             Condition::Sound => {}
             Condition::Damaged(cause) => damaged.push(DamagedFile { job, file: file.key, cause }),
             Condition::Refused(problem) => return Err(problem.into()),

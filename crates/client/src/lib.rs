@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::nodes::{CatalogPressure, Faults, NodeStatus, Role};
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::revisions::Collection;
@@ -280,6 +281,12 @@ impl Client {
         );
         let request = Request::new(Method::PUT, path, Effect::Idempotent).json(import);
         self.catalog(request.taking(READING)).await
+    }
+
+    /// Has a worker read files that are in the store.
+    pub async fn draft_import(&self, table: &TableName, files: &DraftRequest) -> Result<Draft> {
+        let request = Request::new(Method::POST, format!("tables/{table}/draft"), Effect::Reads);
+        self.catalog(request.json(files).taking(READING)).await
     }
 
     pub async fn publish(&self, table: &TableName, publish: &Publish) -> Result<TableSummary> {

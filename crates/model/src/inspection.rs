@@ -3,11 +3,15 @@
 //!
 //! Each kind is a [`Question`], a variant of [`Inspection`], and an arm in the engine's `inspect`.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use derive_more::From;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Problem;
+use crate::api::drafts::{Draft, DraftRequest};
 use crate::api::tables::{Import, ImportFlags};
 use crate::census::{BlockCounts, LateCount, Recount};
 use crate::job::DataFile;
@@ -19,16 +23,31 @@ pub trait Question: Into<Inspection> + Send + 'static {
 
 #[derive(Clone, Debug, From, Serialize, Deserialize)]
 pub enum Inspection {
+    #[from(DraftImport)]
+    DraftImport(Box<DraftImport>),
     #[from(CheckImport)]
     CheckImport(Box<CheckImport>),
     #[from]
     CheckFiles(CheckFiles),
+    #[from]
+    CheckFooters(CheckFooters),
     #[from]
     CountRows(CountRows),
     #[from(CountImport)]
     CountImport(Box<CountImport>),
     #[from]
     FindChecksums(FindChecksums),
+}
+
+/// Learns the columns, rows and blocks of files that are to be imported in place.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DraftImport {
+    pub request: DraftRequest,
+    pub previous: Option<Import>,
+}
+
+impl Question for DraftImport {
+    type Facts = Draft;
 }
 
 /// Makes every check of a source's next version.
@@ -70,11 +89,13 @@ impl Question for FindChecksums {
 pub struct CountRows {
     pub files: Vec<DataFile>,
     pub block_column: String,
+    /// As in [`CheckFiles`].
+    pub patience: Option<Duration>,
 }
 
 impl Question for CountRows {
-    /// One for each file, in order. None if it is lost or damaged.
-    type Facts = Vec<Option<BlockCounts>>;
+    /// By key. None if the file is lost or damaged.
+    type Facts = BTreeMap<String, Option<BlockCounts>>;
 }
 
 /// Reads files of a target whole, and compares each with what its job recorded.
@@ -83,11 +104,24 @@ pub struct CheckFiles {
     pub files: Vec<DataFile>,
     /// Also compare the rows that each footer counts, which takes one more request.
     pub counts_rows: bool,
+    /// Stop, and say nothing of the other files, once none has been finished for this long.
+    pub patience: Option<Duration>,
 }
 
 impl Question for CheckFiles {
-    /// One for each file, in order.
-    type Facts = Vec<Condition>;
+    /// By key.
+    type Facts = BTreeMap<String, Condition>;
+}
+
+/// Reads the footers of a source's files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckFooters {
+    pub files: Vec<SourceFile>,
+}
+
+impl Question for CheckFooters {
+    /// One for each file that is no longer as it was imported, with its key in the message.
+    type Facts = Vec<Problem>;
 }
 
 /// A store that does not answer says nothing of a file, and fails the whole inspection.

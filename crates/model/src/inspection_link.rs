@@ -26,8 +26,6 @@ pub enum Asker {
     User(UserName),
     /// Its commits. Runs have places of their own on every worker.
     Run(RunId),
-    /// Those of several runs at once.
-    Commits,
     /// The commits whose files were too slow for those places.
     SlowFiles,
     /// The catalog's work in the background.
@@ -36,7 +34,7 @@ pub enum Asker {
 
 impl Asker {
     pub fn is_a_run(&self) -> bool {
-        matches!(self, Self::Run(_) | Self::Commits)
+        matches!(self, Self::Run(_))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Reading a table's files, and the checks that a source's next version must pass.
 //!
-//! The catalog makes every check, whoever calls it. The command makes them first for local files,
+//! A worker makes every check, whoever imports. The command makes them first for local files,
 //! so that it uploads nothing in vain and can name files as the user knows them.
 
 mod block_hashes;
@@ -9,6 +9,7 @@ pub mod checksums;
 pub mod columns;
 mod copies;
 mod coverage;
+pub mod draft;
 mod listed;
 mod losses;
 mod meanings;

@@ -1,13 +1,19 @@
 //! Counts the rows in each block of some files, and reads imported ones for their checksums.
 
+use std::collections::BTreeMap;
+
+use rebundle_columnar::Input;
 use rebundle_model::census::{BlockCounts, LateCount};
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{CountImport, CountRows, FindChecksums};
+use rebundle_model::job::DataFile;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
 use rebundle_sources::steps::concurrently;
-use rebundle_sources::stores::{inputs, unless_unreadable};
+use rebundle_sources::stores::{Buckets, inputs, unless_unreadable};
 use rebundle_sources::{checksums, counting};
+
+use super::files::by_key;
 
 pub async fn import(store: &StoreAccess, question: CountImport) -> anyhow::Result<LateCount> {
     counting::late(store, &question.import).await
@@ -16,16 +22,17 @@ pub async fn import(store: &StoreAccess, question: CountImport) -> anyhow::Resul
 pub async fn rows(
     store: &StoreAccess,
     question: CountRows,
-) -> anyhow::Result<Vec<Option<BlockCounts>>> {
-    let files = inputs(store, question.files.iter().map(|it| it.as_source(&store.bucket)))?;
-    let count = |input: rebundle_columnar::Input| {
+) -> anyhow::Result<BTreeMap<String, Option<BlockCounts>>> {
+    let bucket = store.open(&store.bucket)?;
+    let count = |file: DataFile| {
+        let input = Input { store: bucket.clone(), file: file.as_source(&store.bucket) };
         let (store, column) = (store.clone(), SourceColumn::new(&question.block_column, "Int64"));
         async move {
             let count = || counting::of_file(input.clone(), column.clone());
             Ok(unless_unreadable(&store, &input, count).await?.map(|it| it.0.values().sum()))
         }
     };
-    concurrently(files, || (), count).await
+    by_key(question.files, question.patience, count).await
 }
 
 pub async fn checksums(

@@ -1,20 +1,44 @@
 //! Compares files of a target with what their jobs recorded.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use object_store::ObjectStore;
 use rebundle_columnar::Footer;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{CheckFiles, Condition};
 use rebundle_model::job::DataFile;
 use rebundle_model::{Problem, ProblemKind};
-use rebundle_sources::steps::concurrently;
+use rebundle_sources::steps::FILES_AT_ONCE;
 use rebundle_sources::stores::{Content, WITNESS, read_problem};
+use tokio::time::timeout;
 
-pub async fn check(store: &StoreAccess, question: CheckFiles) -> anyhow::Result<Vec<Condition>> {
-    let CheckFiles { files, counts_rows } = question;
+pub async fn check(
+    store: &StoreAccess,
+    CheckFiles { files, counts_rows, patience }: CheckFiles,
+) -> anyhow::Result<BTreeMap<String, Condition>> {
     let store: Arc<dyn ObjectStore> = Arc::new(rebundle_s3::connect(store)?);
-    concurrently(files, || (), |file| condition(store.clone(), file, counts_rows)).await
+    by_key(files, patience, |file| condition(store.clone(), file, counts_rows)).await
+}
+
+/// Stops once no file has been finished for `patience`. The other reads end with the process.
+pub async fn by_key<T: Send + 'static, F: Future<Output = anyhow::Result<T>> + Send + 'static>(
+    files: Vec<DataFile>,
+    patience: Option<Duration>,
+    read: impl Fn(DataFile) -> F,
+) -> anyhow::Result<BTreeMap<String, T>> {
+    let begin = |file: DataFile| {
+        let (key, read) = (file.key.clone(), read(file));
+        tokio::spawn(async { read.await.map(|fact| (key, fact)) })
+    };
+    let mut reads = stream::iter(files).map(begin).buffer_unordered(FILES_AT_ONCE);
+    let mut facts = BTreeMap::new();
+    while let Ok(Some(read)) = timeout(patience.unwrap_or(Duration::MAX), reads.next()).await {
+        facts.extend([read??]);
+    }
+    Ok(facts)
 }
 
 async fn condition(

@@ -1,4 +1,4 @@
-//! Answers the questions of [`rebundle_model::inspection`], with one file for each kind.
+//! Answers the questions of [`rebundle_model::inspection`].
 
 mod counts;
 mod files;
@@ -12,11 +12,13 @@ use rebundle_model::inspection_link::Encoded;
 /// The facts that `question` asks for, read with no more rights than `store` has.
 pub async fn inspect(store: StoreAccess, question: Encoded) -> Result<Encoded, Problem> {
     match question.decode()? {
+        Inspection::DraftImport(it) => answer(*it, |it| import::draft(&store, it)).await,
         Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
         Inspection::CountImport(it) => answer(*it, |it| counts::import(&store, it)).await,
         Inspection::CountRows(it) => answer(it, |it| counts::rows(&store, it)).await,
         Inspection::FindChecksums(it) => answer(it, |it| counts::checksums(&store, it)).await,
         Inspection::CheckFiles(it) => answer(it, |it| files::check(&store, it)).await,
+        Inspection::CheckFooters(it) => answer(it, |it| import::footers(&store, it)).await,
     }
 }
 

@@ -144,7 +144,9 @@ impl TryFrom<TableFiles> for Import {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams, ToSchema,
+)]
 #[serde(default)]
 #[into_params(parameter_in = Query)]
 pub struct ImportFlags {

@@ -65,7 +65,7 @@ fn keeps(head: &Parts) -> Option<Keeps> {
     match (head.method.as_str(), segments.as_slice()) {
         ("GET" | "HEAD", _)
         | (_, ["reservations", _] | ["dry-run" | "gc" | "sessions" | "uploads"])
-        | (_, ["tables", _, "mend-metadata" | "verify"]) => None,
+        | (_, ["tables", _, "draft" | "mend-metadata" | "verify"]) => None,
         ("PUT", ["runs", _]) => Some(Keeps::OnlyRefusal),
         ("POST", ["users"]) => Some(Keeps::AllButSuccess),
         _ => Some(Keeps::All),

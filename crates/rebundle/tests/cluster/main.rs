@@ -17,6 +17,7 @@ mod iceberg_catalog;
 mod iceberg_readers;
 mod iceberg_rows;
 mod imports;
+mod inspections;
 mod isolation;
 mod known_issues;
 mod late_requests;

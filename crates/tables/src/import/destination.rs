@@ -1,11 +1,12 @@
 //! All that an import asks of a cluster.
 
 use rebundle_client::{Client, Error};
+use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{ProblemKind, TableName};
-use rebundle_sources::File;
+use rebundle_sources::{File, draft};
 
 use super::upload;
 use crate::steps::Progress;
@@ -18,6 +19,11 @@ pub trait Destination {
 
     /// The tables' revision, and a version of the source that is no older.
     async fn current(&self, table: &TableName) -> anyhow::Result<(u64, Option<Import>)>;
+
+    /// Of files that are in the store.
+    async fn draft(&self, table: &TableName, request: DraftRequest) -> anyhow::Result<Draft> {
+        draft::in_place(self.buckets(), request, self.current(table).await?.1).await
+    }
 
     /// Where each file is in the store, after uploading those that were not.
     async fn place(
@@ -49,6 +55,10 @@ impl Destination for Client {
             Err(Error::Refused(it)) if it.kind == ProblemKind::NotFound => Ok((revision, None)),
             Err(error) => Err(error.into()),
         }
+    }
+
+    async fn draft(&self, table: &TableName, request: DraftRequest) -> anyhow::Result<Draft> {
+        Ok(self.draft_import(table, &request).await?)
     }
 
     async fn place(

@@ -11,6 +11,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_model::layout::UploadKey;
 use rebundle_model::{Problem, TableName};
 use rebundle_s3::{ErrorKind, Missing};
+use rebundle_sources::draft::Found;
 use rebundle_sources::names::is_hidden;
 use reqwest::Url;
 use walkdir::WalkDir;
@@ -25,15 +26,6 @@ const MAX_FILES: usize = 1_000_000;
 /// What a Parquet file starts with.
 const MAGIC: &[u8] = b"PAR1";
 const PATTERN_HINT: &str = "name the folder, and give the pattern as `--only`";
-
-pub struct Found {
-    /// As the user would write it.
-    pub name: String,
-    /// None for a local file.
-    pub bucket: Option<String>,
-    pub store: Arc<dyn ObjectStore>,
-    pub meta: ObjectMeta,
-}
 
 pub async fn find(
     access: &dyn Buckets,

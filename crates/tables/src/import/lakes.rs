@@ -7,8 +7,8 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_model::Problem;
+use rebundle_sources::draft::Found;
 
-use super::find::Found;
 use crate::steps::concurrently;
 use crate::stores::store_problem;
 

@@ -80,7 +80,8 @@ pub async fn place_in_store(
     files: Vec<File>,
     progress: &dyn Progress,
 ) -> anyhow::Result<Vec<SourceFile>> {
-    let (local, stored): (Vec<_>, Vec<_>) = files.into_iter().partition(super::is_local);
+    let (local, stored): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(rebundle_sources::draft::is_local);
     let mut placed: Vec<_> = stored.into_iter().map(|file| file.input.file).collect();
     if let Some(large) = local.iter().find(|file| file.input.file.bytes > MAX_UPLOAD_BYTES) {
         let problem = Problem::invalid(format!("{} is over the 5 GiB of an upload", large.name));

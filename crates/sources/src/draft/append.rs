@@ -8,7 +8,7 @@ use rebundle_columnar::Input;
 use rebundle_model::layout::UploadKey;
 use rebundle_model::{Problem, ProblemKind};
 
-use super::find::Found;
+use super::Found;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::Content;
 

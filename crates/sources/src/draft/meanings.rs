@@ -7,21 +7,21 @@ use arrow::datatypes::{DataType, FieldRef, Fields, Schema};
 use itertools::Itertools;
 use rebundle_columnar::{Content, LITTLE_ENDIAN, WORD};
 use rebundle_model::Problem;
+use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::tables::Import;
 use rebundle_model::schema::SourceColumn;
-use rebundle_sources::columns::{find, merge};
-use rebundle_sources::{File, likeness, with_bytes};
 
-use super::ImportOptions;
+use crate::columns::{find, merge};
+use crate::{File, likeness, with_bytes};
 
 /// The columns of the `new` files and the `kept` ones. Each means what the options say, or else
 /// what it did in the `previous` version, or else what its values show.
 pub async fn columns(
     (new, kept): (&[&File], &[File]),
     previous: Option<&Import>,
-    options: &ImportOptions,
+    options: &DraftOptions,
 ) -> Result<Vec<SourceColumn>, Problem> {
-    let ImportOptions { little_endian, raw_bytes, flags, .. } = options;
+    let DraftOptions { little_endian, raw_bytes, flags, .. } = options;
     let before = previous.map_or(&[][..], |previous| &previous.columns);
     let earlier = if flags.append { before } else { &[] };
     let mut found = BTreeMap::<&String, (Content, &DataType)>::new();

@@ -1,89 +1,80 @@
-//! Registers Parquet files as a source's next version.
+//! Reads files, and drafts the import that would register them: their columns, rows and blocks.
 //!
-//! Every file is inspected, and the set as a whole, before the one request that changes the table.
-//! So a bad file leaves the source as it was.
+//! The command does this for local files, and a worker for those that are in the store.
 
 mod append;
-mod destination;
-mod find;
 mod inspect;
-mod lakes;
 mod meanings;
-mod upload;
-mod wanted;
+
+use std::sync::Arc;
 
 use itertools::Itertools;
-use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore};
+use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
+use rebundle_model::api::tables::Import;
 use rebundle_model::census::Vouching;
 use rebundle_model::table::{Listing, SourceFile};
-use rebundle_model::{
-    BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, TableName, list_ranges,
-};
-use rebundle_sources::checksums::Recorded;
-use rebundle_sources::vouching::{self, Witness};
-use rebundle_sources::{File, Survey, Version, columns, datasets, names};
-use serde::Serialize;
+use rebundle_model::{BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, list_ranges};
 
-pub use self::destination::Destination;
+use crate::checksums::Recorded;
 use crate::steps::{Progress, for_each_file};
-use crate::stores::inputs;
+use crate::stores::{Buckets, inputs};
+use crate::vouching::{self, Witness};
+use crate::{File, Survey, Version, columns, datasets, names};
 
-#[derive(Clone, Debug)]
-pub struct ImportOptions {
-    /// A file, a folder, or `s3://bucket/prefix` on the cluster's store.
-    pub location: String,
-    /// Defaults to the one of the previous import, or to `block_number`.
-    pub block_column: Option<String>,
-    /// Only files whose name or relative path matches this pattern.
-    pub only: Option<String>,
-    /// All the blocks that the files hold every row of, whatever their names and rows suggest.
-    pub blocks: Vec<BlockRange>,
-    /// Columns of little-endian integers.
-    pub little_endian: Vec<String>,
-    /// Binary columns to take as they are stored.
-    pub raw_bytes: Vec<String>,
-    pub flags: ImportFlags,
+pub struct Found {
+    /// As the user would write it.
+    pub name: String,
+    /// None for a local file.
+    pub bucket: Option<String>,
+    pub store: Arc<dyn ObjectStore>,
+    pub meta: ObjectMeta,
 }
 
-#[derive(Debug, Serialize)]
-pub struct Imported {
-    #[serde(flatten)]
-    pub table: TableSummary,
-    /// Between the first and the last covered block.
-    pub gaps: BlockSet,
-    /// What the covered bundles lack.
-    pub holes: BlockSet,
-    /// What the source has of those bundles.
-    pub partial: BlockSet,
-    /// Columns that some files lack.
-    pub partial_columns: Vec<String>,
-    /// Bundles of the previous version that this one has no file for.
-    pub bundles_dropped: u64,
-    /// Files with no rows whose names give no blocks of this dataset. They cover nothing.
-    pub unplaced: Vec<String>,
+pub async fn in_place(
+    access: &dyn Buckets,
+    DraftRequest { bucket, files, options }: DraftRequest,
+    previous: Option<Import>,
+) -> anyhow::Result<Draft> {
+    if files.is_empty() {
+        return Err(Problem::invalid("the request lists no file").into());
+    }
+    let store = access.open(&bucket)?;
+    let found = files.into_iter().map(|StoredFile { key, bytes, etag }| {
+        let location = Path::parse(&key).map_err(|error| Problem::invalid(error.to_string()))?;
+        let (e_tag, last_modified) = (Some(etag), Default::default());
+        let meta = ObjectMeta { location, size: bytes, e_tag, last_modified, version: None };
+        let name = format!("s3://{bucket}/{key}");
+        Ok(Found { name, bucket: Some(bucket.clone()), store: store.clone(), meta })
+    });
+    let found = found.collect::<Result<_, Problem>>()?;
+    let (draft, files) = begin(access, found, previous, &options, &()).await?;
+    Ok(finish(draft, files.into_iter().map(|file| file.input.file).collect()))
 }
 
-pub async fn import(
-    cluster: &impl Destination,
-    table: &TableName,
-    options: &ImportOptions,
+/// A draft that lists no file yet, and the files for it. Local ones have passed every check.
+pub async fn begin(
+    access: &dyn Buckets,
+    mut found: Vec<Found>,
+    previous: Option<Import>,
+    options: &DraftOptions,
     progress: &dyn Progress,
-) -> anyhow::Result<Imported> {
-    let (access, mut flags) = (cluster.buckets(), options.flags);
-    let (revision, previous) = cluster.current(table).await?;
+) -> anyhow::Result<(Draft, Vec<File>)> {
+    let flags = options.flags;
     let appended = previous.as_ref().filter(|_| flags.append);
     let block_column = (options.block_column.clone())
         .or_else(|| previous.as_ref().map(|previous| previous.block_column.clone()))
         .unwrap_or_else(|| DEFAULT_BLOCK_COLUMN.into());
 
     let listed = inputs(access, appended.iter().flat_map(|it| it.listing.files.clone()))?;
-    let (mut found, mut kept) = (find::find(access, table, options).await?, Vec::new());
+    let mut kept = Vec::new();
     if appended.is_some() {
         (found, kept) = append::only_new(found, listed, progress).await?;
     }
     let (kept, survey) = (kept.into_iter().map(File::kept).collect_vec(), Survey::default());
     let recorded = Recorded::of(previous.as_ref());
-    let inspect = |found: find::Found| {
+    let inspect = |found: Found| {
         let (bucket, etag) = (found.bucket.as_deref(), found.meta.e_tag.as_deref());
         let key = found.meta.location.as_ref();
         let recorded = bucket.zip(etag).and_then(|(bucket, etag)| recorded.find(bucket, key, etag));
@@ -93,7 +84,7 @@ pub async fn import(
     let files = for_each_file("inspecting", found, progress, inspect).await?;
     let (mut files, empty): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|it| it.input.file.rows > 0);
-    rebundle_sources::mark_counted(&mut files, &empty).await?;
+    crate::mark_counted(&mut files, &empty).await?;
 
     // An empty file's columns count only if there is no other, since it gives them no values.
     let telling = if files.is_empty() && appended.is_none() { &empty } else { &files };
@@ -130,28 +121,27 @@ pub async fn import(
     };
     let names = columns.iter().map(|column| column.name.clone());
     let partial_columns = names.filter(|name| !is_everywhere(name)).collect();
-    // The catalog checks files that are in the store already just as well.
+    // A worker checks files that are in the store already just as well.
     if files.iter().any(is_local) {
         let (files, block_column) = (&[&kept[..], &files].concat(), &block_column);
         let version =
             Version { access, files, columns: &columns, block_column, coverage: &coverage };
         version.check(previous.as_ref(), flags, progress).await?;
-        // The catalog cannot see which of the folder's files are empty, or were left out.
-        flags.allow_missing_shards = true;
-        // Nor can it see their manifests and partitions, which show what is one export.
-        flags.allow_duplicates = true;
     }
-    let files = cluster.place(table, (previous.is_none(), revision), files, progress).await?;
-
     let bundles_dropped = previous.map_or(0, |previous| dropped(&previous.listing, &coverage));
-    let listing = Listing { vouching, ..Listing::new(&coverage, in_order(files)) };
+    let listing = Listing { vouching, ..Listing::new(&coverage, Vec::new()) };
     let import = Import { columns, block_column, listing };
-    let table = cluster.record(table, &import, flags, revision).await?;
-    let (gaps, holes, partial) = (coverage.blocks.gaps(), coverage.missing(), coverage.partial());
-    Ok(Imported { table, gaps, holes, partial, partial_columns, bundles_dropped, unplaced })
+    Ok((Draft { import, partial_columns, bundles_dropped, unplaced }, files))
 }
 
-fn is_local(file: &File) -> bool {
+/// Lists the files, once they are in the store.
+pub fn finish(mut draft: Draft, files: Vec<SourceFile>) -> Draft {
+    let listing = &mut draft.import.listing;
+    listing.files = Listing::new(&listing.coverage(), in_order(files)).files;
+    draft
+}
+
+pub fn is_local(file: &File) -> bool {
     file.input.file.bucket.is_empty()
 }
 

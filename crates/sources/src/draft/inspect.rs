@@ -3,10 +3,10 @@
 use rebundle_columnar::{Footer, Input};
 use rebundle_model::table::{Origin, SourceFile};
 use rebundle_model::{BlockRange, Problem};
-use rebundle_sources::{File, Survey, blocks, checksums, names};
 
-use super::find::Found;
+use super::Found;
 use crate::stores::read_problem;
+use crate::{File, Survey, blocks, checksums, names};
 
 /// Its blocks run from the lowest in the file to the highest. A local file has no bucket yet.
 pub async fn inspect(
@@ -53,6 +53,9 @@ pub async fn inspect(
     let held = survey.add(path, input.clone(), bounds, columns, &block_column).await;
     input.file.blocks = held.map_err(naming)?.unwrap_or(input.file.blocks);
     input.file.origin.name = is_local.then(|| path.clone());
-    checksums::record(&mut input, &footer).await.map_err(naming)?;
+    // The catalog shares the files of the store between workers for this.
+    if is_local {
+        checksums::record(&mut input, &footer).await.map_err(naming)?;
+    }
     Ok(File::examine(path.clone(), input, &footer, &block_column).await.map_err(naming)?)
 }

@@ -1,0 +1,52 @@
+//! `POST /api/v1/tables/{table}/draft` takes a [`DraftRequest`], and answers with a [`Draft`]. A worker
+//! reads the files, and nothing changes.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::tables::{Import, ImportFlags};
+use crate::BlockRange;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DraftRequest {
+    pub bucket: String,
+    pub files: Vec<StoredFile>,
+    #[serde(default)]
+    pub options: DraftOptions,
+}
+
+/// As a listing of its bucket shows it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StoredFile {
+    pub key: String,
+    pub bytes: u64,
+    pub etag: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct DraftOptions {
+    /// Defaults to the one of the previous import, or to `block_number`.
+    pub block_column: Option<String>,
+    /// All the blocks that the files hold every row of, whatever their names and rows suggest.
+    pub blocks: Vec<BlockRange>,
+    /// Columns of little-endian integers.
+    pub little_endian: Vec<String>,
+    /// Binary columns to take as they are stored.
+    pub raw_bytes: Vec<String>,
+    pub flags: ImportFlags,
+}
+
+/// The import that would register some files, and what its user should know of it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Draft {
+    pub import: Import,
+    /// Columns that some files lack.
+    pub partial_columns: Vec<String>,
+    /// Bundles of the previous version that this one has no file for.
+    pub bundles_dropped: u64,
+    /// Files with no rows whose names give no blocks of this dataset. They cover nothing.
+    pub unplaced: Vec<String>,
+}

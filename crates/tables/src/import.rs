@@ -1,0 +1,88 @@
+//! Registers Parquet files as a source's next version.
+//!
+//! Every file is inspected, and the set as a whole, before the one request that changes the table.
+//! So a bad file leaves the source as it was.
+
+mod destination;
+mod find;
+mod lakes;
+mod upload;
+mod wanted;
+
+use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
+use rebundle_model::api::tables::{ImportFlags, TableSummary};
+use rebundle_model::{BlockRange, BlockSet, TableName};
+use rebundle_sources::draft::{self, Found};
+use serde::Serialize;
+
+pub use self::destination::Destination;
+use crate::steps::Progress;
+
+/// Where the files are, and the [`DraftOptions`].
+#[derive(Clone, Debug)]
+pub struct ImportOptions {
+    /// A file, a folder, or `s3://bucket/prefix` on the cluster's store.
+    pub location: String,
+    pub block_column: Option<String>,
+    /// Only files whose name or relative path matches this pattern.
+    pub only: Option<String>,
+    pub blocks: Vec<BlockRange>,
+    pub little_endian: Vec<String>,
+    pub raw_bytes: Vec<String>,
+    pub flags: ImportFlags,
+}
+
+/// The table, and what its [`Draft`] said.
+#[derive(Debug, Serialize)]
+pub struct Imported {
+    #[serde(flatten)]
+    pub table: TableSummary,
+    /// Between the first and the last covered block.
+    pub gaps: BlockSet,
+    /// What the covered bundles lack.
+    pub holes: BlockSet,
+    /// What the source has of those bundles.
+    pub partial: BlockSet,
+    pub partial_columns: Vec<String>,
+    pub bundles_dropped: u64,
+    pub unplaced: Vec<String>,
+}
+
+pub async fn import(
+    cluster: &impl Destination,
+    table: &TableName,
+    options: &ImportOptions,
+    progress: &dyn Progress,
+) -> anyhow::Result<Imported> {
+    let (revision, previous) = cluster.current(table).await?;
+    let found = find::find(cluster.buckets(), table, options).await?;
+    let ImportOptions { block_column, blocks, little_endian, raw_bytes, mut flags, .. } =
+        options.clone();
+    let options = DraftOptions { block_column, blocks, little_endian, raw_bytes, flags };
+
+    let draft = if let Some(bucket) = found[0].bucket.clone() {
+        let files = found.into_iter().map(stored).collect();
+        cluster.draft(table, DraftRequest { bucket, files, options }).await?
+    } else {
+        let is_new = previous.is_none();
+        let (draft, files) =
+            draft::begin(cluster.buckets(), found, previous, &options, progress).await?;
+        if !files.is_empty() {
+            // A worker cannot see which of the folder's files are empty, or were left out.
+            flags.allow_missing_shards = true;
+            // Nor can it see their manifests and partitions, which show what is one export.
+            flags.allow_duplicates = true;
+        }
+        draft::finish(draft, cluster.place(table, (is_new, revision), files, progress).await?)
+    };
+
+    let Draft { import, partial_columns, bundles_dropped, unplaced } = draft;
+    let table = cluster.record(table, &import, flags, revision).await?;
+    let coverage = import.listing.coverage();
+    let (gaps, holes, partial) = (coverage.blocks.gaps(), coverage.missing(), coverage.partial());
+    Ok(Imported { table, gaps, holes, partial, partial_columns, bundles_dropped, unplaced })
+}
+
+fn stored(Found { meta, .. }: Found) -> StoredFile {
+    StoredFile { key: meta.location.into(), bytes: meta.size, etag: meta.e_tag.unwrap_or_default() }
+}
