@@ -5,7 +5,7 @@ use rebundle_model::{BundleSet, TableId};
 
 use crate::lineage::coverage::retained;
 use crate::state::censuses::Stamps;
-use crate::state::provenance::Provenance;
+use crate::state::provenance::{Dataset, Provenance};
 use crate::state::records::TableKind;
 use crate::state::summaries;
 use crate::{Records, Result};
@@ -22,7 +22,12 @@ pub fn of_run(
         let source = retained(records, id, version)?;
         let imports = if id == target { &mut all.kept } else { &mut all.read };
         if matches!(source.kind, TableKind::Imported(_)) {
-            imports.add(id, &source.name, Stamps::load(records, id, version)?.within(bundles));
+            imports.add(
+                id,
+                &source.name,
+                Dataset::of(&source),
+                Stamps::load(records, id, version)?.within(bundles),
+            );
             continue;
         }
         for (maker, its) in summaries::by_maker(&summaries::at(records, &source, version, bundles)?)

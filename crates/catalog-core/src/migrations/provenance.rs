@@ -13,7 +13,7 @@ use crate::lineage::coverage;
 use crate::lineage::inputs::{self, Input};
 use crate::lineage::writers::Writer;
 use crate::state::censuses::Stamps;
-use crate::state::provenance::{Holes, Imports, Provenance};
+use crate::state::provenance::{Dataset, Holes, Imports, Provenance};
 use crate::state::records::{Run, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
@@ -61,11 +61,12 @@ fn trace(
         let imports = if source == run.opened.table { &mut all.kept } else { &mut all.read };
         let input = inputs.iter().find(|it| it.id == source);
         let (name, mut left) = (name(txn, source, input)?, run.bundles.clone());
+        let dataset = txn.find(&keys::table(source))?.as_ref().and_then(Dataset::of);
         let writers = txn.all(keys::writers_after(source, RunSeq(0)))?;
         if let Some(input) = input.filter(|_| writers.is_empty()) {
             let stamps = of_import(input, &run.bundles);
             left = left.difference(&stamps.bundles());
-            imports.add(source, &name, stamps);
+            imports.add(source, &name, dataset, stamps);
         }
         for Maker { run: maker, bundles, is_certain } in makers(txn, run, source, input, &writers)?
         {
@@ -80,7 +81,7 @@ fn trace(
             }
             left = left.difference(&bundles);
         }
-        imports.add(source, &name, unknown(run, &left));
+        imports.add(source, &name, dataset, unknown(run, &left));
     }
     Ok(Ok(all))
 }
@@ -100,8 +101,8 @@ fn unknown(run: &Run, bundles: &BundleSet) -> Stamps {
 }
 
 fn inherit_as_unknown(imports: &mut Imports, behind: &Provenance, unknown: &Stamps) {
-    for (id, name, stamps) in behind.imports() {
-        imports.add(id, name, unknown.within(&stamps.bundles()));
+    for (id, name, dataset, stamps) in behind.imports() {
+        imports.add(id, name, dataset, unknown.within(&stamps.bundles()));
     }
 }
 

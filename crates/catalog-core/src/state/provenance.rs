@@ -3,12 +3,15 @@
 //! A run records both at its open, from the records of the runs whose rows it reads. So they hold
 //! whatever becomes of the tables between, and a bundle finds them by the job that made its rows.
 
+use itertools::Itertools;
 use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::state::censuses::{Stamp, Stamps, Trust};
 use crate::state::keys;
+use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::{Records, Result};
 
@@ -47,8 +50,8 @@ impl Provenance {
         Ok(records.find(&keys::provenance(run))?.unwrap_or_default())
     }
 
-    pub fn imports(&self) -> impl Iterator<Item = (TableId, &TableName, &Stamps)> {
-        self.kept.0.iter().chain(&self.read.0).map(|it| (it.id, &it.name, &it.stamps))
+    pub fn imports(&self) -> impl Iterator<Item = (TableId, &TableName, Option<Dataset>, &Stamps)> {
+        self.kept.0.iter().chain(&self.read.0).map(|it| (it.id, &it.name, it.dataset, &it.stamps))
     }
 
     /// All that a bundle's rows were made from.
@@ -68,7 +71,21 @@ pub struct Imports(Vec<StampedImport>);
 struct StampedImport {
     id: TableId,
     name: TableName,
+    dataset: Option<Dataset>,
     stamps: Stamps,
+}
+
+/// A hash of the names of an import's columns. Two exports of one dataset have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Dataset(u64);
+
+impl Dataset {
+    /// None for a target.
+    pub fn of(table: &Table) -> Option<Self> {
+        let TableKind::Imported(columns) = &table.kind else { return None };
+        let names = columns.iter().map(|it| it.name.to_lowercase()).sorted().join("\0");
+        Some(Self(xxh3_64(names.as_bytes())))
+    }
 }
 
 /// One bundle of an import, as it was read.
@@ -76,6 +93,8 @@ struct StampedImport {
 pub struct Reading {
     pub import: TableId,
     pub name: TableName,
+    /// None if its columns are not known.
+    pub dataset: Option<Dataset>,
     pub stamp: Stamp,
 }
 
@@ -88,7 +107,12 @@ impl Reading {
 impl Imports {
     pub fn at(&self, bundle: BundleId) -> Vec<Reading> {
         let reading = |it: &StampedImport| {
-            Some(Reading { stamp: it.stamps.at(bundle)?, import: it.id, name: it.name.clone() })
+            Some(Reading {
+                stamp: it.stamps.at(bundle)?,
+                import: it.id,
+                name: it.name.clone(),
+                dataset: it.dataset,
+            })
         };
         self.0.iter().filter_map(reading).collect()
     }
@@ -99,21 +123,27 @@ impl Imports {
         BundleSet::covering(stamps.filter(|(_, it)| it.trust < Trust::Vouched).map(|it| it.0))
     }
 
-    pub fn add(&mut self, id: TableId, name: &TableName, mut stamps: Stamps) {
+    pub fn add(
+        &mut self,
+        id: TableId,
+        name: &TableName,
+        dataset: Option<Dataset>,
+        mut stamps: Stamps,
+    ) {
         for known in self.0.iter_mut().filter(|it| it.id == id) {
             let taken = known.stamps.bundles().difference(&stamps.shared_with(&known.stamps));
             known.stamps = stamps.iter().chain(known.stamps.iter()).collect();
             stamps = stamps.within(&taken);
         }
         if stamps != Stamps::default() {
-            self.0.push(StampedImport { id, name: name.clone(), stamps });
+            self.0.push(StampedImport { id, name: name.clone(), dataset, stamps });
         }
     }
 
     /// Adds what is behind these bundles of a run.
     pub fn inherit(&mut self, maker: &Provenance, bundles: &BundleSet) {
-        for (id, name, stamps) in maker.imports() {
-            self.add(id, name, stamps.within(bundles));
+        for (id, name, dataset, stamps) in maker.imports() {
+            self.add(id, name, dataset, stamps.within(bundles));
         }
     }
 }

@@ -4,8 +4,11 @@
 //! vouch for them.
 //!
 //! 1. **Input.** Such an import may have no fewer rows than it had, and may not be both new and
-//!    unsure. Beside it, no import that had rows may go, unless another has just its counts.
-//! 2. **Output.** Where it is new or unsure, the target may not get fewer rows.
+//!    unsure. An import that had rows may go if another has just its counts. Otherwise none that is
+//!    new may take its place, and no other export of its rows may have fewer.
+//! 2. **Output.** Where it is new or unsure, or another has gone, the target may not get fewer rows.
+
+use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{Census, Shortfall, Sign};
@@ -39,6 +42,22 @@ pub enum Finding {
 struct Input<'a> {
     reading: &'a Reading,
     blocks: Vec<Block>,
+}
+
+impl Input<'_> {
+    fn is_counted(&self) -> bool {
+        self.blocks.iter().all(|it| it.rows.is_some())
+    }
+
+    /// Whether both may be exports of the same rows: it has the `other`'s columns, or in none of that
+    /// one's blocks more rows.
+    fn is_comparable(&self, other: &Self) -> bool {
+        let datasets = self.reading.dataset.zip(other.reading.dataset);
+        let mut counts =
+            zip(&self.blocks, &other.blocks).filter_map(|(own, its)| own.rows.zip(its.rows));
+        datasets.is_none_or(|(own, its)| own == its)
+            || counts.all(|(own, its)| its == 0 || own <= its)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -110,8 +129,8 @@ impl Replacement {
             });
             let stretches = self.set((0..BLOCKS).filter(|at| own[*at].is_unsure));
             let stretches = stretches.ranges().iter().copied().filter(|it| lacking.overlaps(*it));
-            let is_counted = own.iter().all(|it| it.rows.is_some());
-            let sign = if is_counted { Sign::NoRows } else { Sign::Uncounted };
+
+            let sign = if input.is_counted() { Sign::NoRows } else { Sign::Uncounted };
             short.push(shortfall(sign, stretches.collect()));
             // A lost shard leaves hundreds of single blocks, which would say no more than their span.
             let span = |blocks: BlockSet| BlockSet::from_iter(blocks.hull());
@@ -119,15 +138,16 @@ impl Replacement {
                 Sign::FewerRows,
                 span(blocks_where(&|at| falls_below(&formers, at))),
             ));
-            for was in &gone {
+            for was in gone.iter().filter(|was| is_new || input.is_comparable(was)) {
                 let mut blocks = blocks_where(&|at| falls_below(&[was], at));
-                if blocks.is_empty() {
+                if blocks.is_empty() && (is_new || !was.is_counted()) {
                     blocks = blocks_where(&|at| was.blocks[at].may_have_rows());
                 }
                 short.push(shortfall(Sign::InPlaceOf(was.reading.name.clone()), span(blocks)));
             }
-            watched
-                .push(shortfall(Sign::LessOutput, blocks_where(&|at| is_new || own[at].is_unsure)));
+            let has_lost_one = |at: usize| gone.iter().any(|it| it.blocks[at].may_have_rows());
+            let blocks = blocks_where(&|at| is_new || own[at].is_unsure || has_lost_one(at));
+            watched.push(shortfall(Sign::LessOutput, blocks));
         }
         short.retain(|it| !it.blocks.is_empty());
         watched.retain(|it| !it.blocks.is_empty());

@@ -85,7 +85,8 @@ pub(super) fn a_hole_comes_through_another_join(mut catalog: Harness) {
     catalog.accepts(COPY, &["staging", "rare"], "new");
     catalog.stops(COPY, &["new"], "joined", "1200:1400");
     assert_eq!(catalog.unpublishable("new", "joined"), "1200:1400");
-    // It also does without `rare`.
+
+    // It also has `whole` in the place of `rare`.
     assert_eq!(catalog.unpublishable("staging", "joined"), "0:1000, 1200:1400");
 }
 
@@ -163,4 +164,27 @@ fn rows_that_cannot_be_counted_are_not_taken_for_none() {
     }
     let answer = format!("{:?}", catalog.commit(&commit));
     assert!(answer.contains("Conflicted") && answer.contains("rebundle verify joined"), "{answer}");
+}
+
+#[test]
+fn a_source_may_be_dropped_or_exchanged_unless_it_made_up_for_the_one_that_stays() {
+    let mut catalog = joined();
+    catalog.accepts(COPY, &["logs"], "joined");
+    catalog.load("quiet", logs().with(1200..1203, 0));
+    for (name, rows) in [("prices", 1), ("better", 2)] {
+        catalog.load(name, Export { column: "price", ..export(rows).vouched() });
+    }
+    for sources in [&["quiet"][..], &["priced", "prices"], &["quiet", "better"], &["quiet"]] {
+        catalog.accepts(COPY, sources, "priced");
+    }
+
+    catalog.load("last_shard", export(3));
+    catalog.accepts(UNION, &["logs", "last_shard"], "t");
+    catalog.fails(COPY, &["logs"], "t", "1000:2000");
+    catalog.load("short", logs().with(1200..1208, 0));
+    catalog.load("patch", Export { column: "decoded", ..export(0).with(1200..1208, 8).vouched() });
+    for other in ["patch", "logs"] {
+        catalog.accepts(TOTAL, &["short", other], &format!("with_{other}"));
+        catalog.stops(TOTAL, &["short"], &format!("with_{other}"), "1200:1208");
+    }
 }

@@ -39,6 +39,7 @@ const TOTAL: Function = |block, _| (block % 1000 == 0).into();
 
 #[derive(Clone)]
 struct Export {
+    column: &'static str,
     rows: Vec<u64>,
     coverage: Coverage,
     vouching: Vouching,
@@ -47,6 +48,7 @@ struct Export {
 /// This many rows in each block, and nothing that vouches for them.
 fn export(rows: u64) -> Export {
     Export {
+        column: "data",
         rows: vec![rows; 2000],
         coverage: Coverage::exactly(ALL.into()),
         vouching: Vouching::default(),
@@ -94,7 +96,7 @@ fn counts(rows: &[u64]) -> BlockCounts {
 
 impl Harness {
     /// Makes it the whole of the import's next version, with one file a bundle.
-    fn load(&mut self, name: &str, Export { rows, coverage, vouching }: Export) {
+    fn load(&mut self, name: &str, Export { column, rows, coverage, vouching }: Export) {
         let file = |bundle: BundleId| {
             let own = &rows[bundle.first_block() as usize..][..1000];
             let key = format!("{name}/{}-{}", bundle.0, counts(own));
@@ -106,7 +108,10 @@ impl Harness {
             serde_json::from_value::<SourceFile>(file).unwrap()
         };
         let import = Import {
-            columns: vec![SourceColumn::new("block_number", "UInt32")],
+            columns: vec![
+                SourceColumn::new("block_number", "UInt32"),
+                SourceColumn::new(column, "Int64"),
+            ],
             block_column: "block_number".into(),
             listing: Listing::new(&coverage, ALL.bundles().map(file).collect()),
         };

@@ -116,7 +116,9 @@ fn an_outer_join_over_a_hole_is_edited_freely_but_takes_no_rows_away_there() {
     let cluster = decoded();
     import(&cluster, "prices", &without(HOLE), "");
     let join = |from: &str, n: &str| {
-        format!("select block_number, {n} as n from {from} prices using (block_number, log_index)")
+        format!(
+            "select block_number, {n} as n, log_index from {from} prices using (block_number, log_index)"
+        )
     };
     for n in ["l.n", "l.n", "l.n + 1"] {
         runs(&cluster, &join("logs l left join", n), "joined");
@@ -125,7 +127,7 @@ fn an_outer_join_over_a_hole_is_edited_freely_but_takes_no_rows_away_there() {
     let inner = join("logs l join", "l.n + 2");
     spares(&cluster, &inner, "joined", 1, "1200:1400, where `joined` would lose rows");
     runs(&cluster, &inner, "staging");
-    spares(&cluster, &format!("{COPY} staging"), "joined", 1, "1200:1400");
+    spares(&cluster, "select * from staging", "joined", 1, "1200:1400");
     cluster.run("publish staging --as joined").exits(2).says("1200:1400");
 
     cluster.ok("import prices prices --blocks 0:3000");
