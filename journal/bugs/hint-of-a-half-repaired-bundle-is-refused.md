@@ -9,6 +9,6 @@ been added since.
 
 **Fix:** It names those columns.
 
-**Test:** `the_way_on_from_a_half_repaired_bundle_names_the_columns_that_were_added_since`. It failed without the fix.
+**Test:** `the_printed_repairs_finish_for_updates_that_add_a_column_or_drop_most_rows`. It failed without the fix.
 
 **Cost:** None.

@@ -10,6 +10,6 @@ back.
 **Fix:** It prints a repair for each run in the basis, from the whole write up. A repair is as old as its origin, so the
 bundle shows as half rewritten until the last has run.
 
-**Test:** `a_repair_owes_its_rows_every_update_that_they_had_or_were_to_get`. It failed on the earlier logic.
+**Test:** `each_update_is_replayed_on_the_patch_that_it_read`. It failed on the earlier logic.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** If that update is no newer than the run that the undo names, the refusal names the next repair.
 
-**Test:** `the_undos_of_a_half_repaired_bundle_lead_to_its_next_repair`. It failed without the fix.
+**Test:** `a_bundle_that_was_left_half_repaired_is_undone_only_once_it_has_its_updates`. It failed without the fix.
 
 **Cost:** None.

@@ -9,6 +9,6 @@ the others twice.
 
 **Fix:** Only one on just the blocks that lack the change does.
 
-**Test:** `no_other_update_reads_a_bundle_that_is_half_repaired`. It failed without the fix.
+**Test:** `a_bundle_that_was_left_half_repaired_is_marked_until_its_update_is_redone`. It failed without the fix.
 
 **Cost:** None.

@@ -14,5 +14,5 @@ is set against one that has ceased to. A former bearer's rows are excused where 
 `the_second_step_of_one_function_is_not_redone_on_its_own_change`, `a_table_that_had_the_name_can_be_the_one_between` and
 `a_table_that_had_the_name_is_between_only_for_what_it_got_from_the_present_one`. All failed without the fix.
 
-**Cost:** None. Rows without a digest, as 0.1.0 and `comparing = "off"` write them, cannot show that they are a copy, so that redo is still refused.
-`known_issue_a_plain_copy_without_digests_is_redone_after_another_was_published` shows it. Only reading both tables could tell, which was not tried.
+**Cost:** None. Rows that 0.1.0 wrote show that they are a copy only once `verify` has given both tables digests, as in
+`a_verified_copy_without_digests_is_redone_after_another_was_published`.

@@ -9,7 +9,7 @@ repair was refused.
 
 **Fix:** Where the update had committed, only its own function may go on. The refusal prints the repair.
 
-**Test:** `no_other_update_reads_a_bundle_that_is_half_repaired`. It failed without the fix.
+**Test:** `a_bundle_that_was_left_half_repaired_is_marked_until_its_update_is_redone`. It failed without the fix.
 `an_undo_goes_back_to_the_repairs_of_updated_rows` finished such a repair with another function, and now uses the same one.
 
 **Cost:** None.

@@ -32,7 +32,7 @@ pub use state::probes::Sabotage;
 pub use state::probes::{Rare, Sabotaged};
 pub use state::store::Records;
 pub use state::{records, summaries};
-pub use views::{fates, read};
+pub use views::{fates, read, repairs};
 
 /// A refusal, or with [`ProblemKind::Unavailable`] a failure to read the records.
 pub type Result<T> = std::result::Result<T, Problem>;

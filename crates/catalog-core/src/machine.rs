@@ -20,7 +20,8 @@ use rebundle_model::{JobId, Problem, Tick, size};
 use crate::commands::commit::CommitTxn;
 use crate::commands::faults::{self, Fate, FaultPlayer};
 use crate::commands::{
-    censuses, checksums, collect, expire, late_counts, reservations, restore, runs, tables, uploads,
+    censuses, checksums, collect, expire, late_counts, repair, reservations, restore, runs, tables,
+    unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
 use crate::state::long_reads::{LongReads, RECORDS_PER_TURN};
@@ -351,6 +352,10 @@ impl Catalog {
                 }
                 Command::AddChecksums(table, version, files) => {
                     checksums::add(txn, table, version, &files).map(|()| Answer::Done)
+                }
+                Command::DigestKey => unchanged::key(txn, config.fresh_key).map(Answer::DigestKey),
+                Command::AddDigests(digests) => {
+                    repair::add_digests(txn, digests).map(|()| Answer::Done)
                 }
                 Command::Swept(sweeps) => collect::swept(txn, sweeps).map(|()| Answer::Done),
             };

@@ -5,6 +5,7 @@ use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::{Import, TableSummary};
 use rebundle_model::api::undo::Restored;
 use rebundle_model::catalog_link::{Reply, Request};
+use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::job::Outcome;
 use rebundle_model::layout::{Digest, UploadKey};
 use rebundle_model::state::{Change, Ticket};
@@ -62,6 +63,10 @@ pub enum Command {
     EndCount { import: TableId, is_done: bool },
     /// Files of this version, with the checksums that an earlier release did not record.
     AddChecksums(TableId, TableVersion, Vec<SourceFile>),
+    /// Draws the key of all digests, unless there is one.
+    DigestKey,
+    /// The digests of the rows in the files that these jobs staged.
+    AddDigests(Vec<(JobId, RowDigest)>),
     /// The collector has been through these areas.
     Swept(Vec<Sweep>),
 }
@@ -102,6 +107,7 @@ pub enum Answer {
     /// One for each digest, in order.
     Uploads(Vec<UploadKey>),
     Reserved(RunSeq),
+    DigestKey(Option<DigestKey>),
     Withdrawal(Withdrawal),
     Expired {
         versions: u64,

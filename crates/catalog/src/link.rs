@@ -25,6 +25,7 @@ pub fn routes(shared: Shared) -> Router {
         .route(&format!("{}/{{table}}/{{version}}", link::LISTINGS_PATH), get(listings::pinned))
         .route(&format!("{}/{{table}}", link::SHORTFALLS_PATH), post(erasure::of_submit))
         .route(&format!("{}/{{run}}", link::RESUMES_PATH), post(reservations::before_resume))
+        .route(link::REPAIRS_PATH, post(crate::verify::plan_repair))
         .with_state(shared)
 }
 

@@ -55,22 +55,6 @@ pub struct Commit {
     pub manifest: Manifest,
 }
 
-/// A redo that has yet to be checked.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Redoing {
-    pub redo: Redo,
-    /// Those that it names, if it names both ends of each range.
-    pub bundles: Option<BundleSet>,
-    /// Those that its Python function is also known by. Before 0.4.0, each lock gave it another.
-    pub other_digests: Vec<String>,
-}
-
-impl From<Redo> for Redoing {
-    fn from(redo: Redo) -> Self {
-        Self { redo, bundles: None, other_digests: Vec::new() }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
     /// Changes nothing.
@@ -78,7 +62,7 @@ pub enum Call {
         sources: Vec<TableName>,
         target: TableName,
         /// The sources are then those that the earlier run read under these names.
-        redo: Option<Redoing>,
+        redo: Option<Redo>,
     },
     Open(Box<Open>),
     /// Asks whether a run that has made these rows so far may begin to commit. If so, the catalog
@@ -141,7 +125,7 @@ pub enum OpenKind {
         block_column: String,
         evolve_schema: bool,
         redo: Option<Redo>,
-        /// As in [`Redoing`].
+        /// For a redo, those that its function is also known by.
         other_digests: Vec<String>,
         meanings: Meanings,
         /// The target's identity, if this run creates it.
@@ -151,6 +135,8 @@ pub enum OpenKind {
     Rollback(RunId),
     /// Likewise undoes every run after that one.
     Restore(RunId),
+    /// Replaces the files of that run's rows, and may read these versions.
+    Repair { of: RunId, sources: Vec<TablePin> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,7 +14,9 @@ use crate::Problem;
 use crate::api::drafts::{Draft, DraftRequest};
 use crate::api::tables::{Import, ImportFlags};
 use crate::census::{BlockCounts, LateCount, Recount};
+use crate::digest::{DigestKey, RowDigest};
 use crate::job::DataFile;
+use crate::schema::Column;
 use crate::table::SourceFile;
 
 pub trait Question: Into<Inspection> + Send + 'static {
@@ -31,6 +33,8 @@ pub enum Inspection {
     CheckFiles(CheckFiles),
     #[from]
     CheckFooters(CheckFooters),
+    #[from]
+    DigestRows(DigestRows),
     #[from]
     CountRows(CountRows),
     #[from(CountImport)]
@@ -132,4 +136,18 @@ pub enum Condition {
     Damaged(String),
     /// The store will not give it, as when it is in cold storage.
     Refused(Problem),
+}
+
+/// Digests the rows in files of a target, whatever their order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DigestRows {
+    pub key: DigestKey,
+    /// Those of the run that wrote them.
+    pub columns: Vec<Column>,
+    pub bundles: Vec<Vec<DataFile>>,
+}
+
+impl Question for DigestRows {
+    /// One for each bundle, in order. None if one of its files cannot be read.
+    type Facts = Vec<Option<RowDigest>>;
 }

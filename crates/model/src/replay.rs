@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -12,36 +13,48 @@ use crate::job::DataFile;
 use crate::plan::{Function, Splitting};
 use crate::schema::Column;
 use crate::table::TablePin;
-use crate::{BundleId, BundleSet, RunId, TableName, UnixMillis};
+use crate::{BundleId, BundleSet, RunId, TableId, UnixMillis};
 
-/// A step as the catalog knows it.
+/// A step that fails on this many choices of its input is taken to fail on all.
+const MAX_READINGS: usize = 16;
+
+/// A replay as the catalog knows it. The scheduler has the functions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplayPlan {
+    pub table: TableId,
+    pub bundles: BundleSet,
+    pub steps: Vec<PlannedStep>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlannedStep {
     pub run: RunId,
     pub bundles: BundleSet,
     /// Those that the run was opened with.
     pub columns: Vec<Column>,
-    pub sources: Vec<PlannedSource>,
+    /// By the tables that it read.
+    pub sources: Vec<(TableId, Readable)>,
 }
 
-/// What is left of a table that a run read.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PlannedSource {
-    /// What the function calls it.
-    pub name: TableName,
-    /// It is the run's own target, so the step before can make its rows.
-    pub is_own: bool,
-    /// The version that the run read, unless that has expired.
-    pub as_read: Option<TablePin>,
-    /// The files that repairs have since made for bundles of that version, in block order.
+/// What can still be read in the place of a table that a run read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Readable {
+    /// The files that repairs have made of rows which the run read, and no version lists. In block
+    /// order.
     pub repaired: Vec<DataFile>,
-    /// What a new run would read in its place, if that is anything else.
-    pub present: Option<TablePin>,
+    /// Those that surely have the rows which were read come first.
+    pub versions: Vec<ReadableVersion>,
 }
 
-impl PlannedSource {
-    pub fn pins(&self) -> impl Iterator<Item = &TablePin> {
-        self.as_read.iter().chain(&self.present)
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReadableVersion {
+    pub pin: TablePin,
+    pub bundles: BundleSet,
+}
+
+impl Readable {
+    pub fn bundles(&self) -> BundleSet {
+        BundleSet::covering(self.versions.iter().flat_map(|it| it.bundles.ranges()).copied())
     }
 }
 
@@ -53,7 +66,7 @@ pub struct ReplayStep {
     pub function: Function,
     pub lock: Option<String>,
     pub splitting: Splitting,
-    /// In the function's order, and under its names.
+    /// In the function's order.
     pub sources: Vec<StepSource>,
     pub columns: Vec<Column>,
     pub block_column: String,
@@ -62,33 +75,51 @@ pub struct ReplayStep {
     pub task_timeout: Duration,
 }
 
-impl ReplayStep {
-    /// Whether it needs no step before it.
-    pub fn can_start(&self) -> bool {
-        self.sources.iter().all(|it| it.is_retained || !it.is_own)
-    }
-}
-
-/// A [`PlannedSource`], with the columns that its run saw.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StepSource {
-    /// The run's own.
+    /// The run's own. Each readable version has its name, and none but its columns.
     pub pin: TablePin,
+    /// It is the run's own target, so the step before can make its rows.
     pub is_own: bool,
-    pub is_retained: bool,
-    pub repaired: Vec<DataFile>,
-    pub present: Option<TablePin>,
+    pub readable: Readable,
+}
+
+/// What a step reads of one source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StepInput<'a> {
+    pub pin: &'a TablePin,
+    /// None for those that the pinned version lists.
+    pub files: Option<&'a [DataFile]>,
+}
+
+impl ReplayStep {
+    /// Each choice of its input, to be tried in turn until one can be read. `previous` is the
+    /// output of the step before. Without that there may be none.
+    pub fn readings<'a>(
+        &'a self,
+        bundle: BundleId,
+        previous: Option<&'a [DataFile]>,
+    ) -> Vec<Vec<StepInput<'a>>> {
+        let each = self.sources.iter().map(|source| source.inputs(bundle, previous));
+        each.multi_cartesian_product().take(MAX_READINGS).collect()
+    }
 }
 
 impl StepSource {
-    /// Those that can be read.
-    pub fn pins(&self) -> impl Iterator<Item = &TablePin> {
-        self.is_retained.then_some(&self.pin).into_iter().chain(&self.present)
-    }
-
-    /// Empty unless the bundle has been repaired.
-    pub fn repaired_in(&self, bundle: BundleId) -> &[DataFile] {
-        let before = |block| self.repaired.partition_point(|file| file.blocks.start < block);
-        &self.repaired[before(bundle.blocks().start)..before(bundle.blocks().end)]
+    fn inputs<'a>(
+        &'a self,
+        bundle: BundleId,
+        previous: Option<&'a [DataFile]>,
+    ) -> Vec<StepInput<'a>> {
+        let written = |files| StepInput { pin: &self.pin, files: Some(files) };
+        if let Some(files) = previous.filter(|_| self.is_own) {
+            return vec![written(files)];
+        }
+        let Readable { repaired, versions } = &self.readable;
+        let before = |block| repaired.partition_point(|file| file.blocks.start < block);
+        let repaired = &repaired[before(bundle.blocks().start)..before(bundle.blocks().end)];
+        let listed = versions.iter().filter(|it| it.bundles.contains(bundle));
+        let listed = listed.map(|it| StepInput { pin: &it.pin, files: None });
+        (!repaired.is_empty()).then(|| written(repaired)).into_iter().chain(listed).collect()
     }
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use rebundle_model::api::runs::{FunctionRun, RunStatus, Submit};
-use rebundle_model::catalog_link::{Redoing, Reply, Request};
+use rebundle_model::api::runs::{FunctionRun, Redo, RunStatus, Submit};
+use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::inspection_link::{InspectReply, InspectRequest};
 use rebundle_model::slot_link::Checked;
 use rebundle_model::state::{Change, Record, Ticket};
@@ -107,7 +107,7 @@ pub enum Command {
     /// The status of the run with this ID and body, or `NotFound` if the ID is free.
     Attach { run: RunId, submit: Submit },
     /// Asks the catalog for these tables' current versions.
-    Describe { sources: Vec<TableName>, target: TableName, redo: Option<Redoing> },
+    Describe { sources: Vec<TableName>, target: TableName, redo: Option<Redo> },
     /// Answered once the run is accepted, or once nothing is left of it.
     Submit(Box<Submission>),
     /// It does nothing if another order has been recorded since `revision`.
@@ -154,6 +154,7 @@ pub enum Submitted {
     Function(Box<CheckedRun>),
     Rollback(RunId),
     Restore { table: TableName, to: RunId },
+    Repair(Box<crate::CheckedRepair>),
 }
 
 /// A request whose function has passed its check.
@@ -162,7 +163,7 @@ pub struct CheckedRun {
     /// As the client sent it.
     pub request: FunctionRun,
     pub digest: String,
-    /// As in [`Redoing`].
+    /// For a redo, those that its function is also known by.
     pub other_digests: Vec<String>,
     pub checked: Checked,
     pub described: Described,

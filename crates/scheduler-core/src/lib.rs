@@ -17,6 +17,7 @@ mod meter;
 mod outbox;
 mod rare;
 mod recover;
+mod repair;
 mod run;
 mod runs;
 mod status;
@@ -38,6 +39,7 @@ pub use interface::{
     Submission, Submitted,
 };
 pub use rare::Rare;
+pub use repair::CheckedRepair;
 
 use commits::CatalogLink;
 use outbox::{Outbox, Then};

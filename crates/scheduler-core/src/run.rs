@@ -6,7 +6,6 @@ use std::sync::Arc;
 use rangemap::RangeSet;
 use rebundle_model::api::runs::{BundleState, Counts, ErrorGroup};
 use rebundle_model::plan::RunPlan;
-use rebundle_model::schema::Column;
 use rebundle_model::state::Change;
 use rebundle_model::worker_link::{Failure, SpanResult};
 use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId, TableId, Tick, WorkerId};
@@ -169,8 +168,6 @@ impl Run {
         else {
             panic!("{} was leased, but has no open function", self.id());
         };
-        // The runs of format 2 were opened with these too.
-        let is_written = |column: &&Column| spec.left_null.iter().all(|it| it.name != column.name);
         Arc::clone(self.plan.get_or_insert_with(|| {
             Arc::new(RunPlan {
                 run: self.header.run.clone(),
@@ -180,11 +177,11 @@ impl Run {
                 splitting: spec.splitting,
                 sources: spec.sources.clone(),
                 target: opened.table,
-                columns: opened.columns.iter().filter(is_written).cloned().collect(),
+                columns: opened.columns.iter().filter(|it| spec.writes(it)).cloned().collect(),
                 block_column: spec.block_column.clone(),
                 submitted_at: self.header.submitted_at,
                 task_timeout: spec.task_timeout,
-                replay: Vec::new(),
+                replay: spec.replay.clone(),
             })
         }))
     }

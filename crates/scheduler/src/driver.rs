@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rebundle_model::api::runs::{FunctionRun, RunStatus};
-use rebundle_model::catalog_link::{Redoing, Request};
+use rebundle_model::catalog_link::Request;
 use rebundle_model::inspection_link::InspectReply;
 use rebundle_model::state::Record;
 use rebundle_model::time::Now;
 use rebundle_model::worker_link::ToWorker;
-use rebundle_model::{BlockRange, BundleSet, Problem, RunId, TableName};
+use rebundle_model::{Problem, RunId, TableName};
 use rebundle_node::link::Sender;
 use rebundle_node::{Ended, State, now};
 use rebundle_scheduler_core::{
@@ -108,14 +108,8 @@ impl Core {
         &self,
         sources: Vec<TableName>,
         request: &FunctionRun,
-        other_digests: &[String],
     ) -> Result<Described, Problem> {
-        let named =
-            request.blocks.iter().map(|it| Some(BlockRange { start: it.start?, end: it.end? }));
-        let named = named.map(|it| it.filter(|it| it.start < it.end)).collect::<Option<Vec<_>>>();
-        let bundles = named.filter(|it| !it.is_empty()).map(BundleSet::covering);
-        let (target, other_digests) = (request.into.clone(), other_digests.to_vec());
-        let redo = request.redo.clone().map(|redo| Redoing { redo, bundles, other_digests });
+        let (target, redo) = (request.into.clone(), request.redo.clone());
         match self.call(Command::Describe { sources, target, redo }).await? {
             Answer::Described(described) => Ok(described),
             Answer::Run(_) => unreachable!("`Describe` is about no run"),

@@ -12,6 +12,7 @@ use rebundle_model::api::runs::{
 };
 use rebundle_model::plan::Function;
 use rebundle_model::schema::Column;
+use rebundle_model::state::Record;
 use rebundle_model::{BundleId, Problem, RunId};
 use rebundle_node::State;
 use rebundle_scheduler_core::{Lookup, stored};
@@ -115,8 +116,19 @@ impl Runs {
         let status = self.status(run).await?;
         let records = look_up(&self.state, Lookup::Key(stored::spec_key(run))).await?;
         decode(move || stored::function(&status, &records)).await?.ok_or_else(|| {
-            Problem::invalid(format!("run `{run}` is a rollback, which has no function"))
+            Problem::invalid(format!(
+                "run `{run}` is a rollback or a repair, and has no function of its own"
+            ))
         })
+    }
+
+    /// Each run's status, and the record at its [`stored::spec_key`].
+    pub async fn specs(&self, runs: Vec<RunId>) -> Result<Vec<(RunStatus, Vec<Record>)>, Problem> {
+        let each = stream::iter(runs).map(|run| async move {
+            let status = self.status(&run).await?;
+            Ok((status, look_up(&self.state, Lookup::Key(stored::spec_key(&run))).await?))
+        });
+        each.buffered(SPECS_AT_ONCE).try_collect().await
     }
 
     pub async fn lock(&self, run: &RunId, function: &Function) -> Result<Option<String>, Problem> {

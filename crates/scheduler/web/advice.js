@@ -43,10 +43,9 @@ function mended({ remains, request }, ranges) {
 }
 
 function afterFailure(run, known) {
-  const { is_update, is_repair, left, own, table } = known.remains;
+  const { is_update, left, own, table } = known.remains;
   const committed = counted(run.counts.committed, "committed bundle");
-  if (is_repair) return p(`\`rebundle verify ${table}\` says what is still damaged, and what repairs it.`);
-  if (is_update && run.counts.committed > 0) {
+    if (is_update && run.counts.committed > 0) {
     return [
       p(`It updates ${table} in place, so a fixed function would change its ${committed} a second time.`),
       p("If the function is at fault, roll this run back first. This page then gives the next command."),
@@ -85,6 +84,9 @@ function steps(run, known) {
   }
   const closed = p("It was closed or has expired, so it cannot be resumed.");
   const resume = p("Resume goes on with the bundles that are not committed.");
+  if (remains.is_repair) {
+    return [run.resumable && resume, p(`\`rebundle verify ${remains.table}\` says what is still damaged, and what repairs it.`)];
+  }
   if (run.restores) {
     return [run.resumable ? resume : closed, p(`\`rebundle table ${remains.table}\` says which blocks are left, and what mends them.`)];
   }
@@ -98,7 +100,7 @@ function steps(run, known) {
       redo(run, remains, "--allow-shrink"),
     ];
   }
-  if (isOutdated(run) && !remains.is_repair) return afterUpgrade(run, remains);
+  if (isOutdated(run)) return afterUpgrade(run, remains);
   if (run.state === "cancelled") {
     return run.resumable ? resume : [closed, p("To run its function on the blocks that remain:"), redo(run, remains)];
   }
@@ -113,9 +115,9 @@ function steps(run, known) {
 // A function never changes, and may have megabytes.
 let last;
 
-async function requestOf({ run, seq, digest, restores }) {
+async function requestOf({ run, seq, digest, restores, repairs }) {
   const key = `${run} ${seq} ${digest}`;
-  if (last?.key !== key) last = { key, request: !restores && (await get("runs", run, "function")) };
+  if (last?.key !== key) last = { key, request: !restores && !repairs && (await get("runs", run, "function")) };
   return last.request;
 }
 

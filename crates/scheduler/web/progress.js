@@ -41,8 +41,9 @@ export function waiting(run) {
   return WAITS[run.waiting_for];
 }
 
-export function rowChange({ restores, rows, rows_before, rows_refused, counts }) {
+export function rowChange({ restores, repairs, rows, rows_before, rows_refused, counts }) {
   if (restores) return "puts earlier rows back";
+  if (repairs) return `repairs the files of ${repairs}`;
   if (rows_before == null) return counted(rows, "row");
   const before = `${counted(rows_before, "row")} before`;
   if (rows_refused != null) return `${before}, would leave ${number(rows_refused)}`;

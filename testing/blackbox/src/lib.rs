@@ -161,7 +161,7 @@ fn exercise(
     let mut incidents = Vec::new();
 
     clients.run_past_a_stalled_worker(rng);
-    // Its repairs come after the imports below, and must read those.
+    clients.import_steady();
     let to_mend = clients.fill_for_mending(rng);
     clients.recycle(rng);
     for round in 1..=options.rounds {

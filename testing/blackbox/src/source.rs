@@ -13,6 +13,8 @@ pub const SOURCE: &str = "events";
 /// The same rows, but for one file that is missing.
 pub const SPARSE: &str = "sparse";
 pub const GAP: Range<u64> = 4..6;
+/// The same rows, imported only once. A repair needs the rows that its run read.
+pub const STEADY: &str = "steady";
 /// A source that is imported again and again, with files that it had before.
 pub const CHURN: &str = "churn";
 /// Its label has a letter for each of its three files, and the file's rows have that letter.

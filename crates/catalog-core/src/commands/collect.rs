@@ -111,6 +111,7 @@ pub fn garbage(
                     let is_listed = recorded.manifest.files().iter().any(|file| file.key == key);
                     let is_referenced = jobs.is_some_and(|jobs| {
                         jobs.references > 0
+                            && !jobs.is_released
                             && usize::from(job.generation) + 1 == jobs.generations.len()
                     });
                     !(is_listed && is_referenced)

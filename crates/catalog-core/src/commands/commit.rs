@@ -11,7 +11,7 @@ use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleId, JobId, RunId, TableId, UnixMillis};
 
 use crate::commands::evolution::Makers;
-use crate::commands::{runs, unchanged, undo};
+use crate::commands::{repair, runs, unchanged, undo};
 use crate::guards::erasure::{Comparison, Objection, Swaps};
 use crate::guards::staged::{self, Checked, ToCheck, Verdict};
 use crate::lineage::history::History;
@@ -86,8 +86,10 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
     /// Reads nothing more for a request of ordinary runs that nothing newer has overtaken.
     fn load_histories(&mut self, commits: &[Commit]) -> Result<()> {
         let (mut entangled, mut newer) = (BTreeSet::new(), BTreeSet::new());
-        // A repair may take a bundle in this very request, ahead of a run that was sent before it.
-        let repairs = self.runs.values().filter(|(_, progress)| progress.repairs.is_some());
+        // A repair that is in the history may take a bundle in this very request, ahead of a run
+        // that was sent before it. Any other names the runs behind rows that it cannot make.
+        let repairs =
+            self.runs.values().filter(|(run, its)| run.repairs.is_some() || its.repairs.is_some());
         entangled.extend(repairs.map(|(run, _)| run.opened.table));
         for (id, (run, _)) in self.runs.iter().filter(|(_, (run, _))| run.builds_on_target()) {
             entangled.insert(run.opened.table);
@@ -263,6 +265,15 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             Standing::Unknown(why) => return reject(why),
             Standing::Open => {}
         }
+        if let Some(of) = &run.repairs {
+            let history = &self.histories[&run.opened.table];
+            return Ok(
+                match repair::rule(self.txn, history, of, (job, manifest), held.as_ref())? {
+                    Ok(offered) => Ruling::Swap { held, content: Some(offered), comparison: None },
+                    Err(outcome) => Ruling::Refuse(outcome),
+                },
+            );
+        }
         if let Some(by) = newer
             && (*manifest == Manifest::Yield || !self.sabotaged.by(Sabotage::NoRunOrder))
         {
@@ -359,6 +370,13 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         replaced: Option<Held>,
         content: &mut Option<Content>,
     ) -> Result<()> {
+        if let Some((Run { repairs: Some(of), opened, .. }, progress)) = self.runs.get_mut(&job.run)
+        {
+            let table = self.tables.get_mut(&opened.table).expect("an open job has a table");
+            repair::swap(self.txn, table, of, replaced, content.clone().expect("it offers files"))?;
+            progress.first_swap.get_or_insert(table.version);
+            return Ok(());
+        }
         let old = replaced.as_ref().and_then(|held| held.content.as_ref());
         if let Some((old, new)) = old.zip(content.as_mut().filter(|it| it.made_by() == job))
             && new.same_since.is_some()
@@ -402,8 +420,8 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         content: Option<Content>,
     ) -> Result<()> {
         let key = keys::jobs(&job.run, job.bundle);
-        let none = Jobs { bundle: job.bundle, generations: Vec::new(), references: 0 };
-        let mut jobs = self.txn.find(&key)?.unwrap_or(none);
+
+        let mut jobs = self.txn.find(&key)?.unwrap_or(Jobs::none(job.bundle));
         let mut restored = Vec::new();
         let own = content.as_ref().filter(|content| content.made_by() == job);
         let same_since = own.and_then(|content| content.same_since.clone());

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
 
-use crate::commands::{collect, uploads};
+use crate::commands::{collect, repair, uploads};
 use crate::lineage::stale;
 use crate::state::keys;
 use crate::state::records::{Area, Content, Step, StepKind, Table, TableKind};
@@ -68,7 +68,7 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
 fn replaced(step: &Step) -> Option<&Content> {
     match &step.kind {
         StepKind::Swap { replaced, .. } => replaced.as_ref()?.content.as_ref(),
-        StepKind::Columns | StepKind::Import => None,
+        StepKind::Repair { .. } | StepKind::Columns | StepKind::Import => None,
     }
 }
 
@@ -86,6 +86,9 @@ fn forget(txn: &mut Txn, table: &Table, step: &Step) -> Result<()> {
             uploads::release_version(txn, table, held)?;
         }
     }
+    if let StepKind::Repair { files_of, .. } = &step.kind {
+        repair::release_files(txn, table, files_of)?;
+    }
     if let Some(Content { staged_by, .. }) = replaced(step) {
         let key = keys::jobs(&staged_by.run, staged_by.bundle);
         let mut jobs = txn.require(&key)?;
@@ -93,6 +96,9 @@ fn forget(txn: &mut Txn, table: &Table, step: &Step) -> Result<()> {
         txn.put(key, &jobs);
         if jobs.references == 0 {
             collect::schedule(txn, Area::Run(table.id, staged_by.run.clone()));
+            jobs.replacement
+                .iter()
+                .try_for_each(|it| repair::release_files(txn, table, &it.job))?;
         }
     }
     Ok(())

@@ -8,6 +8,7 @@ pub mod evolution;
 pub mod expire;
 pub mod faults;
 pub mod late_counts;
+pub mod repair;
 pub mod reservations;
 pub mod restore;
 pub mod restored;

@@ -8,7 +8,7 @@
 //! therefore kept off every other run's bundles, and undoes no command that may have come after it.
 
 use rebundle_model::api::reservations::Withdrawal;
-use rebundle_model::catalog_link::{Open, Undoing};
+use rebundle_model::catalog_link::{Open, OpenKind, Undoing};
 use rebundle_model::{
     BundleSet, Problem, ProblemKind, RunId, RunSeq, TableId, TableName, UserName,
 };
@@ -195,6 +195,10 @@ pub fn check(
         txn.rare(Rare::OpenWithdrawn);
         return Err(Problem::conflict(format!("run `{run}` was cancelled before it was accepted"))
             .hint("nothing was started; submit it again if you still want it"));
+    }
+    // Its place decides nothing.
+    if matches!(request.kind, OpenKind::Repair { .. }) {
+        return Ok(Place { seq: Some(seq), on_arrival: false });
     }
     let (name, fence) = (&request.target, txn.find(&keys::name_seq(&request.target))?);
     if fence.is_some_and(|fenced| seq <= fenced) {

@@ -4,13 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, Redoing, RequestId};
+use rebundle_model::api::runs::Redo;
+use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Opened, RequestId};
 use rebundle_model::schema::Column;
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
 use crate::commands::undo::Plan;
-use crate::commands::{collect, evolution, reservations, unchanged, undo};
+use crate::commands::{collect, evolution, repair, reservations, unchanged, undo};
 use crate::guards::redo::{self, Newcomer};
 use crate::guards::{columns, overwrites, rereading, revisions, shrink};
 use crate::lineage::writers::{Act, Application, Recipe, Writer};
@@ -58,10 +59,10 @@ fn describe(
     txn: &Txn,
     sources: &[TableName],
     target: &TableName,
-    redo: Option<&Redoing>,
+    redo: Option<&Redo>,
 ) -> Result<CallAnswer> {
     let sources = sources.iter().map(|name| match redo {
-        Some(redo) => rereading::source(txn, redo, name, sources),
+        Some(redo) => rereading::source(txn, redo, name),
         None => Ok(read::table(txn, name)?.pin()),
     });
     let sources: Vec<_> = sources.collect::<Result<_>>()?;
@@ -100,6 +101,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let own = request.seq.unwrap_or(RunSeq(u64::MAX));
     let plan = match &request.kind {
         OpenKind::Function { .. } => None,
+        OpenKind::Repair { of, sources } => return repair::open(txn, request, of, sources, config),
         OpenKind::Rollback(run) => Some(undo::plan_rollback(txn, run, &request.target)?),
         OpenKind::Restore(to) => Some(undo::plan_restore(txn, to, request, own)?),
     };
@@ -126,17 +128,12 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             new_table,
         } => {
             let (mut inputs, redo) = (Vec::new(), redo.as_ref());
-            let is_repair = redo.is_some_and(|it| it.repair.is_some());
             let other_digests = &redo::digests(txn, redo, request, other_digests)?;
             for source in sources {
-                check_pin(txn, source, is_repair)?;
+                check_pin(txn, source, false)?;
                 inputs.push(match redo {
-                    Some(redo) => {
-                        rereading::input(txn, redo, other_digests, source, sources, request)?
-                    }
-                    None => {
-                        inputs::input(txn, source, &request.bundles, Some(&request.target), false)?
-                    }
+                    Some(redo) => rereading::input(txn, redo, other_digests, source, request)?,
+                    None => inputs::input(txn, source, &request.bundles, &request.target)?,
                 });
                 pins.insert(source.id, source.version);
             }
@@ -152,7 +149,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 redo_of,
                 redo_from: redo.filter(|_| redo_of.is_none()).map(|it| it.run.clone()),
                 tells_origin: true,
-                is_repair,
+                is_repair: false,
                 meanings: Some(*meanings),
                 is_traced: true,
             };
@@ -175,17 +172,8 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                         other_digests,
                     }
                     .check()?;
-                    // A repair goes on to the updates that gave the rows their other columns.
-                    if !is_repair {
-                        let origin = redo.map(|it| &it.run);
-                        evolution::refuse_to_erase(
-                            txn,
-                            &table,
-                            &request.bundles,
-                            left_null,
-                            origin,
-                        )?;
-                    }
+                    let origin = redo.map(|it| &it.run);
+                    evolution::refuse_to_erase(txn, &table, &request.bundles, left_null, origin)?;
                     table
                 }
                 None => create_target(txn, request, *new_table, columns, block_column),
@@ -199,6 +187,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             txn.put(keys::provenance(&request.run), &behind);
             (table, Act::Function(recipe), None, None)
         }
+        OpenKind::Repair { .. } => unreachable!("it was opened above"),
         OpenKind::Rollback(_) | OpenKind::Restore(_) => {
             let plan = plan.expect("it was made above");
             plan.check(txn, &request.run, own)?;
@@ -221,7 +210,25 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let opened = Opened { seq, table: table.id, rows_before, columns, digest_key, undoing };
     let writer = Writer { run: request.run.clone(), seq, bundles: request.bundles.clone(), act };
     txn.put(keys::writer(table.id, seq), &writer);
-    let repairs = writer.recipe().filter(|it| it.is_repair).map(|_| table.version);
+    revisions::raise(txn, keys::name_revision(&table.name))?;
+    txn.put(keys::table(table.id), &table);
+    let run = record(txn, request, &opened, &pins, rolls_back);
+    txn.put(keys::outline(table.id, seq), &Writer::outline(&request.run, &run));
+    for (key, application) in Application::of(&run) {
+        txn.put(key, &application);
+    }
+    Ok(opened)
+}
+
+/// Opens the jobs of a run that can no longer be refused. `pins` has the oldest version of each table
+/// that it needs.
+pub(crate) fn record(
+    txn: &mut Txn,
+    request: &Open,
+    opened: &Opened,
+    pins: &BTreeMap<TableId, TableVersion>,
+    rolls_back: Option<(RunId, RunSeq)>,
+) -> Run {
     let run = Run {
         submit: request.submit,
         opened: opened.clone(),
@@ -230,31 +237,30 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
         bundles: request.bundles.clone(),
         sources: pins.keys().copied().collect(),
         rolls_back,
+        repairs: if let OpenKind::Repair { of, .. } = &request.kind {
+            Some(of.clone())
+        } else {
+            None
+        },
     };
     let id = &request.run;
-    for used in run.sources.iter().chain([&table.id]) {
+    for used in run.sources.iter().chain([&opened.table]) {
         txn.put(
             keys::table_use(*used, id),
             &Use { run: id.clone(), pins: pins.get(used).copied() },
         );
     }
-    revisions::raise(txn, keys::name_revision(&table.name))?;
-    txn.put(keys::table(table.id), &table);
     txn.put(keys::run(id), &run);
-    txn.put(keys::outline(table.id, seq), &Writer::outline(id, &run));
-    for (key, application) in Application::of(&run) {
-        txn.put(key, &application);
-    }
     txn.put(keys::open_run(id), id);
     let guard = request.guarded.then(Guard::default);
-    txn.put(keys::progress(id), &Progress { guard, repairs, ..Progress::default() });
-    collect::schedule(txn, Area::Run(table.id, id.clone()));
-    txn.note(Note::Opened(id.clone(), seq));
-    Ok(opened)
+    txn.put(keys::progress(id), &Progress { guard, ..Progress::default() });
+    collect::schedule(txn, Area::Run(opened.table, id.clone()));
+    txn.note(Note::Opened(id.clone(), opened.seq));
+    run
 }
 
 /// A repair may read the table that its own has replaced.
-fn check_pin(txn: &Txn, pin: &TablePin, is_repair: bool) -> Result<()> {
+pub(crate) fn check_pin(txn: &Txn, pin: &TablePin, is_repair: bool) -> Result<()> {
     let table = txn.find(&keys::table(pin.id))?;
     if table.is_some_and(|it| (it.retired.is_none() || is_repair) && it.retains(pin.version)) {
         return Ok(());
@@ -326,11 +332,11 @@ pub fn finish(
     table: &mut Table,
 ) -> Result<()> {
     // The run may have been resumed since an edit was sent, which the catalog is not told.
-    if table.retired.is_none() {
+    if table.retired.is_none() && run.repairs.is_none() {
         revisions::raise(txn, keys::name_revision(&table.name))?;
     }
     let version = table.version;
-    if progress.settled > 0 {
+    if progress.settled > 0 && run.repairs.is_none() {
         evolution::settle(txn, table, run)?;
     }
     if progress.first_swap.is_some() || table.version > version {

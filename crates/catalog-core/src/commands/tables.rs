@@ -252,6 +252,7 @@ fn unfinished_users(
     let mut found = Vec::new();
     for (id, (run, progress)) in runs::load_many(txn, uses.iter().map(|using| &using.run))? {
         if found.len() <= RUNS_NAMED
+            && run.repairs.is_none()
             && counts(&run)
             && progress.settled < run.bundles.len()
             && could_swap(txn, &run)?

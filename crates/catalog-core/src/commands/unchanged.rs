@@ -14,11 +14,11 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId, RunSeq};
 use crate::commands::runs;
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
 use crate::lineage::writers::Writer;
-use crate::lineage::{coverage, inputs, presuming};
+use crate::lineage::{coverage, inputs};
 use crate::state::keys;
 use crate::state::long_reads::long_read;
 use crate::state::probes::Sabotage;
-use crate::state::records::{Content, Job};
+use crate::state::records::{Content, Job, Jobs};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::views::read;
@@ -72,7 +72,8 @@ pub fn content(
     now: Option<&Content>,
 ) -> Result<Option<Content>> {
     let digest = manifest.digest();
-    let same = now.filter(|now| digest.is_some() && now.digest() == digest);
+    let same =
+        now.filter(|now| now.digest().zip(digest).is_some_and(|(its, own)| its.is_identical(own)));
     // With more blocks behind them, the same rows say more, and a table made from them is stale.
     let same_since = match same {
         Some(same) if coverage::same_blocks(txn, [same.made_by(), job])? => {
@@ -115,18 +116,23 @@ pub fn copied(records: &dyn Records, writer: &Writer, bundles: &BundleSet) -> Re
         }
     }
     let made = digests(records, &writer.run, &read.keys().copied().collect())?;
-    Ok(made.into_iter().filter(|(bundle, its)| read[bundle] == *its).map(|it| it.0).collect())
+    let is_same = |(bundle, its): &(_, Vec<RowDigest>)| {
+        itertools::iproduct!(its, &read[bundle]).any(|(made, read)| made.has_same_rows(*read))
+    };
+    Ok(made.into_iter().filter(is_same).map(|it| it.0).collect())
 }
 
-/// Of what a run has committed in `bundles`, where that has one.
+/// Each that is known of what a run has committed in `bundles`.
 fn digests(
     records: &dyn Records,
     run: &RunId,
     bundles: &BundleSet,
-) -> Result<Vec<(BundleId, RowDigest)>> {
-    let digest = |(bundle, job): (_, Job)| match job.outcome {
-        Outcome::Committed { rows: 0 } => Some((bundle, RowDigest::EMPTY)),
-        _ => Some((bundle, job.manifest.digest()?)),
+) -> Result<Vec<(BundleId, Vec<RowDigest>)>> {
+    let digests = |jobs: Jobs| {
+        let is_empty =
+            jobs.generations.iter().any(|it| it.outcome == Outcome::Committed { rows: 0 });
+        (jobs.bundle, jobs.digests().chain(is_empty.then_some(RowDigest::EMPTY)).collect())
     };
-    Ok(presuming::last_jobs(records, run, bundles)?.into_iter().filter_map(digest).collect())
+    let jobs = records.find_many(bundles.iter().map(|it| keys::jobs(run, it)))?;
+    Ok(jobs.into_iter().flatten().map(digests).collect())
 }

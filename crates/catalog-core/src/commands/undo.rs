@@ -19,7 +19,6 @@ use crate::commands::evolution::Makers;
 use crate::commands::{restore, runs, unchanged};
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
 use crate::lineage::history::History;
-use crate::lineage::mixtures;
 use crate::lineage::writers::{Act, Writer};
 use crate::state::keys;
 use crate::state::long_reads::long_read;
@@ -139,30 +138,10 @@ impl Plan {
             *is_redoable &= !matches!(self.act, Act::Restore(_));
         }
         let bundles = BundleSet::from_iter(stuck);
-        if let Obstacle::Update(update) = &first {
-            self.refuse_above_a_repair(records, update, &bundles)?;
-        }
         let (cause, way_on) = first.explain(&bundles.as_options());
         let (cannot, blocks) = (&self.cannot, list_ranges(bundles.ranges()));
         Err(Problem::conflict(format!("{cannot} in blocks {blocks}: {cause}"))
             .hint(format!("nothing was changed; first {way_on}")))
-    }
-
-    /// An `update` that is no newer than the subject read none of the rows to undo. It is in the way
-    /// because it has yet to be repaired, and its own rollback would ask for that of the later ones.
-    fn refuse_above_a_repair(
-        &self,
-        txn: &dyn Records,
-        update: &RunId,
-        stuck: &BundleSet,
-    ) -> Result<()> {
-        let (table, history) = (&self.table, &History::load(txn, self.table.id)?);
-        if history.age(read::run(txn, update)?.opened.seq) > history.age(self.subject.1) {
-            return Ok(());
-        }
-        let bases = &history.bases_at(txn, table, table.version, stuck)?;
-        let leftovers = mixtures::leftovers(txn, history, bases, table.version)?;
-        mixtures::refuse_while_half_repaired(txn, history, table, bases, &leftovers)
     }
 }
 
@@ -186,6 +165,10 @@ pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName)
     let cannot = format!("run `{id}` cannot be rolled back");
     let refuse = |why: &str| Problem::conflict(format!("{cannot}: {why}"));
     let (run, progress) = runs::load(records, id)?;
+    if let Some(of) = &run.repairs {
+        return Err(refuse("it is a repair, and changed no rows")
+            .hint(format!("`rebundle rollback {of}` undoes the run that made them")));
+    }
     let Some(table) = table_of(records, &run, name)? else {
         let why = format!("`{name}` has since been dropped or published");
         return Err(refuse(&why).hint(way_back(records, &run, name)?));
@@ -220,6 +203,10 @@ pub(crate) fn plan_restore(
     let cannot = format!("`{name}` cannot be put back as run `{to}` left it");
     let refuse = |why: &str| Problem::conflict(format!("{cannot}: {why}"));
     let (run, _) = runs::load(records, to)?;
+    if let Some(of) = &run.repairs {
+        return Err(refuse("it is a repair, and changed no rows")
+            .hint(format!("name the run whose rows you want, such as `{of}`")));
+    }
     let Some(table) = table_of(records, &run, name)? else {
         return Err(refuse("that run wrote another table").hint(way_back(records, &run, name)?));
     };
@@ -349,15 +336,19 @@ fn content_of(
     run: &RunId,
     jobs: Jobs,
 ) -> Result<std::result::Result<Content, &'static str>> {
-    let Jobs { bundle, generations, references } = jobs;
+    let Jobs { bundle, generations, references, replacement, .. } = jobs;
     let (generation, job) = (0..).zip(generations).last().expect("the job is settled");
-    let references = match &job.kept_from {
-        Some(origin) => records.require(&keys::jobs(&origin.run, bundle))?.references,
-        None => references,
+    let (references, replacement) = match &job.kept_from {
+        Some(origin) => {
+            let origin = records.require(&keys::jobs(&origin.run, bundle))?;
+            (origin.references, origin.replacement)
+        }
+        None => (references, replacement),
     };
     Ok(match job.outcome {
         Outcome::Committed { .. } if references > 0 => {
-            Ok(unchanged::committed_by(JobId { run: run.clone(), bundle, generation }, job))
+            let made = unchanged::committed_by(JobId { run: run.clone(), bundle, generation }, job);
+            Ok(replacement.iter().fold(made, |made, it| it.apply_to(made)))
         }
         Outcome::Committed { .. } => Err("they have expired"),
         _ => Err("it was superseded before it made them"),

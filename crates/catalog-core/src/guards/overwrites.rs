@@ -30,6 +30,7 @@ pub fn rival(
     let unclosed = runs::load_many(txn, uses.iter().map(|using| &using.run))?;
     let writer = unclosed.into_iter().find(|(_, (run, progress))| {
         run.opened.table == table.id
+            && run.repairs.is_none()
             && Some(run.opened.seq) > undone
             && progress.settled < run.bundles.len()
             && run.bundles.intersects(bundles)

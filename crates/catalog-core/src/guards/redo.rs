@@ -1,4 +1,4 @@
-//! Runs that repeat an earlier one: redos, repairs, and updates that were begun before.
+//! Runs that repeat an earlier one: redos, and updates that were begun before.
 //!
 //! None may change rows twice, or put an older function's rows in the place of a newer one's unasked.
 
@@ -12,7 +12,7 @@ use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
 use crate::commands::{runs, undo};
 use crate::lineage::history::{Bases, History};
 use crate::lineage::inputs::Input;
-use crate::lineage::mixtures;
+use crate::lineage::mixtures::{self, Leftover};
 use crate::lineage::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
 use crate::state::keys;
 use crate::state::records::{Run, Table};
@@ -46,6 +46,16 @@ pub(crate) fn digests(
     Ok(own.chain(others.iter().cloned()).collect())
 }
 
+pub(crate) fn redone(records: &dyn Records, Redo { run: id, .. }: &Redo) -> Result<Run> {
+    let run = read::run(records, id)?;
+    if run.rolls_back.is_some() || run.repairs.is_some() {
+        return Err(
+            Problem::invalid(format!("run `{id}` has no function to redo")).hint(ANOTHER_RUN)
+        );
+    }
+    Ok(run)
+}
+
 /// Refuses a redo that would write the wrong table. Otherwise it gives the run that is redone, if
 /// that wrote this one.
 pub(crate) fn origin(
@@ -55,11 +65,9 @@ pub(crate) fn origin(
     target: Option<&Table>,
     is_update: bool,
 ) -> Result<Option<RunSeq>> {
-    let (id, name, origin) = (&redo.run, &request.target, read::run(records, &redo.run)?);
+    let (id, name, origin) = (&redo.run, &request.target, redone(records, redo)?);
     let is_own = target.is_some_and(|it| it.id == origin.opened.table);
-    if origin.rolls_back.is_some() {
-        Err(Problem::invalid(format!("run `{id}` has no function to redo")).hint(ANOTHER_RUN))
-    } else if !is_own && (redo.same_table || redo.repair.is_some()) {
+    if !is_own && redo.same_table {
         Err(Problem::conflict(format!("`{name}` is no longer the table that run `{id}` wrote"))
             .hint(format!("nothing was started; `rebundle table {name}` shows what it is now")))
     } else if is_update && !(is_own && origin.builds_on_target()) {
@@ -123,9 +131,6 @@ impl Newcomer<'_> {
         if let Some(redo) = self.redo {
             // Runs of all tables are in one order.
             let origin = read::run(records, &redo.run)?.opened.seq;
-            if let Some(holder) = &redo.repair {
-                self.check_repair(history, bases, origin, holder)?;
-            }
             // An update keeps the rows of other runs, and fails where it crosses one.
             if !recipe.is_update {
                 self.spare_unfinished(history, bases, origin)?;
@@ -133,7 +138,6 @@ impl Newcomer<'_> {
                     self.spare_newer(history, bases, origin)?;
                 }
             }
-            recipe.redo_of.map_or(Ok(()), |it| self.keep_one_meaning(history, it))?;
         }
         if recipe.is_update { self.check_update(history, bases) } else { Ok(()) }
     }
@@ -141,8 +145,8 @@ impl Newcomer<'_> {
     /// A redo that was sent later may have been accepted while this run was being checked. It could
     /// not spare this run then, and would supersede it with an older function's rows.
     fn refuse_behind_a_redo(&self) -> Result<()> {
-        let Self { records, table, request, recipe, .. } = *self;
-        let Some(own) = request.seq.filter(|_| !recipe.is_repair) else { return Ok(()) };
+        let Self { records, table, request, .. } = *self;
+        let Some(own) = request.seq else { return Ok(()) };
         for later in records.all(keys::writers_after(table.id, own))? {
             let Some(redo) = later.recipe().filter(|it| !it.is_repair && !it.is_update) else {
                 continue;
@@ -171,105 +175,13 @@ impl Newcomer<'_> {
         Ok(())
     }
 
-    fn check_repair(
-        &self,
-        history: &History,
-        bases: &Bases,
-        origin: RunSeq,
-        holder: &RunId,
-    ) -> Result<()> {
-        let (name, wanted) = (&self.table.name, &self.request.bundles);
-        let again = format!("nothing was started; `rebundle verify {name}` says what to do now");
-        if let Some(by) = history.undoer(origin) {
-            let run = &history.get(origin).run;
-            return Err(Problem::conflict(format!("run `{}` has undone `{run}`", by.run)).hint(
-                format!("roll `{run}` back again, or run a function over those `--blocks`"),
-            ));
-        }
-        let held_by = read::run(self.records, holder)?.opened;
-        let made = wanted.intersection(&history.get(origin).bundles);
-        let fit = bases.bundles(&made, |basis| {
-            let age = |run: RunSeq| history.age(run);
-            held_by.table == self.table.id
-                && history
-                    .origins(basis[0])
-                    .take_while(|it| *it >= age(basis[0]))
-                    .contains(&held_by.seq)
-                && (self.recipe.is_update || age(basis[basis.len() - 1]) == age(origin))
-        });
-        let others = wanted.difference(&fit);
-        if others.is_empty() {
-            return Ok(());
-        }
-        let blocks = list_ranges(others.ranges());
-        let message = format!("blocks {blocks} of `{name}` are not as run `{holder}` left them");
-        Err(Problem::conflict(message).hint(again))
-    }
-
-    /// SQL that may give other rows since an upgrade has to replace all that it gave before. A repair
-    /// goes ahead only where no redo could take its place, and the other rows are then marked.
-    fn keep_one_meaning(&self, history: &History, origin: RunSeq) -> Result<()> {
-        let Self { records, table, request, recipe, .. } = *self;
-        let differs = |run: RunSeq| !recipe.shares_meaning(history.recipe(run));
-        if !differs(origin) {
-            return Ok(());
-        }
-        let first = history.get(history.age(origin));
-        let is_old = |run: &RunSeq| history.age(*run) == first.seq && differs(*run);
-        let bases = history.bases_at(records, table, table.version, &first.bundles)?;
-        let held = bases.bundles(&first.bundles, |basis| basis.iter().any(is_old));
-        let is_updated = !bases.bundles(&held, |basis| !is_old(&basis[0])).is_empty();
-        let may_go_ahead = match recipe.is_repair {
-            true => recipe.is_update || is_updated || self.reads_earlier_rows()?,
-            false => held.difference(&request.bundles).is_empty(),
-        };
-        if may_go_ahead {
-            return Ok(());
-        }
-        let (run, name) = (&first.run, &table.name);
-        let sparing =
-            if self.redo.is_some_and(|it| it.spare_newer) { " --spare-newer" } else { "" };
-        let blocks = held.union(&request.bundles).as_options();
-        let redo = format!("`rebundle redo {run} {blocks}{sparing}`");
-        let hint = if recipe.is_update {
-            format!(
-                "roll `{run}` back and go on with {redo}, or make the table again with `rebundle run`"
-            )
-        } else if !is_updated {
-            format!("make all of its rows again with {redo}")
-        } else {
-            format!(
-                "make all of its rows again with {redo}, and then redo the updates that followed it"
-            )
-        };
-        Err(Problem::conflict(format!(
-            "an earlier release accepted run `{run}`, and its SQL may give other rows in this one, \
-             so `{name}` would mix two meanings of it"
-        ))
-        .hint(hint))
-    }
-
-    /// Only a repair can read a source as it was.
-    fn reads_earlier_rows(&self) -> Result<bool> {
-        for input in &self.recipe.inputs {
-            let now = input.table_now(self.records)?;
-            if now.is_none_or(|it| (it.id, it.version) != (input.id, input.version)) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// The redo would supersede a fix that is on its way, or hide that one has stopped.
     fn spare_unfinished(&self, history: &History, bases: &Bases, origin: RunSeq) -> Result<()> {
         let own = self.request.seq.unwrap_or(RunSeq(u64::MAX));
         let newer =
             history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(origin));
-        for (writer, recipe) in newer.filter(|(it, _)| it.seq < own) {
-            // An update cannot go on until the rows that it reads are repaired.
-            if self.is_alike(history, writer.seq, is_one_build)
-                || (recipe.is_update && self.recipe.is_repair)
-            {
+        for (writer, _) in newer.filter(|(it, _)| it.seq < own) {
+            if self.is_alike(history, writer.seq, is_one_build) {
                 continue;
             }
             let shared = writer.bundles.intersection(&self.request.bundles);
@@ -319,7 +231,7 @@ impl Newcomer<'_> {
         let mut updates = bases.by_run();
         updates.retain(|run, _| history.recipe(*run).is_update);
         // A repair that is done may stand in for an update that is not.
-        let subject = |run| if recipe.is_repair { run } else { history.age(run) };
+        let subject = |run| history.age(run);
         let subjects = updates.keys().map(|it| &history.get(subject(*it)).run);
         let loaded = runs::load_many(records, subjects)?;
         let parts = self.parts_of_stopped_updates(history)?;
@@ -331,8 +243,7 @@ impl Newcomer<'_> {
             let is_redone = recipe.redo_of.is_some_and(|it| history.have_one_origin(it, *seq));
             let is_same = is_one_function(&run.digest, &recipe.digest)
                 || hashes(&run.digest).any(|hash| self.other_digests.iter().any(|it| it == hash));
-            let is_repeated =
-                !recipe.is_repair && (parts.contains(seq) || (is_same && recipe.redo_of.is_some()));
+            let is_repeated = parts.contains(seq) || (is_same && recipe.redo_of.is_some());
             if is_redone || is_repeated {
                 let hint = match recipe.redo_of {
                     Some(_) => {
@@ -397,22 +308,12 @@ impl Newcomer<'_> {
 
     /// A repair has taken the rows back to before an update, and any other would hide that they lack it.
     fn refuse_while_half_repaired(&self, history: &History, bases: &Bases) -> Result<()> {
-        let Self { records, table, recipe, .. } = *self;
-        if recipe.is_repair {
-            return Ok(());
-        }
-        let refuse = |leftovers: &[_]| {
-            mixtures::refuse_while_half_repaired(records, history, table, bases, leftovers)
+        let Self { records, table, .. } = *self;
+        let is_its_rest = |it: &Leftover| {
+            self.is_alike(history, it.run, is_one_function)
+                && self.request.bundles.difference(&it.bundles).is_empty()
         };
-        let mut leftovers = mixtures::leftovers(records, history, bases, table.version)?;
-        // The hint must name the first repair that is due, which may be of this very function.
-        let first_due = refuse(&leftovers);
-        leftovers.retain(|it| {
-            let is_its_rest = self.is_alike(history, it.run, is_one_function)
-                && self.request.bundles.difference(&it.bundles).is_empty();
-            !is_its_rest
-        });
-        refuse(&leftovers).or_else(|refusal| first_due.and(Err(refusal)))
+        mixtures::refuse_while_half_repaired(records, history, table, bases, is_its_rest)
     }
 
     /// A mended function has another digest, so nothing may build on a part of an update.

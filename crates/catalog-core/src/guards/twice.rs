@@ -89,15 +89,9 @@ impl Change<'_> {
         Ok(false)
     }
 
-    /// Those of `bundles` in which a run did more than copy its source. For a repair it is all of
-    /// them, since a copy can bring along a later change that the damaged rows did not have.
+    /// Those of `bundles` in which a run did more than copy its source.
     fn changed_by(&self, history: &History, run: RunSeq, bundles: &BundleSet) -> Result<BundleSet> {
-        Ok(match self.redo.repair {
-            Some(_) => bundles.clone(),
-            None => {
-                bundles.difference(&unchanged::copied(self.records, history.get(run), bundles)?)
-            }
-        })
+        Ok(bundles.difference(&unchanged::copied(self.records, history.get(run), bundles)?))
     }
 
     /// Whether the origin may be a rerun, with another text, of an earlier run from that name into

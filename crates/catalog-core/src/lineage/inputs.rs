@@ -216,8 +216,7 @@ pub(crate) fn input(
     records: &dyn Records,
     pin: &TablePin,
     bundles: &BundleSet,
-    target: Option<&TableName>,
-    is_known_whole: bool,
+    target: &TableName,
 ) -> Result<Input> {
     let source = records.require(&keys::table(pin.id))?;
     let input = |marks: MarkMap, ancestry| Input {
@@ -231,8 +230,8 @@ pub(crate) fn input(
         return Ok(input(import_marks(records, pin.id, pin.version)?, Ancestry::default()));
     }
     let history = History::load(records, pin.id)?;
-    let is_update = Some(&source.name) == target && source.retired.is_none();
-    let is_excused = |it: &Leftover| is_known_whole || (is_update && it.is_of_an_update(&history));
+    let is_update = source.name == *target;
+    let is_excused = |it: &Leftover| is_update && it.is_of_an_update(&history);
     // The inner error is the refusal.
     let read = |version| -> Result<Result<_>> {
         let held = summaries::at(records, &source, version, bundles)?;
@@ -262,28 +261,4 @@ pub(crate) fn inputs(records: &dyn Records, writer: &Writer) -> Result<Vec<Input
     let run = read::run(records, &writer.run)?;
     let others = run.sources.iter().filter(|it| **it != run.opened.table);
     others.filter_map(|id| presuming::input(records, writer, *id).transpose()).collect()
-}
-
-/// What a function run read under one of the `names` in its function.
-pub(crate) fn input_named(
-    records: &dyn Records,
-    writer: &Writer,
-    name: &TableName,
-    names: &[TableName],
-) -> Result<Option<Input>> {
-    if !writer.is_of_format_1() {
-        return Ok(inputs(records, writer)?.into_iter().find(|it| it.name == *name));
-    }
-    // Format 1 recorded no names. If only one table has lost its own, that is the one left over.
-    let sources = read::run(records, &writer.run)?.sources;
-    let tables = records.find_many(sources.iter().map(|id| keys::table(*id)))?;
-    let now = || sources.iter().zip(tables.iter().map(|it| it.as_ref().map(|it| &it.name)));
-    let renamed = now().filter(|(_, its)| its.is_none_or(|it| !names.contains(it)));
-    let found = now().find(|(_, its)| *its == Some(name)).or(renamed.exactly_one().ok());
-    let Some((&id, _)) = found else { return Ok(None) };
-    if read::whole_table(records, id)?.is_none() {
-        return Ok(None);
-    }
-    let input = presuming::input(records, writer, id)?;
-    Ok(input.map(|it| Input { name: name.clone(), ..it }))
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use rebundle_model::api::runs::Repair;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 
@@ -11,7 +10,7 @@ use crate::commands::{runs, undo};
 use crate::lineage::ancestry::Runs;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::writers::is_one_build;
-use crate::state::records::{Table, TableKind};
+use crate::state::records::Table;
 use crate::state::summaries;
 use crate::{Records, Result};
 
@@ -99,14 +98,15 @@ pub(crate) fn leftovers(
     Ok(found)
 }
 
-/// Names the next repair, if one has taken rows back to before an update among `leftovers`.
+/// Names the next redo, if a repair in the history has taken rows back to before an update.
 pub(crate) fn refuse_while_half_repaired(
     records: &dyn Records,
     history: &History,
     table: &Table,
     bases: &Bases,
-    leftovers: &[Leftover],
+    is_that_redo: impl Fn(&Leftover) -> bool,
 ) -> Result<()> {
+    let leftovers = leftovers(records, history, bases, table.version)?;
     for leftover in leftovers.iter().rev().filter(|it| it.is_of_an_update(history)) {
         let id = &history.get(history.age(leftover.run)).run;
         let (run, progress) = runs::load(records, id)?;
@@ -114,16 +114,11 @@ pub(crate) fn refuse_while_half_repaired(
         let Some(top) = lost.iter().next().map(|it| bases.of(it)[0]) else { continue };
         let lost = bases.bundles(&lost, |basis| basis[0] == top);
         if history.recipe(top).is_repair {
+            if is_that_redo(leftover) {
+                break;
+            }
             let (name, blocks) = (&table.name, list_ranges(lost.ranges()));
-            let TableKind::Target(target) = &table.kind else { panic!("a run wrote to a source") };
-            let repair = Repair {
-                run: id,
-                table: name,
-                bundles: &lost,
-                holder: &history.get(top).run,
-                is_of_updated_rows: true,
-            };
-            let command = repair.command(target.columns(), &run.opened.columns);
+            let command = format!("rebundle redo {id} {}", lost.as_options());
             return Err(Problem::conflict(format!(
                 "blocks {blocks} of `{name}` are half repaired, and lack the change of run `{id}`"
             ))

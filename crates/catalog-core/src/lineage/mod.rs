@@ -7,5 +7,6 @@ pub mod inputs;
 pub mod mixtures;
 pub mod presuming;
 pub mod provenance;
+pub mod replay;
 pub mod stale;
 pub mod writers;

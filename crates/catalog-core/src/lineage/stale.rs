@@ -167,16 +167,6 @@ fn successor(records: &dyn Records, table: &Table) -> Result<Option<TableId>> {
     run.map(|run| Ok(read::run(records, run)?.opened.table)).transpose()
 }
 
-/// Whether `heir` was made from the table `input`, and then took its name.
-pub(crate) fn is_heir(records: &dyn Records, heir: TableId, input: &Input) -> Result<bool> {
-    if let Some(inherited) = records.find(&keys::inherited(heir, input.id))? {
-        return Ok(!inherited.is_between);
-    }
-    let successor =
-        read::whole_table(records, input.id)?.map(|it| successor(records, &it)).transpose()?;
-    Ok(successor.flatten() == Some(heir))
-}
-
 /// For a table that is about to be purged. Format 2 kept nothing of it at a publish.
 pub(crate) fn bequeath(txn: &mut Txn, old: &Table) -> Result<()> {
     let heir = match successor(txn, old)? {

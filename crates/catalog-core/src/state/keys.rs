@@ -156,6 +156,11 @@ pub fn partitions(table: TableId, bundles: Range<BundleId>) -> Keys<Held> {
     between(partition(table, bundles.start), partition(table, bundles.end))
 }
 
+/// Every bundle that a repair has been opened on.
+pub fn repaired(table: TableId) -> Key<BundleSet> {
+    key(format!("in/{table}/repaired"))
+}
+
 pub fn summary(table: TableId, level: usize, place: u64) -> Key<RangeSummary> {
     key(format!("in/{table}/summary/{level}/{place:020}"))
 }

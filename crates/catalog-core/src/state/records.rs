@@ -216,10 +216,15 @@ pub struct Step {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-#[expect(clippy::large_enum_variant, reason = "most are swaps")]
 pub enum StepKind {
     Swap {
         bundle: BundleId,
+        replaced: Option<Held>,
+    },
+    /// Only files changed. No later version lists those that this job staged.
+    Repair {
+        files_of: JobId,
+        /// None if the bundle had other rows by then.
         replaced: Option<Held>,
     },
     /// Only the columns changed.
@@ -239,6 +244,9 @@ pub struct Run {
     pub sources: Vec<TableId>,
     /// The run that a rollback undoes, or that a restore goes back to.
     pub rolls_back: Option<(RunId, RunSeq)>,
+    /// The run whose files a repair replaces. A repair is in no table's history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repairs: Option<RunId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -251,7 +259,7 @@ pub struct Progress {
     /// None for a run that may shrink its table. One that format 2 opened gets it at its release.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guard: Option<Guard>,
-    /// For a repair, the version in which its bundles were as it expected.
+    /// For a repair that is in its table's history, the version in which its bundles were as it expected.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub repairs: Option<TableVersion>,
 }
@@ -310,6 +318,43 @@ pub struct Jobs {
     /// How many current partitions and retained steps hold the files that the last one staged.
     /// Only an existing reference can be copied, so zero is final.
     pub references: u32,
+    /// The files that those references hold instead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replacement: Option<Replacement>,
+    /// Nothing holds its own files any more, whatever `references` says.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_released: bool,
+    /// What reading those files has shown.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_digest: Option<RowDigest>,
+}
+
+impl Jobs {
+    pub(crate) fn none(bundle: BundleId) -> Self {
+        let (generations, references, replacement, is_released, read_digest) = Default::default();
+        Self { bundle, generations, references, replacement, is_released, read_digest }
+    }
+
+    /// Each that is known of the last one's rows.
+    pub(crate) fn digests(&self) -> impl Iterator<Item = RowDigest> {
+        let own = self.generations.last().and_then(|job| job.manifest.digest());
+        [self.read_digest, self.replacement.as_ref().map(|it| it.digest), own].into_iter().flatten()
+    }
+}
+
+/// The files that a repair's job has made of another job's rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Replacement {
+    pub job: JobId,
+    pub files: Vec<DataFile>,
+    /// The rows may be in another order.
+    pub digest: RowDigest,
+}
+
+impl Replacement {
+    pub(crate) fn apply_to(&self, content: Content) -> Content {
+        Content { files: self.files.clone(), digest: Some(self.digest), ..content }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -339,7 +384,7 @@ pub(crate) enum Standing<'a> {
 impl Run {
     /// Whether it is an update, a rollback or a restore. Any other run replaces rows whole.
     pub(crate) fn builds_on_target(&self) -> bool {
-        self.sources.contains(&self.opened.table)
+        self.repairs.is_none() && self.sources.contains(&self.opened.table)
     }
 
     pub(crate) fn standing<'a>(

@@ -54,6 +54,18 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
     let table = read::table_with_id(records, run.opened.table)?;
     let Some(table) = table.filter(|it| it.retired.is_none()) else { return Ok(None) };
     let TableKind::Target(target) = &table.kind else { panic!("a run wrote to a source") };
+    if run.repairs.is_some() {
+        return Ok(Some(Remains {
+            is_undone: false,
+            is_update: false,
+            is_repair: true,
+            adds_columns: false,
+            has_its_sources: true,
+            left: run.bundles.difference(&undo::reach(records, id, &run, &progress)?),
+            own: run.bundles,
+            table: table.name,
+        }));
+    }
     let (history, seq) = (History::load(records, table.id)?, run.opened.seq);
 
     let newer = history.standing().take_while(|(it, _)| history.age(it.seq) > history.age(seq));

@@ -2,3 +2,4 @@
 
 pub mod fates;
 pub mod read;
+pub mod repairs;

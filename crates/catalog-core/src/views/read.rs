@@ -189,6 +189,7 @@ fn swaps_after(
     let steps = records.all(keys::steps_after(table.id, version))?.into_iter();
     let swaps = steps.filter_map(|step| match step.kind {
         StepKind::Swap { bundle, replaced } => Some((bundle, replaced)),
+        StepKind::Repair { files_of, replaced } => Some((files_of.bundle, Some(replaced?))),
         StepKind::Columns | StepKind::Import => None,
     });
     Ok(swaps.collect())
@@ -249,6 +250,7 @@ pub fn replaced(records: &dyn Records, id: &RunId) -> Result<Vec<Written>> {
         .map(|jobs| jobs.bundle)
         .collect();
     let mut held = summaries::held(records, run.opened.table, &committed)?;
+    let id = run.repairs.as_ref().unwrap_or(id);
     held.retain(|it| ![&it.by.holder, it.maker()].contains(&id));
     // Here it is the swap that counts, and not whose rows it brought.
     held.iter_mut().for_each(|it| it.by.made = None);
@@ -288,7 +290,7 @@ fn written(
 }
 
 /// The runs whose functions made the rows that `id` had put in a table by `version`: itself,
-/// unless it is a rollback or a restore.
+/// unless it is a repair, a rollback or a restore.
 pub fn makers(
     records: &dyn Records,
     table: &Table,
@@ -296,7 +298,9 @@ pub fn makers(
     id: &RunId,
 ) -> Result<BTreeMap<RunId, Run>> {
     let own = run(records, id)?;
-    if own.rolls_back.is_none() {
+    if let Some(of) = own.repairs {
+        return makers(records, table, version, &of);
+    } else if own.rolls_back.is_none() {
         return Ok([(id.clone(), own)].into());
     }
     let held = summaries::at(records, table, version, &own.bundles)?;

@@ -15,6 +15,7 @@ mod meanings;
 mod opens;
 mod presuming;
 mod redo;
+mod repairs;
 mod rereading;
 mod reservations;
 mod restore;

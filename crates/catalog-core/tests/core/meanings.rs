@@ -1,12 +1,11 @@
 //! A table does not mix two meanings of one SQL text unnoticed.
 
-use rebundle_model::api::runs::Redo;
 use rebundle_model::plan::MEANING;
 
 use crate::harness::{Harness, committed};
 use crate::lineage::NONE;
 use crate::marks::decoded;
-use crate::redo::{of, repair};
+use crate::redo::of;
 
 type Forget = fn(&mut Harness);
 
@@ -18,46 +17,6 @@ fn upgraded(mut catalog: Harness, oldest_meaning: u32) -> Harness {
     catalog.as_in_format_3();
     catalog.oldest_meaning = oldest_meaning;
     catalog
-}
-
-#[test]
-fn an_earlier_releases_run_is_repaired_or_partly_redone_only_if_its_sql_means_the_same() {
-    for (forget, meaning) in RELEASES {
-        for how in [repair("bug", "bug"), of("bug")] {
-            let mut catalog = decoded();
-            forget(&mut catalog);
-            catalog.oldest_meaning = meaning + 1;
-            let refusal = catalog.redo("refused", how.clone(), "logs", 0..1).unwrap_err();
-            assert!(refusal.hint.unwrap().ends_with("`rebundle redo bug --blocks 0:3000`"));
-            catalog.oldest_meaning = meaning;
-            catalog.redo("same", how, "logs", 0..1).unwrap();
-            assert_eq!(catalog.stale("swaps"), NONE);
-        }
-    }
-}
-
-#[test]
-fn sql_with_a_new_meaning_is_redone_wherever_its_rows_still_are_and_can_then_be_repaired() {
-    let mut catalog = decoded();
-    catalog.derive("other", "logs", "swaps", 2..3);
-    let mut catalog = upgraded(catalog, MEANING);
-    let refusal = catalog.redo("refused", repair("bug", "bug"), "logs", 0..2).unwrap_err();
-    assert!(refusal.hint.unwrap().ends_with("`rebundle redo bug --blocks 0:2000`"));
-    catalog.redo("again", of("bug"), "logs", 0..2).unwrap();
-    catalog.redo("mend", repair("again", "again"), "logs", 0..1).unwrap();
-    assert_eq!(catalog.stale("swaps"), NONE);
-}
-
-#[test]
-fn an_update_with_a_new_meaning_is_not_finished_but_rolled_back_and_redone() {
-    let mut catalog = decoded();
-    catalog.stop("add", "swaps");
-    let mut catalog = upgraded(catalog, MEANING);
-    let refusal = catalog.redo("refused", of("add"), "swaps", 2..3).unwrap_err();
-    assert!(refusal.hint.unwrap().starts_with("roll `add` back"));
-    catalog.roll_back("add");
-    catalog.redo("again", of("add"), "swaps", 0..3).unwrap();
-    assert_eq!(catalog.stale("swaps"), NONE);
 }
 
 #[test]
@@ -103,43 +62,6 @@ fn the_redo_that_a_refusal_names_marks_the_rows_that_other_runs_made_with_its_sq
     let mut catalog = upgraded(catalog, MEANING);
     catalog.redo("anew", of("again"), "logs", 2..3).unwrap();
     assert!(catalog.stale("swaps")[0].starts_with("0:2000 an earlier release accepted run `bug`"));
-}
-
-#[test]
-fn the_redo_that_a_refusal_names_spares_newer_runs_if_that_was_asked() {
-    let mut catalog = decoded();
-    catalog.derive("fix", "logs", "swaps", 2..3);
-    let mut catalog = upgraded(catalog, MEANING);
-    let sparing = Redo { spare_newer: true, ..of("bug") };
-    let refusal = catalog.redo("refused", sparing.clone(), "logs", 1..3).unwrap_err();
-    assert!(refusal.message.contains("newer runs, such as `fix`"), "{refusal}");
-    let hint = catalog.redo("partly", sparing, "logs", 1..2).unwrap_err().hint.unwrap();
-    assert!(hint.ends_with("`rebundle redo bug --blocks 0:2000 --spare-newer`"), "{hint}");
-}
-
-#[test]
-fn rows_that_no_redo_can_make_again_are_repaired_and_the_others_marked() {
-    let marked = |catalog: &Harness, run: &str| {
-        let reason = format!("1000:3000 an earlier release accepted run `{run}`");
-        catalog.stale("swaps").iter().any(|it| it.starts_with(&reason))
-    };
-    for base_meaning in [0, MEANING] {
-        let mut catalog = decoded();
-        catalog.derive("add", "swaps", "swaps", 0..3);
-        let mut catalog = upgraded(catalog, base_meaning);
-        catalog.redo("first", repair("bug", "add"), "logs", 0..1).unwrap();
-        catalog.oldest_meaning = MEANING;
-        catalog.redo("second", repair("add", "first"), "swaps", 0..1).unwrap();
-        assert!(marked(&catalog, "add"));
-        assert_eq!(marked(&catalog, "bug"), base_meaning == MEANING);
-    }
-
-    let mut catalog = decoded();
-    catalog.derive("copy", "swaps", "next", 0..3);
-    catalog.publish("next", "swaps").unwrap();
-    let mut catalog = upgraded(catalog, MEANING);
-    catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
-    assert!(marked(&catalog, "copy"));
 }
 
 #[test]

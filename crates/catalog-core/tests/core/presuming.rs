@@ -1,24 +1,21 @@
 //! What rows were made from is also known for the runs of earlier releases, which recorded less.
 
 use rebundle_catalog_core::read;
-use rebundle_model::catalog_link::{Call, CallAnswer, Commit, Open, OpenKind};
+use rebundle_model::catalog_link::{Commit, Open};
 use rebundle_model::job::Manifest;
-use rebundle_model::schema::{ColumnType, Columns};
 
 use crate::ancestry::staged;
-use crate::harness::{Harness, column, columns, committed, id};
+use crate::harness::{Harness, columns, committed, id};
 use crate::marks::decoded;
-use crate::redo::{of, repair};
+use crate::redo::of;
 
 #[test]
 fn what_runs_of_format_1_read_is_presumed_from_their_order() {
     let mut catalog = staged();
-    let original = catalog.table("swaps").id;
     catalog.publish("next", "swaps").unwrap();
     catalog.as_in_format_1();
     catalog.refuses_to_redo("change", ["swaps", "stage"]);
-    catalog.open_redo("mend", repair("change", "change"), ["swaps", "stage"], 0..1).unwrap();
-    assert_eq!(read::run(&catalog.state, &id("mend")).unwrap().sources, [original]);
+    catalog.repair_reads("change", "stage", 0, "bug");
 
     let mut catalog = staged();
     catalog.as_in_format_1();
@@ -120,26 +117,6 @@ fn a_copy_of_format_1_does_not_bring_back_a_run_that_was_rolled_back_since() {
     catalog.refuses_to_publish("next", "`swaps` has changed in blocks 1000:2000");
     catalog.roll_back("undo-bad");
     catalog.publish("next", "swaps").unwrap();
-}
-
-#[test]
-fn the_repair_of_an_update_of_format_1_finds_its_table_renamed_and_without_the_columns_it_added() {
-    let mut catalog = Harness::new();
-    catalog.write("base", "draft", 0..1, 1);
-    let wider = [columns(), vec![column("fee", ColumnType::Int)]].concat();
-    let mut open = catalog.submit("add", "draft", 0..1, wider, &["draft"]);
-    let OpenKind::Function { evolve_schema, .. } = &mut open.kind else { panic!() };
-    *evolve_schema = true;
-    catalog.try_open(&open).unwrap();
-    assert_eq!(catalog.land("add", 0), committed(7));
-    catalog.publish("draft", "swaps").unwrap();
-    catalog.as_in_format_1();
-
-    let (sources, redo) = (vec![id("draft")], Some(repair("add", "base").into()));
-    let described = catalog.call(Call::Describe { sources, target: id("swaps"), redo }).unwrap();
-    let CallAnswer::Described { sources, .. } = described else { panic!() };
-    let Columns::Target(found) = &sources[0].columns else { panic!() };
-    assert_eq!((sources[0].id, found.len()), (catalog.table("swaps").id, columns().len()));
 }
 
 #[test]

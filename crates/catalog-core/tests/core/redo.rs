@@ -1,10 +1,10 @@
 use std::ops::Range;
 
 use rebundle_catalog_core::{Answer, Command, Result, fates, read, redo};
-use rebundle_model::BundleId;
 use rebundle_model::api::runs::Redo;
-use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind, Redoing};
+use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
 use rebundle_model::schema::ColumnType;
+use serde_json::Value;
 
 use crate::harness::{Harness, RETENTION, column, columns, committed, id, superseded};
 use crate::lineage::NONE;
@@ -15,20 +15,52 @@ pub fn of(run: &str) -> Redo {
     Redo::of(id(run))
 }
 
-pub fn repair(run: &str, holder: &str) -> Redo {
-    Redo { repair: Some(id(holder)), ..of(run) }
+pub struct Redone {
+    redo: Redo,
+    is_repair: bool,
+}
+
+impl From<Redo> for Redone {
+    fn from(redo: Redo) -> Self {
+        Self { redo, is_repair: false }
+    }
+}
+
+/// A repair as formats 3 to 5 stored it: a redo in its table's history.
+pub fn old_repair(run: &str) -> Redone {
+    Redone { redo: of(run), is_repair: true }
 }
 
 impl Harness {
     pub fn open_redo(
         &mut self,
         run: &str,
-        how: Redo,
+        how: impl Into<Redone>,
         tables: [&str; 2],
         bundles: Range<u64>,
     ) -> Result<()> {
-        let open = self.submit_redo(run, how, tables, bundles)?;
-        self.try_open(&open).map(drop)
+        let Redone { redo, is_repair } = how.into();
+        let open = self.submit_redo(run, redo, tables, bundles)?;
+        self.try_open(&open)?;
+        if is_repair {
+            self.store_as_repair(run);
+        }
+        Ok(())
+    }
+
+    /// For a redo that has just been opened.
+    pub fn store_as_repair(&mut self, run: &str) {
+        let opened = read::run(&self.state, &id(run)).unwrap().opened;
+        let version = read::table_with_id(&self.state, opened.table).unwrap().unwrap().version;
+        let mut edit = |key: String, change: &dyn Fn(&mut Value)| {
+            let stored = self.state.records.get_mut(&key).unwrap();
+            let mut record = serde_json::from_slice(stored).unwrap();
+            change(&mut record);
+            *stored = serde_json::to_vec(&record).unwrap();
+        };
+        let writer = format!("in/{}/writer/{:020}", opened.table, opened.seq.0);
+        edit(writer, &|it| it["act"]["function"]["is_repair"] = true.into());
+        edit(format!("progress/{run}"), &|it| it["repairs"] = version.0.into());
     }
 
     /// The column `fee` may be missing from its output.
@@ -40,12 +72,8 @@ impl Harness {
         bundles: Range<u64>,
     ) -> Result<Open> {
         let (sources, target) = (vec![id(from)], id(into));
-        let redoing = Redoing {
-            redo: how.clone(),
-            bundles: Some(bundles.clone().map(BundleId).collect()),
-            other_digests: self.other_digests.clone(),
-        };
-        let described = self.call(Call::Describe { sources, target, redo: Some(redoing) })?;
+
+        let described = self.call(Call::Describe { sources, target, redo: Some(how.clone()) })?;
         let CallAnswer::Described { sources: pins, .. } = described else { panic!() };
         let digest = read::run(&self.state, &how.run).unwrap().digest;
         let mut open = Open { digest, ..self.submit(run, into, bundles, columns(), &[]) };
@@ -55,7 +83,13 @@ impl Harness {
     }
 
     /// Carries a redo into `swaps` through.
-    pub fn redo(&mut self, run: &str, how: Redo, from: &str, bundles: Range<u64>) -> Result<()> {
+    pub fn redo(
+        &mut self,
+        run: &str,
+        how: impl Into<Redone>,
+        from: &str,
+        bundles: Range<u64>,
+    ) -> Result<()> {
         self.open_redo(run, how, [from, "swaps"], bundles.clone())?;
         bundles.for_each(|bundle| assert_eq!(self.land(run, bundle), committed(7)));
         self.close(run);
@@ -107,9 +141,7 @@ fn a_redo_finds_its_tables_under_the_names_that_they_have_now() {
 
     catalog.write("unrelated", "draft", 0..3, 1);
     catalog.refuses(of("again"), "draft", 0..3, "is `decoded` now");
-    catalog.redo("mend", repair("again", "again"), "draft", 0..1).unwrap();
-    let sources = read::run(&catalog.state, &id("mend")).unwrap().sources;
-    assert_eq!(sources, [catalog.table("decoded").id]);
+    catalog.repair_reads("again", "swaps", 0, "decode");
 }
 
 #[test]
@@ -119,9 +151,8 @@ fn a_redo_takes_no_newer_runs_place_unasked() {
     catalog.refuses(of("bug"), "logs", 2..3, "`idle` has yet to write blocks 2000:3000");
     catalog.close("idle");
     catalog.stop("fix", "logs");
-    catalog.refuses(repair("bug", "bug"), "logs", 2..3, "`fix` has yet to write");
+    catalog.refuses(of("bug"), "logs", 2..3, "`fix` has yet to write");
     catalog.redo("rest", of("fix"), "logs", 2..3).unwrap();
-    catalog.refuses(repair("bug", "bug"), "logs", 2..3, "not as run `bug` left them");
     catalog.refuses(Redo { spare_newer: true, ..of("bug") }, "logs", 0..3, "rows of newer runs");
     catalog.redo("meant", of("bug"), "logs", 0..3).unwrap();
     assert_eq!(catalog.stale("swaps"), NONE);
@@ -132,7 +163,7 @@ fn a_repair_is_rolled_back_with_its_run_and_comes_back_with_it() {
     let mut catalog = decoded();
     catalog.write("bad", "swaps", 0..3, 2);
     catalog.bucket.retain(|key, _| !key.contains("/bad.2000."));
-    catalog.redo("mend", repair("bad", "bad"), "logs", 2..3).unwrap();
+    catalog.redo("mend", old_repair("bad"), "logs", 2..3).unwrap();
     catalog.roll_back("bad");
     let written = read::detail(&catalog.state, &id("swaps")).unwrap().written;
     assert!(written.iter().all(|it| it.run == id("bug")));
@@ -145,8 +176,8 @@ fn a_run_that_arrives_after_a_repair_of_older_rows_is_not_done_there() {
     let reserve =
         Command::Reserve { run: id("fix"), user: id("ada"), on_arrival: false, key: None };
     let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
-    catalog.redo("mend", repair("bug", "bug"), "logs", 0..1).unwrap();
-    catalog.open_redo("mend-more", repair("bug", "bug"), ["logs", "swaps"], 1..2).unwrap();
+    catalog.redo("mend", old_repair("bug"), "logs", 0..1).unwrap();
+    catalog.open_redo("mend-more", old_repair("bug"), ["logs", "swaps"], 1..2).unwrap();
     let fix = catalog.submit("fix", "swaps", 0..2, columns(), &["logs"]);
     catalog.try_open(&Open { seq: Some(seq), ..fix }).unwrap();
     assert_conflict(&catalog.land("fix", 0), "lack this run's change");
@@ -212,24 +243,6 @@ fn a_run_is_not_rolled_back_from_under_its_redo() {
 }
 
 #[test]
-fn a_repair_owes_its_rows_every_update_that_they_had_or_were_to_get() {
-    let mut catalog = decoded();
-    catalog.derive("add", "swaps", "swaps", 0..3);
-    catalog.open_over("slow", "swaps", "swaps", 1..2).unwrap();
-    let written = read::detail(&catalog.state, &id("swaps")).unwrap().written;
-    assert_eq!(written[0].beneath, [id("bug")]);
-    catalog.refuses(repair("add", "bug"), "swaps", 1..2, "not as run `bug` left them");
-    catalog.redo("first", repair("bug", "add"), "logs", 1..2).unwrap();
-    assert_eq!(
-        catalog.stale("swaps"),
-        ["1000:2000 run `add` has not replaced the older rows there"]
-    );
-    assert_conflict(&catalog.land("slow", 1), "lack this run's change");
-    catalog.redo("second", repair("add", "bug"), "swaps", 1..2).unwrap();
-    assert_eq!(catalog.stale("swaps"), NONE);
-}
-
-#[test]
 fn a_column_is_left_null_only_where_the_rows_lack_it() {
     let mut catalog = decoded();
     catalog.write_with("wider", 1..3, &[column("fee", ColumnType::Int)]);
@@ -243,7 +256,7 @@ fn a_fix_that_is_brought_back_replaces_a_later_repair_of_older_rows() {
     let mut catalog = decoded();
     catalog.write("fix", "swaps", 0..1, 2);
     catalog.roll_back("fix");
-    catalog.redo("mend", repair("bug", "bug"), "logs", 0..1).unwrap();
+    catalog.redo("mend", old_repair("bug"), "logs", 0..1).unwrap();
     assert_eq!(catalog.roll_back("undo-fix"), [committed(2)]);
     assert_eq!(catalog.stale("swaps"), NONE);
 }
@@ -252,15 +265,15 @@ fn a_fix_that_is_brought_back_replaces_a_later_repair_of_older_rows() {
 fn an_undo_goes_back_to_the_repairs_of_updated_rows() {
     let mut catalog = decoded();
     catalog.derive("add", "swaps", "swaps", 0..1);
-    catalog.redo("first", repair("bug", "add"), "logs", 0..1).unwrap();
-    catalog.redo("second", repair("add", "bug"), "swaps", 0..1).unwrap();
+    catalog.redo("first", old_repair("bug"), "logs", 0..1).unwrap();
+    catalog.redo("second", old_repair("add"), "swaps", 0..1).unwrap();
     catalog.write("bad", "swaps", 0..1, 2);
     for (undone, maker) in [("bad", "second"), ("add", "first")] {
         catalog.roll_back(undone);
         assert_eq!(read::detail(&catalog.state, &id("swaps")).unwrap().written[0].run, id(maker));
     }
     catalog.derive("scale", "swaps", "swaps", 1..2);
-    catalog.redo("third", repair("bug", "scale"), "logs", 1..2).unwrap();
+    catalog.redo("third", old_repair("bug"), "logs", 1..2).unwrap();
     assert!(catalog.open_like("mended", "scale", "swaps", 1..2));
     assert_eq!(catalog.land("mended", 1), committed(7));
     catalog.write("worse", "swaps", 1..2, 2);
@@ -271,11 +284,11 @@ fn an_undo_goes_back_to_the_repairs_of_updated_rows() {
 fn a_restore_keeps_the_repairs_of_the_rows_that_it_goes_back_to() {
     let mut catalog = decoded();
     catalog.bucket.retain(|key, _| !key.contains("/bug.2000."));
-    catalog.redo("mend", repair("bug", "bug"), "logs", 2..3).unwrap();
+    catalog.redo("mend", old_repair("bug"), "logs", 2..3).unwrap();
     let problem = catalog.undo("idle", OpenKind::Restore(id("bug"))).unwrap_err();
     assert!(problem.message.contains("no later run has changed it"), "{problem}");
     catalog.write("bad", "swaps", 0..3, 2);
-    catalog.redo("mend-bad", repair("bad", "bad"), "logs", 0..1).unwrap();
+    catalog.redo("mend-bad", old_repair("bad"), "logs", 0..1).unwrap();
     assert_eq!(catalog.undo("back", OpenKind::Restore(id("bug"))).unwrap(), vec![committed(7); 3]);
     let written = read::detail(&catalog.state, &id("swaps")).unwrap().written;
     assert!(written.iter().map(|it| it.run.as_str()).eq(["bug", "mend"]));
@@ -293,25 +306,10 @@ fn converted() -> Harness {
 #[test]
 fn a_copy_is_repaired_from_the_original_that_it_has_replaced() {
     let mut catalog = converted();
-    for (run, made_by) in [("mend", "copy"), ("again", "mend")] {
-        catalog.redo(run, repair(made_by, made_by), "swaps", 1..2).unwrap();
-        let original = read::run(&catalog.state, &id("bug")).unwrap().opened.table;
-        assert_eq!(read::run(&catalog.state, &id(run)).unwrap().sources, [original]);
-    }
-    assert_eq!(catalog.stale("swaps"), NONE);
+    catalog.repair_reads("copy", "swaps", 1, "bug");
     catalog.wait(RETENTION);
     catalog.collect();
-    catalog.refuses(repair("copy", "copy"), "swaps", 0..1, "apply its function twice");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_copy_is_repaired_after_its_original_has_expired() {
-    let mut catalog = converted();
-    catalog.wait(RETENTION);
-    catalog.collect();
-    let repaired = catalog.redo("mend", repair("copy", "copy"), "swaps", 1..2);
-    assert!(repaired.is_ok(), "known issue: the repair has no source left: {repaired:?}");
+    assert_eq!(catalog.read_by_repair("copy", "swaps", 0), None);
 }
 
 #[test]
@@ -350,9 +348,7 @@ fn no_redo_reads_its_own_change_through_another_table() {
         catalog.derive("copy", "stage", into, 0..3);
         if into == "next" {
             catalog.publish("next", "swaps").unwrap();
-            catalog
-                .open_redo("mend", repair("change", "change"), ["swaps", "stage"], 0..1)
-                .unwrap();
+            catalog.repair_reads("change", "stage", 0, "bug");
         }
         refuses(&mut catalog, "change");
     }
@@ -368,7 +364,7 @@ fn a_rollback_that_a_repair_has_passed_is_not_done_there() {
     let mut catalog = decoded();
     catalog.write("bad", "swaps", 0..1, 2);
     catalog.open_rollback("undo", "bad").unwrap();
-    catalog.redo("mend", repair("bad", "bad"), "logs", 0..1).unwrap();
+    catalog.redo("mend", old_repair("bad"), "logs", 0..1).unwrap();
     assert_conflict(&catalog.restore("undo.0.0"), "repeat the command");
     assert_eq!(catalog.roll_back("bad"), [committed(7)]);
     assert_eq!(read::detail(&catalog.state, &id("swaps")).unwrap().written[0].run, id("bug"));
@@ -378,8 +374,8 @@ fn a_rollback_that_a_repair_has_passed_is_not_done_there() {
 fn a_stopped_update_is_not_repeated_over_its_repair() {
     let mut catalog = decoded();
     catalog.stop("add", "swaps");
-    catalog.redo("first", repair("bug", "add"), "logs", 0..2).unwrap();
-    catalog.redo("second", repair("add", "bug"), "swaps", 0..2).unwrap();
+    catalog.redo("first", old_repair("bug"), "logs", 0..2).unwrap();
+    catalog.redo("second", old_repair("add"), "swaps", 0..2).unwrap();
     for like in ["add", "mended"] {
         assert!(!catalog.open_like("twice", like, "swaps", 0..3), "{like}");
     }
@@ -407,7 +403,7 @@ fn a_repair_spares_a_fix_that_was_sent_before_it_and_accepted_after() {
     let reserve =
         Command::Reserve { run: id("fix"), user: id("ada"), on_arrival: false, key: None };
     let Ok(Answer::Reserved(seq)) = catalog.command(reserve) else { panic!() };
-    catalog.open_redo("mend", repair("bug", "bug"), ["logs", "swaps"], 0..2).unwrap();
+    catalog.open_redo("mend", old_repair("bug"), ["logs", "swaps"], 0..2).unwrap();
     let fix = catalog.submit("fix", "swaps", 0..1, columns(), &["logs"]);
     catalog.try_open(&Open { seq: Some(seq), ..fix }).unwrap();
     assert_eq!(catalog.land("fix", 0), committed(7));
@@ -417,15 +413,19 @@ fn a_repair_spares_a_fix_that_was_sent_before_it_and_accepted_after() {
 }
 
 #[test]
-fn no_other_update_reads_a_bundle_that_is_half_repaired() {
+fn a_bundle_that_was_left_half_repaired_is_marked_until_its_update_is_redone() {
     let mut catalog = decoded();
     catalog.derive("add", "swaps", "swaps", 0..3);
-    catalog.redo("first", repair("bug", "add"), "logs", 1..2).unwrap();
+    catalog.redo("first", old_repair("bug"), "logs", 1..2).unwrap();
+    assert_eq!(
+        catalog.stale("swaps"),
+        ["1000:2000 run `add` has not replaced the older rows there"]
+    );
     let hint = catalog.open_over("other", "swaps", "swaps", 0..3).unwrap_err().hint.unwrap();
-    let command = "redo add --into swaps --blocks 1000:2000 --repair first --allow-shrink";
-    assert!(hint.contains(command), "{hint}");
+    assert!(hint.contains("`rebundle redo add --blocks 1000:2000`"), "{hint}");
     assert!(!catalog.open_like("daily", "add", "swaps", 0..3));
-    catalog.redo("second", repair("add", "first"), "swaps", 1..2).unwrap();
+    catalog.redo("second", of("add"), "swaps", 1..2).unwrap();
+    assert_eq!(catalog.stale("swaps"), NONE);
     catalog.derive("later", "swaps", "swaps", 0..3);
 }
 
@@ -467,7 +467,7 @@ fn a_repair_keeps_the_mark_of_rows_that_a_rollback_has_left() {
     assert_eq!([catalog.restore("undo.0.0"), catalog.land("again", 1)], [7, 7].map(committed));
     let marked = catalog.stale("swaps");
     assert_eq!(marked, ["1000:2000 run `undo` has not undone the rows of `bad` there"]);
-    catalog.redo("mend", repair("again", "again"), "logs", 1..2).unwrap();
+    catalog.redo("mend", old_repair("again"), "logs", 1..2).unwrap();
     assert_eq!(catalog.stale("swaps"), marked);
 }
 
@@ -486,7 +486,7 @@ fn an_update_is_not_rolled_back_from_under_its_repair_by_an_earlier_release() {
 fn the_update_that_follows_a_repair_has_not_taken_its_blocks() {
     let mut catalog = decoded();
     catalog.derive("add", "swaps", "swaps", 0..3);
-    catalog.open_redo("first", repair("bug", "add"), ["logs", "swaps"], 1..2).unwrap();
+    catalog.open_redo("first", old_repair("bug"), ["logs", "swaps"], 1..2).unwrap();
     let remains = fates::remains(&catalog.state, &id("first")).unwrap().unwrap();
     assert_eq!(remains.left.as_options(), "--blocks 1000:2000");
 }
@@ -520,16 +520,4 @@ fn a_second_update_under_format_2_is_no_redo() {
     catalog.as_in_format_2();
     catalog.roll_back("add");
     assert_eq!(catalog.stale("swaps"), NONE);
-}
-
-#[test]
-fn the_way_on_from_a_half_repaired_bundle_names_the_columns_that_were_added_since() {
-    let mut catalog = decoded();
-    catalog.derive("add", "swaps", "swaps", 0..3);
-    catalog.write_with("wider", 2..3, &[column("fee", ColumnType::Int)]);
-    catalog.redo("first", repair("bug", "add"), "logs", 1..2).unwrap();
-    let output = [columns(), vec![column("fee", ColumnType::Int)]].concat();
-    let other = catalog.submit("other", "swaps", 0..3, output, &["swaps"]);
-    let hint = catalog.try_open(&other).unwrap_err().hint.unwrap();
-    assert!(hint.ends_with("--allow-shrink --null-if-missing fee`"), "{hint}");
 }

@@ -1,13 +1,13 @@
 //! What redos and repairs read, and that it never has their change already.
 
-use rebundle_catalog_core::{Edit, read};
+use rebundle_catalog_core::Edit;
 use rebundle_model::api::runs::Redo;
-use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
+use rebundle_model::catalog_link::{Open, OpenKind};
 
 use crate::ancestry::staged;
-use crate::harness::{Harness, RETENTION, columns, committed, id};
+use crate::harness::{Harness, columns, committed, id};
 use crate::marks::decoded;
-use crate::redo::{of, repair};
+use crate::redo::{of, old_repair};
 
 impl Harness {
     #[track_caller]
@@ -15,29 +15,15 @@ impl Harness {
         let problem = self.open_redo("no", of(run), tables, 0..3).unwrap_err();
         assert!(problem.message.contains("twice"), "{problem}");
     }
-
-    pub fn read_by(&self, run: &str) -> String {
-        self.read_for("swaps", run)
-    }
-
-    /// The ID and version of the only table that a run into `target` reads.
-    pub fn read_for(&self, target: &str, run: &str) -> String {
-        let written = read::detail(&self.state, &id(target)).unwrap().written;
-        let written = written.iter().find(|it| it.run == id(run)).unwrap();
-        let source = read::run(&self.state, &id(run)).unwrap().sources[0];
-        format!("{source} {}", written.inputs[0].version.0)
-    }
 }
 
 #[test]
 fn a_redo_does_not_read_the_change_that_an_earlier_run_made_of_the_same_rows() {
     let mut catalog = staged();
     catalog.derive("again", "swaps", "stage", 0..3);
-    let original = catalog.table("swaps").id;
     catalog.publish("next", "swaps").unwrap();
     catalog.refuses_to_redo("again", ["swaps", "stage"]);
-    catalog.open_redo("mend", repair("again", "again"), ["swaps", "stage"], 0..1).unwrap();
-    assert_eq!(read::run(&catalog.state, &id("mend")).unwrap().sources, [original]);
+    catalog.repair_reads("again", "stage", 0, "bug");
 }
 
 #[test]
@@ -66,22 +52,19 @@ fn a_repair_reads_a_table_as_its_run_did_if_that_has_its_change_now() {
         catalog.derive(&format!("{day}-out"), "swaps", "stage", 0..3);
         catalog.derive(day, "stage", "swaps", 0..3);
     }
-    catalog.redo("mend", repair("tuesday", "tuesday"), "stage", 0..1).unwrap();
+    catalog.repair_reads("tuesday", "swaps", 0, "tuesday-out");
     catalog.derive("wednesday-out", "swaps", "stage", 0..3);
-    catalog.redo("mend-more", repair("tuesday", "tuesday"), "stage", 1..2).unwrap();
-    assert_eq!(catalog.read_by("mend-more"), catalog.read_by("tuesday"));
+    catalog.repair_reads("tuesday", "swaps", 1, "tuesday-out");
 }
 
 #[test]
 fn a_copy_that_was_moved_aside_is_still_repaired_from_its_original() {
     let mut catalog = decoded();
-    let original = catalog.table("swaps").id;
     catalog.derive("copy", "swaps", "next", 0..3);
     catalog.publish("next", "swaps").unwrap();
     catalog.publish("swaps", "old").unwrap();
     catalog.derive("unrelated", "logs", "swaps", 0..3);
-    catalog.open_redo("mend", repair("copy", "copy"), ["swaps", "old"], 0..1).unwrap();
-    assert_eq!(read::run(&catalog.state, &id("mend")).unwrap().sources, [original]);
+    catalog.repair_reads("copy", "old", 0, "bug");
 }
 
 #[test]
@@ -107,12 +90,12 @@ fn a_rerun_has_the_change_of_its_function_whatever_it_read() {
 fn a_repair_reads_the_repaired_rows_of_an_original() {
     let mut catalog = decoded();
     catalog.derive("copy", "swaps", "next", 0..3);
-    catalog.redo("mend-old", repair("bug", "bug"), "logs", 0..1).unwrap();
+    catalog.digest("bug", 1);
+    catalog.open_repair("mend", "bug", "swaps");
+    assert_eq!(catalog.remake("mend.0.0", 1), committed(7));
     catalog.publish("swaps", "old").unwrap();
     catalog.publish("next", "swaps").unwrap();
-    catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
-    let old = catalog.table("old");
-    assert_eq!(catalog.read_by("mend"), format!("{} {}", old.id, old.version.0));
+    catalog.repair_reads("copy", "swaps", 0, "mend");
 }
 
 #[test]
@@ -123,7 +106,7 @@ fn a_repair_reads_rows_that_were_undone_after_its_run_had_read_them() {
     catalog.derive("back", "swaps", "prices", 0..3);
     catalog.roll_back("out");
     catalog.derive("out-again", "prices", "swaps", 0..3);
-    catalog.open_redo("mend", repair("back", "back"), ["swaps", "prices"], 0..1).unwrap();
+    catalog.repair_reads("back", "prices", 0, "out");
 }
 
 #[test]
@@ -133,8 +116,7 @@ fn a_repair_does_not_bring_back_a_change_that_was_dropped() {
     catalog.derive("unwanted", "logs", "swaps", 0..3);
     catalog.edit(Edit::Drop(id("swaps"))).unwrap();
     catalog.publish("next", "swaps").unwrap();
-    catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
-    assert_eq!(catalog.read_by("mend"), catalog.read_by("copy"));
+    catalog.repair_reads("copy", "swaps", 0, "bug");
 }
 
 #[test]
@@ -147,9 +129,7 @@ fn a_redo_does_not_read_the_change_that_its_function_made_in_another_table() {
             catalog.publish("next", "swaps").unwrap();
         }
         catalog.refuses_to_redo("change", ["swaps", "stage"]);
-        catalog.open_redo("mend", repair("change", "change"), ["swaps", "stage"], 0..1).unwrap();
-        assert_eq!(catalog.land("mend", 0), committed(7));
-        assert_eq!(catalog.read_for("stage", "mend"), catalog.read_for("stage", "change"));
+        catalog.repair_reads("change", "stage", 0, "bug");
 
         catalog.derive("later", "swaps", "next", 0..3);
         catalog.publish("next", "swaps").unwrap();
@@ -164,8 +144,8 @@ fn a_redo_does_not_read_the_change_that_its_function_made_in_another_table() {
 fn a_redo_may_read_as_much_of_its_functions_change_as_its_run_did() {
     let mut catalog = decoded();
     catalog.derive("add", "swaps", "swaps", 0..3);
-    catalog.redo("first", repair("bug", "add"), "logs", 1..2).unwrap();
-    catalog.redo("second", repair("add", "bug"), "swaps", 1..2).unwrap();
+    catalog.redo("first", old_repair("bug"), "logs", 1..2).unwrap();
+    catalog.redo("second", old_repair("add"), "swaps", 1..2).unwrap();
     catalog.join(["more", "add"], &["swaps"], "stage");
     catalog.derive("rebuild", "logs", "swaps", 0..3);
     catalog.open_redo("less", of("more"), ["swaps", "stage"], 0..3).unwrap();
@@ -179,7 +159,7 @@ fn a_redo_may_read_as_much_of_its_functions_change_as_its_run_did() {
 fn a_redo_may_read_rows_of_which_some_were_repaired_before_its_run() {
     let mut catalog = decoded();
     catalog.derive("out", "swaps", "stage", 0..3);
-    catalog.open_redo("mend", repair("out", "out"), ["swaps", "stage"], 0..1).unwrap();
+    catalog.open_redo("mend", old_repair("out"), ["swaps", "stage"], 0..1).unwrap();
     assert_eq!(catalog.land("mend", 0), committed(7));
     catalog.derive("back", "stage", "swaps", 0..3);
     catalog.join(["again", "out"], &["swaps"], "stage");
@@ -212,12 +192,10 @@ fn a_repair_does_not_read_what_was_written_over_an_original_that_was_moved_aside
     catalog.publish("swaps", "old").unwrap();
     catalog.publish("next", "swaps").unwrap();
     catalog.derive("unrelated", "logs", "old", 0..2);
-    catalog.redo("mend", repair("copy", "copy"), "swaps", 0..1).unwrap();
-    assert_eq!(catalog.read_by("mend"), catalog.read_by("copy"));
+    catalog.repair_reads("copy", "swaps", 0, "bug");
     catalog.purge();
-    let problem = catalog.redo("no", repair("copy", "copy"), "swaps", 1..2).unwrap_err();
-    assert!(problem.message.contains("has changed in blocks 1000:2000"), "{problem}");
-    catalog.redo("untouched", repair("copy", "copy"), "swaps", 2..3).unwrap();
+    assert_eq!(catalog.read_by_repair("copy", "swaps", 1), None);
+    catalog.repair_reads("copy", "swaps", 2, "bug");
 }
 
 #[test]
@@ -235,14 +213,14 @@ fn a_plain_copy_is_redone_after_another_was_published() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_plain_copy_without_digests_is_redone_after_another_was_published() {
+fn a_verified_copy_without_digests_is_redone_after_another_was_published() {
     let mut catalog = decoded();
     catalog.derive("export", "swaps", "stage", 0..3);
     catalog.join(["copy", "export"], &["swaps"], "next");
+    ["bug", "export", "copy"].into_iter().for_each(|run| catalog.digest(run, 1));
     catalog.publish("next", "swaps").unwrap();
     let redo = catalog.open_redo("again", of("export"), ["swaps", "stage"], 0..3);
-    assert!(redo.is_ok(), "known issue: a copy counts as a change");
+    assert_eq!(redo, Ok(()));
 }
 
 #[test]
@@ -271,13 +249,16 @@ fn a_copy_is_repaired_from_its_repaired_original_though_that_changed_elsewhere()
     catalog.derive("copy", "swaps", "next", 0..3);
     catalog.publish("swaps", "old").unwrap();
     catalog.publish("next", "swaps").unwrap();
-    catalog.open_redo("first", repair("bug", "bug"), ["logs", "old"], 2..3).unwrap();
-    assert_eq!(catalog.land("first", 2), committed(7));
-    catalog.derive("unrelated", "logs", "old", 0..1);
-    catalog.redo("mend", repair("copy", "copy"), "swaps", 2..3).unwrap();
-    assert_ne!(catalog.read_by("mend"), catalog.read_by("copy"));
-    catalog.redo("mend-more", repair("copy", "copy"), "swaps", 0..1).unwrap();
-    assert_eq!(catalog.read_by("mend-more"), catalog.read_by("copy"));
+    catalog.digest("bug", 1);
+    catalog.open_repair("first", "bug", "old");
+    assert_eq!(
+        ["first.1000.0", "first.2000.0"].map(|it| catalog.remake(it, 1)),
+        [7, 7].map(committed)
+    );
+    catalog.derive("unrelated", "logs", "old", 0..2);
+    for (bundle, staged_by) in (0..).zip(["bug", "first", "first"]) {
+        catalog.repair_reads("copy", "swaps", bundle, staged_by);
+    }
 }
 
 #[test]
@@ -341,13 +322,11 @@ fn a_redo_does_not_read_a_change_that_a_rollback_brought_back_in_a_purged_table(
 
 #[test]
 fn the_repair_of_an_update_does_not_read_what_a_later_run_of_it_has_applied() {
-    let mut catalog = patched(["apply", "apply"]);
-    let present = catalog.table("patch").version;
-    for (run, is_last) in [("monday", false), ("tuesday", true)] {
-        let (sources, redo) = (vec![id("patch")], Some(repair(run, "bug").into()));
-        let described = catalog.call(Call::Describe { sources, target: id("swaps"), redo });
-        let Ok(CallAnswer::Described { sources, .. }) = described else { panic!() };
-        assert_eq!(sources[0].version == present, is_last);
+    for functions in [["apply", "apply"], ["apply", "other"]] {
+        let mut catalog = patched(functions);
+        for run in ["monday", "tuesday"] {
+            catalog.repair_reads(run, "swaps", 0, &format!("{run}-patch"));
+        }
     }
 }
 
@@ -373,56 +352,15 @@ fn patched(functions: [&str; 2]) -> Harness {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_repair_of_an_update_reads_its_own_patch_whatever_applied_the_next() {
-    let mut catalog = patched(["apply", "other"]);
-    let open = catalog.submit_redo("mend", repair("monday", "bug"), ["patch", "swaps"], 0..1);
-    let OpenKind::Function { sources, .. } = open.unwrap().kind else { panic!() };
-    assert_ne!(sources[0].version, catalog.table("patch").version, "known issue: it is the later");
-}
-
-#[test]
 fn the_refused_redo_of_a_half_repaired_bundles_first_update_names_that_updates_repair() {
     let mut catalog = patched(["apply", "other"]);
-    catalog.redo("first", repair("bug", "tuesday"), "logs", 1..2).unwrap();
+    catalog.redo("first", old_repair("bug"), "logs", 1..2).unwrap();
     let mut again = catalog.submit("again", "swaps", 1..2, columns(), &["swaps", "patch"]);
     let OpenKind::Function { redo, .. } = &mut again.kind else { panic!() };
     *redo = Some(of("monday"));
     let refusal = catalog.try_open(&Open { digest: "digest of apply".into(), ..again });
     let hint = refusal.unwrap_err().hint.unwrap();
     assert!(hint.contains("`rebundle redo monday "), "{hint}");
-}
-
-#[test]
-fn a_repair_whose_patch_has_expired_names_the_redo_that_goes_on() {
-    for is_dropped in [false, true] {
-        let mut catalog = patched(["apply", "apply"]);
-        if is_dropped {
-            catalog.discard("patch");
-            catalog.derive("anew", "logs", "patch", 0..3);
-        }
-        catalog.wait(RETENTION);
-        catalog.collect();
-        catalog.redo("first", repair("bug", "tuesday"), "logs", 1..2).unwrap();
-        let refusal = catalog.redo("no", repair("monday", "first"), "patch", 1..2).unwrap_err();
-        assert!(!refusal.message.contains("twice"), "{refusal}");
-        let hint = refusal.hint.unwrap();
-        assert!(hint.contains("`rebundle redo tuesday --blocks 1000:2000`"), "{hint}");
-        let mut last = catalog.submit("last", "swaps", 1..2, columns(), &["swaps", "patch"]);
-        let OpenKind::Function { redo, .. } = &mut last.kind else { panic!() };
-        *redo = Some(of("tuesday"));
-        catalog.try_open(&Open { digest: "digest of apply".into(), ..last }).unwrap();
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_no_repair_begins_that_an_expired_patch_will_stop() {
-    let mut catalog = patched(["apply", "apply"]);
-    catalog.wait(RETENTION);
-    catalog.collect();
-    let first = catalog.redo("first", repair("bug", "tuesday"), "logs", 1..2);
-    assert!(first.is_err(), "known issue: each repair is judged alone");
 }
 
 #[test]

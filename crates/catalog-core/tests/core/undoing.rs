@@ -8,7 +8,7 @@ use rebundle_model::{ProblemKind, UserName};
 use crate::harness::{DATA_BUCKET, Harness, columns, committed, id, superseded};
 use crate::lineage::NONE;
 use crate::marks::decoded;
-use crate::redo::repair;
+use crate::redo::old_repair;
 use crate::rollback::assert_conflict;
 
 /// Each run's rows are its place in `runs`, from 1.
@@ -173,27 +173,17 @@ fn a_rollback_that_only_yields_to_a_newer_run_still_counts() {
 }
 
 #[test]
-fn the_undos_of_a_half_repaired_bundle_lead_to_its_next_repair() {
+fn a_bundle_that_was_left_half_repaired_is_undone_only_once_it_has_its_updates() {
     let mut catalog = decoded();
     for update in ["first", "second", "third"] {
         catalog.derive(update, "swaps", "swaps", 0..3);
     }
-    catalog.redo("mend", repair("bug", "third"), "logs", 1..2).unwrap();
-    let mut tries = 0;
-    for (next, holder) in [("first", "mend"), ("second", "mend-first")] {
-        let mut hint = |kind| {
-            tries += 1;
-            catalog.undo(&format!("no-{tries}"), kind).unwrap_err().hint.unwrap()
-        };
-        for run in ["first", "second"] {
-            assert!(hint(OpenKind::Rollback(id(run))).contains("undo that run too"));
-        }
-        let command = format!("redo {next} --into swaps --blocks 1000:2000 --repair {holder} ");
-        for kind in [OpenKind::Rollback(id("third")), OpenKind::Restore(id("second"))] {
-            let hint = hint(kind);
-            assert!(hint.contains(&command), "{hint}");
-        }
-        catalog.redo(&format!("mend-{next}"), repair(next, holder), "swaps", 1..2).unwrap();
+    catalog.redo("mend", old_repair("bug"), "logs", 1..2).unwrap();
+    assert!(catalog.undo("no", OpenKind::Rollback(id("third"))).is_err());
+    for next in ["first", "second"] {
+        let hint = catalog.open_over("other", "swaps", "swaps", 0..3).unwrap_err().hint.unwrap();
+        assert!(hint.contains(&format!("`rebundle redo {next} --blocks 1000:2000`")), "{hint}");
+        catalog.redo(&format!("mend-{next}"), old_repair(next), "swaps", 1..2).unwrap();
     }
     for run in ["third", "second", "first"] {
         catalog.roll_back(run);
@@ -209,8 +199,9 @@ fn a_restore_undoes_the_repairs_that_others_made_of_its_senders_runs() {
         catalog.try_open(&Open { user: id(owner), ..bad }).unwrap();
         assert_eq!(catalog.land("bad", 0), committed(7));
         catalog.close("bad");
-        let mend = catalog.submit_redo("mend", repair("bad", "bad"), ["logs", "swaps"], 0..1);
+        let mend = catalog.submit_redo("mend", crate::redo::of("bad"), ["logs", "swaps"], 0..1);
         catalog.try_open(&Open { user: id(UserName::OPERATOR), ..mend.unwrap() }).unwrap();
+        catalog.store_as_repair("mend");
         assert_eq!(catalog.land("mend", 0), committed(7));
         catalog.close("mend");
         match catalog.undo("back", OpenKind::Restore(id("bug"))) {

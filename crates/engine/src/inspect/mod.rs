@@ -1,6 +1,7 @@
 //! Answers the questions of [`rebundle_model::inspection`].
 
 mod counts;
+mod digests;
 mod files;
 mod import;
 
@@ -17,6 +18,7 @@ pub async fn inspect(store: StoreAccess, question: Encoded) -> Result<Encoded, P
         Inspection::CountImport(it) => answer(*it, |it| counts::import(&store, it)).await,
         Inspection::CountRows(it) => answer(it, |it| counts::rows(&store, it)).await,
         Inspection::FindChecksums(it) => answer(it, |it| counts::checksums(&store, it)).await,
+        Inspection::DigestRows(it) => answer(it, |it| digests::of_bundles(&store, it)).await,
         Inspection::CheckFiles(it) => answer(it, |it| files::check(&store, it)).await,
         Inspection::CheckFooters(it) => answer(it, |it| import::footers(&store, it)).await,
     }

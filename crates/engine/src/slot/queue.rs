@@ -18,7 +18,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use super::{Outbox, inspecting};
 use crate::Fault;
 use crate::language::Languages;
-use crate::task::{LeasedTask, Loaded, Runner, ending};
+use crate::task::{LeasedTask, Loaded, Prepared, Runner, ending};
 
 pub enum Request {
     Sources(plan::Function),
@@ -30,6 +30,12 @@ pub enum Request {
     Run(Arc<LeasedTask>),
     Drain,
     Unreadable(serde_json::Error),
+}
+
+/// A task that waits for its turn.
+enum Ready {
+    Prepared(Box<Prepared>),
+    Replay(Arc<LeasedTask>, Arc<RunPlan>),
 }
 
 pub async fn work(
@@ -67,8 +73,18 @@ pub async fn work(
                 Request::Plan(plan) => runs.add(plan),
                 Request::Forget(run) => drop(runs.0.remove(&run)),
                 Request::Run(lease) => {
-                    let consumers = runs.load(&lease, &languages).await;
-                    if let Some(task) = runner.prepare(lease, consumers).await {
+                    let task = match runs.replay_for(&lease) {
+                        Some(plan) => Some(Ready::Replay(lease, plan)),
+                        None => {
+                            let consumers = runs.load(&lease, &languages).await;
+                            runner
+                                .prepare(lease, consumers)
+                                .await
+                                .map(Box::new)
+                                .map(Ready::Prepared)
+                        }
+                    };
+                    if let Some(task) = task {
                         ready.send(task).ok().context("the runner has stopped")?;
                     }
                 }
@@ -83,7 +99,12 @@ pub async fn work(
     };
     let run = async {
         while let Some(task) = waiting.recv().await {
-            runner.run(task).await;
+            match task {
+                Ready::Prepared(task) => runner.run(*task).await,
+                Ready::Replay(lease, plan) => {
+                    runner.replay(&lease, &plan, async |step| load(&languages, step).await).await
+                }
+            }
         }
         runner.finish().await;
         Ok(())
@@ -103,6 +124,12 @@ impl Runs {
         }
     }
 
+    /// A replay shares its task with no other run.
+    fn replay_for(&self, lease: &LeasedTask) -> Option<Arc<RunPlan>> {
+        let (plan, _) = self.0.get(&lease.task.jobs.first()?.run)?;
+        (!plan.replay.is_empty()).then(|| Arc::clone(plan))
+    }
+
     /// The function of each job, by its place in the task. A job that has none is ended.
     async fn load(
         &mut self,
@@ -116,7 +143,7 @@ impl Runs {
                 continue;
             };
             if loaded.is_none() {
-                match planning(async { Loaded::new(plan, languages.load(plan).await?) }).await {
+                match load(languages, plan).await {
                     Ok(run) => *loaded = Some(Arc::new(run)),
                     Err(problem) => lease.end(at, ending(problem.into(), false)),
                 }
@@ -125,6 +152,10 @@ impl Runs {
         }
         consumers
     }
+}
+
+async fn load(languages: &Languages, plan: &Arc<RunPlan>) -> Result<Loaded, Problem> {
+    planning(async { Loaded::new(plan, languages.load(plan).await?) }).await
 }
 
 /// Planning evaluates the function's constants, so it can panic as the function can.

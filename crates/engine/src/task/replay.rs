@@ -11,7 +11,7 @@ use rebundle_model::Problem;
 use rebundle_model::Span;
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::{MEANING, RunPlan};
-use rebundle_model::replay::{ReplayStep, StepSource};
+use rebundle_model::replay::{ReplayStep, StepInput};
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::worker_link::{Ending, Report, SpanResult, Task};
 use tokio::sync::mpsc;
@@ -26,13 +26,6 @@ struct Replay<'a, L> {
     load: L,
     /// How many tasks it has begun.
     tasks: u32,
-}
-
-/// Which version of its other sources a step reads, where there are two.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Reading {
-    AsRead,
-    Present,
 }
 
 impl Runner {
@@ -63,11 +56,12 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
         let bundle = self.lease.task.bundle;
         let steps: Vec<_> =
             self.plan.replay.iter().filter(|it| it.bundles.contains(bundle)).collect();
-        let mut first = steps.len();
+        let mut first = steps.len() - 1;
         let mut results = loop {
-            first = steps[..first].iter().rposition(|it| it.can_start()).unwrap_or(0);
+            let can_begin = |step: &&ReplayStep| !step.readings(bundle, None).is_empty();
+            first = steps[..=first].iter().rposition(can_begin).expect("a replay can begin");
             match self.step(steps[first], None).await {
-                Err(Ending::Failed(_)) if first > 0 => {}
+                Err(Ending::Failed(_)) if steps[..first].iter().any(can_begin) => first -= 1,
                 outcome => break outcome?,
             }
         };
@@ -82,24 +76,23 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
         step: &ReplayStep,
         previous: Option<&[DataFile]>,
     ) -> Result<Vec<SpanResult>, Ending> {
-        match self.task(step, previous, Reading::AsRead).await {
-            // Files that were lost or moved may have been imported again.
-            Err(Ending::Failed(_)) if step.sources.iter().any(|it| it.pins().count() > 1) => {
-                self.task(step, previous, Reading::Present).await
+        let mut first_failure = None;
+        for reading in step.readings(self.lease.task.bundle, previous) {
+            match self.task(step, reading).await {
+                Err(Ending::Failed(failure)) => first_failure = first_failure.or(Some(failure)),
+                outcome => return outcome,
             }
-            outcome => outcome,
         }
+        Err(Ending::Failed(first_failure.expect("a step has something to read")))
     }
 
     async fn task(
         &mut self,
         step: &ReplayStep,
-        previous: Option<&[DataFile]>,
-        reading: Reading,
+        reading: Vec<StepInput<'_>>,
     ) -> Result<Vec<SpanResult>, Ending> {
         let (runner, outer) = (self.runner, self.lease);
-        let (sources, inputs): (_, Vec<_>) =
-            step.sources.iter().map(|it| self.input(it, previous, reading)).unzip();
+        let (sources, inputs): (_, Vec<_>) = reading.into_iter().map(|it| self.input(it)).unzip();
         let plan = Arc::new(self.plan_of(step, sources));
         let loaded = outer.stop.run_until_cancelled((self.load)(&plan)).await;
         let loaded = loaded.ok_or(Ending::Released)?.map_err(|it| ending(it.into(), false))?;
@@ -107,7 +100,9 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
         let span = Span { start: 0, end: step.splitting.extent(inputs.iter().flatten()) };
         let (reports, mut heard) = mpsc::unbounded_channel();
         self.tasks += 1;
-        let task = Task { span, inputs, ..outer.task.clone() };
+        let mut task = Task { span, inputs, ..outer.task.clone() };
+        // The next step reads this one's files.
+        task.digests.iter_mut().for_each(|it| it.only.clear());
         let inner = Arc::new(outer.inner(task, self.tasks, reports));
         let work = async {
             // Tasks that wait behind this one may hold all the credit.
@@ -136,31 +131,16 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
         tokio::join!(work, listen).1
     }
 
-    fn input(
-        &self,
-        source: &StepSource,
-        previous: Option<&[DataFile]>,
-        reading: Reading,
-    ) -> (TablePin, Vec<SourceFile>) {
-        let listed = |pin: &TablePin| {
+    fn input(&self, StepInput { pin, files }: StepInput) -> (TablePin, Vec<SourceFile>) {
+        let Some(files) = files else {
             let is_it = |it: &TablePin| (it.id, it.version) == (pin.id, pin.version);
             let at = self.plan.sources.iter().position(is_it).expect("a replay pins what it reads");
-            (pin.clone(), self.lease.task.inputs[at].clone())
+            return (pin.clone(), self.lease.task.inputs[at].clone());
         };
-        let written = |files: &[DataFile]| {
-            let bucket = self.runner.stores.data_bucket();
-            let mut files: Vec<_> = files.iter().map(|file| file.as_source(bucket)).collect();
-            files.sort_by_key(|file| file.blocks.start);
-            (source.pin.clone(), files)
-        };
-        match (previous, &source.present, source.repaired_in(self.lease.task.bundle)) {
-            (Some(files), ..) if source.is_own => written(files),
-            (_, Some(present), _) if reading == Reading::Present || !source.is_retained => {
-                listed(present)
-            }
-            (.., []) => listed(&source.pin),
-            (.., repaired) => written(repaired),
-        }
+        let bucket = self.runner.stores.data_bucket();
+        let mut files: Vec<_> = files.iter().map(|file| file.as_source(bucket)).collect();
+        files.sort_by_key(|file| file.blocks.start);
+        (pin.clone(), files)
     }
 
     fn plan_of(&self, step: &ReplayStep, sources: Vec<TablePin>) -> RunPlan {

@@ -3,6 +3,7 @@
 pub mod drafts;
 pub mod nodes;
 pub mod receipts;
+pub mod repair;
 pub mod reservations;
 pub mod revisions;
 pub mod runs;

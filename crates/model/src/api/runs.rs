@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use strum::Display;
 use utoipa::{IntoParams, ToSchema};
 
+use super::repair::Repair;
 use super::reservations::Withdrawal;
 use crate::plan::{Function, Splitting};
 use crate::schema::Column;
@@ -45,6 +46,7 @@ pub enum Submit {
         table: TableName,
         to: RunId,
     },
+    Repair(Repair),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -101,41 +103,11 @@ pub struct Redo {
     /// Refuse to replace the rows of a newer run.
     #[serde(default)]
     pub spare_newer: bool,
-    /// It makes damaged rows again. Refuse unless the bundles are as this run, or a repair of its
-    /// rows, left them.
-    #[serde(default)]
-    pub repair: Option<RunId>,
 }
 
 impl Redo {
     pub fn of(run: RunId) -> Self {
-        Self { run, same_table: false, spare_newer: false, repair: None }
-    }
-}
-
-/// One step of a repair.
-pub struct Repair<'a> {
-    pub run: &'a RunId,
-    pub table: &'a TableName,
-    pub bundles: &'a BundleSet,
-    /// As in [`Redo::repair`].
-    pub holder: &'a RunId,
-    /// An update may have dropped or multiplied most rows of just these blocks.
-    pub is_of_updated_rows: bool,
-}
-
-impl Repair<'_> {
-    /// For a table that has `columns`, of which the run `made` some.
-    pub fn command(&self, columns: &[Column], made: &[Column]) -> String {
-        let Self { run, table, bundles, holder, is_of_updated_rows } = self;
-        let blocks = bundles.as_options();
-        let mut command = format!("rebundle redo {run} --into {table} {blocks} --repair {holder}");
-        command += if *is_of_updated_rows { " --allow-shrink" } else { "" };
-        let added = columns.iter().filter(|it| made.iter().all(|own| own.name != it.name));
-        for name in added.flat_map(|it| shlex::try_quote(&it.name)) {
-            command += &format!(" --null-if-missing {name}");
-        }
-        command
+        Self { run, same_table: false, spare_newer: false }
     }
 }
 
@@ -288,6 +260,9 @@ pub struct RunStatus {
     /// It is a rollback or a restore: it puts earlier rows back, and makes none.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub restores: bool,
+    /// For a repair, the run whose files it makes again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repairs: Option<RunId>,
     pub counts: Counts,
     /// Committed bundles that kept their files, because their rows were equal.
     #[serde(default)]

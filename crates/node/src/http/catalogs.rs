@@ -13,11 +13,13 @@ use axum::http::{HeaderMap, HeaderName, Method};
 use axum::response::{IntoResponse, Response};
 use futures::future::select_ok;
 use rebundle_model::api::receipts::{FINAL_HEADER, KEY_HEADER};
+use rebundle_model::api::repair::Repair;
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
 use rebundle_model::api::undo::{Fate, fates_path};
 use rebundle_model::census::{Reads, Shortfall};
 use rebundle_model::connection::Secret;
+use rebundle_model::replay::ReplayPlan;
 use rebundle_model::table::{Listing, TableVersion};
 use rebundle_model::{Coverage, Problem, ProblemKind, RunId, RunSeq, TableId, TableName};
 use serde::de::DeserializeOwned;
@@ -25,7 +27,7 @@ use url::Url;
 
 use super::peer::{PROBE_DEADLINE, Peer, bearer, only};
 use crate::Settings;
-use crate::link::{LISTINGS_PATH, RESUMES_PATH, SHORTFALLS_PATH};
+use crate::link::{LISTINGS_PATH, REPAIRS_PATH, RESUMES_PATH, SHORTFALLS_PATH};
 
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
 /// For half a million files, behind other large answers.
@@ -124,6 +126,16 @@ impl Catalogs {
             answer = send(asked.request(Method::GET, &path, &caller), LISTING_DEADLINE) => answer,
             problem = replaced => Err(problem),
         }
+    }
+
+    pub async fn plan_repair(
+        &self,
+        repair: &Repair,
+        token: &Secret,
+    ) -> Result<ReplayPlan, Problem> {
+        let caller = bearer(token);
+        let request = self.active(&caller).await?.request(Method::POST, REPAIRS_PATH, &caller);
+        send(request.json(repair), LISTING_DEADLINE).await
     }
 
     /// Who now holds what `run` committed.

@@ -30,6 +30,7 @@ pub const LISTINGS_PATH: &str = "/link/v1/listings";
 pub const SHORTFALLS_PATH: &str = "/link/v1/shortfalls";
 /// A `POST` to `/{run}` below this tells the catalog that the run is about to be resumed.
 pub const RESUMES_PATH: &str = "/link/v1/resumes";
+pub const REPAIRS_PATH: &str = "/link/v1/repairs";
 /// Where the scheduler accepts workers.
 pub const WORKER_PATH: &str = "/link/v1/worker";
 

@@ -1,15 +1,12 @@
 //! The commands that read a table's files: `import`, `export` and `verify`.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use rebundle_client::Client;
+use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::BlockBounds;
-use rebundle_model::api::runs::Repair;
 use rebundle_model::api::tables::ImportFlags;
-use rebundle_model::schema::Columns;
-use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, RunId, TableName, list_ranges};
+use rebundle_model::{BlockRange, BundleSet, Problem, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
 
 use super::waiting::on_workers;
@@ -208,39 +205,18 @@ pub async fn verify(global: &Global, table: &TableName) -> anyhow::Result<()> {
     }
     let bundles: BundleSet = verified.damaged.iter().map(|damage| damage.job.bundle).collect();
     let message = format!("{table} has {}", counted(bundles.len(), "damaged bundle"));
-    let hint = match repairs(&client, table, &verified.damaged).await {
-        Ok(commands) => {
-            format!("to redo only those, from the sources as they are now, run:{commands}")
+    let hint = match client.table(table).await {
+        Ok(detail) => {
+            let repairs = Repair::of_damage(table, &detail.written, &bundles);
+            let commands: Vec<_> = repairs.iter().map(Repair::command).collect();
+            format!(
+                "to make those files again, with the same rows, run:\n  {}",
+                commands.join("\n  ")
+            )
         }
         Err(error) => format!("verify it again for the command that repairs them: {error}"),
     };
     Err(Exit::new(Code::Failed, message, hint).into())
-}
-
-/// A `redo` for each run behind the damaged files, each after a line break. An update's rows are
-/// made again from the run that wrote them whole.
-async fn repairs(client: &Client, table: &TableName, damaged: &[Damage]) -> anyhow::Result<String> {
-    let detail = client.table(table).await?;
-    let Columns::Target(columns) = detail.summary.pin.columns else {
-        anyhow::bail!("`{table}` is no longer a target");
-    };
-    let mut by_basis: BTreeMap<Vec<&RunId>, Vec<BundleId>> = BTreeMap::new();
-    for Damage { made_by, job, first_block, .. } in damaged {
-        let place = detail.written.partition_point(|it| it.blocks.end <= *first_block);
-        let written = detail.written.get(place).filter(|it| it.run == *made_by);
-        let beneath = written.into_iter().flat_map(|it| it.beneath.iter().rev());
-        by_basis.entry(beneath.chain([made_by]).collect()).or_default().push(job.bundle);
-    }
-    let mut commands = String::new();
-    for (basis, bundles) in by_basis {
-        let (bundles, is_of_updated_rows) = (&BundleSet::from_iter(bundles), basis.len() > 1);
-        // Each goes ahead only on what the one before it has left.
-        for (run, holder) in basis.iter().zip(basis.last().into_iter().chain(&basis)) {
-            let repair = Repair { run, table, bundles, holder, is_of_updated_rows };
-            commands += &format!("\n  {}", repair.command(&columns, &client.columns(run).await?));
-        }
-    }
-    Ok(commands)
 }
 
 fn describe_verified(verified: &Verified) -> String {

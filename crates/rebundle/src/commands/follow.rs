@@ -306,6 +306,11 @@ fn conclude(status: &RunStatus) -> Result<(), Exit> {
             "`rebundle redo {run}` gives all of its blocks one meaning; if it has updated its table \
              in place, first `rebundle rollback {run}`"
         )
+    } else if status.repairs.is_some() {
+        format!(
+            "no row has changed, and `rebundle verify {}` says what is still damaged. If what the rows were made from is lost, repair that first, or make new rows with `rebundle run`",
+            status.table
+        )
     } else if status.resumable {
         format!("`rebundle resume {run}` redoes only the bundles that are not committed{otherwise}")
     } else {

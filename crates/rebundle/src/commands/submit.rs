@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
+use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{BlockBounds, DryRun, FunctionRun, Redo, Submit};
 use rebundle_model::plan::Splitting;
 use rebundle_model::{RunId, TableName, list_ranges};
@@ -128,9 +129,9 @@ pub struct RedoArgs {
     /// Refuse if a newer run has written any of the blocks, as a redo with no --blocks does
     #[arg(long)]
     spare_newer: bool,
-    /// Make damaged rows again, provided that the blocks are still as this run left them
-    #[arg(long, value_name = "RUN")]
-    repair: Option<RunId>,
+    /// Only replace that run's files, with new ones that have the very same rows
+    #[arg(long, conflicts_with_all = ["skip_gaps", "allow_shrink", "per_bundle", "evolve_schema", "null_if_missing"])]
+    repair: bool,
     #[command(flatten)]
     start: StartArgs,
 }
@@ -172,15 +173,21 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
 
 pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
     let client = global.client()?;
-    let earlier = client.function(&args.run).await?;
     let (same_table, spare_newer) =
         (args.into.is_none(), args.spare_newer || args.blocks.is_empty());
+    let into = match args.into {
+        Some(table) => table,
+        None => client.target(&args.run).await?,
+    };
+    if args.repair {
+        let id = new_id(&format!("repair-{}", into.name()));
+        let repair = Repair { run: args.run, table: into, blocks: args.blocks };
+        return start(global, id, Submit::Repair(repair), args.start).await;
+    }
+    let earlier = client.function(&args.run).await?;
     let run = FunctionRun {
-        into: match args.into {
-            Some(table) => table,
-            None => client.target(&args.run).await?,
-        },
-        redo: Some(Redo { run: args.run, same_table, spare_newer, repair: args.repair }),
+        into,
+        redo: Some(Redo { run: args.run, same_table, spare_newer }),
         blocks: if args.blocks.is_empty() { earlier.blocks } else { args.blocks },
         skip_gaps: args.skip_gaps,
         per_bundle: args.per_bundle || earlier.per_bundle,

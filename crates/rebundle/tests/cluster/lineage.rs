@@ -106,7 +106,7 @@ fn the_printed_repairs_finish_for_updates_that_add_a_column_or_drop_most_rows() 
     let said = cluster.run("verify t").exits(1).stderr;
     let commands: Vec<_> =
         said.lines().filter_map(|it| it.trim().strip_prefix("rebundle ")).collect();
-    assert_eq!(commands.len(), 3, "{said}");
+    assert_eq!(commands.len(), 1, "{said}");
     for command in commands {
         cluster.ok(command);
     }

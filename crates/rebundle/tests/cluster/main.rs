@@ -38,6 +38,7 @@ mod reading;
 mod readme;
 mod real_data;
 mod refusals;
+mod repairs;
 mod resuming;
 mod revocation;
 mod revoked_midway;

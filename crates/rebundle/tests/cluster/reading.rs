@@ -135,7 +135,7 @@ fn verify_names_damaged_bundles_and_its_command_redoes_only_those() {
     cluster.run("query 'select sum(n) from t'").exits(2).says("rebundle verify");
     let verified = cluster.run("verify t").exits(1).says("2 damaged bundles");
     let command = verified.stderr.lines().last().unwrap().trim().strip_prefix("rebundle ").unwrap();
-    assert_eq!(command, "redo first --into t --blocks 1000:2000 --blocks 3000:4000 --repair first");
+    assert_eq!(command, "redo first --into t --blocks 1000:2000 --blocks 3000:4000 --repair");
 
     assert_eq!(cluster.json::<RunStatus>(command).counts.total, 2);
     cluster.ok("verify t");
@@ -198,12 +198,12 @@ fn damage_is_repaired_after_a_column_was_added_and_no_value_of_it_is_lost() {
     };
     assert_eq!(
         damage_and_repair("first.1000.0", "once"),
-        "redo first --into t --blocks 1000:2000 --repair first --null-if-missing 'a tag'"
+        "redo first --into t --blocks 1000:2000 --repair"
     );
     damage_and_repair("once.1000.0", "twice");
     assert_eq!(
         damage_and_repair("wider.3000.0", "wide"),
-        "redo wider --into t --blocks 3000:4000 --repair wider"
+        "redo wider --into t --blocks 3000:4000 --repair"
     );
     let tagged = json!({ "table": "default.t", "blocks": [1000, 2000] });
     assert_eq!(
@@ -211,7 +211,7 @@ fn damage_is_repaired_after_a_column_was_added_and_no_value_of_it_is_lost() {
         json!({ "block_number": 1000, "n": 20, "a tag": null })
     );
 
-    for unasked in ["first", "once --blocks 3k:", "first --null-if-missing other"] {
+    for unasked in ["first", "first --blocks 3k:", "first --null-if-missing other"] {
         cluster.run(&format!("redo {unasked}")).exits(2).says("a tag: string (missing");
     }
     cluster.run("redo first --blocks 0: --null-if-missing 'a tag'").exits(2).says("would erase");
@@ -234,10 +234,10 @@ fn an_updated_bundle_is_repaired_from_a_renamed_source_and_the_others_stay() {
     let said = cluster.run("verify live").exits(1).stderr;
     let commands: Vec<_> =
         said.lines().filter_map(|it| it.trim().strip_prefix("rebundle ")).collect();
-    assert_eq!(commands.len(), 2, "{said}");
-    cluster.run(commands[1]).exits(2);
-    commands.iter().for_each(|command| _ = cluster.ok(command));
-    cluster.run(commands[1]).exits(2);
+    assert_eq!(commands.len(), 1, "{said}");
+    for _ in 0..2 {
+        cluster.ok(commands[0]);
+    }
     cluster.ok("verify live");
     assert_eq!(cluster.numbers("live"), numbers(0..5, |n| n * 2 + 1));
 

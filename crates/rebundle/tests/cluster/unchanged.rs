@@ -150,7 +150,7 @@ fn verify_names_the_run_that_kept_a_damaged_file_and_its_command_mends_it() {
 
     let verified = cluster.run("verify t").exits(1).says("1 damaged bundle");
     let command = verified.stderr.lines().last().unwrap().trim().strip_prefix("rebundle ").unwrap();
-    assert_eq!(command, "redo again --into t --blocks 2000:3000 --repair again");
+    assert_eq!(command, "redo again --into t --blocks 2000:3000 --repair");
     assert_eq!(cluster.json::<RunStatus>(command).unchanged, 0);
     cluster.ok("verify t");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2));

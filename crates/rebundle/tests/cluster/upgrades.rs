@@ -83,7 +83,8 @@ fn a_run_of_each_format_is_repaired_with_no_option_of_its_own() {
         cluster.ok("faults --clear");
         cluster.ok("resume totals");
         cluster.ok("wait totals");
-        cluster.ok("redo totals --into totals --blocks 0:1000 --repair totals");
+        cluster.ok("verify totals");
+        cluster.ok("redo totals --into totals --blocks 0:1000 --repair");
         assert_eq!(cluster.numbers("totals"), [(0, 45), (1000, 145), (2000, 245), (3000, 345)]);
     }
 }

@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
+use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{
-    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, Redoing, Request, RequestBody,
-    RequestId, RowCount,
+    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, Request, RequestBody, RequestId,
+    RowCount,
 };
 use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick, size};
 
@@ -72,7 +73,7 @@ pub(crate) struct Control {
 struct Describe {
     sources: Vec<TableName>,
     target: TableName,
-    redo: Option<Redoing>,
+    redo: Option<Redo>,
     asked_at: Tick,
 }
 
@@ -92,7 +93,7 @@ impl Control {
         call: CallId,
         sources: Vec<TableName>,
         target: TableName,
-        redo: Option<Redoing>,
+        redo: Option<Redo>,
         now: Tick,
     ) {
         self.describes.insert(call, Describe { sources, target, redo, asked_at: now });

@@ -169,5 +169,7 @@ impl Scheduler {
 }
 
 fn function_bytes(run: &Run) -> usize {
-    run.function().map_or(0, |spec| spec.function.bytes())
+    run.function().map_or(0, |spec| {
+        spec.replay.iter().map(|it| &it.function).chain([&spec.function]).map(|it| it.bytes()).sum()
+    })
 }

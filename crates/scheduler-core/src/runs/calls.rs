@@ -87,6 +87,7 @@ impl Scheduler {
             Command::Submit(submission) => {
                 let fingerprint = fingerprint(&match &submission.work {
                     Submitted::Function(checked) => Submit::Function(checked.request.clone()),
+                    Submitted::Repair(checked) => Submit::Repair(checked.request.clone()),
                     Submitted::Rollback(undone) => Submit::Rollback(undone.clone()),
                     Submitted::Restore { table, to } => {
                         Submit::Restore { table: table.clone(), to: to.clone() }

@@ -138,8 +138,9 @@ impl Scheduler {
     }
 }
 
-/// Whether both write one table, and `run` comes first in the catalog's order.
+/// Whether both write rows to one table, and `run` comes first in the catalog's order.
 pub(super) fn is_older(run: &Header, other: &Header) -> bool {
     let both = run.opened.as_ref().zip(other.opened.as_ref());
-    both.is_some_and(|(run, other)| run.table == other.table && run.seq < other.seq)
+    [run, other].iter().all(|it| it.repairs.is_none())
+        && both.is_some_and(|(run, other)| run.table == other.table && run.seq < other.seq)
 }

@@ -16,7 +16,7 @@ use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, Tick, size};
 use crate::outbox::Then;
 use crate::run::{Phase, Run};
 use crate::stored::{self, Cost, FunctionSpec, Header, Purpose, Spec};
-use crate::{CallId, CheckedRun, Rare, Scheduler, Submission, Submitted};
+use crate::{CallId, CheckedRepair, CheckedRun, Rare, Scheduler, Submission, Submitted};
 
 const MAX_RECENT_WRITES: usize = 1024;
 
@@ -56,8 +56,15 @@ impl Scheduler {
     ) -> Result<(), Problem> {
         let Submission { run: id, seq, user, submitted_at, work } = submission;
         let guarded = matches!(&work, Submitted::Function(run) if !run.request.allow_shrink);
+        let repairs =
+            if let Submitted::Repair(it) = &work { Some(it.request.run.clone()) } else { None };
         let Particulars { target, digest, priority, skipped, spec } = match work {
             Submitted::Function(checked) => self.check_function(*checked)?,
+            Submitted::Repair(checked) => {
+                let CheckedRepair { request, digest, bundles, function } = *checked;
+                let spec = Spec { bundles, purpose: Purpose::Function(Box::new(function)) };
+                Particulars { target: request.table, digest, priority: 0, skipped: 0, spec }
+            }
             Submitted::Rollback(run) => {
                 let undone = self.header(&run).or(undone);
                 self.check_rollback(undone.ok_or_else(|| Problem::unknown_run(&run))?)?
@@ -74,6 +81,7 @@ impl Scheduler {
             target,
             digest,
             restores: !matches!(spec.purpose, Purpose::Function(_)),
+            repairs,
             fingerprint,
             submit: RequestId { epoch: self.epoch, serial: self.next_serial() },
             reserved: seq,
@@ -146,7 +154,8 @@ impl Scheduler {
             rewrite: request.rewrite,
             evolve_schema: request.evolve_schema,
             new_table,
-            redo: request.redo,
+            redo: request.redo.map(Into::into),
+            replay: Vec::new(),
             task_timeout: request.task_timeout.unwrap_or(self.config.task_timeout),
         };
         let spec = Spec { bundles, purpose: Purpose::Function(Box::new(function)) };
@@ -205,8 +214,7 @@ impl Scheduler {
     }
 
     fn check_restore(&self, table: TableName, to: &Header) -> Result<Particulars, Problem> {
-        if let Some(writer) = self.runs.values().find(|run| run.header.target == table).map(Run::id)
-        {
+        if let Some(writer) = self.writers().find(|run| run.header.target == table).map(Run::id) {
             return Err(Problem::conflict(format!("run `{writer}` is still rewriting `{table}`"))
                 .hint(format!("wait for it, or stop it with `rebundle cancel {writer}`")));
         }
@@ -226,7 +234,11 @@ impl Scheduler {
             run.table().map_or(run.header.target == *name, |target| target == table)
                 && run.spec.bundles.intersects(bundles)
         };
-        self.runs.values().find(writes).map(Run::id)
+        self.writers().find(writes).map(Run::id)
+    }
+
+    fn writers(&self) -> impl Iterator<Item = &Run> {
+        self.runs.values().filter(|run| run.header.repairs.is_none())
     }
 
     pub(crate) fn on_recorded(&mut self, id: &RunId) {
@@ -248,12 +260,15 @@ impl Scheduler {
             target: header.target.clone(),
             bundles: spec.bundles.clone(),
             guarded: header.guarded,
-            kind: match &spec.purpose {
-                Purpose::Function(function) => OpenKind::Function {
+            kind: match (&spec.purpose, header.repairs.clone()) {
+                (Purpose::Function(function), Some(of)) => {
+                    OpenKind::Repair { of, sources: function.sources.clone() }
+                }
+                (Purpose::Function(function), None) => OpenKind::Function {
                     sources: function.sources.clone(),
                     columns: function.columns.clone(),
                     left_null: function.left_null.iter().map(|it| it.name.clone()).collect(),
-                    redo: function.redo.clone(),
+                    redo: function.redo.clone().map(Into::into),
                     other_digests: function.other_digests.clone(),
                     meanings: Meanings {
                         oldest: function.oldest_meaning.unwrap_or(function.meaning),
@@ -263,8 +278,8 @@ impl Scheduler {
                     evolve_schema: function.evolve_schema,
                     new_table: function.new_table,
                 },
-                Purpose::Rollback(undone) => OpenKind::Rollback(undone.clone()),
-                Purpose::Restore(to) => OpenKind::Restore(to.clone()),
+                (Purpose::Rollback(undone), _) => OpenKind::Rollback(undone.clone()),
+                (Purpose::Restore(to), _) => OpenKind::Restore(to.clone()),
             },
         }
     }

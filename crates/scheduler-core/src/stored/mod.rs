@@ -200,10 +200,10 @@ pub fn bundle(
 }
 
 /// A request for the same function over the same bundles, from the record at a [`spec_key`]. A
-/// rollback has none.
+/// rollback or a repair has none.
 pub fn function(status: &RunStatus, records: &[Record]) -> Result<Option<FunctionRun>, Corrupt> {
     let (Spec { bundles, purpose }, _) = decode_run(&status.run, records)?;
-    let Purpose::Function(spec) = purpose else { return Ok(None) };
+    let (Purpose::Function(spec), None) = (purpose, &status.repairs) else { return Ok(None) };
     let ranges = bundles.ranges().iter();
     Ok(Some(FunctionRun {
         function: spec.function,

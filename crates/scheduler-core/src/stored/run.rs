@@ -5,6 +5,7 @@ use std::time::Duration;
 use rebundle_model::api::runs::{Counts, ErrorGroup, Redo, RunState, RunStatus, Work};
 use rebundle_model::catalog_link::{Opened, RequestId};
 use rebundle_model::plan::{Function, Splitting};
+use rebundle_model::replay::ReplayStep;
 use rebundle_model::schema::Column;
 use rebundle_model::state::Change;
 use rebundle_model::table::TablePin;
@@ -27,6 +28,9 @@ pub(crate) struct Header {
     /// It is a rollback or a restore. Format 1 did not say.
     #[serde(default)]
     pub restores: bool,
+    /// For a repair, the run whose files it makes again. It writes no rows, so it is no other run's rival.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repairs: Option<RunId>,
     /// SHA-256 of the submit's body, which a repeated submit must match.
     pub fingerprint: String,
     /// Also the recorded order of submits.
@@ -141,7 +145,7 @@ pub(crate) enum Purpose {
     Restore(RunId),
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub(crate) struct FunctionSpec {
     pub function: Function,
     #[serde(default)]
@@ -165,12 +169,47 @@ pub(crate) struct FunctionSpec {
     pub evolve_schema: bool,
     pub new_table: TableId,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub redo: Option<Redo>,
+    pub redo: Option<RedoRecord>,
     /// For a redo, those that its function is also known by.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_digests: Vec<String>,
     #[schema(value_type = Object)]
     pub task_timeout: Duration,
+    /// As in [`rebundle_model::plan::RunPlan`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replay: Vec<ReplayStep>,
+}
+
+impl FunctionSpec {
+    /// A run may have been opened with the columns that it leaves null, too.
+    pub fn writes(&self, column: &Column) -> bool {
+        self.left_null.iter().all(|it| it.name != column.name)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub(crate) struct RedoRecord {
+    run: RunId,
+    #[serde(default)]
+    same_table: bool,
+    #[serde(default)]
+    spare_newer: bool,
+    /// Set if it was sent as one step of a repair, which is never to replace a newer run's rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    repair: Option<RunId>,
+}
+
+impl From<Redo> for RedoRecord {
+    fn from(Redo { run, same_table, spare_newer }: Redo) -> Self {
+        Self { run, same_table, spare_newer, repair: None }
+    }
+}
+
+impl From<RedoRecord> for Redo {
+    fn from(RedoRecord { run, same_table, spare_newer, repair }: RedoRecord) -> Self {
+        let is_step = repair.is_some();
+        Self { run, same_table: same_table || is_step, spare_newer: spare_newer || is_step }
+    }
 }
 
 impl Header {
@@ -196,6 +235,7 @@ impl Header {
             seq: self.opened.as_ref()?.seq,
             digest: self.digest.clone(),
             restores: self.restores,
+            repairs: self.repairs.clone(),
             counts: summary.map(|summary| summary.counts.into()).unwrap_or_default(),
             unchanged: summary.map_or(0, |summary| summary.unchanged),
             skipped: self.skipped,

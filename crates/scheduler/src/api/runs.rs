@@ -73,6 +73,7 @@ async fn submit(
     let table = match &submit {
         Submit::Function(request) => request.into.clone(),
         Submit::Rollback(earlier) => owned(&app, &caller, earlier, "roll it back").await?.table,
+        Submit::Repair(repair) => repair.table.clone(),
         Submit::Restore { table, .. } => table.clone(),
     };
     caller.require_write(&table)?;

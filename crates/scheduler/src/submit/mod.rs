@@ -18,6 +18,7 @@ use backon::{ConstantBuilder, Retryable};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use rebundle_catalog_core::columns;
+use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{DryRun, FunctionRun, RunStatus, Submit};
 use rebundle_model::plan::Language;
 use rebundle_model::schema::{Column, Columns};
@@ -31,7 +32,9 @@ use rebundle_node::http::BodyCredit;
 use rebundle_node::users::Bearer;
 use rebundle_node::{FairSemaphore, Turns, now};
 use rebundle_scheduler_core::bundles::{self, Chosen};
-use rebundle_scheduler_core::{CheckedRun, Command, Described, Submission, Submitted};
+use rebundle_scheduler_core::{
+    CheckedRepair, CheckedRun, Command, Described, Submission, Submitted,
+};
 use sha2::{Digest, Sha256};
 use uuid::Uuid;
 
@@ -168,6 +171,9 @@ impl Submitter {
 
         let submitted_at = now().wall;
         let work = match submit {
+            Submit::Repair(request) => {
+                Submitted::Repair(Box::new(self.plan_repair(request).await?))
+            }
             Submit::Rollback(earlier) => Submitted::Rollback(earlier),
             Submit::Restore { table, to } => Submitted::Restore { table, to },
             Submit::Function(request) => {
@@ -192,6 +198,18 @@ impl Submitter {
         self.core.call_on_run(Command::Submit(Box::new(submission))).await
     }
 
+    async fn plan_repair(&self, request: Repair) -> Result<CheckedRepair, Problem> {
+        bundles::check_bounds(&request.blocks, false)?;
+        let plan = self.targets.plan_repair(&request).await?;
+        let runs =
+            self.runs.specs(plan.steps.iter().map(|step| step.run.clone()).collect()).await?;
+        let repair = CheckedRepair::new(request, plan, &runs)?;
+        let listings =
+            try_join_all(repair.sources().iter().map(|pin| self.listings.of(pin))).await?;
+        limits::check_leases(listings.iter().flat_map(|it| &it.files), repair.bundles())?;
+        Ok(repair)
+    }
+
     async fn examine(
         &self,
         user: &UserName,
@@ -209,7 +227,7 @@ impl Submitter {
         })?;
         let (sources, other_digests) =
             (self.sources(user, request).await?, self.other_digests(request).await?);
-        let described = self.core.describe(sources, request, &other_digests).await?;
+        let described = self.core.describe(sources, request).await?;
         let target = described.target.as_ref();
         let mut target_columns = target.map(target_columns).transpose()?;
         // A Python function that gives no sample rows is taken to return just these.
@@ -238,20 +256,13 @@ impl Submitter {
             (Some(redo), Language::Python) => self.runs.lock(&redo.run, &request.function).await?,
             (None, _) | (_, Language::Sql) => None,
         };
-        // As for a run that goes on, the first check has decided. 0.1.0 had no such option.
-        let is_decided = match (&request.redo, request.function.language) {
-            (Some(redo), Language::Sql) if redo.repair.is_some() => {
-                self.runs.lock(&redo.run, &request.function).await?.is_none()
-            }
-            _ => false,
-        };
         let check = Check {
             function: request.function.clone(),
             sources: pins.clone(),
             target: target_columns,
             block_column: block_column.clone(),
             submitted_at,
-            per_bundle: request.per_bundle || is_decided,
+            per_bundle: request.per_bundle,
             samples: sample::pick(&chosen.bundles, &listings),
             earlier_lock,
             preview_rows,

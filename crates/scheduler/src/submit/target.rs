@@ -1,7 +1,9 @@
 //! Asks the catalog which blocks a run's target has now, and in which it could lose rows.
 
+use rebundle_model::api::repair::Repair;
 use rebundle_model::census::{Reads, Shortfall};
 use rebundle_model::connection::Secret;
+use rebundle_model::replay::ReplayPlan;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Coverage, Problem};
 use rebundle_node::Settings;
@@ -17,6 +19,10 @@ impl Targets {
     pub fn new(settings: &Settings) -> anyhow::Result<Self> {
         let token = settings.token.clone().expect("the dialer needs it too");
         Ok(Self { catalogs: Catalogs::new(settings)?, token })
+    }
+
+    pub async fn plan_repair(&self, repair: &Repair) -> Result<ReplayPlan, Problem> {
+        self.catalogs.plan_repair(repair, &self.token).await
     }
 
     /// Nothing, if there is no table.

@@ -282,7 +282,8 @@ fn show_each_overwrite(history: &History<'_>, commits: &Commits<'_>, found: &mut
         let is_left = inventory.tables.values().any(|name| name == table);
         // A rollback may have put this run's rows back.
         let is_overwritten = |bundle| {
-            let last = commits.get(&(table, bundle)).and_then(|commits| commits.last());
+            let mut all = commits.get(&(table, bundle)).into_iter().flatten();
+            let last = all.rfind(|it| it.run == run.id || !history.is_repair(it.run));
             last.is_some_and(|it| it.run != run.id && !history.runs[it.run].work.is_undo())
         };
         for (call, status) in &run.seen {

@@ -191,6 +191,11 @@ impl<'a> History<'a> {
         }
     }
 
+    /// Its commits change no row, and no bundle's holder.
+    fn is_repair(&self, run: &RunId) -> bool {
+        matches!(self.runs[run].work, Work::Redo { .. })
+    }
+
     /// What a function must make of a bundle.
     fn output(&self, run: &RunId, bundle: u64) -> Content {
         match self.runs[run].work {

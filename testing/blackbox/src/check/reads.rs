@@ -16,7 +16,7 @@ use super::repairs::damage;
 use super::{Found, History, Promise, Run, at, require};
 use crate::oracle::LOGS;
 use crate::record::{Answer, Call, Content, DONE, INVALID, Part, Request, Time, Work};
-use crate::source::{SOURCE, SPARSE};
+use crate::source::{SOURCE, SPARSE, STEADY};
 
 struct Reads<'a, 'h> {
     history: &'h History<'a>,
@@ -24,8 +24,6 @@ struct Reads<'a, 'h> {
     outputs: BTreeMap<(&'a RunId, u64), Content>,
     /// What each run's rows have named as their input.
     inputs: BTreeMap<&'a str, &'a str>,
-    /// For each function's first run and each bundle, the redos and by when they had committed.
-    redos: BTreeMap<(&'a str, u64), Vec<(Time, &'a RunId)>>,
 }
 
 /// When the version that a read shows must have been the current one.
@@ -45,16 +43,7 @@ type Broken = BTreeMap<Promise, String>;
 pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut Found) {
     let made = commits.iter().flat_map(|((_, bundle), all)| all.iter().map(|it| (it.run, *bundle)));
     let outputs = made.map(|(run, bundle)| ((run, bundle), history.output(run, bundle))).collect();
-    let mut redos = BTreeMap::<_, Vec<_>>::new();
-    for ((_, bundle), commits) in &commits {
-        for Commit { run, by, .. } in
-            commits.iter().filter(|it| history.origin(it.run).id != it.run)
-        {
-            let place = (history.origin(run).id.as_str(), *bundle);
-            redos.entry(place).or_default().push((*by, *run));
-        }
-    }
-    let mut reads = Reads { history, commits, outputs, inputs: BTreeMap::new(), redos };
+    let mut reads = Reads { history, commits, outputs, inputs: BTreeMap::new() };
     for call in &history.record.calls {
         if let Request::Export(name)
         | Request::Table(name)
@@ -68,7 +57,7 @@ pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut
             reads.check(call, name, found);
         }
     }
-    let [events, sparse, logs] = [SOURCE, SPARSE, LOGS].map(|name| {
+    let [events, sparse, steady, logs] = [SOURCE, SPARSE, STEADY, LOGS].map(|name| {
         tenures(history, |request| match request {
             Request::Import { source, label } if source == name => Some(label),
             _ => None,
@@ -81,6 +70,7 @@ pub(super) fn check<'a>(history: &History<'a>, commits: Commits<'a>, found: &mut
         require!(found, ExactRows, is_fixed, "{now:?} is not when {} was submitted", run.id);
         let (imports, reads_run) = match history.origin(run.id).work {
             Work::Function(function) if function.from == SPARSE => (&sparse, None),
+            Work::Function(function) if function.from == STEADY => (&steady, None),
             Work::Function(function) => (&events, function.reads_run.as_ref()),
             Work::Question(_) => (&logs, None),
             Work::Rollback(_) | Work::Restore { .. } | Work::Redo { .. } | Work::Invalid(_) => {
@@ -127,17 +117,9 @@ impl<'a> Reads<'a, '_> {
         }
         if let Answer::Rows { bundles, in_order, .. } = &call.answer {
             require!(found, ExactRows, *in_order, "{}: a file of {name} is not sorted", at(call));
-            for (bundle, parts) in bundles {
-                for Part { run, input, .. } in parts {
-                    let run = self.maker(call, run, *bundle);
-                    let first = *self.inputs.entry(run).or_insert(input);
-                    require!(
-                        found,
-                        ExactRows,
-                        first == input,
-                        "{run} read both {first} and {input}"
-                    );
-                }
+            for Part { run, input, .. } in bundles.values().flatten() {
+                let first = *self.inputs.entry(run).or_insert(input);
+                require!(found, ExactRows, first == input, "{run} read both {first} and {input}");
             }
         }
         let current = tables.iter().filter(|it| it.from < call.end && call.begin < it.until);
@@ -159,13 +141,6 @@ impl<'a> Reads<'a, '_> {
             }
             _ => {}
         }
-    }
-
-    /// Rows bear the ID of their function's first run, also when a redo has made them again.
-    fn maker(&self, call: &Call, label: &'a str, bundle: u64) -> &'a str {
-        let redos = self.redos.get(&(label, bundle)).into_iter().flatten();
-        let last = redos.filter(|(by, _)| *by < call.begin).max();
-        last.map_or(label, |(_, redo)| redo.as_str())
     }
 
     fn commits_to(&self, table: &'a str) -> impl Iterator<Item = &Commit<'a>> {
@@ -287,7 +262,8 @@ impl<'a> Reads<'a, '_> {
         match &call.answer {
             Answer::Holders { bundles, .. } => {
                 let holder = bundles.get(&bundle);
-                holder == author || holder.is_some() && holder == commits.last().map(|it| it.run)
+                let last = commits.iter().map(|it| it.run).rfind(|it| !self.history.is_repair(it));
+                holder == author || holder.is_some() && holder == last
             }
             Answer::Rows { bundles, .. } => {
                 let label = |run| self.history.origin(run).id.as_str();

@@ -29,8 +29,8 @@ pub(super) fn check(history: &History<'_>, found: &mut Found) {
                 (Some(_), None) => sealed == 0 && it.state != RunState::Failed,
                 (Some(left), Some(refused)) => sealed == 0 && refused == left && !it.resumable,
             };
-            // A `redo` has no `--allow-shrink` either. A run is released all at once.
-            let is_guarded = counts.is_some() || matches!(run.work, Work::Redo { .. });
+            // A run is released all at once.
+            let is_guarded = counts.is_some();
             !is_counted || !holds || it.held_back > 0 && (!is_guarded || it.counts.committed > 0)
         });
         let wrong = wrong.map(|(call, it)| (at(call), it.counts, it.rows_before, it.rows_refused));

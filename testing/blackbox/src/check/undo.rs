@@ -99,7 +99,9 @@ impl<'a> History<'a> {
     /// stands.
     pub(super) fn author(&self, commits: &[Commit<'a>]) -> Option<&'a RunId> {
         let (last, earlier) = commits.split_last()?;
-        if !self.runs[last.run].work.is_undo() {
+        if self.is_repair(last.run) {
+            return self.author(earlier);
+        } else if !self.runs[last.run].work.is_undo() {
             return Some(last.run);
         }
         self.due(earlier, &|run, seq| seq <= last.seq || run.accepted_by() < last.after)
@@ -107,7 +109,7 @@ impl<'a> History<'a> {
 
     /// The newest function run among these commits that stands, by the word of the known runs.
     fn due(&self, commits: &[Commit<'a>], is_known: Known<'_>) -> Option<&'a RunId> {
-        let mut runs = commits.iter().map(|commit| commit.run);
+        let mut runs = commits.iter().map(|commit| commit.run).filter(|run| !self.is_repair(run));
         runs.rfind(|run| !self.runs[run].work.is_undo() && self.stands(run, is_known))
     }
 

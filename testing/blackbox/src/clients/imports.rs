@@ -6,7 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use super::Clients;
 use crate::oracle::LOGS;
 use crate::record::Request;
-use crate::source::{CHURN, CHURN_SOURCE, GAP, SOURCE, SPARSE, file_name};
+use crate::source::{CHURN, CHURN_SOURCE, GAP, SOURCE, SPARSE, STEADY, file_name};
 
 impl Clients<'_> {
     pub(super) fn importer(&self, rng: &mut ChaCha8Rng) {
@@ -39,6 +39,12 @@ impl Clients<'_> {
             oracle.write_edition(&self.recorder.cluster.path(&label));
             self.import(LOGS, label);
         }
+    }
+
+    pub fn import_steady(&self) {
+        let label = self.recorder.fresh_name("import-");
+        self.source.write(&self.recorder.cluster.path(&label), |_| &label);
+        self.import(STEADY, label);
     }
 
     pub(super) fn import_churn(&self, letters: String) {

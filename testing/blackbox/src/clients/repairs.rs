@@ -14,6 +14,7 @@ use rebundle_testkit::eventually;
 use super::{Clients, MENDED};
 use crate::function::Function;
 use crate::record::{Request, Work};
+use crate::source::STEADY;
 
 const FILES_TO_DAMAGE: usize = 3;
 const JUNK: &str = "not what was written";
@@ -35,8 +36,12 @@ impl Clients<'_> {
     /// After the rollback, a bundle's job is not the one that made its files.
     pub fn fill_for_mending(&self, rng: &mut ChaCha8Rng) -> Patient {
         let table = self.recorder.fresh_name(MENDED);
-        let first = self.insist(Work::Function(self.function(rng, &table)));
-        let second = self.insist(Work::Function(self.function(rng, &table)));
+        let [first, second] = [(); 2].map(|()| {
+            self.insist(Work::Function(Function {
+                from: STEADY.into(),
+                ..self.function(rng, &table)
+            }))
+        });
         if rng.random_bool(0.5) {
             self.insist(Work::Rollback(second));
         }
@@ -49,7 +54,12 @@ impl Clients<'_> {
         self.repair(rng, table);
         let wide = Function::random(rng, self.source, table, false);
         let bundles = 0..self.source.bundles / 2;
-        self.insist(Work::Function(Function { bundles, widens: true, ..wide }));
+        self.insist(Work::Function(Function {
+            from: STEADY.into(),
+            bundles,
+            widens: true,
+            ..wide
+        }));
         // It would erase the new column. The table is never dropped, or a late copy could pass.
         self.insist(Work::Invalid(format!("redo {first}")));
         self.damage(rng, table);

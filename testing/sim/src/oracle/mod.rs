@@ -193,7 +193,7 @@ struct Told {
 impl Run {
     fn sources(&self) -> &[TablePin] {
         match &self.open.kind {
-            OpenKind::Function { sources, .. } => sources,
+            OpenKind::Function { sources, .. } | OpenKind::Repair { sources, .. } => sources,
             OpenKind::Rollback(_) | OpenKind::Restore(_) => &[],
         }
     }
@@ -206,7 +206,7 @@ impl Run {
     /// The run that a rollback or a restore names.
     fn undoes(&self) -> Option<&RunId> {
         match &self.open.kind {
-            OpenKind::Function { .. } => None,
+            OpenKind::Function { .. } | OpenKind::Repair { .. } => None,
             OpenKind::Rollback(run) | OpenKind::Restore(run) => Some(run),
         }
     }

@@ -17,7 +17,7 @@ pub const FORGERIES: [(&str, Forge, Promise); 20] = [
     ("damage that no command repairs", |it| repeat_at_the_end(it, is_damage), Promise::Repairs),
     ("an export that leaves damage out", export_past_damage, Promise::FreshReads),
     ("a redo of sound bundles", |it| it.calls.retain(|it| !is_damage(it)), Promise::WholeAdmission),
-    ("a redo from the old source", redo_from_the_old_source, Promise::ExactRows),
+    ("a repair from another source", repair_from_another_source, Promise::ExactRows),
     ("a redo that erases a column", |it| accept(it, "redo"), Promise::Contract),
     ("a spoilt job that is committed", commit_a_spoilt_job, Promise::SettledCommits),
     (
@@ -70,8 +70,8 @@ fn export_past_damage(record: &mut Record) {
     (call.code, call.answer) = (DONE, Answer::rows(None, &[]));
 }
 
-/// The first redo's rows name the first import, which its earlier run did read.
-fn redo_from_the_old_source(record: &mut Record) {
+/// The first repair's rows name an import that its run did not read.
+fn repair_from_another_source(record: &mut Record) {
     let Request::Import { label, .. } = record.calls[0].request.clone() else {
         panic!("no import")
     };
@@ -86,7 +86,7 @@ fn redo_from_the_old_source(record: &mut Record) {
     let new = bundles[&job.bundle.0][0].clone();
     for call in &mut record.calls {
         if let Answer::Rows { bundles, .. } = &mut call.answer {
-            let parts = bundles.values_mut().flatten();
+            let parts = bundles.get_mut(&job.bundle.0).into_iter().flatten();
             for part in parts.filter(|it| (&it.run, &it.input) == (&new.run, &new.input)) {
                 part.input = label.clone();
             }

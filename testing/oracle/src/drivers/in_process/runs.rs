@@ -3,11 +3,10 @@
 use itertools::Itertools;
 use rebundle_catalog_core::{self as catalog, coverage, erasure, read, redo};
 use rebundle_model::api::runs::{BlockBounds, BundleState, FunctionRun, Redo, RunState, RunStatus};
-use rebundle_model::catalog_link::Redoing;
 use rebundle_model::plan::Splitting;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::slot_link::Checked;
-use rebundle_model::{BlockRange, BundleSet, DEFAULT_BLOCK_COLUMN, Problem, RunId};
+use rebundle_model::{DEFAULT_BLOCK_COLUMN, Problem, RunId};
 use rebundle_scheduler_core::{
     Answer, CheckedRun, Command, Lookup, Order, Submission, Submitted, bundles, stored,
 };
@@ -62,9 +61,7 @@ impl Cluster {
     fn check(&mut self, request: FunctionRun) -> Result<Submitted, Problem> {
         let function = &self.worker.functions[&request.function.text];
         let sources = function.sources.iter().map(parsed).collect();
-        let named = request.blocks.first().and_then(|it| it.start.zip(it.end));
-        let bundles = named.map(|(start, end)| BundleSet::covering([BlockRange { start, end }]));
-        let redo = request.redo.clone().map(|it| Redoing { bundles, ..it.into() });
+        let redo = request.redo.clone().map(Into::into);
         let answer =
             self.call(Command::Describe { sources, target: request.into.clone(), redo })?;
         let Answer::Described(described) = answer else { panic!("no tables in {answer:?}") };

@@ -1,0 +1,186 @@
+//! Repairs: runs that change files, and never rows or history.
+//!
+//! A repair's job makes again the rows that another run committed in its bundle. If their digests
+//! are equal, its files replace those that were staged for the rows, both in the bundle and for any
+//! undo. The bundle keeps its holder, so a repair crosses no other run, in any order.
+//!
+//! It does make a new version of the table, since runs record positions in a version's files.
+
+use itertools::Itertools;
+use rebundle_model::catalog_link::{Open, Opened};
+use rebundle_model::digest::RowDigest;
+use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::table::TablePin;
+use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableName};
+
+use crate::commands::{collect, reservations, runs, unchanged};
+use crate::guards::staged;
+use crate::lineage::history::History;
+use crate::lineage::inputs;
+use crate::state::keys;
+use crate::state::records::{Area, Content, Held, Jobs, Replacement, Run, StepKind, Table};
+use crate::state::store::Typed;
+use crate::state::txn::Txn;
+use crate::{Config, Records, Result};
+
+/// The run whose rows are to be repaired, and its table, which must be called `name`.
+pub(crate) fn subject(records: &dyn Records, id: &RunId, name: &TableName) -> Result<(Run, Table)> {
+    let (run, _) = runs::load(records, id)?;
+    let again = format!("nothing was started; `rebundle verify {name}` says what to repair");
+    if run.rolls_back.is_some() || run.repairs.is_some() {
+        return Err(Problem::invalid(format!("run `{id}` made no rows of its own")).hint(again));
+    } else if records.find(&keys::name(name))? != Some(run.opened.table) {
+        let message = format!("`{name}` is not the table that run `{id}` wrote");
+        return Err(Problem::conflict(message).hint(again));
+    }
+    let table = records.require(&keys::table(run.opened.table))?;
+    Ok((run, table))
+}
+
+pub(crate) fn open(
+    txn: &mut Txn,
+    request: &Open,
+    of: &RunId,
+    sources: &[TablePin],
+    config: Config,
+) -> Result<Opened> {
+    let (subject, table) = subject(txn, of, &request.target)?;
+    sources.iter().try_for_each(|pin| runs::check_pin(txn, pin, true))?;
+    let place = reservations::check(txn, request, Some(&table), None, config.sabotaged)?;
+    let opened = Opened {
+        seq: reservations::take(txn, request, table.id, place)?,
+        rows_before: None,
+        digest_key: unchanged::key(txn, config.fresh_key)?,
+        ..subject.opened
+    };
+    let earlier = txn.find(&keys::repaired(table.id))?.unwrap_or_default();
+    txn.put(keys::repaired(table.id), &earlier.union(&request.bundles));
+    let pins = sources.iter().map(|it| (it.id, it.version)).into_grouping_map().min();
+    runs::record(txn, request, &opened, &pins.into_iter().collect(), None);
+    Ok(opened)
+}
+
+/// What is known of the rows that a run committed in a bundle.
+pub(crate) enum Rows {
+    NeverMade,
+    Expired,
+    /// With each digest that they have, and the job that staged them.
+    Retained(Vec<RowDigest>, JobId),
+}
+
+pub(crate) fn rows(records: &dyn Records, run: &RunId, bundle: BundleId) -> Result<Rows> {
+    let Some(jobs) = records.find(&keys::jobs(run, bundle))? else { return Ok(Rows::NeverMade) };
+    let (generation, job) = (0..).zip(&jobs.generations).last().expect("a record has a job");
+    if !matches!(job.outcome, Outcome::Committed { .. }) {
+        return Ok(Rows::NeverMade);
+    }
+    let own = JobId { run: run.clone(), bundle, generation };
+    let staged_by = job.kept_from.clone().unwrap_or(own);
+    let origin = records.require(&keys::jobs(&staged_by.run, bundle))?;
+    Ok(match origin.references {
+        0 => Rows::Expired,
+        _ => Rows::Retained(jobs.digests().chain(origin.digests()).collect(), staged_by),
+    })
+}
+
+pub(crate) const NO_DIGEST: &str =
+    "the rows have no digest, so nothing could show that new files have the same ones";
+const OTHER_ROWS: &str = "the functions now give other rows, as when what they read has changed \
+    and expired, so the bundle was left alone";
+
+/// For rows that cannot be repaired. `blocks` are a command's options.
+pub(crate) fn way_on(history: &History, run: RunSeq, bundle: BundleId, blocks: &str) -> String {
+    let bases = history.bases_of(inputs::marked(&BundleSet::from_iter([bundle]), run));
+    let runs = bases.of(bundle).iter().rev().map(|it| &history.get(*it).run);
+    rebundle_model::api::repair::way_on(runs, blocks)
+}
+
+/// The files that a job of a repair `of` some run offers, or what it comes to without a swap.
+pub(crate) fn rule(
+    records: &dyn Records,
+    history: &History,
+    of: &RunId,
+    (job, manifest): (&JobId, &Manifest),
+    held: Option<&Held>,
+) -> Result<std::result::Result<Content, Outcome>> {
+    if let Some(reason) = staged::flaw(history.table, job, manifest) {
+        return Ok(Err(Outcome::Failed { reason }));
+    }
+    let Manifest::Digested { files, digest, .. } = manifest else {
+        let reason = "a repair needs new files, and their digest".into();
+        return Ok(Err(Outcome::Failed { reason }));
+    };
+    let cause = match rows(records, of, job.bundle)? {
+        Rows::Retained(known, _) if known.iter().any(|it| it.has_same_rows(*digest)) => {
+            let (staged_by, files, digest) = (job.clone(), files.clone(), Some(*digest));
+            return Ok(Ok(Content { staged_by, files, kept_by: None, digest, same_since: None }));
+        }
+        Rows::Retained(known, _) if known.is_empty() => NO_DIGEST,
+        Rows::Retained(..) => OTHER_ROWS,
+        Rows::Expired => {
+            let by = held.expect("only replaced rows expire").job.run.clone();
+            return Ok(Err(Outcome::Superseded { by }));
+        }
+        Rows::NeverMade => {
+            let reason = format!("run `{of}` has committed no rows here");
+            return Ok(Err(Outcome::Conflicted { reason }));
+        }
+    };
+    // It names no blocks, so that a run's failures are listed together.
+    let seq = records.require(&keys::run(of))?.opened.seq;
+    let reason = format!("{cause}; {}", way_on(history, seq, job.bundle, "--blocks A:B"));
+    Ok(Err(Outcome::Conflicted { reason }))
+}
+
+/// Puts files that [`rule`] has passed in the place of the old ones. The caller stores the table.
+pub(crate) fn swap(
+    txn: &mut Txn,
+    table: &mut Table,
+    of: &RunId,
+    held: Option<Held>,
+    offered: Content,
+) -> Result<()> {
+    let (bundle, digest) = (offered.staged_by.bundle, offered.digest.expect("it was compared"));
+    let Rows::Retained(_, staged_by) = rows(txn, of, bundle)? else {
+        panic!("{} repairs rows that are gone", offered.staged_by)
+    };
+    let new = Replacement { job: offered.staged_by, files: offered.files, digest };
+    let replaced =
+        held.filter(|it| it.content.as_ref().is_some_and(|it| it.staged_by == staged_by));
+    if let Some(held @ Held { content: Some(old), .. }) = &replaced {
+        let (content, totals) = (new.apply_to(old.clone()), &mut table.totals);
+        totals.files = totals.files - old.files.len() as u64 + content.files.len() as u64;
+        totals.bytes = totals.bytes - old.bytes() + content.bytes();
+        txn.put(
+            keys::partition(table.id, bundle),
+            &Held { content: Some(content), ..held.clone() },
+        );
+    }
+    let key = keys::jobs(&staged_by.run, bundle);
+    let mut origin = txn.require(&key)?;
+    let files_of = origin.replacement.replace(new).map_or(staged_by, |earlier| earlier.job);
+    txn.put(key, &origin);
+    txn.advance(table, StepKind::Repair { files_of, replaced });
+    Ok(())
+}
+
+/// No version lists the files that `job` staged any more, and no undo would put them back.
+pub(crate) fn release_files(txn: &mut Txn, table: &Table, job: &JobId) -> Result<()> {
+    let key = keys::jobs(&job.run, job.bundle);
+    let jobs = Jobs { is_released: true, ..txn.require(&key)? };
+    txn.put(key, &jobs);
+    collect::schedule(txn, Area::Run(table.id, job.run.clone()));
+    Ok(())
+}
+
+/// Records what the files that these jobs staged were found to hold. That is true for good, so it
+/// may come however late.
+pub(crate) fn add_digests(txn: &mut Txn, digests: Vec<(JobId, RowDigest)>) -> Result<()> {
+    txn.preload(digests.iter().map(|(job, _)| keys::jobs(&job.run, job.bundle)))?;
+    for (job, digest) in digests {
+        let key = keys::jobs(&job.run, job.bundle);
+        let jobs = Jobs { read_digest: Some(digest), ..txn.require(&key)? };
+        txn.put(key, &jobs);
+    }
+    Ok(())
+}

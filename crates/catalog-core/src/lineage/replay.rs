@@ -1,0 +1,87 @@
+//! Plans a [replay](rebundle_model::replay): which runs lie behind some rows, and what is left of
+//! all that they read.
+
+use rebundle_model::job::DataFile;
+use rebundle_model::replay::{PlannedStep, Readable, ReadableVersion};
+use rebundle_model::table::{TablePin, TableVersion};
+use rebundle_model::{BundleSet, TableId};
+
+use crate::lineage::history::{Bases, History};
+use crate::lineage::inputs::{self, Input, Marks};
+use crate::state::records::{Table, TableKind};
+use crate::state::store::Typed;
+use crate::state::{keys, versions};
+use crate::{Records, Result};
+
+/// One for each run in `bases`, oldest first.
+pub(crate) fn steps(
+    records: &dyn Records,
+    history: &History,
+    bases: &Bases,
+) -> Result<Vec<PlannedStep>> {
+    let mut steps = Vec::new();
+    for (seq, bundles) in bases.by_run() {
+        let (writer, mut sources) = (history.get(seq), Vec::new());
+        for then in &inputs::inputs(records, writer)? {
+            sources.push((then.id, readable(records, history.table, then, &bundles)?));
+        }
+        let columns = records.require(&keys::run(&writer.run))?.opened.columns;
+        steps.push(PlannedStep { run: writer.run.clone(), bundles, columns, sources });
+    }
+    Ok(steps)
+}
+
+/// For a run into `target`.
+fn readable(
+    records: &dyn Records,
+    target: TableId,
+    then: &Input,
+    bundles: &BundleSet,
+) -> Result<Readable> {
+    let (mut repaired, mut versions, mut changed) = (Vec::new(), Vec::new(), bundles.clone());
+    if let Some(table) = records.find(&keys::table(then.id))?.filter(|it| it.retains(it.version)) {
+        let is_retained = table.retains(then.version);
+        // A target's present version has the repaired files. An import's may have other types.
+        if table.id != target && (!is_retained || matches!(table.kind, TableKind::Target(_))) {
+            let now = Input { marks: Marks::of(&inputs::marks(records, &table)?), ..then.clone() };
+            let same = then.shared_with(&now, bundles);
+            changed = bundles.difference(&same);
+            versions.push(ReadableVersion { pin: table.pin(), bundles: same });
+        }
+        if is_retained {
+            repaired = repaired_since(records, &table, then.version, &changed)?;
+            let pin = TablePin { version: then.version, ..table.pin() };
+            versions.push(ReadableVersion { pin, bundles: changed.clone() });
+        }
+    }
+    if let Some(now) = then.table_now(records)?.filter(|it| it.id != target)
+        && (now.id, now.version) != (then.id, then.version)
+    {
+        let bundles = if now.id == then.id { changed } else { bundles.clone() };
+        versions.push(ReadableVersion { pin: now.pin(), bundles });
+    }
+    versions.retain(|it| !it.bundles.is_empty());
+    Ok(Readable { repaired, versions })
+}
+
+/// The files that have taken the place of those which `bundles` had at `version`.
+fn repaired_since(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+    bundles: &BundleSet,
+) -> Result<Vec<DataFile>> {
+    let repaired = records.find(&keys::repaired(table.id))?.unwrap_or_default();
+    let wanted = repaired.intersection(bundles);
+    let held = records.find_many(wanted.iter().map(|it| keys::partition(table.id, it)))?;
+    let (later, mut held): (Vec<_>, _) =
+        held.into_iter().flatten().partition(|it| it.version > version);
+    let later = later.iter().map(|it| it.version).collect();
+    held.extend(versions::rewind(records, table, later, version)?);
+    let staged = held.iter().filter_map(|it| Some(&it.content.as_ref()?.staged_by));
+    let jobs = records.find_many(staged.map(|job| keys::jobs(&job.run, job.bundle)))?;
+    let replacements = jobs.into_iter().filter_map(|jobs| jobs?.replacement);
+    let mut files: Vec<_> = replacements.flat_map(|it| it.files).collect();
+    files.sort_by_key(|file| file.blocks.start);
+    Ok(files)
+}

@@ -1,0 +1,71 @@
+//! What a repair would replay, and which rows still lack the digest that it would need.
+
+use std::collections::BTreeMap;
+
+use rebundle_model::api::repair::Repair;
+use rebundle_model::digest::RowDigest;
+use rebundle_model::replay::ReplayPlan;
+use rebundle_model::schema::Column;
+use rebundle_model::{BundleSet, Problem, list_ranges};
+
+use crate::commands::repair::{self, NO_DIGEST, Rows};
+use crate::lineage::history::History;
+use crate::lineage::{inputs, replay};
+use crate::state::records::Content;
+use crate::state::store::Typed;
+use crate::state::{keys, summaries};
+use crate::{Records, Result};
+
+/// Refused if none of its bundles could be repaired.
+pub fn plan(records: &dyn Records, request: &Repair) -> Result<ReplayPlan> {
+    let Repair { run: id, table: name, blocks } = request;
+    let (run, table) = repair::subject(records, id, name)?;
+    let bundles = match blocks.is_empty() {
+        true => {
+            let held = summaries::current(records, &table)?;
+            BundleSet::covering(held.iter().filter(|it| it.maker() == id).map(|it| it.blocks))
+        }
+        false => request.bundles().intersection(&run.bundles),
+    };
+    let (history, seq) = (History::load(records, table.id)?, run.opened.seq);
+    let mut undigested = Vec::new();
+    for bundle in bundles.iter() {
+        match repair::rows(records, id, bundle)? {
+            Rows::Retained(digests, _) if digests.is_empty() => undigested.push(bundle),
+            Rows::Retained(..) => {
+                let bases = history.bases_of(inputs::marked(&bundles, seq));
+                let steps = replay::steps(records, &history, &bases)?;
+                return Ok(ReplayPlan { table: table.id, bundles: bundles.clone(), steps });
+            }
+            Rows::NeverMade | Rows::Expired => {}
+        }
+    }
+    let Some(&first) = undigested.first() else {
+        return Err(Problem::conflict(format!(
+            "`{name}` has no rows of run `{id}` to repair there"
+        ))
+        .hint(format!("nothing was started; `rebundle verify {name}` says what to repair")));
+    };
+    let undigested = BundleSet::from_iter(undigested);
+    let blocks = list_ranges(undigested.ranges());
+    Err(Problem::conflict(format!("blocks {blocks} of `{name}` cannot be repaired: {NO_DIGEST}"))
+        .hint(repair::way_on(&history, seq, first, &undigested.as_options())))
+}
+
+/// Those of `contents` that have no digest which ignores order, by the columns of their runs.
+pub fn undigested(
+    records: &dyn Records,
+    mut contents: Vec<Content>,
+) -> Result<Vec<(Vec<Column>, Vec<Content>)>> {
+    let ignores_order = |digest: RowDigest| digest.unordered.is_some();
+    contents.retain(|it| !it.digest().is_some_and(ignores_order));
+    let jobs = contents.iter().map(|it| keys::jobs(&it.staged_by.run, it.staged_by.bundle));
+    let mut by_maker = BTreeMap::<_, Vec<_>>::new();
+    for (jobs, content) in records.find_many(jobs)?.into_iter().zip(contents) {
+        if jobs.is_some_and(|it| !it.digests().any(ignores_order)) {
+            by_maker.entry(content.made_by().run.clone()).or_default().push(content);
+        }
+    }
+    let with_columns = |(run, its)| Ok((records.require(&keys::run(&run))?.opened.columns, its));
+    by_maker.into_iter().map(with_columns).collect()
+}

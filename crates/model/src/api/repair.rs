@@ -1,0 +1,60 @@
+//! Repairs, which are submitted as [runs](super::runs).
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::runs::BlockBounds;
+use super::tables::Written;
+use crate::{BlockRange, BundleSet, RunId, TableName};
+
+/// Makes new files of the rows that a run committed. It changes no row, and no table's history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Repair {
+    pub run: RunId,
+    /// The name that the run's table has now.
+    pub table: TableName,
+    /// Empty means wherever the table has that run's rows.
+    #[serde(default)]
+    pub blocks: Vec<BlockBounds>,
+}
+
+impl Repair {
+    /// One for each series of runs behind the `damaged` bundles of a table that is so `written`.
+    pub fn of_damage(table: &TableName, written: &[Written], damaged: &BundleSet) -> Vec<Self> {
+        let mut by_basis = BTreeMap::<_, Vec<_>>::new();
+        for Written { blocks, run, beneath, .. } in written {
+            by_basis.entry((run, beneath)).or_default().push(*blocks);
+        }
+        let bounds = |it: &BlockRange| BlockBounds { start: Some(it.start), end: Some(it.end) };
+        let repairs = by_basis.into_iter().map(|((run, _), ranges)| {
+            let bundles = BundleSet::covering(ranges).intersection(damaged);
+            let blocks = bundles.ranges().iter().map(bounds).collect();
+            Self { run: run.clone(), table: table.clone(), blocks }
+        });
+        repairs.filter(|it| !it.blocks.is_empty()).collect()
+    }
+
+    /// Those that `blocks` name.
+    pub fn bundles(&self) -> BundleSet {
+        BundleSet::covering(self.blocks.iter().map(|BlockBounds { start, end }| BlockRange {
+            start: start.unwrap_or(0),
+            end: end.unwrap_or(u64::MAX),
+        }))
+    }
+
+    pub fn command(&self) -> String {
+        let Self { run, table, .. } = self;
+        format!("rebundle redo {run} --into {table} {} --repair", self.bundles().as_options())
+    }
+}
+
+/// For rows that cannot be repaired, given the `runs` behind them, oldest first. `blocks` are a
+/// command's options.
+pub fn way_on<'a>(runs: impl Iterator<Item = &'a RunId>, blocks: &str) -> String {
+    let redos = runs.map(|run| format!("`rebundle redo {run} {blocks}`")).join(", then ");
+    format!("make new rows from the sources as they are now with {redos}, or with `rebundle run`")
+}

@@ -1,0 +1,141 @@
+//! Joins the catalog's plan of a [replay](rebundle_model::replay) with the functions of its runs.
+
+use itertools::Itertools;
+use rebundle_model::api::repair::{Repair, way_on};
+use rebundle_model::api::runs::RunStatus;
+use rebundle_model::plan::Splitting;
+use rebundle_model::replay::{PlannedStep, ReplayPlan, ReplayStep, StepSource};
+use rebundle_model::schema::Columns;
+use rebundle_model::state::Record;
+use rebundle_model::table::TablePin;
+use rebundle_model::{BundleSet, Problem, TableId, list_ranges};
+
+use crate::stored::{self, FunctionSpec, Purpose};
+
+/// A repair that can be recorded. It needs no check, since each of its functions has passed one.
+#[derive(Clone, Debug)]
+pub struct CheckedRepair {
+    /// As the client sent it.
+    pub(crate) request: Repair,
+    pub(crate) digest: String,
+    pub(crate) bundles: BundleSet,
+    pub(crate) function: FunctionSpec,
+}
+
+impl CheckedRepair {
+    /// `runs` has each step's status, and the record at its [`stored::spec_key`].
+    pub fn new(
+        request: Repair,
+        ReplayPlan { table, bundles, steps }: ReplayPlan,
+        runs: &[(RunStatus, Vec<Record>)],
+    ) -> Result<Self, Problem> {
+        let (mut replay, mut last) = (Vec::new(), None);
+        for (planned, (status, records)) in steps.into_iter().zip_eq(runs) {
+            let spec = stored::decode_run(&planned.run, records)
+                .map_err(|corrupt| Problem::unavailable(corrupt.to_string()))?;
+            let Purpose::Function(spec) = spec.0.purpose else {
+                panic!("{} made rows without a function", planned.run)
+            };
+            replay.push(step(planned, table, &spec, status));
+            last = Some((spec, status.digest.clone()));
+        }
+        let (last, digest) = last.expect("a replay has a step");
+        let replay = feasible(replay)?;
+        let versions =
+            replay.iter().flat_map(|it| &it.sources).flat_map(|it| &it.readable.versions);
+        let sources = versions.map(|it| &it.pin).unique_by(|it| (it.id, it.version));
+        let function = FunctionSpec {
+            meaning: rebundle_model::plan::MEANING,
+            splitting: Splitting::Never,
+            sources: sources.cloned().collect(),
+            rewrite: true,
+            redo: None,
+            replay,
+            ..*last
+        };
+        Ok(Self { request, digest, bundles, function })
+    }
+
+    /// Every version that it may read.
+    pub fn sources(&self) -> &[TablePin] {
+        &self.function.sources
+    }
+
+    pub fn bundles(&self) -> &BundleSet {
+        &self.bundles
+    }
+}
+
+fn step(
+    PlannedStep { run, bundles, mut columns, sources }: PlannedStep,
+    table: TableId,
+    spec: &FunctionSpec,
+    status: &RunStatus,
+) -> ReplayStep {
+    let source = |pin: &TablePin| {
+        let planned = sources.iter().find(|(id, _)| *id == pin.id);
+        let mut readable = planned.map(|(_, it)| it.clone()).unwrap_or_default();
+        readable.versions.iter_mut().for_each(|it| show_as(&mut it.pin, pin));
+        StepSource { pin: pin.clone(), is_own: pin.id == table, readable }
+    };
+    columns.retain(|column| spec.writes(column));
+    ReplayStep {
+        run,
+        bundles,
+        function: spec.function.clone(),
+        lock: spec.lock.clone(),
+        splitting: spec.splitting,
+        sources: spec.sources.iter().map(source).collect(),
+        columns,
+        block_column: spec.block_column.clone(),
+        submitted_at: status.submitted_at,
+        task_timeout: spec.task_timeout,
+    }
+}
+
+/// A function must find a source under the name that it `read`, and a `*` must stand for the same
+/// columns.
+fn show_as(pin: &mut TablePin, read: &TablePin) {
+    let names: Vec<_> = match &read.columns {
+        Columns::Imported(columns) => columns.iter().map(|it| &it.name).collect(),
+        Columns::Target(columns) => columns.iter().map(|it| &it.name).collect(),
+    };
+    pin.name = read.name.clone();
+    match &mut pin.columns {
+        Columns::Imported(columns) if (pin.id, pin.version) != (read.id, read.version) => {
+            columns.retain(|it| names.contains(&&it.name));
+        }
+        Columns::Target(columns) if pin.id != read.id => {
+            columns.retain(|it| names.contains(&&it.name));
+        }
+        columns => columns.clone_from(&read.columns),
+    }
+}
+
+/// Leaves out each step whose source is gone, and those before it. Refused if no later one can
+/// then begin.
+fn feasible(mut steps: Vec<ReplayStep>) -> Result<Vec<ReplayStep>, Problem> {
+    let planned = steps.iter().map(|it| (it.run.clone(), it.bundles.clone())).collect_vec();
+    let (mut can_begin, mut cut_off) = (BundleSet::default(), BundleSet::default());
+    for ReplayStep { run, bundles, sources, .. } in steps.iter_mut().rev() {
+        for StepSource { pin, readable, .. } in sources.iter().filter(|it| !it.is_own) {
+            let gone = bundles.difference(&readable.bundles());
+            let stuck = gone.difference(&can_begin);
+            if !stuck.is_empty() {
+                let runs = planned.iter().filter(|it| it.1.intersects(&stuck)).map(|it| &it.0);
+                let (blocks, name) = (list_ranges(stuck.ranges()), &pin.name);
+                return Err(Problem::conflict(format!(
+                    "blocks {blocks} cannot be repaired: the `{name}` that run `{run}` read is no \
+                     longer retained"
+                ))
+                .hint(way_on(runs, &stuck.as_options())));
+            }
+            cut_off = cut_off.union(&gone);
+        }
+        *bundles = bundles.difference(&cut_off);
+        let own = sources.iter().find(|it| it.is_own).map(|it| it.readable.bundles());
+        can_begin = can_begin.union(&own.map_or(bundles.clone(), |it| it.intersection(bundles)));
+    }
+    steps.retain(|step| !step.bundles.is_empty());
+    Ok(steps)
+}
