@@ -71,7 +71,7 @@ pub struct Origin {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
     /// The CRC-32 of each column chunk, row group by row group, which readers check. Releases before
-    /// 0.3.0 recorded none. If an import gives none, the catalog reads the file for them.
+    /// 0.3.0 recorded none. If an import gives none, a worker reads the file for them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub chunk_crcs: Vec<u32>,
     /// A manifest, or a count in its name, showed that all the files of its export were imported.

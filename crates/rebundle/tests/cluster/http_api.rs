@@ -84,7 +84,7 @@ fn the_python_example_rides_out_a_takeover_and_is_safe_to_retry() {
 
 #[test]
 fn an_order_without_a_revision_is_refused_and_told_where_to_find_it() {
-    let cluster = Cluster::start("--workers 1");
+    let cluster = Cluster::start("--workers 0");
     cluster.import_numbers("numbers", 0..1);
     cluster.write("f.sql", "select block_number, n from numbers");
     cluster.ok("run f.sql --into t --id r --detach");
@@ -101,7 +101,7 @@ fn an_order_without_a_revision_is_refused_and_told_where_to_find_it() {
 
 #[test]
 fn a_change_without_a_revision_is_refused_and_told_where_to_find_it() {
-    let cluster = Cluster::start("--workers 0");
+    let cluster = Cluster::start("--workers 1");
     cluster.import_numbers("numbers", 0..1);
     let files: Value =
         serde_json::from_str(&get(&cluster, "/api/v1/tables/numbers/files")).unwrap();
