@@ -58,11 +58,16 @@ pub(crate) fn block_hash(columns: &[SourceColumn]) -> Option<SourceColumn> {
     first_of(columns, &["blockhash", "evtblockhash"]).or_else(own)
 }
 
-/// Stands for the chain of a file that has it in a folder's name, as in `chain=base/`.
-pub(crate) fn chain_in(path: &str) -> Option<u64> {
+/// The chain of a file that has it in a folder's name, as in `chain=base/`.
+pub fn chain_in(path: &str) -> Option<&str> {
     let mut partitions = path.split('/').filter_map(|folder| folder.split_once('='));
     let (_, chain) = partitions.find(|(key, _)| CHAIN.contains(&&*plain(key)))?;
-    Some(xxh3_64(chain.as_bytes()))
+    Some(chain)
+}
+
+/// Stands for [`chain_in`].
+pub(crate) fn chain_number(path: &str) -> Option<u64> {
+    chain_in(path).map(|chain| xxh3_64(chain.as_bytes()))
 }
 
 /// Whether a column describes an extraction, and so differs between two of the same rows.

@@ -23,7 +23,7 @@ use self::keys::Kind;
 pub(crate) use self::names::refuse as refuse_by_name;
 pub(crate) use self::tallies::hashes;
 use self::tallies::{NO_KEY, Row, Rows};
-use crate::columns::{CHAIN, block_hash, chain_in, first_of, is_stamp};
+use crate::columns::{CHAIN, block_hash, chain_number, first_of, is_stamp};
 use crate::passes::{Entries, Passes};
 use crate::steps::{Progress, concurrently};
 use crate::stores::footer;
@@ -100,7 +100,7 @@ impl<'a> Comparison<'a> {
 
     /// Each file's chain, if folders name them all and no column does. Otherwise they are all 0.
     fn chains_of_folders(&self) -> Arc<[u64]> {
-        let named: Option<_> = self.files.iter().map(|file| chain_in(&file.name)).collect();
+        let named: Option<_> = self.files.iter().map(|file| chain_number(&file.name)).collect();
         named.filter(|_| self.chain().is_none()).unwrap_or_else(|| vec![0; self.files.len()].into())
     }
 

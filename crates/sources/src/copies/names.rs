@@ -7,6 +7,7 @@ use itertools::Itertools;
 use rebundle_model::BlockRange;
 
 use super::{Kind, refusal, schema_of};
+use crate::columns::chain_in;
 use crate::{File, Version, names};
 
 pub async fn refuse(Version { files, columns, .. }: &Version<'_>) -> anyhow::Result<()> {
@@ -24,13 +25,16 @@ pub async fn refuse(Version { files, columns, .. }: &Version<'_>) -> anyhow::Res
     let from_zero = from_zero.filter(|named| named.bare_number == Some(0));
     let from_zero: BTreeSet<_> = from_zero.map(|named| named.blocks).collect();
     // Of each kind of file, the one that reaches furthest so far.
-    let mut furthest = BTreeMap::<(bool, bool), (BlockRange, &File)>::new();
+    let mut furthest = BTreeMap::<(bool, bool, Option<&str>), (BlockRange, &File)>::new();
     for (named, file) in named.sorted_by_key(|(named, _)| named.blocks) {
-        let (blocks, is_new) = (named.blocks, file.schema.is_some());
+        let (blocks, is_new, chain) = (named.blocks, file.schema.is_some(), chain_in(&file.name));
         let is_part = named.is_part && (named.bare_number.is_none() || from_zero.contains(&blocks));
         // What only the previous version's files repeat was accepted then.
-        let rivals =
-            furthest.iter().filter(|((part, new), _)| !(*part && is_part) && (*new || is_new));
+        let rivals = furthest.iter().filter(|((part, new, its_chain), _)| {
+            !(*part && is_part)
+                && (*new || is_new)
+                && chain.zip(*its_chain).is_none_or(|(a, b)| a == b)
+        });
         // Names with exclusive ends meet in one block. The rows decide that case.
         if let Some(&(first, other)) = rivals.map(|it| it.1).find(|it| blocks.start + 1 < it.0.end)
         {
@@ -42,7 +46,7 @@ pub async fn refuse(Version { files, columns, .. }: &Version<'_>) -> anyhow::Res
                 return Err(refusal(files, &format!("blocks {both}")).into());
             }
         }
-        let last = furthest.entry((is_part, is_new)).or_insert((blocks, file));
+        let last = furthest.entry((is_part, is_new, chain)).or_insert((blocks, file));
         if last.0.end < blocks.end {
             *last = (blocks, file);
         }

@@ -16,7 +16,7 @@ use rebundle_model::{BlockRange, Problem};
 
 use super::folder;
 use super::parts::{self, Part};
-use crate::columns::chain_in;
+use crate::columns::chain_number;
 use crate::copies::hashes;
 use crate::steps::scanning;
 use crate::{File, blocks};
@@ -95,7 +95,7 @@ pub async fn count(
     for datasets in datasets.chunks(DATASETS_AT_ONCE) {
         let found = Arc::new(Mutex::new(BTreeMap::<(usize, u64), Chain>::new()));
         let read = |(dataset, place): (usize, usize)| {
-            let (input, in_path) = (files[place].input.clone(), chain_in(&files[place].name));
+            let (input, in_path) = (files[place].input.clone(), chain_number(&files[place].name));
             let (columns, found) = (columns.to_vec(), found.clone());
             let has_null_chain = has_null_chain.clone();
             let names = columns.iter().map(|column| column.name.clone()).collect_vec();

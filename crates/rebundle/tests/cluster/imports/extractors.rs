@@ -130,6 +130,17 @@ fn partitions_by_chain_share_no_log_and_no_block() {
 }
 
 #[test]
+fn partitions_by_chain_may_name_ranges_that_overlap() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    let write = |file, blocks| write_logs(&cluster, file, &logs(blocks, 2), &[INDEX]);
+    write("in/chain=base/logs__0_to_1499", 0..1500);
+    write("in/chain=mode/logs__0_to_999", 0..500);
+    imported(&cluster, "in", "");
+    write("in/chain=mode/logs__500_to_1999", 500..2000);
+    doubles::refused(&cluster, "in", "two copies");
+}
+
+#[test]
 fn a_chunk_of_sqd_covers_its_last_block_whatever_its_number_and_hash() {
     let cluster = Cluster::start("--workers 1 --slots 1");
     for (first, last, hash, blocks) in [
